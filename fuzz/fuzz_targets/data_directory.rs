@@ -23,7 +23,10 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<(u8, edit::Edit)>| {
         let index = usize::from(file_index) % files.len();
         let (path, contents) = &mut files[index];
         edit::apply_edit(contents, edit);
-        disk.open_file(path, OpenMode::Create).unwrap().write_at(0, contents).unwrap();
+        disk.open_file(path, OpenMode::Create)
+            .unwrap()
+            .write_at(0, contents)
+            .unwrap();
     }
     let store = fixture::create_store(&disk, 2);
     store.inspect().ok();

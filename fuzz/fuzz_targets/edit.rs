@@ -6,6 +6,10 @@ pub type Edit = (u16, u8, Vec<u8>);
 pub fn apply_edit(bytes: &mut Vec<u8>, (offset, removed_count, inserted): Edit) {
     let start = usize::from(offset) % (bytes.len() + 1);
     // Half of the edits keep the length, which leaves later offsets valid.
-    let removed_count = if removed_count % 2 == 0 { inserted.len() } else { usize::from(removed_count / 2) };
+    let removed_count = if removed_count % 2 == 0 {
+        inserted.len()
+    } else {
+        usize::from(removed_count / 2)
+    };
     bytes.splice(start..bytes.len().min(start + removed_count), inserted);
 }

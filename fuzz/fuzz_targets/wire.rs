@@ -13,6 +13,9 @@ static SAMPLES: LazyLock<Vec<(String, Vec<u8>)>> = LazyLock::new(samples::encode
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<edit::Edit>)| {
     let mut bytes = SAMPLES[usize::from(input.0) % SAMPLES.len()].1.clone();
-    input.1.into_iter().for_each(|edit| edit::apply_edit(&mut bytes, edit));
+    input
+        .1
+        .into_iter()
+        .for_each(|edit| edit::apply_edit(&mut bytes, edit));
     decoders::count_accepting_decoders(&bytes);
 });

@@ -3,13 +3,17 @@
 use kestrel_memory::Slot;
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::ids::{ClientId, SessionId};
-use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink, Mode, StateMachine, UndoMark};
+use kestrel_protocol::state_machine::{
+    Audience, Authority, Context, EventSink, Mode, StateMachine, UndoMark,
+};
 
 use crate::encoding::{decode_operation, encode_event, encode_result};
 use crate::prefetch::{Chains, PreparedOperation};
 use crate::store::{Owner, Store};
 use crate::undo::UndoLog;
-use crate::{BookConfiguration, Event, EventKind, Operation, OperationResult, RejectReason, Symbol, snapshot};
+use crate::{
+    BookConfiguration, Event, EventKind, Operation, OperationResult, RejectReason, Symbol, snapshot,
+};
 
 /// The order books of all symbols.
 pub struct Book {
@@ -31,7 +35,10 @@ pub(crate) struct Call<'a, Sink> {
 impl<Sink: EventSink> Call<'_, Sink> {
     #[inline]
     pub fn get_owner(&self) -> Owner {
-        Owner { client: self.context.client, session: self.context.session }
+        Owner {
+            client: self.context.client,
+            session: self.context.session,
+        }
     }
 
     /// Calls `build_event` only if the sink is enabled.
@@ -39,7 +46,13 @@ impl<Sink: EventSink> Call<'_, Sink> {
     pub fn emit_event(&mut self, audience: Audience, build_event: impl FnOnce() -> EventKind) {
         if Sink::IS_ENABLED {
             self.event_buffer.clear();
-            encode_event(&Event { position: self.context.position, kind: build_event() }, &mut self.event_buffer);
+            encode_event(
+                &Event {
+                    position: self.context.position,
+                    kind: build_event(),
+                },
+                &mut self.event_buffer,
+            );
             self.sink.emit_event(audience, &self.event_buffer);
         }
     }
@@ -47,7 +60,13 @@ impl<Sink: EventSink> Call<'_, Sink> {
 
 impl Book {
     fn from_store(configuration: BookConfiguration, store: Store, mode: Mode) -> Self {
-        Self { configuration, store, undo_log: UndoLog::new(mode), chains: Chains::default(), event_buffer: Vec::new() }
+        Self {
+            configuration,
+            store,
+            undo_log: UndoLog::new(mode),
+            chains: Chains::default(),
+            event_buffer: Vec::new(),
+        }
     }
 
     /// Returns the number of resting orders.
@@ -57,9 +76,20 @@ impl Book {
 
     /// Executes a decoded operation.
     #[inline]
-    pub fn apply(&mut self, context: &Context, operation: &Operation, sink: &mut impl EventSink) -> OperationResult {
-        let mut call = Call { context, sink, event_buffer: std::mem::take(&mut self.event_buffer) };
-        let result = self.dispatch(&mut call, operation).unwrap_or_else(OperationResult::Rejected);
+    pub fn apply(
+        &mut self,
+        context: &Context,
+        operation: &Operation,
+        sink: &mut impl EventSink,
+    ) -> OperationResult {
+        let mut call = Call {
+            context,
+            sink,
+            event_buffer: std::mem::take(&mut self.event_buffer),
+        };
+        let result = self
+            .dispatch(&mut call, operation)
+            .unwrap_or_else(OperationResult::Rejected);
         self.event_buffer = call.event_buffer;
         result
     }
@@ -72,31 +102,61 @@ impl Book {
     ) -> Result<OperationResult, RejectReason> {
         let owner = call.get_owner();
         match (call.context.authority, operation) {
-            (Authority::Client, Operation::New(order)) => self.enter_order(call, order).map(OperationResult::Accepted),
-            (Authority::Client, Operation::Cancel { original_client_order_id, .. }) => {
-                self.cancel_order(call, *original_client_order_id).map(OperationResult::Accepted)
+            (Authority::Client, Operation::New(order)) => {
+                self.enter_order(call, order).map(OperationResult::Accepted)
             }
-            (Authority::Client, Operation::Replace(replacement)) => {
-                self.replace_order(call, replacement).map(OperationResult::Accepted)
+            (
+                Authority::Client,
+                Operation::Cancel {
+                    original_client_order_id,
+                    ..
+                },
+            ) => self
+                .cancel_order(call, *original_client_order_id)
+                .map(OperationResult::Accepted),
+            (Authority::Client, Operation::Replace(replacement)) => self
+                .replace_order(call, replacement)
+                .map(OperationResult::Accepted),
+            (
+                Authority::Client,
+                &Operation::MassCancel {
+                    symbol,
+                    side,
+                    start,
+                },
+            ) => Ok(self.cancel_session_orders(
+                call,
+                self.find_list_start(owner, start)?,
+                symbol,
+                side,
+            )),
+            (Authority::Client, &Operation::GetOrder(client_order_id)) => {
+                self.read_order(owner, client_order_id)
             }
-            (Authority::Client, &Operation::MassCancel { symbol, side, start }) => {
-                Ok(self.cancel_session_orders(call, self.find_list_start(owner, start)?, symbol, side))
-            }
-            (Authority::Client, &Operation::GetOrder(client_order_id)) => self.read_order(owner, client_order_id),
             (Authority::Client, &Operation::ListOrders { start }) => self.list_orders(owner, start),
-            (Authority::Client, &Operation::GetDepth { symbol, bids_below, asks_above }) => {
-                self.read_depth(call.context.position, symbol, [bids_below, asks_above])
-            }
+            (
+                Authority::Client,
+                &Operation::GetDepth {
+                    symbol,
+                    bids_below,
+                    asks_above,
+                },
+            ) => self.read_depth(call.context.position, symbol, [bids_below, asks_above]),
             (Authority::Firm(_), &Operation::SetClientLimits(limits)) => {
                 let account = self.store.find_or_add_account(owner.client);
                 self.set_limits(account, limits);
                 Ok(OperationResult::Applied)
             }
-            (Authority::Firm(_), Operation::CancelClientOrders) => Ok(self.cancel_client_orders(call)),
+            (Authority::Firm(_), Operation::CancelClientOrders) => {
+                Ok(self.cancel_client_orders(call))
+            }
             (Authority::Quorum, &Operation::ListSymbol(symbol)) => {
                 self.set_symbol_status(call, symbol, self.store.find_listing(symbol), None)
             }
-            (Authority::Quorum, &(Operation::HaltSymbol(symbol) | Operation::ResumeSymbol(symbol))) => {
+            (
+                Authority::Quorum,
+                &(Operation::HaltSymbol(symbol) | Operation::ResumeSymbol(symbol)),
+            ) => {
                 let is_halted = matches!(operation, Operation::HaltSymbol(_));
                 self.set_symbol_status(call, symbol, self.resolve_symbol(symbol)?, Some(is_halted))
             }
@@ -116,7 +176,11 @@ impl Book {
     #[inline]
     pub(crate) fn check_symbol_capacity(&self, listing: Option<Slot>) -> Result<(), RejectReason> {
         let is_full = self.store.listings.get_length() >= self.configuration.symbols_max as usize;
-        if listing.is_none() && is_full { Err(RejectReason::TooManySymbols) } else { Ok(()) }
+        if listing.is_none() && is_full {
+            Err(RejectReason::TooManySymbols)
+        } else {
+            Ok(())
+        }
     }
 
     fn set_symbol_status(
@@ -130,7 +194,10 @@ impl Book {
         let listing = listing.unwrap_or_else(|| self.add_listing(symbol));
         let is_halted = is_halted.unwrap_or(self.store.listings[listing].is_halted);
         self.set_halted(listing, is_halted);
-        call.emit_event(Audience::Public, || EventKind::SymbolStatus { symbol, is_halted });
+        call.emit_event(Audience::Public, || EventKind::SymbolStatus {
+            symbol,
+            is_halted,
+        });
         Ok(OperationResult::Applied)
     }
 }
@@ -149,14 +216,25 @@ impl StateMachine for Book {
         Ok(Self::from_store(configuration, store, mode))
     }
 
-    fn execute(&mut self, context: &Context, operation: &[u8], result: &mut Vec<u8>, events: &mut impl EventSink) {
+    fn execute(
+        &mut self,
+        context: &Context,
+        operation: &[u8],
+        result: &mut Vec<u8>,
+        events: &mut impl EventSink,
+    ) {
         let mut prepared = PreparedOperation::default();
         Self::prepare(context.client, context.session, operation, &mut prepared);
         self.execute_prepared(context, operation, &prepared, result, events);
     }
 
     #[inline]
-    fn prepare(client: ClientId, session: SessionId, operation: &[u8], prepared: &mut PreparedOperation) {
+    fn prepare(
+        client: ClientId,
+        session: SessionId,
+        operation: &[u8],
+        prepared: &mut PreparedOperation,
+    ) {
         prepared.owner = Owner { client, session };
         decode_operation(operation, &mut prepared.operation);
     }

@@ -47,14 +47,20 @@ impl BookConfiguration {
     /// Decodes and validates `Genesis::application`.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         if codec::decode_prefix::<u8>(&mut bytes)? != RULES_VERSION {
-            return Err(DecodeError::Invalid("unsupported version of the book configuration"));
+            return Err(DecodeError::Invalid(
+                "unsupported version of the book configuration",
+            ));
         }
         let configuration: Self = codec::decode(bytes)?;
         if configuration.orders_max > CAPACITY_MAX || configuration.symbols_max > CAPACITY_MAX {
-            return Err(DecodeError::Invalid("orders_max or symbols_max exceeds 2^28"));
+            return Err(DecodeError::Invalid(
+                "orders_max or symbols_max exceeds 2^28",
+            ));
         }
         if configuration.symbols.len() > configuration.symbols_max as usize {
-            return Err(DecodeError::Invalid("symbols has more than symbols_max entries"));
+            return Err(DecodeError::Invalid(
+                "symbols has more than symbols_max entries",
+            ));
         }
         Ok(configuration)
     }
@@ -73,6 +79,9 @@ pub struct ClientLimits {
 impl Default for ClientLimits {
     /// The quantity is the largest TOML integer. One client may hold half of the default `orders_max`.
     fn default() -> Self {
-        Self { order_quantity_max: Quantity(i64::MAX as u64), open_orders_max: 25_000_000 }
+        Self {
+            order_quantity_max: Quantity(i64::MAX as u64),
+            open_orders_max: 25_000_000,
+        }
     }
 }

@@ -4,8 +4,8 @@ use kestrel_protocol::codec;
 use kestrel_protocol::varint::{Reader, write_varint};
 
 use crate::{
-    ClientOrderId, DepthUpdate, Event, EventKind, NewOrder, Operation, OperationResult, Price, Quantity, Replacement,
-    SelfTradePrevention, Side, Symbol, TimeInForce,
+    ClientOrderId, DepthUpdate, Event, EventKind, NewOrder, Operation, OperationResult, Price,
+    Quantity, Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
 };
 
 /// Indexes of enum variants.
@@ -29,7 +29,10 @@ fn decode_other_operation(input: &[u8]) -> Option<Operation> {
 }
 
 #[inline(always)]
-fn read_variant<T: Copy, const COUNT: usize>(reader: &mut Reader<'_>, variants: &[T; COUNT]) -> Option<T> {
+fn read_variant<T: Copy, const COUNT: usize>(
+    reader: &mut Reader<'_>,
+    variants: &[T; COUNT],
+) -> Option<T> {
     variants.get(usize::from(reader.read_byte()?)).copied()
 }
 
@@ -44,7 +47,11 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
                 client_order_id,
                 symbol: Symbol::from_bytes(*reader.read_bytes(8)?.first_chunk()?)?,
                 side: read_variant(reader, &Side::ALL)?,
-                price: if read_variant(reader, &[false, true])? { Some(Price(reader.read_u64()?)) } else { None },
+                price: if read_variant(reader, &[false, true])? {
+                    Some(Price(reader.read_u64()?))
+                } else {
+                    None
+                },
                 quantity: Quantity(reader.read_u64()?),
                 time_in_force: read_variant(reader, &TimeInForce::ALL)?,
                 is_post_only: read_variant(reader, &[false, true])?,
@@ -53,7 +60,10 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
         }
         CANCEL_TAG => {
             let original_client_order_id = ClientOrderId(reader.read_u64()?);
-            *output = Some(Operation::Cancel { client_order_id, original_client_order_id });
+            *output = Some(Operation::Cancel {
+                client_order_id,
+                original_client_order_id,
+            });
         }
         REPLACE_TAG => {
             *output = Some(Operation::Replace(Replacement {
@@ -71,7 +81,9 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
 
 #[inline(always)]
 pub fn encode_result(result: &OperationResult, output: &mut Vec<u8>) {
-    let OperationResult::Accepted(quantities) = result else { return codec::encode_into(result, output) };
+    let OperationResult::Accepted(quantities) = result else {
+        return codec::encode_into(result, output);
+    };
     output.push(ACCEPTED_TAG);
     write_varint(quantities.filled_quantity.0, output);
     write_varint(quantities.open_quantity.0, output);
@@ -81,7 +93,11 @@ pub fn encode_result(result: &OperationResult, output: &mut Vec<u8>) {
 
 #[inline(always)]
 pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
-    if let EventKind::Depth(DepthUpdate { symbol, side, level }) = event.kind
+    if let EventKind::Depth(DepthUpdate {
+        symbol,
+        side,
+        level,
+    }) = event.kind
         && let Ok(quantity) = u64::try_from(level.quantity)
     {
         write_varint(event.position.0, output);
@@ -93,7 +109,9 @@ pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
         write_varint(level.order_count.into(), output);
     } else {
         let mut buffer = [0; Event::ENCODED_BYTES_MAX];
-        output.extend_from_slice(postcard::to_slice(event, &mut buffer).expect("an event fits in ENCODED_BYTES_MAX"));
+        output.extend_from_slice(
+            postcard::to_slice(event, &mut buffer).expect("an event fits in ENCODED_BYTES_MAX"),
+        );
     }
 }
 
@@ -118,20 +136,50 @@ mod tests {
     #[test]
     fn operations_and_their_mutations_decode_as_in_the_codec() {
         for [id, original_id, price, quantity] in iter_values() {
-            let (client_order_id, original_client_order_id) = (ClientOrderId(id), ClientOrderId(original_id));
+            let (client_order_id, original_client_order_id) =
+                (ClientOrderId(id), ClientOrderId(original_id));
             let (price, quantity, includes_fills) = (Price(price), Quantity(quantity), false);
-            let order = NewOrder::new(client_order_id, "ACME".parse().unwrap(), Side::Buy, Some(price), quantity);
-            let replacement =
-                Replacement { client_order_id, original_client_order_id, price, quantity, includes_fills };
-            let cancel = Operation::Cancel { client_order_id, original_client_order_id };
-            let market_order = Operation::New(NewOrder { price: None, ..order });
-            for operation in [Operation::New(order), market_order, cancel, Operation::Replace(replacement)] {
+            let order = NewOrder::new(
+                client_order_id,
+                "ACME".parse().unwrap(),
+                Side::Buy,
+                Some(price),
+                quantity,
+            );
+            let replacement = Replacement {
+                client_order_id,
+                original_client_order_id,
+                price,
+                quantity,
+                includes_fills,
+            };
+            let cancel = Operation::Cancel {
+                client_order_id,
+                original_client_order_id,
+            };
+            let market_order = Operation::New(NewOrder {
+                price: None,
+                ..order
+            });
+            for operation in [
+                Operation::New(order),
+                market_order,
+                cancel,
+                Operation::Replace(replacement),
+            ] {
                 let input = codec::encode(&operation);
                 assert!(read_trading_operation(&input, &mut None).is_some());
                 for index in 0..=input.len() {
                     check_operation(&input[..index]);
                     for byte in [0, 1, 2, 3, 0x7f, 0x80, 0x81, 0xff] {
-                        check_operation(&[&input[..index], &[byte], input.get(index + 1..).unwrap_or(&[])].concat());
+                        check_operation(
+                            &[
+                                &input[..index],
+                                &[byte],
+                                input.get(index + 1..).unwrap_or(&[]),
+                            ]
+                            .concat(),
+                        );
                     }
                 }
             }
@@ -141,14 +189,35 @@ mod tests {
     #[test]
     fn results_and_events_encode_as_in_the_codec() {
         for values in iter_values() {
-            let [filled_quantity, open_quantity, canceled_quantity, cumulative_quantity] = values.map(Quantity);
-            let quantities = OrderResult { filled_quantity, open_quantity, canceled_quantity, cumulative_quantity };
+            let [
+                filled_quantity,
+                open_quantity,
+                canceled_quantity,
+                cumulative_quantity,
+            ] = values.map(Quantity);
+            let quantities = OrderResult {
+                filled_quantity,
+                open_quantity,
+                canceled_quantity,
+                cumulative_quantity,
+            };
             let (result, mut output) = (OperationResult::Accepted(quantities), Vec::new());
             encode_result(&result, &mut output);
             let quantity = u128::from(values[1]) << 8;
-            let level = DepthLevel { price: Price(values[0]), quantity, order_count: values[2] as u32 };
-            let update = DepthUpdate { symbol: "ACME".parse().unwrap(), side: Side::Sell, level };
-            let event = Event { position: Position(values[3]), kind: EventKind::Depth(update) };
+            let level = DepthLevel {
+                price: Price(values[0]),
+                quantity,
+                order_count: values[2] as u32,
+            };
+            let update = DepthUpdate {
+                symbol: "ACME".parse().unwrap(),
+                side: Side::Sell,
+                level,
+            };
+            let event = Event {
+                position: Position(values[3]),
+                kind: EventKind::Depth(update),
+            };
             encode_event(&event, &mut output);
             assert_eq!(output, codec::encode(&(result, event)));
         }

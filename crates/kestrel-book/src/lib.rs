@@ -23,10 +23,15 @@ mod values;
 
 pub use book::Book;
 pub use configuration::{BookConfiguration, ClientLimits};
-pub use event::{CancelReason, Cancellation, DepthUpdate, Event, EventKind, Execution, Liquidity, Trade};
+pub use event::{
+    CancelReason, Cancellation, DepthUpdate, Event, EventKind, Execution, Liquidity, Trade,
+};
 pub use operation::{
-    DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE, Operation, Replacement,
+    DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE,
+    Operation, Replacement,
 };
 pub use prefetch::PreparedOperation;
 pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, RestingOrder};
-pub use values::{ClientOrderId, ParseError, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce};
+pub use values::{
+    ClientOrderId, ParseError, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce,
+};

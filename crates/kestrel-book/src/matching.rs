@@ -6,9 +6,10 @@ use kestrel_protocol::state_machine::{Audience, EventSink};
 use crate::book::{Book, Call};
 use crate::store::{LEVEL_LIST, Level, LevelKey, Order, Owner, SESSION_LIST, compute_rank};
 use crate::{
-    CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel, DepthUpdate, EventKind, Execution,
-    FOK_SCAN_ORDERS_MAX, Liquidity, MASS_CANCEL_ORDERS_MAX, NewOrder, OperationResult, OrderResult, Quantity,
-    RejectReason, Replacement, SelfTradePrevention, Side, Symbol, TimeInForce, Trade,
+    CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel, DepthUpdate, EventKind,
+    Execution, FOK_SCAN_ORDERS_MAX, Liquidity, MASS_CANCEL_ORDERS_MAX, NewOrder, OperationResult,
+    OrderResult, Quantity, RejectReason, Replacement, SelfTradePrevention, Side, Symbol,
+    TimeInForce, Trade,
 };
 
 #[inline(always)]
@@ -31,35 +32,76 @@ impl Book {
         call: &mut Call<impl EventSink>,
         request: &NewOrder,
     ) -> Result<OrderResult, RejectReason> {
-        let NewOrder { client_order_id, symbol, side, price, quantity, is_post_only, self_trade_prevention, .. } =
-            *request;
+        let NewOrder {
+            client_order_id,
+            symbol,
+            side,
+            price,
+            quantity,
+            is_post_only,
+            self_trade_prevention,
+            ..
+        } = *request;
         let owner = call.get_owner();
         let resting_price = price.filter(|_| request.time_in_force == TimeInForce::Gtc);
-        require(price.is_none_or(|price| price.0 > 0), RejectReason::InvalidPrice)?;
+        require(
+            price.is_none_or(|price| price.0 > 0),
+            RejectReason::InvalidPrice,
+        )?;
         require(quantity.0 > 0, RejectReason::InvalidQuantity)?;
-        require(!is_post_only || resting_price.is_some(), RejectReason::InvalidPostOnly)?;
-        require(self.store.find_order(owner, client_order_id).is_none(), RejectReason::DuplicateClientOrderId)?;
+        require(
+            !is_post_only || resting_price.is_some(),
+            RejectReason::InvalidPostOnly,
+        )?;
+        require(
+            self.store.find_order(owner, client_order_id).is_none(),
+            RejectReason::DuplicateClientOrderId,
+        )?;
         let listing = self.resolve_symbol(symbol)?;
-        require(listing.is_none_or(|listing| !self.store.listings[listing].is_halted), RejectReason::SymbolHalted)?;
+        require(
+            listing.is_none_or(|listing| !self.store.listings[listing].is_halted),
+            RejectReason::SymbolHalted,
+        )?;
         let account = self.store.find_or_add_account(owner.client);
         let limits = self.get_limits(account);
-        require(quantity <= limits.order_quantity_max, RejectReason::OrderQuantityLimit)?;
+        require(
+            quantity <= limits.order_quantity_max,
+            RejectReason::OrderQuantityLimit,
+        )?;
         if resting_price.is_some() {
             let order_count = self.store.accounts[account as usize].order_count;
-            require(order_count < limits.open_orders_max, RejectReason::OpenOrderLimit)?;
-            require(self.get_order_count() < self.configuration.orders_max as usize, RejectReason::BookFull)?;
+            require(
+                order_count < limits.open_orders_max,
+                RejectReason::OpenOrderLimit,
+            )?;
+            require(
+                self.get_order_count() < self.configuration.orders_max as usize,
+                RejectReason::BookFull,
+            )?;
             self.check_symbol_capacity(listing)?;
         }
 
         let open_quantity = quantity.0;
-        let mut order =
-            Order { client_order_id, open_quantity, owner, is_post_only, self_trade_prevention, ..Order::UNLINKED };
+        let mut order = Order {
+            client_order_id,
+            open_quantity,
+            owner,
+            is_post_only,
+            self_trade_prevention,
+            ..Order::UNLINKED
+        };
         let maker_side = side.get_opposite();
         let limit_rank = price.map_or(u64::MAX, |price| compute_rank(maker_side, price));
-        let reach = listing.map(|listing| Reach { listing, maker_side, limit_rank });
+        let reach = listing.map(|listing| Reach {
+            listing,
+            maker_side,
+            limit_rank,
+        });
         if let Some(reach) = reach.filter(|&reach| self.get_best_level(reach).is_some()) {
             require(!is_post_only, RejectReason::WouldTrade)?;
-            if request.time_in_force != TimeInForce::Fok || self.can_fill_completely(&order, reach)? {
+            if request.time_in_force != TimeInForce::Fok
+                || self.can_fill_completely(&order, reach)?
+            {
                 self.match_order(call, &mut order, reach);
             }
         }
@@ -68,9 +110,22 @@ impl Book {
             if listing.is_none() {
                 self.add_listing(symbol);
             }
-            self.rest_order(call, order, LevelKey { symbol, price, side });
+            self.rest_order(
+                call,
+                order,
+                LevelKey {
+                    symbol,
+                    price,
+                    side,
+                },
+            );
         }
-        Ok(summarize_order(&order, quantity.0, 0, resting_price.is_some()))
+        Ok(summarize_order(
+            &order,
+            quantity.0,
+            0,
+            resting_price.is_some(),
+        ))
     }
 
     #[inline]
@@ -79,11 +134,19 @@ impl Book {
         call: &mut Call<impl EventSink>,
         client_order_id: ClientOrderId,
     ) -> Result<OrderResult, RejectReason> {
-        let slot = self.store.find_order(call.get_owner(), client_order_id).ok_or(RejectReason::UnknownOrder)?;
+        let slot = self
+            .store
+            .find_order(call.get_owner(), client_order_id)
+            .ok_or(RejectReason::UnknownOrder)?;
         let order = self.store.orders[slot];
         self.remove_order(slot);
         self.emit_depth(call, order.containers[LEVEL_LIST]);
-        Ok(summarize_order(&order, order.open_quantity, order.cumulative_quantity, false))
+        Ok(summarize_order(
+            &order,
+            order.open_quantity,
+            order.cumulative_quantity,
+            false,
+        ))
     }
 
     pub(crate) fn replace_order(
@@ -91,35 +154,88 @@ impl Book {
         call: &mut Call<impl EventSink>,
         request: &Replacement,
     ) -> Result<OrderResult, RejectReason> {
-        let Replacement { client_order_id, original_client_order_id, price, quantity, includes_fills } = *request;
+        let Replacement {
+            client_order_id,
+            original_client_order_id,
+            price,
+            quantity,
+            includes_fills,
+        } = *request;
         let owner = call.get_owner();
-        let slot = self.store.find_order(owner, original_client_order_id).ok_or(RejectReason::UnknownOrder)?;
+        let slot = self
+            .store
+            .find_order(owner, original_client_order_id)
+            .ok_or(RejectReason::UnknownOrder)?;
         let original = self.store.orders[slot];
         let [level, session] = original.containers;
         let Level { key, listing, .. } = self.store.levels[level];
         let cumulative_quantity = original.cumulative_quantity;
-        let open_quantity = quantity.0.saturating_sub(if includes_fills { cumulative_quantity } else { 0 });
+        let open_quantity = quantity.0.saturating_sub(if includes_fills {
+            cumulative_quantity
+        } else {
+            0
+        });
         require(price.0 > 0, RejectReason::InvalidPrice)?;
-        require((1..=u64::MAX - cumulative_quantity).contains(&open_quantity), RejectReason::InvalidQuantity)?;
-        require(self.store.find_order(owner, client_order_id).is_none(), RejectReason::DuplicateClientOrderId)?;
-        require(!self.store.listings[listing].is_halted, RejectReason::SymbolHalted)?;
+        require(
+            (1..=u64::MAX - cumulative_quantity).contains(&open_quantity),
+            RejectReason::InvalidQuantity,
+        )?;
+        require(
+            self.store.find_order(owner, client_order_id).is_none(),
+            RejectReason::DuplicateClientOrderId,
+        )?;
+        require(
+            !self.store.listings[listing].is_halted,
+            RejectReason::SymbolHalted,
+        )?;
         let limits = self.get_limits(self.store.sessions[session].account);
-        require(open_quantity <= limits.order_quantity_max.0, RejectReason::OrderQuantityLimit)?;
+        require(
+            open_quantity <= limits.order_quantity_max.0,
+            RejectReason::OrderQuantityLimit,
+        )?;
 
-        let mut order = Order { client_order_id, open_quantity, ..original };
+        let mut order = Order {
+            client_order_id,
+            open_quantity,
+            ..original
+        };
         if price == key.price && open_quantity <= original.open_quantity {
             self.update_order(slot, client_order_id, open_quantity, cumulative_quantity);
             self.emit_depth(call, level);
-            return Ok(summarize_order(&order, open_quantity, cumulative_quantity, true));
+            return Ok(summarize_order(
+                &order,
+                open_quantity,
+                cumulative_quantity,
+                true,
+            ));
         }
         let maker_side = key.side.get_opposite();
-        let reach = Reach { listing, maker_side, limit_rank: compute_rank(maker_side, price) };
-        require(!order.is_post_only || self.get_best_level(reach).is_none(), RejectReason::WouldTrade)?;
+        let reach = Reach {
+            listing,
+            maker_side,
+            limit_rank: compute_rank(maker_side, price),
+        };
+        require(
+            !order.is_post_only || self.get_best_level(reach).is_none(),
+            RejectReason::WouldTrade,
+        )?;
         call.emit_event(Audience::PublicState, || {
-            let DepthLevel { price, quantity, order_count } = self.store.levels[level].get_totals();
+            let DepthLevel {
+                price,
+                quantity,
+                order_count,
+            } = self.store.levels[level].get_totals();
             let quantity = quantity - u128::from(original.open_quantity);
-            let level = DepthLevel { price, quantity, order_count: order_count - 1 };
-            EventKind::Depth(DepthUpdate { symbol: key.symbol, side: key.side, level })
+            let level = DepthLevel {
+                price,
+                quantity,
+                order_count: order_count - 1,
+            };
+            EventKind::Depth(DepthUpdate {
+                symbol: key.symbol,
+                side: key.side,
+                level,
+            })
         });
         // The original leaves after matching, which may remove its successor in the session's list.
         self.match_order(call, &mut order, reach);
@@ -129,7 +245,12 @@ impl Book {
         if order.open_quantity > 0 {
             self.rest_order(call, order, LevelKey { price, ..key });
         }
-        Ok(summarize_order(&order, open_quantity, cumulative_quantity, order.open_quantity > 0))
+        Ok(summarize_order(
+            &order,
+            open_quantity,
+            cumulative_quantity,
+            order.open_quantity > 0,
+        ))
     }
 
     /// Cancels the orders that match `symbol` and `side`, from `slot` on in the list of the calling session.
@@ -142,41 +263,75 @@ impl Book {
     ) -> OperationResult {
         let mut canceled_count = 0;
         for _ in 0..MASS_CANCEL_ORDERS_MAX {
-            let Some(&Order { links, containers: [level, _], .. }) = self.store.orders.get(slot) else { break };
+            let Some(&Order {
+                links,
+                containers: [level, _],
+                ..
+            }) = self.store.orders.get(slot)
+            else {
+                break;
+            };
             self.store.prefetch_removal(links[SESSION_LIST].next);
             let key = self.store.levels[level].key;
-            if symbol.is_none_or(|symbol| symbol == key.symbol) && side.is_none_or(|side| side == key.side) {
+            if symbol.is_none_or(|symbol| symbol == key.symbol)
+                && side.is_none_or(|side| side == key.side)
+            {
                 self.cancel_unsolicited(call, slot, CancelReason::MassCancel);
                 self.emit_depth(call, level);
                 canceled_count += 1;
             }
             slot = links[SESSION_LIST].next;
         }
-        let next = self.store.orders.get(slot).map(|order| order.client_order_id);
-        OperationResult::MassCanceled { canceled_count, next }
+        let next = self
+            .store
+            .orders
+            .get(slot)
+            .map(|order| order.client_order_id);
+        OperationResult::MassCanceled {
+            canceled_count,
+            next,
+        }
     }
 
-    pub(crate) fn cancel_client_orders(&mut self, call: &mut Call<impl EventSink>) -> OperationResult {
+    pub(crate) fn cancel_client_orders(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+    ) -> OperationResult {
         let client = call.context.client;
         let account = self.store.find_or_add_account(client);
         let mut canceled_count = 0;
         while let Some(&session) = self.store.accounts[account as usize].sessions.first() {
-            let session = self.store.find_session(Owner { client, session }).expect("the account's session exists");
+            let session = self
+                .store
+                .find_session(Owner { client, session })
+                .expect("the account's session exists");
             let slot = self.store.sessions[session].orders.first;
-            let Order { client_order_id, containers: [level, _], .. } = self.store.orders[slot];
+            let Order {
+                client_order_id,
+                containers: [level, _],
+                ..
+            } = self.store.orders[slot];
             if canceled_count as usize == MASS_CANCEL_ORDERS_MAX {
-                return OperationResult::MassCanceled { canceled_count, next: Some(client_order_id) };
+                return OperationResult::MassCanceled {
+                    canceled_count,
+                    next: Some(client_order_id),
+                };
             }
             self.cancel_unsolicited(call, slot, CancelReason::Firm);
             self.emit_depth(call, level);
             canceled_count += 1;
         }
-        OperationResult::MassCanceled { canceled_count, next: None }
+        OperationResult::MassCanceled {
+            canceled_count,
+            next: None,
+        }
     }
 
     #[inline]
     fn get_limits(&self, account: Slot) -> ClientLimits {
-        self.store.accounts[account as usize].limits.unwrap_or(self.configuration.default_limits)
+        self.store.accounts[account as usize]
+            .limits
+            .unwrap_or(self.configuration.default_limits)
     }
 
     #[inline]
@@ -186,19 +341,39 @@ impl Book {
 
     /// Returns whether [`Self::match_order`] would fill all of `taker`.
     fn can_fill_completely(&mut self, taker: &Order, reach: Reach) -> Result<bool, RejectReason> {
-        let Reach { listing, maker_side, limit_rank } = reach;
-        let (levels, ladder) = (&self.store.levels, &self.store.listings[listing].ladders[maker_side as usize]);
-        let iter_levels =
-            |start_rank| ladder.range(start_rank..=limit_rank).map(|(&rank, &slot)| (rank, levels[slot].quantity));
-        if !self.store.spans.has_quantity((listing, maker_side), limit_rank, taker.open_quantity.into(), iter_levels) {
+        let Reach {
+            listing,
+            maker_side,
+            limit_rank,
+        } = reach;
+        let (levels, ladder) = (
+            &self.store.levels,
+            &self.store.listings[listing].ladders[maker_side as usize],
+        );
+        let iter_levels = |start_rank| {
+            ladder
+                .range(start_rank..=limit_rank)
+                .map(|(&rank, &slot)| (rank, levels[slot].quantity))
+        };
+        if !self.store.spans.has_quantity(
+            (listing, maker_side),
+            limit_rank,
+            taker.open_quantity.into(),
+            iter_levels,
+        ) {
             return Ok(false);
         }
         if taker.self_trade_prevention == SelfTradePrevention::Off {
             return Ok(true);
         }
-        let queues = ladder.range(..=limit_rank).map(|(_, &slot)| levels[slot].queue.first);
+        let queues = ladder
+            .range(..=limit_rank)
+            .map(|(_, &slot)| levels[slot].queue.first);
         let mut missing_quantity = taker.open_quantity;
-        for (index, maker) in queues.flat_map(|first| self.store.iter_list(LEVEL_LIST, first)).enumerate() {
+        for (index, maker) in queues
+            .flat_map(|first| self.store.iter_list(LEVEL_LIST, first))
+            .enumerate()
+        {
             require(index < FOK_SCAN_ORDERS_MAX, RejectReason::FokScanLimit)?;
             if maker.owner != taker.owner {
                 missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
@@ -225,7 +400,9 @@ impl Book {
                 }
                 if is_stopped_by(taker, maker) {
                     taker.open_quantity = 0;
-                } else if maker.owner == taker.owner && taker.self_trade_prevention != SelfTradePrevention::Off {
+                } else if maker.owner == taker.owner
+                    && taker.self_trade_prevention != SelfTradePrevention::Off
+                {
                     self.cancel_unsolicited(call, slot, CancelReason::SelfTradePrevention);
                 } else {
                     self.fill_order(call, taker, slot);
@@ -240,12 +417,17 @@ impl Book {
     #[inline]
     fn fill_order(&mut self, call: &mut Call<impl EventSink>, taker: &mut Order, slot: Slot) {
         let mut maker = self.store.orders[slot];
-        let LevelKey { symbol, price, side: maker_side } = self.store.levels[maker.containers[LEVEL_LIST]].key;
+        let LevelKey {
+            symbol,
+            price,
+            side: maker_side,
+        } = self.store.levels[maker.containers[LEVEL_LIST]].key;
         let (timestamp, taker_side) = (call.context.timestamp, maker_side.get_opposite());
         let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
-        for (order, side, liquidity) in
-            [(taker, taker_side, Liquidity::Taker), (&mut maker, maker_side, Liquidity::Maker)]
-        {
+        for (order, side, liquidity) in [
+            (taker, taker_side, Liquidity::Taker),
+            (&mut maker, maker_side, Liquidity::Maker),
+        ] {
             // The sum of the two quantities stays constant, and entry and replace keep it within `u64`.
             order.open_quantity -= quantity.0;
             order.cumulative_quantity += quantity.0;
@@ -265,12 +447,23 @@ impl Book {
             });
         }
         call.emit_event(Audience::Public, || {
-            EventKind::Trade(Trade { timestamp, symbol, taker_side, price, quantity })
+            EventKind::Trade(Trade {
+                timestamp,
+                symbol,
+                taker_side,
+                price,
+                quantity,
+            })
         });
         if maker.open_quantity == 0 {
             self.remove_order(slot);
         } else {
-            self.update_order(slot, maker.client_order_id, maker.open_quantity, maker.cumulative_quantity);
+            self.update_order(
+                slot,
+                maker.client_order_id,
+                maker.open_quantity,
+                maker.cumulative_quantity,
+            );
         }
     }
 
@@ -280,9 +473,18 @@ impl Book {
         self.emit_depth(call, self.store.orders[slot].containers[LEVEL_LIST]);
     }
 
-    fn cancel_unsolicited(&mut self, call: &mut Call<impl EventSink>, slot: Slot, reason: CancelReason) {
+    fn cancel_unsolicited(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        slot: Slot,
+        reason: CancelReason,
+    ) {
         let order = &self.store.orders[slot];
-        let LevelKey { symbol, price, side } = self.store.levels[order.containers[LEVEL_LIST]].key;
+        let LevelKey {
+            symbol,
+            price,
+            side,
+        } = self.store.levels[order.containers[LEVEL_LIST]].key;
         let timestamp = call.context.timestamp;
         call.emit_event(Audience::Client(order.owner.client), || {
             EventKind::Cancellation(Cancellation {
@@ -304,7 +506,11 @@ impl Book {
     fn emit_depth(&self, call: &mut Call<impl EventSink>, level: Slot) {
         call.emit_event(Audience::PublicState, || {
             let level = &self.store.levels[level];
-            EventKind::Depth(DepthUpdate { symbol: level.key.symbol, side: level.key.side, level: level.get_totals() })
+            EventKind::Depth(DepthUpdate {
+                symbol: level.key.symbol,
+                side: level.key.side,
+                level: level.get_totals(),
+            })
         });
     }
 }
@@ -316,7 +522,12 @@ fn is_stopped_by(taker: &Order, maker: &Order) -> bool {
 
 /// Returns the result of a request that began with `initial_open` and `initial_cumulative` and ended with `order`.
 #[inline]
-fn summarize_order(order: &Order, initial_open: u64, initial_cumulative: u64, is_resting: bool) -> OrderResult {
+fn summarize_order(
+    order: &Order,
+    initial_open: u64,
+    initial_cumulative: u64,
+    is_resting: bool,
+) -> OrderResult {
     let filled_quantity = order.cumulative_quantity - initial_cumulative;
     let open_quantity = if is_resting { order.open_quantity } else { 0 };
     OrderResult {

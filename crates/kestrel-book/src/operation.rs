@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientLimits, ClientOrderId, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce};
+use crate::{
+    ClientLimits, ClientOrderId, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce,
+};
 
 /// Orders that one mass cancel examines. It keeps the request near 0.1 ms.
 pub const MASS_CANCEL_ORDERS_MAX: usize = 1024;
@@ -63,9 +65,15 @@ impl Operation {
     /// Returns the id of a new order, cancel or replace.
     pub fn get_client_order_id(&self) -> Option<ClientOrderId> {
         match *self {
-            Self::New(NewOrder { client_order_id, .. })
-            | Self::Cancel { client_order_id, .. }
-            | Self::Replace(Replacement { client_order_id, .. }) => Some(client_order_id),
+            Self::New(NewOrder {
+                client_order_id, ..
+            })
+            | Self::Cancel {
+                client_order_id, ..
+            }
+            | Self::Replace(Replacement {
+                client_order_id, ..
+            }) => Some(client_order_id),
             _ => None,
         }
     }

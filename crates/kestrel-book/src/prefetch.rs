@@ -63,21 +63,37 @@ impl Store {
         chains.removals.clear();
         chains.replacements.clear();
         chains.makers.clear();
-        for &PreparedOperation { owner, ref operation } in operations {
+        for &PreparedOperation {
+            owner,
+            ref operation,
+        } in operations
+        {
             match operation {
                 Some(Operation::New(order)) => {
-                    let (symbol, side, maker_side) = (order.symbol, order.side, order.side.get_opposite());
+                    let (symbol, side, maker_side) =
+                        (order.symbol, order.side, order.side.get_opposite());
                     chains.entries.push(EntryChain {
                         order: self.hash_order(owner, order.client_order_id),
-                        level: self.hash_level(LevelKey { symbol, price: order.price.unwrap_or_default(), side }),
+                        level: self.hash_level(LevelKey {
+                            symbol,
+                            price: order.price.unwrap_or_default(),
+                            side,
+                        }),
                         session: self.hash_session(owner),
                         listing: self.hash_listing(symbol),
                         maker_side,
-                        limit_rank: order.price.map_or(u64::MAX, |price| compute_rank(maker_side, price)),
+                        limit_rank: order
+                            .price
+                            .map_or(u64::MAX, |price| compute_rank(maker_side, price)),
                     });
                 }
-                Some(Operation::Cancel { original_client_order_id, .. }) => {
-                    chains.removals.push(self.hash_order(owner, *original_client_order_id));
+                Some(Operation::Cancel {
+                    original_client_order_id,
+                    ..
+                }) => {
+                    chains
+                        .removals
+                        .push(self.hash_order(owner, *original_client_order_id));
                 }
                 Some(Operation::Replace(replacement)) => {
                     chains.replacements.push(ReplaceChain {
@@ -87,7 +103,9 @@ impl Store {
                         level: 0,
                         price: replacement.price,
                     });
-                    chains.removals.push(self.hash_order(owner, replacement.original_client_order_id));
+                    chains
+                        .removals
+                        .push(self.hash_order(owner, replacement.original_client_order_id));
                 }
                 _ => {}
             }
@@ -95,7 +113,10 @@ impl Store {
     }
 
     fn prefetch_buckets(&self, chains: &Chains) {
-        chains.removals.iter().for_each(|&hash| self.order_index.prefetch(hash));
+        chains
+            .removals
+            .iter()
+            .for_each(|&hash| self.order_index.prefetch(hash));
         for chain in &chains.entries {
             self.order_index.prefetch(chain.order);
             self.level_index.prefetch(chain.level);
@@ -109,13 +130,19 @@ impl Store {
     }
 
     fn prefetch_records(&self, chains: &mut Chains) {
-        chains.removals.iter_mut().for_each(|order| *order = self.order_index.guess_slot(*order));
+        chains
+            .removals
+            .iter_mut()
+            .for_each(|order| *order = self.order_index.guess_slot(*order));
         for chain in &mut chains.entries {
             chain.level = self.level_index.guess_slot(chain.level);
             chain.session = self.session_index.guess_slot(chain.session);
             chain.listing = self.listing_index.guess_slot(chain.listing);
         }
-        chains.removals.iter().for_each(|&slot| self.orders.prefetch(slot));
+        chains
+            .removals
+            .iter()
+            .for_each(|&slot| self.orders.prefetch(slot));
         for chain in &chains.entries {
             self.order_index.prefetch_overflow(chain.order);
             self.levels.prefetch(chain.level);
@@ -125,12 +152,22 @@ impl Store {
     }
 
     fn prefetch_linked_records(&self, chains: &mut Chains) {
-        chains.removals.iter().filter_map(|&slot| self.orders.get(slot)).for_each(|it| self.prefetch_neighbours(it));
+        chains
+            .removals
+            .iter()
+            .filter_map(|&slot| self.orders.get(slot))
+            .for_each(|it| self.prefetch_neighbours(it));
         for chain in &chains.entries {
             self.prefetch_last_order(chain.level);
-            self.orders.prefetch(self.sessions.get(chain.session).map_or(NO_SLOT, |session| session.orders.last));
+            self.orders.prefetch(
+                self.sessions
+                    .get(chain.session)
+                    .map_or(NO_SLOT, |session| session.orders.last),
+            );
             let listing = self.listings.get(chain.listing);
-            if let Some(level) = listing.and_then(|it| it.get_best_within(chain.maker_side, chain.limit_rank)) {
+            if let Some(level) =
+                listing.and_then(|it| it.get_best_within(chain.maker_side, chain.limit_rank))
+            {
                 self.levels.prefetch(level);
                 chains.makers.push(level);
             }
@@ -138,12 +175,25 @@ impl Store {
     }
 
     /// Follows each replace to the last order of its new level, and each crossing order to its first maker.
-    fn prefetch_new_levels_and_makers(&self, Chains { removals, replacements, makers, .. }: &mut Chains) {
+    fn prefetch_new_levels_and_makers(
+        &self,
+        Chains {
+            removals,
+            replacements,
+            makers,
+            ..
+        }: &mut Chains,
+    ) {
         for chain in replacements.iter_mut() {
             self.order_index.prefetch_overflow(chain.order);
-            let Some(order) = self.orders.get(removals[chain.removal_index]) else { continue };
+            let Some(order) = self.orders.get(removals[chain.removal_index]) else {
+                continue;
+            };
             let original = &self.levels[order.containers[LEVEL_LIST]];
-            chain.level = self.hash_level(LevelKey { price: chain.price, ..original.key });
+            chain.level = self.hash_level(LevelKey {
+                price: chain.price,
+                ..original.key
+            });
             self.level_index.prefetch(chain.level);
             self.listings.prefetch(original.listing);
         }
@@ -156,12 +206,18 @@ impl Store {
             self.levels.prefetch(chain.level);
         }
         makers.iter().for_each(|&slot| self.prefetch_removal(slot));
-        replacements.iter().for_each(|chain| self.prefetch_last_order(chain.level));
+        replacements
+            .iter()
+            .for_each(|chain| self.prefetch_last_order(chain.level));
     }
 
     #[inline(always)]
     fn prefetch_last_order(&self, level: Slot) {
-        self.orders.prefetch(self.levels.get(level).map_or(NO_SLOT, |level| level.queue.last));
+        self.orders.prefetch(
+            self.levels
+                .get(level)
+                .map_or(NO_SLOT, |level| level.queue.last),
+        );
     }
 
     /// Starts loading the records that the removal of `order` changes.

@@ -8,22 +8,41 @@ use kestrel_protocol::ids::Position;
 use crate::book::Book;
 use crate::store::{LEVEL_LIST, LevelKey, Order, Owner, SESSION_LIST, compute_rank};
 use crate::{
-    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult, Price, Quantity,
-    RejectReason, RestingOrder, Side, Symbol,
+    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult, Price,
+    Quantity, RejectReason, RestingOrder, Side, Symbol,
 };
 
 impl Book {
     /// Returns the slot of `start` or of the session's oldest order, and [`NO_SLOT`] for a session without orders.
-    pub(crate) fn find_list_start(&self, owner: Owner, start: Option<ClientOrderId>) -> Result<Slot, RejectReason> {
+    pub(crate) fn find_list_start(
+        &self,
+        owner: Owner,
+        start: Option<ClientOrderId>,
+    ) -> Result<Slot, RejectReason> {
         match start {
-            Some(client_order_id) => self.store.find_order(owner, client_order_id).ok_or(RejectReason::UnknownOrder),
-            None => Ok(self.store.find_session(owner).map_or(NO_SLOT, |slot| self.store.sessions[slot].orders.first)),
+            Some(client_order_id) => self
+                .store
+                .find_order(owner, client_order_id)
+                .ok_or(RejectReason::UnknownOrder),
+            None => Ok(self
+                .store
+                .find_session(owner)
+                .map_or(NO_SLOT, |slot| self.store.sessions[slot].orders.first)),
         }
     }
 
-    pub(crate) fn read_order(&self, owner: Owner, id: ClientOrderId) -> Result<OperationResult, RejectReason> {
-        let slot = self.store.find_order(owner, id).ok_or(RejectReason::UnknownOrder)?;
-        Ok(OperationResult::Order(self.describe_order(&self.store.orders[slot])))
+    pub(crate) fn read_order(
+        &self,
+        owner: Owner,
+        id: ClientOrderId,
+    ) -> Result<OperationResult, RejectReason> {
+        let slot = self
+            .store
+            .find_order(owner, id)
+            .ok_or(RejectReason::UnknownOrder)?;
+        Ok(OperationResult::Order(
+            self.describe_order(&self.store.orders[slot]),
+        ))
     }
 
     pub(crate) fn list_orders(
@@ -31,9 +50,18 @@ impl Book {
         owner: Owner,
         start: Option<ClientOrderId>,
     ) -> Result<OperationResult, RejectReason> {
-        let mut list = self.store.iter_list(SESSION_LIST, self.find_list_start(owner, start)?);
-        let orders = list.by_ref().take(ORDER_PAGE_SIZE).map(|order| self.describe_order(order)).collect();
-        Ok(OperationResult::Orders { orders, next: list.next().map(|order| order.client_order_id) })
+        let mut list = self
+            .store
+            .iter_list(SESSION_LIST, self.find_list_start(owner, start)?);
+        let orders = list
+            .by_ref()
+            .take(ORDER_PAGE_SIZE)
+            .map(|order| self.describe_order(order))
+            .collect();
+        Ok(OperationResult::Orders {
+            orders,
+            next: list.next().map(|order| order.client_order_id),
+        })
     }
 
     /// `cursors` is indexed by [`Side`].
@@ -43,22 +71,43 @@ impl Book {
         symbol: Symbol,
         cursors: [Option<Price>; 2],
     ) -> Result<OperationResult, RejectReason> {
-        let listing = self.resolve_symbol(symbol)?.map(|slot| &self.store.listings[slot]);
+        let listing = self
+            .resolve_symbol(symbol)?
+            .map(|slot| &self.store.listings[slot]);
         let read_side = |side: Side| -> (Vec<DepthLevel>, bool) {
-            let Some(listing) = listing else { return (Vec::new(), false) };
+            let Some(listing) = listing else {
+                return (Vec::new(), false);
+            };
             let cursor = cursors[side as usize];
-            let start = cursor.map_or(Bound::Unbounded, |price| Bound::Excluded(compute_rank(side, price)));
+            let start = cursor.map_or(Bound::Unbounded, |price| {
+                Bound::Excluded(compute_rank(side, price))
+            });
             let mut levels = listing.ladders[side as usize].range((start, Bound::Unbounded));
-            let page = levels.by_ref().take(DEPTH_PAGE_LEVELS).map(|(_, &slot)| self.store.levels[slot].get_totals());
+            let page = levels
+                .by_ref()
+                .take(DEPTH_PAGE_LEVELS)
+                .map(|(_, &slot)| self.store.levels[slot].get_totals());
             (page.collect(), levels.next().is_some())
         };
-        let ((bids, has_more_bids), (asks, has_more_asks)) = (read_side(Side::Buy), read_side(Side::Sell));
+        let ((bids, has_more_bids), (asks, has_more_asks)) =
+            (read_side(Side::Buy), read_side(Side::Sell));
         let is_halted = listing.is_some_and(|listing| listing.is_halted);
-        Ok(OperationResult::Depth(Box::new(Depth { position, is_halted, bids, asks, has_more_bids, has_more_asks })))
+        Ok(OperationResult::Depth(Box::new(Depth {
+            position,
+            is_halted,
+            bids,
+            asks,
+            has_more_bids,
+            has_more_asks,
+        })))
     }
 
     fn describe_order(&self, order: &Order) -> RestingOrder {
-        let LevelKey { symbol, price, side } = self.store.levels[order.containers[LEVEL_LIST]].key;
+        let LevelKey {
+            symbol,
+            price,
+            side,
+        } = self.store.levels[order.containers[LEVEL_LIST]].key;
         RestingOrder {
             client_order_id: order.client_order_id,
             symbol,

@@ -35,7 +35,11 @@ impl OperationResult {
 
     /// Returns the quantities of an accepted order, cancel or replace, and zeros for any other result.
     pub fn get_quantities(&self) -> OrderResult {
-        if let Self::Accepted(quantities) = self { *quantities } else { OrderResult::default() }
+        if let Self::Accepted(quantities) = self {
+            *quantities
+        } else {
+            OrderResult::default()
+        }
     }
 }
 
@@ -86,7 +90,10 @@ pub enum RejectReason {
     #[error("the post-only order would trade")]
     WouldTrade,
     /// It applies only if the resting quantity within the order's price, own orders included, covers the order.
-    #[error("the fok order with self-trade prevention would examine more than {} orders", crate::FOK_SCAN_ORDERS_MAX)]
+    #[error(
+        "the fok order with self-trade prevention would examine more than {} orders",
+        crate::FOK_SCAN_ORDERS_MAX
+    )]
     FokScanLimit,
 }
 

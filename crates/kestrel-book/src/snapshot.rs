@@ -17,7 +17,9 @@ use kestrel_protocol::ids::{ClientId, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Ends, LEVEL_LIST, LevelKey, Links, Order, Owner, SESSION_LIST, Store};
-use crate::{BookConfiguration, ClientLimits, ClientOrderId, Price, SelfTradePrevention, Side, Symbol};
+use crate::{
+    BookConfiguration, ClientLimits, ClientOrderId, Price, SelfTradePrevention, Side, Symbol,
+};
 
 const SNAPSHOT_VERSION: u8 = 1;
 const RECORD_BYTES_MAX: usize = 2 + 2 * 4 + 3 * 8;
@@ -36,16 +38,27 @@ struct Header {
 }
 
 fn require(condition: bool, problem: &'static str) -> Result<(), DecodeError> {
-    if condition { Ok(()) } else { Err(DecodeError::Invalid(problem)) }
+    if condition {
+        Ok(())
+    } else {
+        Err(DecodeError::Invalid(problem))
+    }
 }
 
 pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: &mut Vec<u8>) {
-    let mut limits: Vec<_> =
-        store.accounts.iter().filter_map(|account| Some((account.client, account.limits?))).collect();
+    let mut limits: Vec<_> = store
+        .accounts
+        .iter()
+        .filter_map(|account| Some((account.client, account.limits?)))
+        .collect();
     limits.sort_by_key(|&(client, _)| client);
     let header = Header {
         configuration: configuration.encode(),
-        listings: store.listings.iter().map(|listing| (listing.symbol, listing.is_halted)).collect(),
+        listings: store
+            .listings
+            .iter()
+            .map(|listing| (listing.symbol, listing.is_halted))
+            .collect(),
         limits,
         slot_count: store.orders.get_length() as u32,
     };
@@ -56,7 +69,12 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
     let (mut buffer, mut length) = ([0; BUFFER_BYTES + RECORD_BYTES_MAX], 0);
     for (slot, order) in (0..).zip(store.orders.iter()) {
         store.orders.prefetch(slot + PREFETCH_DISTANCE as Slot);
-        length += encode_record(order, buffer[length..].first_chunk_mut().expect("the buffer has room for a record"));
+        length += encode_record(
+            order,
+            buffer[length..]
+                .first_chunk_mut()
+                .expect("the buffer has room for a record"),
+        );
         if length >= BUFFER_BYTES {
             output.extend_from_slice(&buffer[..std::mem::take(&mut length)]);
         }
@@ -68,11 +86,23 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
         }
     }
     output.extend_from_slice(&buffer[..length]);
-    store.orders.free_slots.iter().for_each(|slot| output.extend_from_slice(&slot.to_le_bytes()));
+    store
+        .orders
+        .free_slots
+        .iter()
+        .for_each(|slot| output.extend_from_slice(&slot.to_le_bytes()));
     codec::encode_into(&level_heads.len(), output);
     for (index, &(slot, level)) in level_heads.iter().enumerate() {
-        store.levels.prefetch(level_heads.get(index + PREFETCH_DISTANCE).map_or(NO_SLOT, |head| head.1));
-        let LevelKey { symbol, price, side } = store.levels[level].key;
+        store.levels.prefetch(
+            level_heads
+                .get(index + PREFETCH_DISTANCE)
+                .map_or(NO_SLOT, |head| head.1),
+        );
+        let LevelKey {
+            symbol,
+            price,
+            side,
+        } = store.levels[level].key;
         codec::encode_into(&(slot, symbol, price, side), output);
     }
     codec::encode_into::<[(Slot, ClientId, SessionId)]>(&session_heads, output);
@@ -87,9 +117,17 @@ fn encode_record(order: &Order, record: &mut [u8; RECORD_BYTES_MAX]) -> usize {
     }
     record[2..6].copy_from_slice(&order.links[LEVEL_LIST].next.to_le_bytes());
     record[6..10].copy_from_slice(&order.links[SESSION_LIST].next.to_le_bytes());
-    let mut descriptor = u16::from(order.is_post_only) << 12 | (order.self_trade_prevention as u16) << 13;
+    let mut descriptor =
+        u16::from(order.is_post_only) << 12 | (order.self_trade_prevention as u16) << 13;
     let mut length = 10;
-    for (index, value) in [order.client_order_id.0, order.open_quantity, order.cumulative_quantity].iter().enumerate() {
+    for (index, value) in [
+        order.client_order_id.0,
+        order.open_quantity,
+        order.cumulative_quantity,
+    ]
+    .iter()
+    .enumerate()
+    {
         record[length..length + 8].copy_from_slice(&value.to_le_bytes());
         let byte_count = 8 - value.leading_zeros() as usize / 8;
         descriptor |= (byte_count as u16) << (4 * index);
@@ -102,10 +140,16 @@ fn encode_record(order: &Order, record: &mut [u8; RECORD_BYTES_MAX]) -> usize {
 /// Removes a little-endian integer of `byte_count` bytes from the front of `input`.
 #[inline(always)]
 fn take_integer(input: &mut &[u8], byte_count: usize) -> Result<u64, DecodeError> {
-    require(byte_count <= input.len().min(8), "the book snapshot is truncated or has an oversized integer")?;
+    require(
+        byte_count <= input.len().min(8),
+        "the book snapshot is truncated or has an oversized integer",
+    )?;
     let word = match input.first_chunk() {
         Some(bytes) => u64::from_le_bytes(*bytes),
-        None => input.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+        None => input
+            .iter()
+            .rev()
+            .fold(0, |word, &byte| word << 8 | u64::from(byte)),
     };
     *input = &input[byte_count..];
     Ok(word & u64::MAX.unbounded_shr(64 - 8 * byte_count as u32))
@@ -117,7 +161,10 @@ fn decode_record(input: &mut &[u8]) -> Result<Order, DecodeError> {
     let mut order = Order::UNLINKED;
     if descriptor != 0 {
         for links in &mut order.links {
-            *links = Links { previous: NO_SLOT, next: take_integer(input, 4)? as Slot };
+            *links = Links {
+                previous: NO_SLOT,
+                next: take_integer(input, 4)? as Slot,
+            };
         }
         order.client_order_id = ClientOrderId(take_integer(input, descriptor & 15)?);
         order.open_quantity = take_integer(input, descriptor >> 4 & 15)?;
@@ -133,13 +180,22 @@ fn decode_record(input: &mut &[u8]) -> Result<Order, DecodeError> {
 }
 
 pub fn read_snapshot(mut input: &[u8]) -> Result<(BookConfiguration, Store), DecodeError> {
-    require(codec::decode_prefix::<u8>(&mut input)? == SNAPSHOT_VERSION, "unsupported version of the book snapshot")?;
+    require(
+        codec::decode_prefix::<u8>(&mut input)? == SNAPSHOT_VERSION,
+        "unsupported version of the book snapshot",
+    )?;
     let header: Header = codec::decode_prefix(&mut input)?;
     let configuration = BookConfiguration::decode(&header.configuration)?;
-    require(header.slot_count <= configuration.orders_max, "the slot count exceeds orders_max")?;
+    require(
+        header.slot_count <= configuration.orders_max,
+        "the slot count exceeds orders_max",
+    )?;
     let mut store = Store::default();
     for (symbol, is_halted) in header.listings {
-        require(store.find_listing(symbol).is_none(), "a symbol is listed twice")?;
+        require(
+            store.find_listing(symbol).is_none(),
+            "a symbol is listed twice",
+        )?;
         let listing = store.add_listing(symbol);
         store.listings[listing].is_halted = is_halted;
     }
@@ -164,42 +220,77 @@ fn read_orders(store: &mut Store, slot_count: u32, input: &mut &[u8]) -> Result<
     for _ in 0..free_count {
         let slot = take_integer(input, 4)? as Slot;
         // The unused hash of a free slot marks it as listed.
-        let order = store.orders.get_mut(slot).filter(|order| order.open_quantity == 0 && order.hash == 0);
-        order.ok_or(DecodeError::Invalid("the free list has a used or repeated slot"))?.hash = 1;
+        let order = store
+            .orders
+            .get_mut(slot)
+            .filter(|order| order.open_quantity == 0 && order.hash == 0);
+        order
+            .ok_or(DecodeError::Invalid(
+                "the free list has a used or repeated slot",
+            ))?
+            .hash = 1;
         store.orders.release(slot);
     }
     Ok(())
 }
 
-fn read_levels(store: &mut Store, mut heads: Vec<(Slot, Symbol, Price, Side)>) -> Result<(), DecodeError> {
+fn read_levels(
+    store: &mut Store,
+    mut heads: Vec<(Slot, Symbol, Price, Side)>,
+) -> Result<(), DecodeError> {
     // Sorted insertions into the ladders stay in the cache.
-    heads.sort_unstable_by_key(|&(_, symbol, price, side)| (u64::from_le_bytes(symbol.to_bytes()), side, price));
+    heads.sort_unstable_by_key(|&(_, symbol, price, side)| {
+        (u64::from_le_bytes(symbol.to_bytes()), side, price)
+    });
     store.level_index = SlotIndex::with_capacity(heads.len());
     for &(_, symbol, price, side) in &heads {
-        let key = LevelKey { symbol, price, side };
-        require(store.find_listing(symbol).is_some(), "a level's symbol is not listed")?;
+        let key = LevelKey {
+            symbol,
+            price,
+            side,
+        };
+        require(
+            store.find_listing(symbol).is_some(),
+            "a level's symbol is not listed",
+        )?;
         require(store.find_level(key).is_none(), "a level is repeated")?;
         store.add_level(key);
     }
-    walk_lists(store, LEVEL_LIST, heads.iter().map(|head| head.0), |store, level, slot, ends| {
-        let level = &mut store.levels[level];
-        level.queue = ends;
-        level.order_count += 1;
-        level.quantity += u128::from(store.orders[slot].open_quantity);
-    })
+    walk_lists(
+        store,
+        LEVEL_LIST,
+        heads.iter().map(|head| head.0),
+        |store, level, slot, ends| {
+            let level = &mut store.levels[level];
+            level.queue = ends;
+            level.order_count += 1;
+            level.quantity += u128::from(store.orders[slot].open_quantity);
+        },
+    )
 }
 
-fn read_sessions(store: &mut Store, heads: Vec<(Slot, ClientId, SessionId)>) -> Result<(), DecodeError> {
+fn read_sessions(
+    store: &mut Store,
+    heads: Vec<(Slot, ClientId, SessionId)>,
+) -> Result<(), DecodeError> {
     for &(_, client, session) in &heads {
-        require(store.find_session(Owner { client, session }).is_none(), "a session is repeated")?;
+        require(
+            store.find_session(Owner { client, session }).is_none(),
+            "a session is repeated",
+        )?;
         store.add_session(Owner { client, session });
     }
-    walk_lists(store, SESSION_LIST, heads.iter().map(|head| head.0), |store, session, slot, ends| {
-        let session = &mut store.sessions[session];
-        session.orders = ends;
-        store.accounts[session.account as usize].order_count += 1;
-        store.orders[slot].owner = session.owner;
-    })
+    walk_lists(
+        store,
+        SESSION_LIST,
+        heads.iter().map(|head| head.0),
+        |store, session, slot, ends| {
+            let session = &mut store.sessions[session];
+            session.orders = ends;
+            store.accounts[session.account as usize].order_count += 1;
+            store.orders[slot].owner = session.owner;
+        },
+    )
 }
 
 /// Walks the list of each container from its head, and checks that the lists hold every order exactly once.
@@ -212,39 +303,72 @@ fn walk_lists(
     heads: impl Iterator<Item = Slot>,
     visit_order: impl Fn(&mut Store, Slot, Slot, Ends),
 ) -> Result<(), DecodeError> {
-    let mut unstarted = (0..).zip(heads).map(|(container, first)| (container, first, Ends { first, last: NO_SLOT }));
+    let mut unstarted = (0..).zip(heads).map(|(container, first)| {
+        (
+            container,
+            first,
+            Ends {
+                first,
+                last: NO_SLOT,
+            },
+        )
+    });
     let mut walks: Vec<_> = unstarted.by_ref().take(PREFETCH_DISTANCE).collect();
     let (mut index, mut order_count) = (0, 0);
     while let Some(&(container, slot, ends)) = walks.get(index) {
         let order = store.orders.get_mut(slot);
-        let order = order.filter(|order| order.open_quantity > 0 && order.containers[list] == NO_SLOT);
-        let order = order.ok_or(DecodeError::Invalid("a list has a free, repeated or unknown slot"))?;
+        let order =
+            order.filter(|order| order.open_quantity > 0 && order.containers[list] == NO_SLOT);
+        let order = order.ok_or(DecodeError::Invalid(
+            "a list has a free, repeated or unknown slot",
+        ))?;
         order.containers[list] = container;
         order.links[list].previous = ends.last;
         let (next, ends) = (order.links[list].next, Ends { last: slot, ..ends });
         visit_order(store, container, slot, ends);
         order_count += 1;
-        match if next == NO_SLOT { unstarted.next() } else { Some((container, next, ends)) } {
+        match if next == NO_SLOT {
+            unstarted.next()
+        } else {
+            Some((container, next, ends))
+        } {
             Some(walk) => {
                 store.orders.prefetch(walk.1);
                 walks[index] = walk;
             }
             None => drop(walks.swap_remove(index)),
         }
-        index = if index + 1 < walks.len() { index + 1 } else { 0 };
+        index = if index + 1 < walks.len() {
+            index + 1
+        } else {
+            0
+        };
     }
-    require(order_count == store.orders.get_count(), "an order is in no list")
+    require(
+        order_count == store.orders.get_count(),
+        "an order is in no list",
+    )
 }
 
 fn index_orders(store: &mut Store) -> Result<(), DecodeError> {
     store.order_index = SlotIndex::with_capacity(store.orders.get_count());
     for slot in 0..store.orders.get_length() as Slot {
         if let Some(upcoming) = store.orders.get(slot + PREFETCH_DISTANCE as Slot) {
-            store.order_index.prefetch(store.hash_order(upcoming.owner, upcoming.client_order_id));
+            store
+                .order_index
+                .prefetch(store.hash_order(upcoming.owner, upcoming.client_order_id));
         }
-        let Order { owner, client_order_id, open_quantity, .. } = store.orders[slot];
+        let Order {
+            owner,
+            client_order_id,
+            open_quantity,
+            ..
+        } = store.orders[slot];
         if open_quantity > 0 {
-            require(store.find_order(owner, client_order_id).is_none(), "a client order id is repeated")?;
+            require(
+                store.find_order(owner, client_order_id).is_none(),
+                "a client order id is repeated",
+            )?;
             let hash = store.hash_order(owner, client_order_id);
             store.orders[slot].hash = hash;
             store.order_index.insert(hash, slot);

@@ -26,8 +26,11 @@ impl Spans {
         if self.0.is_empty() {
             return;
         }
-        if let Some((&key, quantity)) = self.0.range_mut((ladder, rank)..=(ladder, u64::MAX)).next() {
-            *quantity = quantity.checked_add_signed(change).expect("a span holds the quantity of its levels");
+        if let Some((&key, quantity)) = self.0.range_mut((ladder, rank)..=(ladder, u64::MAX)).next()
+        {
+            *quantity = quantity
+                .checked_add_signed(change)
+                .expect("a span holds the quantity of its levels");
             if *quantity == 0 {
                 self.0.remove(&key);
             }

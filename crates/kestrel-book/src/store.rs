@@ -48,7 +48,10 @@ pub struct Ends {
     pub last: Slot,
 }
 
-const NO_ENDS: Ends = Ends { first: NO_SLOT, last: NO_SLOT };
+const NO_ENDS: Ends = Ends {
+    first: NO_SLOT,
+    last: NO_SLOT,
+};
 
 /// Selects the queue of an order's level in [`Order::links`] and [`Order::containers`].
 pub const LEVEL_LIST: usize = 0;
@@ -79,8 +82,14 @@ impl Order {
         client_order_id: ClientOrderId(0),
         open_quantity: 0,
         cumulative_quantity: 0,
-        owner: Owner { client: ClientId(0), session: SessionId(0) },
-        links: [Links { previous: NO_SLOT, next: NO_SLOT }; 2],
+        owner: Owner {
+            client: ClientId(0),
+            session: SessionId(0),
+        },
+        links: [Links {
+            previous: NO_SLOT,
+            next: NO_SLOT,
+        }; 2],
         containers: [NO_SLOT; 2],
         hash: 0,
         is_post_only: false,
@@ -107,7 +116,11 @@ pub struct Level {
 
 impl Level {
     pub fn get_totals(&self) -> DepthLevel {
-        DepthLevel { price: self.key.price, quantity: self.quantity, order_count: self.order_count }
+        DepthLevel {
+            price: self.key.price,
+            quantity: self.quantity,
+            order_count: self.order_count,
+        }
     }
 }
 
@@ -170,13 +183,17 @@ pub struct Store {
 impl Store {
     #[inline]
     pub fn hash_order(&self, owner: Owner, client_order_id: ClientOrderId) -> u32 {
-        self.order_index.compute_hash(client_order_id.0, owner.to_word())
+        self.order_index
+            .compute_hash(client_order_id.0, owner.to_word())
     }
 
     #[inline]
     pub fn hash_level(&self, key: LevelKey) -> u32 {
         // The high bit of an ASCII symbol is free for the side.
-        self.level_index.compute_hash(key.price.0, u64::from_le_bytes(key.symbol.to_bytes()) | (key.side as u64) << 63)
+        self.level_index.compute_hash(
+            key.price.0,
+            u64::from_le_bytes(key.symbol.to_bytes()) | (key.side as u64) << 63,
+        )
     }
 
     #[inline]
@@ -186,35 +203,46 @@ impl Store {
 
     #[inline]
     pub fn hash_listing(&self, symbol: Symbol) -> u32 {
-        self.listing_index.compute_hash(u64::from_le_bytes(symbol.to_bytes()), 0)
+        self.listing_index
+            .compute_hash(u64::from_le_bytes(symbol.to_bytes()), 0)
     }
 
     #[inline]
     pub fn find_order(&self, owner: Owner, client_order_id: ClientOrderId) -> Option<Slot> {
-        self.order_index.find(self.hash_order(owner, client_order_id), |slot| {
-            let order = &self.orders[slot];
-            order.client_order_id == client_order_id && order.owner == owner
-        })
+        self.order_index
+            .find(self.hash_order(owner, client_order_id), |slot| {
+                let order = &self.orders[slot];
+                order.client_order_id == client_order_id && order.owner == owner
+            })
     }
 
     #[inline]
     pub fn find_level(&self, key: LevelKey) -> Option<Slot> {
-        self.level_index.find(self.hash_level(key), |slot| self.levels[slot].key == key)
+        self.level_index
+            .find(self.hash_level(key), |slot| self.levels[slot].key == key)
     }
 
     #[inline]
     pub fn find_session(&self, owner: Owner) -> Option<Slot> {
-        self.session_index.find(self.hash_session(owner), |slot| self.sessions[slot].owner == owner)
+        self.session_index.find(self.hash_session(owner), |slot| {
+            self.sessions[slot].owner == owner
+        })
     }
 
     #[inline]
     pub fn find_listing(&self, symbol: Symbol) -> Option<Slot> {
-        self.listing_index.find(self.hash_listing(symbol), |slot| self.listings[slot].symbol == symbol)
+        self.listing_index.find(self.hash_listing(symbol), |slot| {
+            self.listings[slot].symbol == symbol
+        })
     }
 
     #[inline(always)]
     pub fn find_or_add_account(&mut self, client: ClientId) -> Slot {
-        if self.accounts.get(self.recent_account as usize).is_none_or(|account| account.client != client) {
+        if self
+            .accounts
+            .get(self.recent_account as usize)
+            .is_none_or(|account| account.client != client)
+        {
             self.recent_account = self.look_up_or_add_account(client);
         }
         self.recent_account
@@ -222,17 +250,29 @@ impl Store {
 
     fn look_up_or_add_account(&mut self, client: ClientId) -> Slot {
         let hash = self.account_index.compute_hash(client.0.into(), 0);
-        self.account_index.find(hash, |slot| self.accounts[slot as usize].client == client).unwrap_or_else(|| {
-            let slot = self.accounts.len() as Slot;
-            self.accounts.push(Account { client, order_count: 0, limits: None, sessions: BTreeSet::new() });
-            self.account_index.insert(hash, slot);
-            slot
-        })
+        self.account_index
+            .find(hash, |slot| self.accounts[slot as usize].client == client)
+            .unwrap_or_else(|| {
+                let slot = self.accounts.len() as Slot;
+                self.accounts.push(Account {
+                    client,
+                    order_count: 0,
+                    limits: None,
+                    sessions: BTreeSet::new(),
+                });
+                self.account_index.insert(hash, slot);
+                slot
+            })
     }
 
     pub fn add_listing(&mut self, symbol: Symbol) -> Slot {
         let slot = self.listings.get_length() as Slot;
-        self.listings.push(Listing { symbol, is_halted: false, best: [NO_BEST; 2], ladders: Default::default() });
+        self.listings.push(Listing {
+            symbol,
+            is_halted: false,
+            best: [NO_BEST; 2],
+            ladders: Default::default(),
+        });
         self.listing_index.insert(self.hash_listing(symbol), slot);
         slot
     }
@@ -240,15 +280,30 @@ impl Store {
     /// Reverts the latest [`Self::add_listing`].
     pub fn remove_last_listing(&mut self) {
         let listing = self.listings.pop().expect("a listing was added");
-        self.listing_index.remove(self.hash_listing(listing.symbol), self.listings.get_length() as Slot);
+        self.listing_index.remove(
+            self.hash_listing(listing.symbol),
+            self.listings.get_length() as Slot,
+        );
     }
 
     /// Adds an empty level of a listed symbol.
     pub fn add_level(&mut self, key: LevelKey) -> Slot {
-        let listing = self.find_listing(key.symbol).expect("the level's symbol is listed");
-        let slot = self.levels.insert(Level { quantity: 0, key, listing, order_count: 0, queue: NO_ENDS });
+        let listing = self
+            .find_listing(key.symbol)
+            .expect("the level's symbol is listed");
+        let slot = self.levels.insert(Level {
+            quantity: 0,
+            key,
+            listing,
+            order_count: 0,
+            queue: NO_ENDS,
+        });
         self.level_index.insert(self.hash_level(key), slot);
-        let (listing, side, rank) = (&mut self.listings[listing], key.side as usize, compute_rank(key.side, key.price));
+        let (listing, side, rank) = (
+            &mut self.listings[listing],
+            key.side as usize,
+            compute_rank(key.side, key.price),
+        );
         listing.ladders[side].insert(rank, slot);
         listing.best[side] = listing.best[side].min((rank, slot));
         slot
@@ -261,15 +316,23 @@ impl Store {
         let (listing, side) = (&mut self.listings[listing], key.side as usize);
         listing.ladders[side].remove(&compute_rank(key.side, key.price));
         if listing.best[side].1 == slot {
-            listing.best[side] = listing.ladders[side].first_key_value().map_or(NO_BEST, |(&rank, &slot)| (rank, slot));
+            listing.best[side] = listing.ladders[side]
+                .first_key_value()
+                .map_or(NO_BEST, |(&rank, &slot)| (rank, slot));
         }
     }
 
     /// Adds a session without orders.
     pub fn add_session(&mut self, owner: Owner) -> Slot {
         let account = self.find_or_add_account(owner.client);
-        self.accounts[account as usize].sessions.insert(owner.session);
-        let slot = self.sessions.insert(Session { owner, account, orders: NO_ENDS });
+        self.accounts[account as usize]
+            .sessions
+            .insert(owner.session);
+        let slot = self.sessions.insert(Session {
+            owner,
+            account,
+            orders: NO_ENDS,
+        });
         self.session_index.insert(self.hash_session(owner), slot);
         slot
     }
@@ -278,20 +341,34 @@ impl Store {
         let Session { owner, account, .. } = self.sessions[slot];
         self.sessions.release(slot);
         self.session_index.remove(self.hash_session(owner), slot);
-        self.accounts[account as usize].sessions.remove(&owner.session);
+        self.accounts[account as usize]
+            .sessions
+            .remove(&owner.session);
     }
 
     /// Inserts `order` before the `next` of each of its links, or at the end of a list where that is [`NO_SLOT`].
     #[inline]
     pub fn insert_order(&mut self, mut order: Order, key: LevelKey) -> Slot {
         let level = self.find_level(key).unwrap_or_else(|| self.add_level(key));
-        let session = self.find_session(order.owner).unwrap_or_else(|| self.add_session(order.owner));
+        let session = self
+            .find_session(order.owner)
+            .unwrap_or_else(|| self.add_session(order.owner));
         order.containers = [level, session];
         order.hash = self.hash_order(order.owner, order.client_order_id);
         let slot = self.orders.insert(order);
         self.order_index.insert(order.hash, slot);
-        link_order(&mut self.orders, LEVEL_LIST, &mut self.levels[level].queue, slot);
-        link_order(&mut self.orders, SESSION_LIST, &mut self.sessions[session].orders, slot);
+        link_order(
+            &mut self.orders,
+            LEVEL_LIST,
+            &mut self.levels[level].queue,
+            slot,
+        );
+        link_order(
+            &mut self.orders,
+            SESSION_LIST,
+            &mut self.sessions[session].orders,
+            slot,
+        );
         self.levels[level].order_count += 1;
         self.accounts[self.sessions[session].account as usize].order_count += 1;
         self.add_level_quantity(level, order.open_quantity.into());
@@ -306,8 +383,18 @@ impl Store {
         self.orders[slot].open_quantity = 0;
         self.orders.release(slot);
         self.order_index.remove(order.hash, slot);
-        unlink_order(&mut self.orders, LEVEL_LIST, &mut self.levels[level].queue, order.links[LEVEL_LIST]);
-        unlink_order(&mut self.orders, SESSION_LIST, &mut self.sessions[session].orders, order.links[SESSION_LIST]);
+        unlink_order(
+            &mut self.orders,
+            LEVEL_LIST,
+            &mut self.levels[level].queue,
+            order.links[LEVEL_LIST],
+        );
+        unlink_order(
+            &mut self.orders,
+            SESSION_LIST,
+            &mut self.sessions[session].orders,
+            order.links[SESSION_LIST],
+        );
         self.levels[level].order_count -= 1;
         self.accounts[self.sessions[session].account as usize].order_count -= 1;
         self.add_level_quantity(level, -i128::from(order.open_quantity));
@@ -321,7 +408,13 @@ impl Store {
 
     /// Changes an order without moving it in its lists. `open_quantity` must be above 0.
     #[inline]
-    pub fn update_order(&mut self, slot: Slot, id: ClientOrderId, open_quantity: u64, cumulative_quantity: u64) {
+    pub fn update_order(
+        &mut self,
+        slot: Slot,
+        id: ClientOrderId,
+        open_quantity: u64,
+        cumulative_quantity: u64,
+    ) {
         let previous = self.orders[slot];
         let mut hash = previous.hash;
         if id != previous.client_order_id {
@@ -329,7 +422,13 @@ impl Store {
             self.order_index.remove(previous.hash, slot);
             self.order_index.insert(hash, slot);
         }
-        self.orders[slot] = Order { client_order_id: id, open_quantity, cumulative_quantity, hash, ..previous };
+        self.orders[slot] = Order {
+            client_order_id: id,
+            open_quantity,
+            cumulative_quantity,
+            hash,
+            ..previous
+        };
         let change = i128::from(open_quantity) - i128::from(previous.open_quantity);
         self.add_level_quantity(previous.containers[LEVEL_LIST], change);
     }
@@ -337,28 +436,47 @@ impl Store {
     #[inline(always)]
     fn add_level_quantity(&mut self, slot: Slot, change: i128) {
         let level = &mut self.levels[slot];
-        level.quantity = level.quantity.checked_add_signed(change).expect("a level holds the quantity of its orders");
+        level.quantity = level
+            .quantity
+            .checked_add_signed(change)
+            .expect("a level holds the quantity of its orders");
         let LevelKey { side, price, .. } = level.key;
-        self.spans.add_quantity((level.listing, side), compute_rank(side, price), change);
+        self.spans
+            .add_quantity((level.listing, side), compute_rank(side, price), change);
     }
 
     /// Iterates from `first` to the end of one of its lists.
     pub fn iter_list(&self, list: usize, first: Slot) -> impl Iterator<Item = &Order> {
-        std::iter::successors(self.orders.get(first), move |order| self.orders.get(order.links[list].next))
+        std::iter::successors(self.orders.get(first), move |order| {
+            self.orders.get(order.links[list].next)
+        })
     }
 }
 
 #[inline(always)]
 fn link_order(orders: &mut SegmentedArray<Order>, list: usize, ends: &mut Ends, slot: Slot) {
     let next = orders[slot].links[list].next;
-    let backward_link = orders.get_mut(next).map_or(&mut ends.last, |order| &mut order.links[list].previous);
+    let backward_link = orders
+        .get_mut(next)
+        .map_or(&mut ends.last, |order| &mut order.links[list].previous);
     let previous = std::mem::replace(backward_link, slot);
-    *orders.get_mut(previous).map_or(&mut ends.first, |order| &mut order.links[list].next) = slot;
+    *orders
+        .get_mut(previous)
+        .map_or(&mut ends.first, |order| &mut order.links[list].next) = slot;
     orders[slot].links[list].previous = previous;
 }
 
 #[inline(always)]
-fn unlink_order(orders: &mut SegmentedArray<Order>, list: usize, ends: &mut Ends, Links { previous, next }: Links) {
-    *orders.get_mut(previous).map_or(&mut ends.first, |order| &mut order.links[list].next) = next;
-    *orders.get_mut(next).map_or(&mut ends.last, |order| &mut order.links[list].previous) = previous;
+fn unlink_order(
+    orders: &mut SegmentedArray<Order>,
+    list: usize,
+    ends: &mut Ends,
+    Links { previous, next }: Links,
+) {
+    *orders
+        .get_mut(previous)
+        .map_or(&mut ends.first, |order| &mut order.links[list].next) = next;
+    *orders
+        .get_mut(next)
+        .map_or(&mut ends.last, |order| &mut order.links[list].previous) = previous;
 }

@@ -50,14 +50,22 @@ impl UndoEntry {
                     open_quantity,
                     cumulative_quantity,
                     owner,
-                    links: successors.map(|next| Links { previous: next, next }),
+                    links: successors.map(|next| Links {
+                        previous: next,
+                        next,
+                    }),
                     is_post_only,
                     self_trade_prevention,
                     ..Order::UNLINKED
                 };
                 store.insert_order(order, key);
             }
-            Self::UpdateOrder { slot, client_order_id, open_quantity, cumulative_quantity } => {
+            Self::UpdateOrder {
+                slot,
+                client_order_id,
+                open_quantity,
+                cumulative_quantity,
+            } => {
                 store.update_order(slot, client_order_id, open_quantity, cumulative_quantity);
             }
             Self::RemoveListing => store.remove_last_listing(),
@@ -75,7 +83,10 @@ pub struct UndoLog {
 
 impl UndoLog {
     pub fn new(mode: Mode) -> Self {
-        Self { mode, entries: UndoQueue::default() }
+        Self {
+            mode,
+            entries: UndoQueue::default(),
+        }
     }
 
     #[inline(always)]
@@ -125,9 +136,25 @@ impl Book {
     }
 
     #[inline]
-    pub(crate) fn update_order(&mut self, slot: Slot, id: ClientOrderId, open: u64, cumulative: u64) {
-        let Order { client_order_id, open_quantity, cumulative_quantity, .. } = self.store.orders[slot];
-        self.undo_log.record(UndoEntry::UpdateOrder { slot, client_order_id, open_quantity, cumulative_quantity });
+    pub(crate) fn update_order(
+        &mut self,
+        slot: Slot,
+        id: ClientOrderId,
+        open: u64,
+        cumulative: u64,
+    ) {
+        let Order {
+            client_order_id,
+            open_quantity,
+            cumulative_quantity,
+            ..
+        } = self.store.orders[slot];
+        self.undo_log.record(UndoEntry::UpdateOrder {
+            slot,
+            client_order_id,
+            open_quantity,
+            cumulative_quantity,
+        });
         self.store.update_order(slot, id, open, cumulative);
     }
 
@@ -138,11 +165,13 @@ impl Book {
 
     pub(crate) fn set_halted(&mut self, listing: Slot, is_halted: bool) {
         let previous = std::mem::replace(&mut self.store.listings[listing].is_halted, is_halted);
-        self.undo_log.record(UndoEntry::SetHalted(listing, previous));
+        self.undo_log
+            .record(UndoEntry::SetHalted(listing, previous));
     }
 
     pub(crate) fn set_limits(&mut self, account: Slot, limits: ClientLimits) {
         let previous = self.store.accounts[account as usize].limits.replace(limits);
-        self.undo_log.record(UndoEntry::SetLimits(account, previous));
+        self.undo_log
+            .record(UndoEntry::SetLimits(account, previous));
     }
 }

@@ -17,7 +17,11 @@ pub struct ParseError {
 
 impl ParseError {
     fn new(name: &'static str, text: &str, expected: &'static str) -> Self {
-        Self { name, text: text.to_owned(), expected }
+        Self {
+            name,
+            text: text.to_owned(),
+            expected,
+        }
     }
 }
 
@@ -46,7 +50,9 @@ impl Symbol {
     }
 
     pub fn as_str(&self) -> &str {
-        std::str::from_utf8(&self.0).expect("a symbol is ASCII").trim_end_matches('\0')
+        std::str::from_utf8(&self.0)
+            .expect("a symbol is ASCII")
+            .trim_end_matches('\0')
     }
 }
 
@@ -58,7 +64,8 @@ impl FromStr for Symbol {
         if text.len() <= bytes.len() && !text.contains('\0') {
             bytes[..text.len()].copy_from_slice(text.as_bytes());
         }
-        Self::from_bytes(bytes).ok_or_else(|| ParseError::new("symbol", text, "1 to 8 printable ASCII characters"))
+        Self::from_bytes(bytes)
+            .ok_or_else(|| ParseError::new("symbol", text, "1 to 8 printable ASCII characters"))
     }
 }
 
@@ -77,7 +84,11 @@ impl fmt::Debug for Symbol {
 impl Serialize for Symbol {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() { self.as_str().serialize(serializer) } else { self.0.serialize(serializer) }
+        if serializer.is_human_readable() {
+            self.as_str().serialize(serializer)
+        } else {
+            self.0.serialize(serializer)
+        }
     }
 }
 
@@ -85,9 +96,12 @@ impl<'de> Deserialize<'de> for Symbol {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if deserializer.is_human_readable() {
-            return String::deserialize(deserializer)?.parse().map_err(D::Error::custom);
+            return String::deserialize(deserializer)?
+                .parse()
+                .map_err(D::Error::custom);
         }
-        Self::from_bytes(Deserialize::deserialize(deserializer)?).ok_or_else(|| D::Error::custom("invalid symbol"))
+        Self::from_bytes(Deserialize::deserialize(deserializer)?)
+            .ok_or_else(|| D::Error::custom("invalid symbol"))
     }
 }
 
@@ -109,11 +123,19 @@ impl Price {
 /// Parses an unsigned decimal into units of `10^-places`. Further places must be zeros.
 fn parse_decimal(text: &str, places: usize) -> Option<u64> {
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
-    if whole.is_empty() && fraction.is_empty() || fraction.bytes().skip(places).any(|digit| digit != b'0') {
+    if whole.is_empty() && fraction.is_empty()
+        || fraction.bytes().skip(places).any(|digit| digit != b'0')
+    {
         return None;
     }
-    let mut digits = whole.bytes().chain(fraction.bytes().chain(std::iter::repeat(b'0')).take(places));
-    digits.try_fold(0u64, |value, digit| value.checked_mul(10)?.checked_add(char::from(digit).to_digit(10)?.into()))
+    let mut digits = whole
+        .bytes()
+        .chain(fraction.bytes().chain(std::iter::repeat(b'0')).take(places));
+    digits.try_fold(0u64, |value, digit| {
+        value
+            .checked_mul(10)?
+            .checked_add(char::from(digit).to_digit(10)?.into())
+    })
 }
 
 impl FromStr for Price {
@@ -121,7 +143,9 @@ impl FromStr for Price {
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let expected = "a decimal with up to 4 places, from 0 to 1844674407370955.1615";
-        parse_decimal(text, 4).map(Self).ok_or_else(|| ParseError::new("price", text, expected))
+        parse_decimal(text, 4)
+            .map(Self)
+            .ok_or_else(|| ParseError::new("price", text, expected))
     }
 }
 
@@ -140,7 +164,11 @@ impl fmt::Display for Price {
 impl Serialize for Price {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() { serializer.collect_str(self) } else { self.0.serialize(serializer) }
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            self.0.serialize(serializer)
+        }
     }
 }
 
@@ -148,7 +176,9 @@ impl<'de> Deserialize<'de> for Price {
     #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if deserializer.is_human_readable() {
-            return String::deserialize(deserializer)?.parse().map_err(D::Error::custom);
+            return String::deserialize(deserializer)?
+                .parse()
+                .map_err(D::Error::custom);
         }
         u64::deserialize(deserializer).map(Self)
     }

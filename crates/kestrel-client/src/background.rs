@@ -49,7 +49,13 @@ pub struct Mailbox {
 
 impl Mailbox {
     pub fn new(waker: Waker, backlog_max: usize) -> Self {
-        Self { queue: Mutex::default(), waker, backlog: 0.into(), backlog_max, attached_count: 0.into() }
+        Self {
+            queue: Mutex::default(),
+            waker,
+            backlog: 0.into(),
+            backlog_max,
+            attached_count: 0.into(),
+        }
     }
 
     fn lock_queue(&self) -> MutexGuard<'_, Queue> {
@@ -71,7 +77,8 @@ impl Mailbox {
             return false;
         }
         // An acknowledgement is urgent only if a request could be waiting for it.
-        let is_urgent = !matches!(task, Task::Acknowledge(..)) || self.backlog.load(Ordering::Relaxed) > 0;
+        let is_urgent =
+            !matches!(task, Task::Acknowledge(..)) || self.backlog.load(Ordering::Relaxed) > 0;
         queue.tasks.push(task);
         if is_urgent {
             self.wake(queue);
@@ -100,7 +107,9 @@ impl Mailbox {
             return Err(SubmitError::OperationTooLong(range.len()).into());
         }
         self.backlog.fetch_add(1, Ordering::Relaxed);
-        queue.tasks.push(Task::Submit(session.clone(), range, options));
+        queue
+            .tasks
+            .push(Task::Submit(session.clone(), range, options));
         self.wake(queue);
         Ok(())
     }
@@ -125,18 +134,33 @@ struct Dispatcher {
 impl Dispatcher {
     fn handle_event(&mut self, event: Event<'_>) {
         match event {
-            Event::Recovered { session, number, outcome } => {
-                self.recovered.entry(session).or_default().push(Response::from_outcome(number, outcome));
+            Event::Recovered {
+                session,
+                number,
+                outcome,
+            } => {
+                self.recovered
+                    .entry(session)
+                    .or_default()
+                    .push(Response::from_outcome(number, outcome));
             }
-            Event::Opened { session, next_number, .. } => {
+            Event::Opened {
+                session,
+                next_number,
+                ..
+            } => {
                 self.sessions[&session].lock_results().start_at(next_number);
-                self.sessions[&session].finish_opening(Ok(self.recovered.remove(&session).unwrap_or_default()));
+                self.sessions[&session]
+                    .finish_opening(Ok(self.recovered.remove(&session).unwrap_or_default()));
             }
             Event::Completed(completion) => {
                 self.mailbox.backlog.fetch_sub(1, Ordering::Relaxed);
                 let (path, receipt) = (Some(completion.path), completion.receipt);
-                let response =
-                    Response { path, receipt, ..Response::from_outcome(completion.number, completion.outcome) };
+                let response = Response {
+                    path,
+                    receipt,
+                    ..Response::from_outcome(completion.number, completion.outcome)
+                };
                 let session = &self.sessions[&completion.session];
                 let mut results = session.lock_results();
                 let waker = results.complete(response);
@@ -148,7 +172,12 @@ impl Dispatcher {
                 drop(results);
                 waker.into_iter().for_each(std::task::Waker::wake);
             }
-            Event::Abandoned { session, number, was_sent, .. } => {
+            Event::Abandoned {
+                session,
+                number,
+                was_sent,
+                ..
+            } => {
                 self.mailbox.backlog.fetch_sub(1, Ordering::Relaxed);
                 if was_sent {
                     self.sessions[&session].lock_results().sent_through = number.0;
@@ -156,7 +185,9 @@ impl Dispatcher {
             }
             Event::SessionFailed { session, error } => {
                 self.recovered.remove(&session);
-                self.sessions.remove(&session).inspect(|session| session.end(Ending::Failed(error)));
+                self.sessions
+                    .remove(&session)
+                    .inspect(|session| session.end(Ending::Failed(error)));
             }
             Event::Stream { replica, payload } => self.stream_subscribers.retain(|subscriber| {
                 _ = subscriber.try_send((replica, payload.clone()));
@@ -167,7 +198,9 @@ impl Dispatcher {
 
     /// Returns whether `session` has not been replaced by a later open of its id.
     fn is_current(&self, session: &Arc<SharedSession>) -> bool {
-        self.sessions.get(&session.id).is_some_and(|current| Arc::ptr_eq(current, session))
+        self.sessions
+            .get(&session.id)
+            .is_some_and(|current| Arc::ptr_eq(current, session))
     }
 
     fn run_task(&mut self, task: Task, operations: &[u8], driver: &mut Driver) {
@@ -179,15 +212,27 @@ impl Dispatcher {
                 self.sessions.insert(session.id, session);
             }
             Task::Submit(session, range, options) if self.is_current(&session) => {
-                let command = Command { operation: &operations[range], token: 0, options };
-                client.submit(session.id, command).expect("the session is open and the mailbox checked the limits");
+                let command = Command {
+                    operation: &operations[range],
+                    token: 0,
+                    options,
+                };
+                client
+                    .submit(session.id, command)
+                    .expect("the session is open and the mailbox checked the limits");
             }
             Task::Submit(..) => _ = self.mailbox.backlog.fetch_sub(1, Ordering::Relaxed),
-            Task::Void(session, number) if self.is_current(&session) => client.void(session.id, number),
-            Task::Acknowledge(session, through) if self.is_current(&session) => client.acknowledge(session.id, through),
+            Task::Void(session, number) if self.is_current(&session) => {
+                client.void(session.id, number)
+            }
+            Task::Acknowledge(session, through) if self.is_current(&session) => {
+                client.acknowledge(session.id, through)
+            }
             Task::Void(..) | Task::Acknowledge(..) => {}
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
-            Task::SendStreamRequest(replica, request) => driver.send_stream_request(0, replica, request),
+            Task::SendStreamRequest(replica, request) => {
+                driver.send_stream_request(0, replica, request)
+            }
         }
     }
 }
@@ -212,7 +257,9 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         for (session, through) in dispatcher.acknowledgements.drain(..) {
             driver.get_client(0).acknowledge(session, through);
         }
-        tasks.drain(..).for_each(|task| dispatcher.run_task(task, &operations, &mut driver));
+        tasks
+            .drain(..)
+            .for_each(|task| dispatcher.run_task(task, &operations, &mut driver));
         operations.clear();
         if is_closed {
             break;
@@ -221,7 +268,10 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
             tracing::error!(%error, "the client's event loop failed");
             mailbox.close();
         }
-        mailbox.attached_count.store(driver.get_attached_replicas(0).get_count(), Ordering::Relaxed);
+        mailbox.attached_count.store(
+            driver.get_attached_replicas(0).get_count(),
+            Ordering::Relaxed,
+        );
     }
     for session in dispatcher.sessions.values() {
         session.lock_results().sent_through = u64::MAX;

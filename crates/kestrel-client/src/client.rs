@@ -30,7 +30,10 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         // Twice the time that a restart of all replicas may take.
-        Self { request_timeout: Duration::from_secs(10), tuning: Tuning::default() }
+        Self {
+            request_timeout: Duration::from_secs(10),
+            tuning: Tuning::default(),
+        }
     }
 }
 
@@ -56,32 +59,62 @@ pub struct Client(Arc<Handle>);
 
 impl Client {
     /// Starts the background thread, which connects and reconnects by itself. Only resolving host names blocks.
-    pub fn connect(endpoints: Endpoints, id: ClientId, key: Arc<dyn Signer>, options: Options) -> io::Result<Self> {
+    pub fn connect(
+        endpoints: Endpoints,
+        id: ClientId,
+        key: Arc<dyn Signer>,
+        options: Options,
+    ) -> io::Result<Self> {
         let cluster = endpoints.cluster.clone();
         let mut driver = Driver::new(endpoints)?;
         // The mailbox enforces the backlog limit, because a submission must be refused before it gets a number.
-        driver.add_client(id, key, Tuning { backlog_max: usize::MAX, ..options.tuning });
+        driver.add_client(
+            id,
+            key,
+            Tuning {
+                backlog_max: usize::MAX,
+                ..options.tuning
+            },
+        );
         let mailbox = Arc::new(Mailbox::new(driver.get_waker(), options.tuning.backlog_max));
         let (sender, is_running) = watch::channel(());
         let thread_mailbox = mailbox.clone();
         let builder = std::thread::Builder::new().name("kestrel-client".into());
         builder.spawn(move || run_background(driver, thread_mailbox, sender))?;
-        Ok(Self(Arc::new(Handle { id, cluster, options, mailbox, sessions: Mutex::default(), is_running })))
+        Ok(Self(Arc::new(Handle {
+            id,
+            cluster,
+            options,
+            mailbox,
+            sessions: Mutex::default(),
+            is_running,
+        })))
     }
 
     /// Opens a session, or resumes it and shuts out the process that used it before. See [`Session::get_recovered`].
     /// If this client already has the session open, it returns another handle, and ignores `acknowledgement`.
-    pub async fn open_session(&self, id: SessionId, acknowledgement: Acknowledgement) -> Result<Session, Error> {
+    pub async fn open_session(
+        &self,
+        id: SessionId,
+        acknowledgement: Acknowledgement,
+    ) -> Result<Session, Error> {
         let shared = self.find_or_open(id, acknowledgement);
         let opened = shared.opened.notified();
         let timeout = self.0.options.request_timeout;
         if shared.recovered.get().is_none() {
             _ = tokio::time::timeout(timeout, opened).await;
         }
-        let session = Session { client: self.clone(), shared: shared.clone() };
+        let session = Session {
+            client: self.clone(),
+            shared: shared.clone(),
+        };
         let recovered = shared.recovered.get().ok_or_else(|| {
             let attached_count = self.0.mailbox.attached_count.load(Ordering::Relaxed);
-            NotSent::OpenTimeout { timeout, attached_count, replica_count: self.0.cluster.get_replica_count() }
+            NotSent::OpenTimeout {
+                timeout,
+                attached_count,
+                replica_count: self.0.cluster.get_replica_count(),
+            }
         })?;
         if let Some(last) = recovered.as_ref().map_err(Error::clone)?.last()
             && shared.acknowledgement == Acknowledgement::OnDelivery
@@ -92,8 +125,15 @@ impl Client {
     }
 
     fn find_or_open(&self, id: SessionId, acknowledgement: Acknowledgement) -> Arc<SharedSession> {
-        let mut sessions = self.0.sessions.lock().expect("no holder of the lock panics");
-        if let Some(session) = sessions.get(&id).filter(|session| session.lock_results().ending.is_none()) {
+        let mut sessions = self
+            .0
+            .sessions
+            .lock()
+            .expect("no holder of the lock panics");
+        if let Some(session) = sessions
+            .get(&id)
+            .filter(|session| session.lock_results().ending.is_none())
+        {
             return session.clone();
         }
         let session = Arc::new(SharedSession::new(id, acknowledgement));
@@ -131,8 +171,13 @@ impl Client {
 
     /// Sends an encoded request to the event streams of `replica`. It is dropped if the link is down.
     pub fn send_stream_request(&self, replica: ReplicaId, request: Bytes) {
-        assert!(replica.to_index() < self.0.cluster.get_replica_count(), "replica {replica} is not in the cluster");
-        self.0.mailbox.queue_task(Task::SendStreamRequest(replica, request));
+        assert!(
+            replica.to_index() < self.0.cluster.get_replica_count(),
+            "replica {replica} is not in the cluster"
+        );
+        self.0
+            .mailbox
+            .queue_task(Task::SendStreamRequest(replica, request));
     }
 
     pub(crate) fn get_mailbox(&self) -> &Mailbox {

@@ -78,7 +78,12 @@ pub struct Connection {
 
 impl Connection {
     /// `first_token` is a multiple of [`TOKENS_PER_CONNECTION`].
-    pub fn new(client: Client, endpoints: &ResolvedEndpoints, first_token: usize, now: Instant) -> Self {
+    pub fn new(
+        client: Client,
+        endpoints: &ResolvedEndpoints,
+        first_token: usize,
+        now: Instant,
+    ) -> Self {
         let home_relay = (client.get_id().0 as usize).checked_rem(endpoints.relays.len());
         Self {
             client,
@@ -105,16 +110,30 @@ impl Connection {
     }
 
     /// Reads the input, sends what is due, and returns when it must be called again without an event.
-    pub fn service(&mut self, context: &mut Context<'_>, handle_event: &mut dyn FnMut(Event<'_>)) -> Option<Instant> {
+    pub fn service(
+        &mut self,
+        context: &mut Context<'_>,
+        handle_event: &mut dyn FnMut(Event<'_>),
+    ) -> Option<Instant> {
         let (now, clock) = (context.now, context.now - context.start_time);
         self.route.connect(context.registry, now);
         for link_index in 0..self.route.get_link_count() {
             for _ in 0..FRAMES_PER_ROUND_MAX {
-                let Some(input) = self.route.receive(link_index, now) else { break };
+                let Some(input) = self.route.receive(link_index, now) else {
+                    break;
+                };
                 self.report_links(clock);
-                let Input::Message(replica, message, mac) = input else { continue };
-                let mut effects = Effects { route: &mut self.route, buffer: context.buffer, handle_event };
-                if let Err(InvalidMac(replica)) = self.client.handle_message(clock, replica, message, mac, &mut effects)
+                let Input::Message(replica, message, mac) = input else {
+                    continue;
+                };
+                let mut effects = Effects {
+                    route: &mut self.route,
+                    buffer: context.buffer,
+                    handle_event,
+                };
+                if let Err(InvalidMac(replica)) =
+                    self.client
+                        .handle_message(clock, replica, message, mac, &mut effects)
                 {
                     self.route.distrust(replica);
                 }
@@ -125,7 +144,11 @@ impl Connection {
         }
         self.route.attach(&self.client, now);
         let is_refused = self.is_refused(context);
-        let mut effects = Effects { route: &mut self.route, buffer: context.buffer, handle_event };
+        let mut effects = Effects {
+            route: &mut self.route,
+            buffer: context.buffer,
+            handle_event,
+        };
         if is_refused {
             self.client.handle_attach_refusal(&mut effects);
         }
@@ -137,20 +160,39 @@ impl Connection {
 
     fn get_deadline(&mut self, context: &Context<'_>) -> Option<Instant> {
         let failover_deadline = match &mut self.candidate {
-            Some((candidate, deadline)) => {
-                Some(candidate.get_deadline(context.now).unwrap_or(*deadline).min(*deadline))
-            }
+            Some((candidate, deadline)) => Some(
+                candidate
+                    .get_deadline(context.now)
+                    .unwrap_or(*deadline)
+                    .min(*deadline),
+            ),
             None => self.return_time,
         };
-        let client_deadline = self.client.get_next_deadline().map(|deadline| context.start_time + deadline);
-        [client_deadline, self.route.get_deadline(context.now), failover_deadline].into_iter().flatten().min()
+        let client_deadline = self
+            .client
+            .get_next_deadline()
+            .map(|deadline| context.start_time + deadline);
+        [
+            client_deadline,
+            self.route.get_deadline(context.now),
+            failover_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn report_links(&mut self, clock: Duration) {
         let attached = self.route.attached;
         if attached != self.reported {
-            self.reported.subtract(attached).iter().for_each(|it| self.client.handle_link_change(clock, it, false));
-            attached.subtract(self.reported).iter().for_each(|it| self.client.handle_link_change(clock, it, true));
+            self.reported
+                .subtract(attached)
+                .iter()
+                .for_each(|it| self.client.handle_link_change(clock, it, false));
+            attached
+                .subtract(self.reported)
+                .iter()
+                .for_each(|it| self.client.handle_link_change(clock, it, true));
             self.reported = attached;
         }
     }
@@ -158,7 +200,10 @@ impl Connection {
     /// Returns whether a quorum keeps refusing the attach on links that authenticate them, so not through a relay.
     fn is_refused(&mut self, context: &Context<'_>) -> bool {
         let candidate = self.candidate.as_ref().map(|(candidate, _)| candidate);
-        let direct = [Some(&self.route), candidate].into_iter().flatten().find(|route| route.relay.is_none());
+        let direct = [Some(&self.route), candidate]
+            .into_iter()
+            .flatten()
+            .find(|route| route.relay.is_none());
         let quorum_size = context.endpoints.cluster.get_quorum_size();
         if direct.is_none_or(|route| route.refused.get_count() < quorum_size) {
             self.refused_since = None;
@@ -171,7 +216,8 @@ impl Connection {
         let now = context.now;
         let probe_count = self.client.get_unanswered_probe_count();
         self.earlier_probe_count = self.earlier_probe_count.min(probe_count);
-        let is_unusable = self.route.has_failed || probe_count >= self.earlier_probe_count + STALL_PROBE_COUNT;
+        let is_unusable =
+            self.route.has_failed || probe_count >= self.earlier_probe_count + STALL_PROBE_COUNT;
         if let Some((candidate, deadline)) = &self.candidate
             && (candidate.has_failed || *deadline <= now)
         {
@@ -179,17 +225,29 @@ impl Connection {
             self.candidate = None;
             self.schedule_return(now);
             if is_unusable {
-                self.dial_candidate(self.choose_successor(failed_relay, context.endpoints), context);
+                self.dial_candidate(
+                    self.choose_successor(failed_relay, context.endpoints),
+                    context,
+                );
             }
         } else if self.candidate.is_none() && is_unusable {
-            self.dial_candidate(self.choose_successor(self.route.relay, context.endpoints), context);
-        } else if self.candidate.is_none() && self.return_time.take_if(|time| *time <= now).is_some() {
+            self.dial_candidate(
+                self.choose_successor(self.route.relay, context.endpoints),
+                context,
+            );
+        } else if self.candidate.is_none()
+            && self.return_time.take_if(|time| *time <= now).is_some()
+        {
             self.dial_candidate(self.home_relay, context);
         }
         self.service_candidate(context, handle_event);
     }
 
-    fn choose_successor(&self, relay: Option<usize>, endpoints: &ResolvedEndpoints) -> Option<usize> {
+    fn choose_successor(
+        &self,
+        relay: Option<usize>,
+        endpoints: &ResolvedEndpoints,
+    ) -> Option<usize> {
         let relay_count = endpoints.relays.len();
         match relay {
             None => self.home_relay,
@@ -201,24 +259,45 @@ impl Connection {
     }
 
     fn dial_candidate(&mut self, relay: Option<usize>, context: &Context<'_>) {
-        let route = Route::new(context.endpoints, relay, self.route_token ^ TOKENS_PER_ROUTE, context.now);
+        let route = Route::new(
+            context.endpoints,
+            relay,
+            self.route_token ^ TOKENS_PER_ROUTE,
+            context.now,
+        );
         self.candidate = Some((route, context.now + CANDIDATE_TIMEOUT));
     }
 
     fn schedule_return(&mut self, now: Instant) {
-        let delay = self.return_delay.mul_f64(rand::thread_rng().gen_range(0.5..1.5));
+        let delay = self
+            .return_delay
+            .mul_f64(rand::thread_rng().gen_range(0.5..1.5));
         self.return_time = (self.route.relay != self.home_relay).then_some(now + delay);
     }
 
-    fn service_candidate(&mut self, context: &mut Context<'_>, handle_event: &mut dyn FnMut(Event<'_>)) {
+    fn service_candidate(
+        &mut self,
+        context: &mut Context<'_>,
+        handle_event: &mut dyn FnMut(Event<'_>),
+    ) {
         let (now, clock) = (context.now, context.now - context.start_time);
-        let Some((candidate, _)) = &mut self.candidate else { return };
+        let Some((candidate, _)) = &mut self.candidate else {
+            return;
+        };
         candidate.connect(context.registry, now);
         for link_index in 0..candidate.get_link_count() {
-            for input in std::iter::from_fn(|| candidate.receive(link_index, now)).take(FRAMES_PER_ROUND_MAX) {
+            for input in
+                std::iter::from_fn(|| candidate.receive(link_index, now)).take(FRAMES_PER_ROUND_MAX)
+            {
                 if let Input::Message(replica, message, mac) = input {
-                    let mut effects = Effects { route: &mut self.route, buffer: context.buffer, handle_event };
-                    _ = self.client.handle_message(clock, replica, message, mac, &mut effects);
+                    let mut effects = Effects {
+                        route: &mut self.route,
+                        buffer: context.buffer,
+                        handle_event,
+                    };
+                    _ = self
+                        .client
+                        .handle_message(clock, replica, message, mac, &mut effects);
                 }
             }
         }
@@ -234,16 +313,23 @@ impl Connection {
     }
 
     fn switch_route(&mut self, now: Instant, clock: Duration) {
-        let Some((candidate, _)) = self.candidate.take() else { return };
+        let Some((candidate, _)) = self.candidate.take() else {
+            return;
+        };
         tracing::debug!(client = %self.client.get_id(), from = ?self.route.relay, to = ?candidate.relay, "changed relay");
         if self.route.relay == self.home_relay {
             let has_held = now > self.route_start_time + 4 * self.return_delay;
-            self.return_delay = if has_held { RETURN_DELAY_MIN } else { RETURN_DELAY_MAX.min(2 * self.return_delay) };
+            self.return_delay = if has_held {
+                RETURN_DELAY_MIN
+            } else {
+                RETURN_DELAY_MAX.min(2 * self.return_delay)
+            };
         }
         // What was sent on the old route may be lost, so the client must see every link go down.
         self.route.attached = ReplicaSet::default();
         self.report_links(clock);
-        (self.route, self.route_token, self.route_start_time) = (candidate, self.route_token ^ TOKENS_PER_ROUTE, now);
+        (self.route, self.route_token, self.route_start_time) =
+            (candidate, self.route_token ^ TOKENS_PER_ROUTE, now);
         self.earlier_probe_count = self.client.get_unanswered_probe_count();
         self.report_links(clock);
         self.schedule_return(now);

@@ -61,7 +61,10 @@ impl Driver {
         let poller = Poller::new(TIMER_TOKEN)?;
         Ok(Self {
             endpoints: endpoints.resolve()?,
-            waker: Waker(Arc::new(mio::Waker::new(poller.get_registry(), WAKER_TOKEN)?)),
+            waker: Waker(Arc::new(mio::Waker::new(
+                poller.get_registry(),
+                WAKER_TOKEN,
+            )?)),
             poller,
             events: Events::with_capacity(EVENTS_PER_ROUND_MAX),
             start_time: Instant::now(),
@@ -76,9 +79,24 @@ impl Driver {
     pub fn add_client(&mut self, id: ClientId, key: Arc<dyn Signer>, tuning: Tuning) -> usize {
         let index = self.slots.len();
         let cluster = self.endpoints.cluster.clone();
-        let client = Client::new(ClientOptions { cluster, id, key, seed: rand::random(), tuning });
-        let connection = Connection::new(client, &self.endpoints, index * TOKENS_PER_CONNECTION, Instant::now());
-        self.slots.push(Slot { connection, is_ready: false, deadline: None });
+        let client = Client::new(ClientOptions {
+            cluster,
+            id,
+            key,
+            seed: rand::random(),
+            tuning,
+        });
+        let connection = Connection::new(
+            client,
+            &self.endpoints,
+            index * TOKENS_PER_CONNECTION,
+            Instant::now(),
+        );
+        self.slots.push(Slot {
+            connection,
+            is_ready: false,
+            deadline: None,
+        });
         self.mark_ready(index);
         index
     }
@@ -106,14 +124,27 @@ impl Driver {
     /// Sends an encoded request to the event streams of `replica`. It is dropped if the link is down.
     pub fn send_stream_request(&mut self, index: usize, replica: ReplicaId, request: Bytes) {
         let connection = self.mark_ready(index);
-        let mac = connection.client.get_mac_key(replica).compute_mac(Domain::FromClient, &[&request]);
-        let message = ToReplica::Stream { client: connection.client.get_id(), request, mac };
-        connection.route.send_frame(ReplicaSet::from_replica(replica), &codec::encode(&message));
+        let mac = connection
+            .client
+            .get_mac_key(replica)
+            .compute_mac(Domain::FromClient, &[&request]);
+        let message = ToReplica::Stream {
+            client: connection.client.get_id(),
+            request,
+            mac,
+        };
+        connection
+            .route
+            .send_frame(ReplicaSet::from_replica(replica), &codec::encode(&message));
     }
 
     /// Sends what is due, waits up to `timeout` for input, and passes the resulting events to `handle_event` with their
     /// client's index. It may return earlier without an event.
-    pub fn poll(&mut self, timeout: Duration, mut handle_event: impl FnMut(usize, Event<'_>)) -> io::Result<()> {
+    pub fn poll(
+        &mut self,
+        timeout: Duration,
+        mut handle_event: impl FnMut(usize, Event<'_>),
+    ) -> io::Result<()> {
         let mut deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
         if self.service_ready(&mut handle_event) {
             deadline = self.start_time;
@@ -132,7 +163,10 @@ impl Driver {
             }
         }
         let now = Instant::now();
-        while let Some((_, index)) = self.get_next_deadline().filter(|(deadline, _)| *deadline <= now) {
+        while let Some((_, index)) = self
+            .get_next_deadline()
+            .filter(|(deadline, _)| *deadline <= now)
+        {
             self.slots[index].deadline = None;
             self.mark_ready(index);
         }
@@ -149,7 +183,9 @@ impl Driver {
             client.stop_implicit_acknowledgement();
             client.flush_acknowledgements();
         }
-        let is_busy = |slot: &Slot| !slot.connection.client.is_idle() && slot.connection.client.get_backlog() == 0;
+        let is_busy = |slot: &Slot| {
+            !slot.connection.client.is_idle() && slot.connection.client.get_backlog() == 0
+        };
         while self.slots.iter().any(is_busy)
             && let Some(remaining) = deadline.checked_duration_since(Instant::now())
             && self.poll(remaining, |_, _| {}).is_ok()
@@ -194,12 +230,17 @@ impl Driver {
             });
             if deadline != slot.deadline {
                 slot.deadline = deadline;
-                self.deadlines.extend(deadline.map(|deadline| Reverse((deadline, index))));
+                self.deadlines
+                    .extend(deadline.map(|deadline| Reverse((deadline, index))));
             }
         }
         // Obsolete entries leave the heap only from its top, so a distant deadline that recurs would accumulate.
         if self.deadlines.len() > 8 * self.slots.len() + 64 {
-            let current = self.slots.iter().enumerate().filter_map(|(index, it)| Some(Reverse((it.deadline?, index))));
+            let current = self
+                .slots
+                .iter()
+                .enumerate()
+                .filter_map(|(index, it)| Some(Reverse((it.deadline?, index))));
             self.deadlines = current.collect();
         }
         has_delivered

@@ -18,7 +18,10 @@ pub enum Error {
     Rejected(Rejection),
     /// The request may have executed, or may still execute. Submitting it again could execute it twice.
     #[error("the outcome of request {number} is unknown: {cause}")]
-    OutcomeUnknown { number: RequestNumber, cause: UnknownCause },
+    OutcomeUnknown {
+        number: RequestNumber,
+        cause: UnknownCause,
+    },
 }
 
 // `#[from]` would also make the reason the error's source, and a report of the chain would print it twice.
@@ -38,11 +41,19 @@ impl From<Rejection> for Error {
 pub enum NotSent {
     #[error(transparent)]
     Submit(#[from] SubmitError),
-    #[error("the session did not open within {timeout:?}; {attached_count} of {replica_count} replicas are connected")]
-    OpenTimeout { timeout: Duration, attached_count: usize, replica_count: usize },
+    #[error(
+        "the session did not open within {timeout:?}; {attached_count} of {replica_count} replicas are connected"
+    )]
+    OpenTimeout {
+        timeout: Duration,
+        attached_count: usize,
+        replica_count: usize,
+    },
     #[error(transparent)]
     SessionFailed(SessionError),
-    #[error("the unclaimed result of request {0} fills the session's window; call Session::take_unclaimed")]
+    #[error(
+        "the unclaimed result of request {0} fills the session's window; call Session::take_unclaimed"
+    )]
     UnclaimedResult(RequestNumber),
     #[error("the client is closed")]
     Closed,

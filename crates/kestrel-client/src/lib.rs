@@ -23,7 +23,8 @@ pub use driver::{Driver, Waker};
 pub use endpoints::Endpoints;
 pub use error::{Error, NotSent, Rejection, UnknownCause};
 pub use kestrel_protocol::client::{
-    Acknowledgement, Command, Completion, Event, Path, Receipt, RequestOptions, Statistics, SubmitError, Tuning,
+    Acknowledgement, Command, Completion, Event, Path, Receipt, RequestOptions, Statistics,
+    SubmitError, Tuning,
 };
 pub use kestrel_protocol::ids::{ClientId, RequestNumber, SessionId};
 pub use kestrel_protocol::stream::{Cursor, Start, StreamError, StreamEvent, Topic, Update};

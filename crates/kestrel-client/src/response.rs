@@ -32,7 +32,14 @@ impl Response {
             Outcome::Voided => (None, &[][..], Some(Rejection::Voided)),
             _ => unreachable!("only an outcome that consumes its request number is delivered"),
         };
-        Self { number, position, result: result.to_vec(), path: None, receipt: None, rejection }
+        Self {
+            number,
+            position,
+            result: result.to_vec(),
+            path: None,
+            receipt: None,
+            rejection,
+        }
     }
 
     /// Decodes the result as the type that belongs to the operation.
@@ -48,11 +55,16 @@ impl Response {
         match self.decode()? {
             OperationResult::Accepted(quantities) => Ok(quantities),
             OperationResult::Rejected(reason) => Err(Rejection::Book(reason).into()),
-            _ => Err(self.describe_unexpected(DecodeError::Invalid("not the result of an order, cancel or replace"))),
+            _ => Err(self.describe_unexpected(DecodeError::Invalid(
+                "not the result of an order, cancel or replace",
+            ))),
         }
     }
 
     fn describe_unexpected(&self, error: DecodeError) -> Error {
-        Error::OutcomeUnknown { number: self.number, cause: UnknownCause::UnexpectedResult(error) }
+        Error::OutcomeUnknown {
+            number: self.number,
+            cause: UnknownCause::UnexpectedResult(error),
+        }
     }
 }

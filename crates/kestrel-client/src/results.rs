@@ -54,7 +54,13 @@ pub struct SharedSession {
 
 impl SharedSession {
     pub fn new(id: SessionId, acknowledgement: Acknowledgement) -> Self {
-        Self { id, acknowledgement, recovered: OnceLock::new(), opened: Notify::new(), results: Mutex::default() }
+        Self {
+            id,
+            acknowledgement,
+            recovered: OnceLock::new(),
+            opened: Notify::new(),
+            results: Mutex::default(),
+        }
     }
 
     pub fn lock_results(&self) -> MutexGuard<'_, Results> {
@@ -70,7 +76,11 @@ impl SharedSession {
     pub fn end(&self, ending: Ending) {
         let mut results = self.lock_results();
         results.ending = Some(ending);
-        results.cells.iter_mut().filter_map(|cell| cell.waker.take()).for_each(Waker::wake);
+        results
+            .cells
+            .iter_mut()
+            .filter_map(|cell| cell.waker.take())
+            .for_each(Waker::wake);
         drop(results);
         self.finish_opening(Err(ending.to_open_error()));
     }
@@ -108,7 +118,8 @@ pub struct Results {
 impl Results {
     pub fn start_at(&mut self, next_number: RequestNumber) {
         self.released_through = next_number.0 - 1;
-        (self.completed_through, self.sent_through) = (self.released_through, self.released_through);
+        (self.completed_through, self.sent_through) =
+            (self.released_through, self.released_through);
     }
 
     pub fn get_next_number(&self) -> RequestNumber {
@@ -121,8 +132,13 @@ impl Results {
 
     /// Returns the oldest result if it is unclaimed and `session_window` requests follow it.
     pub fn find_blocking_result(&self, session_window: u32) -> Option<RequestNumber> {
-        let oldest = self.cells.front().filter(|cell| cell.claim == Claim::Unclaimed && cell.response.is_some());
-        oldest.filter(|_| self.cells.len() >= session_window as usize).map(|_| RequestNumber(self.released_through + 1))
+        let oldest = self
+            .cells
+            .front()
+            .filter(|cell| cell.claim == Claim::Unclaimed && cell.response.is_some());
+        oldest
+            .filter(|_| self.cells.len() >= session_window as usize)
+            .map(|_| RequestNumber(self.released_through + 1))
     }
 
     pub fn add_request(&mut self) {
@@ -130,7 +146,8 @@ impl Results {
     }
 
     fn get_cell(&mut self, number: RequestNumber) -> Option<&mut Cell> {
-        self.cells.get_mut(number.0.checked_sub(self.released_through + 1)? as usize)
+        self.cells
+            .get_mut(number.0.checked_sub(self.released_through + 1)? as usize)
     }
 
     /// Stores the next response, and returns the task that waits for it.
@@ -143,16 +160,30 @@ impl Results {
         waker
     }
 
-    pub fn poll_response(&mut self, number: RequestNumber, waker: &Waker) -> Poll<Result<Response, Error>> {
+    pub fn poll_response(
+        &mut self,
+        number: RequestNumber,
+        waker: &Waker,
+    ) -> Poll<Result<Response, Error>> {
         let (ending, was_sent) = (self.ending, number.0 <= self.sent_through);
-        let cell = self.get_cell(number).filter(|cell| cell.claim == Claim::Pending);
+        let cell = self
+            .get_cell(number)
+            .filter(|cell| cell.claim == Claim::Pending);
         let cell = cell.expect("a Pending is not polled after it has returned its response");
         if let Some(response) = cell.response.take() {
             self.set_claim(number, Claim::Released);
-            return Poll::Ready(response.rejection.map_or(Ok(response), |rejection| Err(rejection.into())));
+            return Poll::Ready(
+                response
+                    .rejection
+                    .map_or(Ok(response), |rejection| Err(rejection.into())),
+            );
         }
         if let Some(ending) = ending {
-            return Poll::Ready(Err(if was_sent { ending.to_unknown(number) } else { ending.to_not_sent() }));
+            return Poll::Ready(Err(if was_sent {
+                ending.to_unknown(number)
+            } else {
+                ending.to_not_sent()
+            }));
         }
         cell.waker = Some(waker.clone());
         Poll::Pending
@@ -160,15 +191,25 @@ impl Results {
 
     /// Changes the claim of a result that its `Pending` has not returned.
     pub fn set_claim(&mut self, number: RequestNumber, claim: Claim) {
-        if let Some(cell) = self.get_cell(number).filter(|cell| cell.claim == Claim::Pending) {
+        if let Some(cell) = self
+            .get_cell(number)
+            .filter(|cell| cell.claim == Claim::Pending)
+        {
             cell.claim = claim;
             self.remove_released();
         }
     }
 
     pub fn take_unclaimed(&mut self) -> Vec<Response> {
-        let unclaimed = self.cells.iter_mut().filter(|cell| cell.claim == Claim::Unclaimed);
-        let responses = unclaimed.filter_map(|cell| cell.response.take().inspect(|_| cell.claim = Claim::Released));
+        let unclaimed = self
+            .cells
+            .iter_mut()
+            .filter(|cell| cell.claim == Claim::Unclaimed);
+        let responses = unclaimed.filter_map(|cell| {
+            cell.response
+                .take()
+                .inspect(|_| cell.claim = Claim::Released)
+        });
         let responses = responses.collect();
         self.remove_released();
         responses
@@ -176,7 +217,10 @@ impl Results {
 
     fn remove_released(&mut self) {
         while self.released_through < self.completed_through
-            && self.cells.pop_front_if(|cell| cell.claim == Claim::Released).is_some()
+            && self
+                .cells
+                .pop_front_if(|cell| cell.claim == Claim::Released)
+                .is_some()
         {
             self.released_through += 1;
         }

@@ -19,7 +19,10 @@ pub const TOKENS_PER_ROUTE: usize = 32;
 const ATTACH_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What a link delivered.
-#[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every input is the large variant"
+)]
 pub enum Input {
     Message(ReplicaId, ToClient, Mac),
     /// The frame has changed at most the route's own state.
@@ -48,15 +51,32 @@ pub struct Route {
 
 impl Route {
     /// Creates a route whose links use the [`TOKENS_PER_ROUTE`] tokens from `first_token`.
-    pub fn new(endpoints: &ResolvedEndpoints, relay: Option<usize>, first_token: usize, now: Instant) -> Self {
+    pub fn new(
+        endpoints: &ResolvedEndpoints,
+        relay: Option<usize>,
+        first_token: usize,
+        now: Instant,
+    ) -> Self {
         let cluster = &endpoints.cluster;
         let dial_replica = |index: usize| {
-            let target = Target::Replica { key: cluster.genesis.members[index].replica_key };
-            Dialer::new(endpoints.replicas[index].clone(), target, cluster.id, Token(first_token + index))
+            let target = Target::Replica {
+                key: cluster.genesis.members[index].replica_key,
+            };
+            Dialer::new(
+                endpoints.replicas[index].clone(),
+                target,
+                cluster.id,
+                Token(first_token + index),
+            )
         };
         let dialers = match relay {
             Some(index) => {
-                vec![Dialer::new(endpoints.relays[index].clone(), Target::Relay, cluster.id, Token(first_token))]
+                vec![Dialer::new(
+                    endpoints.relays[index].clone(),
+                    Target::Relay,
+                    cluster.id,
+                    Token(first_token),
+                )]
             }
             None => (0..cluster.get_replica_count()).map(dial_replica).collect(),
         };
@@ -90,7 +110,11 @@ impl Route {
             Some(link) => link.has_input().then_some(now),
             None => dialer.get_deadline(),
         };
-        self.dialers.iter_mut().filter_map(get_link_deadline).chain(attach_deadline).min()
+        self.dialers
+            .iter_mut()
+            .filter_map(get_link_deadline)
+            .chain(attach_deadline)
+            .min()
     }
 
     /// Continues the connection attempts.
@@ -130,7 +154,10 @@ impl Route {
         for replica in std::mem::take(&mut self.unattached).iter() {
             if let Some(link_id) = self.link_ids[replica.to_index()] {
                 let mac = compute_attach_mac(client.get_mac_key(replica), &link_id);
-                let attach = ToReplica::Attach { client: client.get_id(), mac };
+                let attach = ToReplica::Attach {
+                    client: client.get_id(),
+                    mac,
+                };
                 self.send_frame(ReplicaSet::from_replica(replica), &codec::encode(&attach));
             }
         }
@@ -188,7 +215,9 @@ impl Route {
 
     /// Reads the next frame of a link, if there is one. A malformed frame closes the link.
     pub fn receive(&mut self, link_index: usize, now: Instant) -> Option<Input> {
-        let link = self.dialers[link_index].get_link().filter(|link| link.has_input())?;
+        let link = self.dialers[link_index]
+            .get_link()
+            .filter(|link| link.has_input())?;
         let frame = link.receive_frame().transpose()?;
         let sender = self.relay.is_none().then_some(ReplicaId(link_index as u16));
         match frame.and_then(|frame| decode_frame(frame, sender, self.link_ids.len())) {
@@ -228,12 +257,16 @@ fn decode_frame(
     let (replica, frame) = match relayed {
         FromRelay::Connected { replica, link_id } => (replica, Frame::LinkChange(Some(link_id))),
         FromRelay::Disconnected(replica) => (replica, Frame::LinkChange(None)),
-        FromRelay::Deliver { replica, frame } => {
-            (replica, Frame::Replica(codec::decode(frame).map_err(std::io::Error::other)?))
-        }
+        FromRelay::Deliver { replica, frame } => (
+            replica,
+            Frame::Replica(codec::decode(frame).map_err(std::io::Error::other)?),
+        ),
     };
     if replica.to_index() >= replica_count {
-        return Err(std::io::Error::other(format!("the relay named the unknown replica {replica}")).into());
+        return Err(std::io::Error::other(format!(
+            "the relay named the unknown replica {replica}"
+        ))
+        .into());
     }
     Ok((replica, frame))
 }

@@ -28,7 +28,11 @@ impl Session {
     /// Returns the results that an earlier process had not acknowledged, in order. Whatever it sent after the last of
     /// them has not executed and never will.
     pub fn get_recovered(&self) -> &[Response] {
-        self.shared.recovered.get().and_then(|result| result.as_deref().ok()).unwrap_or_default()
+        self.shared
+            .recovered
+            .get()
+            .and_then(|result| result.as_deref().ok())
+            .unwrap_or_default()
     }
 
     /// Returns the number that the next submitted request gets.
@@ -39,7 +43,9 @@ impl Session {
     /// Submits `operation` and waits up to `Options::request_timeout`. After a timeout the client keeps retrying, and
     /// the result goes to [`Self::take_unclaimed`].
     pub async fn execute(&self, operation: &impl Operation) -> Result<Response, Error> {
-        self.submit(operation)?.wait(self.client.get_options().request_timeout).await
+        self.submit(operation)?
+            .wait(self.client.get_options().request_timeout)
+            .await
     }
 
     /// Queues `operation`. A session's requests execute in the order of these calls.
@@ -47,31 +53,47 @@ impl Session {
         self.submit_with(operation, RequestOptions::default())
     }
 
-    pub fn submit_with<T: Operation>(&self, operation: &T, mut options: RequestOptions) -> Result<Pending, Error> {
+    pub fn submit_with<T: Operation>(
+        &self,
+        operation: &T,
+        mut options: RequestOptions,
+    ) -> Result<Pending, Error> {
         options.is_administrative |= T::IS_ADMINISTRATIVE;
         // The lock is held until the task is queued, so that the order of the queue is the order of the numbers.
         let mut results = self.shared.lock_results();
         if let Some(ending) = results.ending {
             return Err(ending.to_not_sent());
         }
-        if let Some(number) = results.find_blocking_result(self.client.get_cluster().get_limits().session_window) {
+        if let Some(number) =
+            results.find_blocking_result(self.client.get_cluster().get_limits().session_window)
+        {
             return Err(NotSent::UnclaimedResult(number).into());
         }
         let number = results.get_next_number();
-        self.client.get_mailbox().queue_submission(&self.shared, operation, options)?;
+        self.client
+            .get_mailbox()
+            .queue_submission(&self.shared, operation, options)?;
         results.add_request();
-        Ok(Pending { session: self.clone(), number, is_finished: false })
+        Ok(Pending {
+            session: self.clone(),
+            number,
+            is_finished: false,
+        })
     }
 
     /// Withdraws an unfinished request. It then completes as `Rejection::Voided`, or with its result if it has executed.
     pub fn void(&self, number: RequestNumber) {
-        self.client.get_mailbox().queue_task(Task::Void(self.shared.clone(), number));
+        self.client
+            .get_mailbox()
+            .queue_task(Task::Void(self.shared.clone(), number));
     }
 
     /// Lets the replicas discard the completed results up to `through`. An `Acknowledgement::Explicit` session stalls
     /// once `session_window` results are unacknowledged.
     pub fn acknowledge(&self, through: RequestNumber) {
-        self.client.get_mailbox().queue_task(Task::Acknowledge(self.shared.clone(), through));
+        self.client
+            .get_mailbox()
+            .queue_task(Task::Acknowledge(self.shared.clone(), through));
     }
 
     /// Returns the results that have arrived for requests whose [`Pending`] was dropped or whose [`Self::execute`]
@@ -109,8 +131,13 @@ impl Pending {
 
     /// Waits up to `timeout`. After `UnknownCause::Timeout` it may be called again.
     pub async fn wait(&mut self, timeout: Duration) -> Result<Response, Error> {
-        let error = Error::OutcomeUnknown { number: self.number, cause: UnknownCause::Timeout(timeout) };
-        tokio::time::timeout(timeout, self).await.unwrap_or(Err(error))
+        let error = Error::OutcomeUnknown {
+            number: self.number,
+            cause: UnknownCause::Timeout(timeout),
+        };
+        tokio::time::timeout(timeout, self)
+            .await
+            .unwrap_or(Err(error))
     }
 
     /// See [`Session::void`].
@@ -120,7 +147,8 @@ impl Pending {
 
     /// Gives up the result, so that it is acknowledged when it arrives.
     pub fn discard(self) {
-        self.session.update_results(|results| results.set_claim(self.number, Claim::Released));
+        self.session
+            .update_results(|results| results.set_claim(self.number, Claim::Released));
     }
 }
 
@@ -128,7 +156,9 @@ impl Future for Pending {
     type Output = Result<Response, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let output = self.session.update_results(|results| results.poll_response(self.number, context.waker()));
+        let output = self
+            .session
+            .update_results(|results| results.poll_response(self.number, context.waker()));
         self.is_finished = output.is_ready();
         output
     }
@@ -137,7 +167,10 @@ impl Future for Pending {
 impl Drop for Pending {
     fn drop(&mut self) {
         if !self.is_finished {
-            self.session.shared.lock_results().set_claim(self.number, Claim::Unclaimed);
+            self.session
+                .shared
+                .lock_results()
+                .set_claim(self.number, Claim::Unclaimed);
         }
     }
 }

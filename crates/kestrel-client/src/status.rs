@@ -21,16 +21,32 @@ pub fn query_status(endpoints: &Endpoints, timeout: Duration) -> Vec<io::Result<
         result => result.map_err(io::Error::other),
     };
     thread::scope(|scope| {
-        let threads: Vec<_> = endpoints.cluster.iter_replicas().map(|it| scope.spawn(move || query(it))).collect();
-        threads.into_iter().map(|thread| thread.join().expect("a status query does not panic")).collect()
+        let threads: Vec<_> = endpoints
+            .cluster
+            .iter_replicas()
+            .map(|it| scope.spawn(move || query(it)))
+            .collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a status query does not panic"))
+            .collect()
     })
 }
 
-fn query_replica(endpoints: &Endpoints, replica: ReplicaId, timeout: Duration) -> Result<ReplicaStatus, LinkError> {
+fn query_replica(
+    endpoints: &Endpoints,
+    replica: ReplicaId,
+    timeout: Duration,
+) -> Result<ReplicaStatus, LinkError> {
     let start_time = Instant::now();
-    let address =
-        endpoints.replicas.get(replica.to_index()).ok_or_else(|| io::Error::other("no address"))?.resolve()?;
-    let target = Target::Replica { key: endpoints.cluster.genesis.members[replica.to_index()].replica_key };
+    let address = endpoints
+        .replicas
+        .get(replica.to_index())
+        .ok_or_else(|| io::Error::other("no address"))?
+        .resolve()?;
+    let target = Target::Replica {
+        key: endpoints.cluster.genesis.members[replica.to_index()].replica_key,
+    };
     let mut dialer = Dialer::new(address, target, endpoints.cluster.id, Token(0));
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(4));
     loop {
@@ -46,12 +62,20 @@ fn query_replica(endpoints: &Endpoints, replica: ReplicaId, timeout: Duration) -
             if let Some(frame) = link.receive_frame()? {
                 return match codec::decode(frame) {
                     Ok(FromReplica::Status(status)) if status.id == replica => Ok(*status),
-                    _ => Err(io::Error::new(ErrorKind::InvalidData, "the answer is not this replica's status").into()),
+                    _ => Err(io::Error::new(
+                        ErrorKind::InvalidData,
+                        "the answer is not this replica's status",
+                    )
+                    .into()),
                 };
             }
         }
         let Some(remaining) = timeout.checked_sub(start_time.elapsed()) else {
-            return Err(io::Error::new(ErrorKind::TimedOut, format!("no answer within {timeout:?}")).into());
+            return Err(io::Error::new(
+                ErrorKind::TimedOut,
+                format!("no answer within {timeout:?}"),
+            )
+            .into());
         };
         match poll.poll(&mut events, Some(remaining)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),

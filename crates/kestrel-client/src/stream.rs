@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::stream::{Cursor, Start, StreamError, Subscriber, SubscriptionId, Topic, Update};
+use kestrel_protocol::stream::{
+    Cursor, Start, StreamError, Subscriber, SubscriptionId, Topic, Update,
+};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -22,9 +24,19 @@ impl Client {
     /// Subscribes to `topic`. With [`Start::Latest`], the stream includes the events of every request that is
     /// submitted after this returns. With [`Start::At`], it returns at once.
     pub async fn subscribe(&self, topic: Topic, start: Start) -> Result<EventStream, StreamError> {
-        let subscriber = Subscriber::new(self.get_cluster(), SubscriptionId(rand::random()), topic, start);
+        let subscriber = Subscriber::new(
+            self.get_cluster(),
+            SubscriptionId(rand::random()),
+            topic,
+            start,
+        );
         let frames = self.subscribe_stream_frames();
-        let mut stream = EventStream { client: self.clone(), subscriber, frames, start_time: Instant::now() };
+        let mut stream = EventStream {
+            client: self.clone(),
+            subscriber,
+            frames,
+            start_time: Instant::now(),
+        };
         let request_timeout = self.get_options().request_timeout;
         timeout(request_timeout, stream.wait_for_start())
             .await
@@ -50,7 +62,9 @@ impl EventStream {
 
     /// Returns the cursor after the events that have been returned.
     pub fn get_cursor(&self) -> Cursor {
-        self.subscriber.get_cursor().expect("subscribe waits for the start")
+        self.subscriber
+            .get_cursor()
+            .expect("subscribe waits for the start")
     }
 
     async fn wait_for_start(&mut self) -> Result<(), StreamError> {
@@ -64,23 +78,30 @@ impl EventStream {
 
     fn send_requests(&mut self) {
         let send = |replica, request| self.client.send_stream_request(replica, request);
-        self.subscriber.send_requests(self.start_time.elapsed(), send);
+        self.subscriber
+            .send_requests(self.start_time.elapsed(), send);
     }
 
     /// Waits for a frame or the subscriber's deadline, and handles the frames that have arrived.
     async fn receive_frames(&mut self) -> Result<(), StreamError> {
-        let (deadline, limit) = (self.start_time + self.subscriber.get_next_deadline(), self.frames.max_capacity());
+        let (deadline, limit) = (
+            self.start_time + self.subscriber.get_next_deadline(),
+            self.frames.max_capacity(),
+        );
         let mut frames = Vec::new();
         if timeout_at(deadline, self.frames.recv_many(&mut frames, limit)).await == Ok(0) {
             return Err(StreamError::Closed);
         }
-        frames.iter().for_each(|(replica, payload)| self.subscriber.handle_response(*replica, payload));
+        frames
+            .iter()
+            .for_each(|(replica, payload)| self.subscriber.handle_response(*replica, payload));
         Ok(())
     }
 }
 
 impl Drop for EventStream {
     fn drop(&mut self) {
-        self.subscriber.send_unsubscribe(|replica, request| self.client.send_stream_request(replica, request));
+        self.subscriber
+            .send_unsubscribe(|replica, request| self.client.send_stream_request(replica, request));
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use fixture::{Fixture, TIMEOUT, send_order};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, RejectReason, Side};
 use kestrel_client::{
-    Acknowledgement, Client, ClientId, Endpoints, Error, NotSent, Options, RawOperation, Rejection, RequestNumber,
-    RequestOptions, SessionId, SubmitError, Tuning, UnknownCause, query_status,
+    Acknowledgement, Client, ClientId, Endpoints, Error, NotSent, Options, RawOperation, Rejection,
+    RequestNumber, RequestOptions, SessionId, SubmitError, Tuning, UnknownCause, query_status,
 };
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::Timestamp;
@@ -19,23 +19,45 @@ use kestrel_protocol::request::SessionError;
 
 fn create_order(id: u64) -> Operation {
     let price = Some("100".parse().unwrap());
-    Operation::New(NewOrder::new(ClientOrderId(id), "ACME".parse().unwrap(), Side::Buy, price, Quantity(1)))
+    Operation::New(NewOrder::new(
+        ClientOrderId(id),
+        "ACME".parse().unwrap(),
+        Side::Buy,
+        price,
+        Quantity(1),
+    ))
 }
 
 fn connect(fixture: &Fixture, options: Options) -> Client {
-    let key = Arc::new(fixture.directory.load_client_key(&fixture.config, ClientId(0)).unwrap());
-    Client::connect(Endpoints::from_config(&fixture.config), ClientId(0), key, options).unwrap()
+    let key = Arc::new(
+        fixture
+            .directory
+            .load_client_key(&fixture.config, ClientId(0))
+            .unwrap(),
+    );
+    Client::connect(
+        Endpoints::from_config(&fixture.config),
+        ClientId(0),
+        key,
+        options,
+    )
+    .unwrap()
 }
 
 #[tokio::test]
 async fn pipelined_requests_beyond_the_session_window_execute_in_order() {
     let fixture = Fixture::start(|_| {});
     let (_client, session) = fixture.open_session().await;
-    let requests: Vec<_> = (0..10_000).map(|id| session.submit(&create_order(id)).unwrap()).collect();
+    let requests: Vec<_> = (0..10_000)
+        .map(|id| session.submit(&create_order(id)).unwrap())
+        .collect();
     for (index, mut pending) in requests.into_iter().enumerate() {
         let response = pending.wait(TIMEOUT).await.unwrap();
         assert_eq!(response.position.unwrap().0, index as u64);
-        assert_eq!(response.get_order_result().unwrap().open_quantity, Quantity(1));
+        assert_eq!(
+            response.get_order_result().unwrap().open_quantity,
+            Quantity(1)
+        );
     }
 }
 
@@ -44,33 +66,81 @@ async fn errors_separate_not_sent_from_rejected() {
     let fixture = Fixture::start(|_| {});
     let (client, session) = fixture.open_session().await;
     let error = session.execute(&RawOperation(&[0; 257])).await.unwrap_err();
-    assert_eq!(error, NotSent::Submit(SubmitError::OperationTooLong(257)).into());
+    assert_eq!(
+        error,
+        NotSent::Submit(SubmitError::OperationTooLong(257)).into()
+    );
 
-    let options = RequestOptions { expiry: Some(Timestamp(1)), ..RequestOptions::default() };
-    assert_eq!(session.submit_with(&create_order(1), options).unwrap().await, Err(Rejection::Expired.into()));
-    session.execute(&create_order(1)).await.unwrap().get_order_result().unwrap();
-    let duplicate = session.execute(&create_order(1)).await.unwrap().get_order_result();
-    assert_eq!(duplicate, Err(Rejection::Book(RejectReason::DuplicateClientOrderId).into()));
+    let options = RequestOptions {
+        expiry: Some(Timestamp(1)),
+        ..RequestOptions::default()
+    };
+    assert_eq!(
+        session
+            .submit_with(&create_order(1), options)
+            .unwrap()
+            .await,
+        Err(Rejection::Expired.into())
+    );
+    session
+        .execute(&create_order(1))
+        .await
+        .unwrap()
+        .get_order_result()
+        .unwrap();
+    let duplicate = session
+        .execute(&create_order(1))
+        .await
+        .unwrap()
+        .get_order_result();
+    assert_eq!(
+        duplicate,
+        Err(Rejection::Book(RejectReason::DuplicateClientOrderId).into())
+    );
 
     client.close().await;
-    assert_eq!(session.execute(&create_order(2)).await, Err(NotSent::Closed.into()));
+    assert_eq!(
+        session.execute(&create_order(2)).await,
+        Err(NotSent::Closed.into())
+    );
 }
 
 #[tokio::test]
 async fn timeout_leaves_the_outcome_unknown_and_the_request_completes_later() {
     let mut fixture = Fixture::start(|_| {});
-    let tuning = Tuning { backlog_max: 1, ..Tuning::default() };
-    let client = connect(&fixture, Options { request_timeout: TIMEOUT, tuning });
-    let session = client.open_session(SessionId(1), Acknowledgement::OnDelivery).await.unwrap();
+    let tuning = Tuning {
+        backlog_max: 1,
+        ..Tuning::default()
+    };
+    let client = connect(
+        &fixture,
+        Options {
+            request_timeout: TIMEOUT,
+            tuning,
+        },
+    );
+    let session = client
+        .open_session(SessionId(1), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
     fixture.servers[..2].fill_with(|| None);
 
     let mut pending = session.submit(&create_order(1)).unwrap();
     let timeout = Duration::from_millis(200);
-    let expected = Error::OutcomeUnknown { number: RequestNumber(1), cause: UnknownCause::Timeout(timeout) };
+    let expected = Error::OutcomeUnknown {
+        number: RequestNumber(1),
+        cause: UnknownCause::Timeout(timeout),
+    };
     assert_eq!(pending.wait(timeout).await, Err(expected));
-    assert_eq!(session.execute(&create_order(2)).await, Err(NotSent::Submit(SubmitError::BacklogFull(1)).into()));
+    assert_eq!(
+        session.execute(&create_order(2)).await,
+        Err(NotSent::Submit(SubmitError::BacklogFull(1)).into())
+    );
     let statuses = query_status(&Endpoints::from_config(&fixture.config), TIMEOUT);
-    assert_eq!(statuses.iter().map(Result::is_ok).collect::<Vec<_>>(), [false, false, true, true]);
+    assert_eq!(
+        statuses.iter().map(Result::is_ok).collect::<Vec<_>>(),
+        [false, false, true, true]
+    );
 
     fixture.servers[0] = Some(fixture.start_server(0, |_| {}).unwrap());
     assert_eq!(pending.wait(TIMEOUT).await.unwrap().position.unwrap().0, 0);
@@ -89,12 +159,23 @@ async fn result_that_the_application_did_not_receive_survives_a_restart() {
 
     // The dropped request is number 3. Number 5 carried the acknowledgement of numbers 1 and 2.
     let (_client, session) = fixture.open_session().await;
-    let recovered: Vec<_> = session.get_recovered().iter().map(|it| (it.number.0, it.position.unwrap().0)).collect();
+    let recovered: Vec<_> = session
+        .get_recovered()
+        .iter()
+        .map(|it| (it.number.0, it.position.unwrap().0))
+        .collect();
     assert_eq!(recovered, [(3, 2), (4, 3), (5, 4)]);
 
     drop(session.submit(&create_order(102)).unwrap());
     send_order(&session, Side::Buy).await;
-    assert_eq!(session.take_unclaimed().iter().map(|it| it.number.0).collect::<Vec<_>>(), [6]);
+    assert_eq!(
+        session
+            .take_unclaimed()
+            .iter()
+            .map(|it| it.number.0)
+            .collect::<Vec<_>>(),
+        [6]
+    );
 }
 
 #[tokio::test]
@@ -103,29 +184,78 @@ async fn second_process_displaces_the_first_which_can_take_the_session_back() {
     let (first_client, first) = fixture.open_session().await;
     let (_second_client, second) = fixture.open_session().await;
     let error = first.execute(&create_order(1)).await.unwrap_err();
-    let Error::OutcomeUnknown { cause: UnknownCause::SessionFailed(cause), .. } = error else { panic!("{error}") };
-    assert_eq!(first.execute(&create_order(1)).await, Err(NotSent::SessionFailed(cause).into()));
+    let Error::OutcomeUnknown {
+        cause: UnknownCause::SessionFailed(cause),
+        ..
+    } = error
+    else {
+        panic!("{error}")
+    };
+    assert_eq!(
+        first.execute(&create_order(1)).await,
+        Err(NotSent::SessionFailed(cause).into())
+    );
     assert_eq!(send_order(&second, Side::Buy).await.position.unwrap().0, 0);
 
-    let reopened = first_client.open_session(SessionId(1), Acknowledgement::OnDelivery).await.unwrap();
-    assert_eq!(send_order(&reopened, Side::Buy).await.number, RequestNumber(2));
+    let reopened = first_client
+        .open_session(SessionId(1), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    assert_eq!(
+        send_order(&reopened, Side::Buy).await.number,
+        RequestNumber(2)
+    );
 }
 
 #[tokio::test]
 async fn receipt_from_real_replicas_verifies() {
     let fixture = Fixture::start(|_| {});
     let (_client, session) = fixture.open_session().await;
-    let options = RequestOptions { needs_receipt: true, ..RequestOptions::default() };
-    let response = session.submit_with(&create_order(1), options).unwrap().wait(TIMEOUT).await.unwrap();
-    assert_eq!(response.receipt.unwrap().verify(&fixture.config.cluster).unwrap().request.number, response.number);
+    let options = RequestOptions {
+        needs_receipt: true,
+        ..RequestOptions::default()
+    };
+    let response = session
+        .submit_with(&create_order(1), options)
+        .unwrap()
+        .wait(TIMEOUT)
+        .await
+        .unwrap();
+    assert_eq!(
+        response
+            .receipt
+            .unwrap()
+            .verify(&fixture.config.cluster)
+            .unwrap()
+            .request
+            .number,
+        response.number
+    );
 }
 
 #[tokio::test]
 async fn unregistered_key_is_rejected() {
     let fixture = Fixture::start(|_| {});
-    let (key, options) =
-        (Arc::new(SecretKey::from_seed(&[9; 32])), Options { request_timeout: TIMEOUT, ..Options::default() });
-    let client = Client::connect(Endpoints::from_config(&fixture.config), ClientId(0), key, options).unwrap();
-    let error = client.open_session(SessionId(1), Acknowledgement::OnDelivery).await.err();
-    assert_eq!(error, Some(Rejection::Session(SessionError::UnknownClient).into()));
+    let (key, options) = (
+        Arc::new(SecretKey::from_seed(&[9; 32])),
+        Options {
+            request_timeout: TIMEOUT,
+            ..Options::default()
+        },
+    );
+    let client = Client::connect(
+        Endpoints::from_config(&fixture.config),
+        ClientId(0),
+        key,
+        options,
+    )
+    .unwrap();
+    let error = client
+        .open_session(SessionId(1), Acknowledgement::OnDelivery)
+        .await
+        .err();
+    assert_eq!(
+        error,
+        Some(Rejection::Session(SessionError::UnknownClient).into())
+    );
 }

@@ -16,13 +16,24 @@ pub struct Address {
 
 impl Address {
     pub fn new(host: &str, port: u16) -> Result<Self, String> {
-        let host = host.trim().trim_start_matches('[').trim_end_matches(']').to_ascii_lowercase();
-        let is_name = !host.is_empty() && host.bytes().all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
+        let host = host
+            .trim()
+            .trim_start_matches('[')
+            .trim_end_matches(']')
+            .to_ascii_lowercase();
+        let is_name = !host.is_empty()
+            && host
+                .bytes()
+                .all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
         if !is_name && host.parse::<Ipv6Addr>().is_err() {
-            return Err(format!("host {host:?} is neither a host name nor an IP address"));
+            return Err(format!(
+                "host {host:?} is neither a host name nor an IP address"
+            ));
         }
         if port == 0 {
-            return Err(format!("the port of host {host:?} is 0; expected 1 to 65535"));
+            return Err(format!(
+                "the port of host {host:?} is 0; expected 1 to 65535"
+            ));
         }
         Ok(Self { host, port })
     }
@@ -34,9 +45,12 @@ impl Address {
 
     /// Looks the host up, preferring IPv4 as [`Self::get_listen_address`] does. It blocks if the host is a name.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
-        let describe = |cause: &dyn fmt::Display| io::Error::other(format!("cannot resolve {self}: {cause}"));
+        let describe =
+            |cause: &dyn fmt::Display| io::Error::other(format!("cannot resolve {self}: {cause}"));
         let candidates = self.to_socket_addrs().map_err(|error| describe(&error))?;
-        candidates.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| describe(&"the name has no address"))
+        candidates
+            .min_by_key(SocketAddr::is_ipv6)
+            .ok_or_else(|| describe(&"the name has no address"))
     }
 
     /// Returns the socket to bind in order to serve this address: a loopback address itself, and otherwise every
@@ -62,7 +76,10 @@ impl ToSocketAddrs for Address {
 
 impl From<SocketAddr> for Address {
     fn from(address: SocketAddr) -> Self {
-        Self { host: address.ip().to_string(), port: address.port() }
+        Self {
+            host: address.ip().to_string(),
+            port: address.port(),
+        }
     }
 }
 
@@ -74,7 +91,9 @@ impl FromStr for Address {
             .trim()
             .rsplit_once(':')
             .and_then(|(host, port)| Some((host, port.parse().ok()?)))
-            .ok_or_else(|| format!("address {text:?} is not HOST:PORT with a port from 1 to 65535"))?;
+            .ok_or_else(|| {
+                format!("address {text:?} is not HOST:PORT with a port from 1 to 65535")
+            })?;
         Self::new(host, port)
     }
 }
@@ -96,6 +115,10 @@ impl From<Address> for String {
 impl fmt::Display for Address {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { host, port } = self;
-        if host.contains(':') { write!(formatter, "[{host}]:{port}") } else { write!(formatter, "{host}:{port}") }
+        if host.contains(':') {
+            write!(formatter, "[{host}]:{port}")
+        } else {
+            write!(formatter, "{host}:{port}")
+        }
     }
 }

@@ -88,18 +88,25 @@ impl ClusterFile {
         let parsed = parse_toml::<Self>(path, &text);
         // A file of another version may have other fields, and the version is then the cause to report.
         let version = parsed.as_ref().map(|file| file.version).ok();
-        match version.or_else(|| toml::from_str::<Header>(&text).ok().map(|header| header.version)) {
+        match version.or_else(|| {
+            toml::from_str::<Header>(&text)
+                .ok()
+                .map(|header| header.version)
+        }) {
             Some(CLUSTER_FILE_VERSION) | None => parsed,
             Some(version) => Err(ConfigError::from_reason(
                 path,
-                format!("it has format version {version}, and this program reads version {CLUSTER_FILE_VERSION}"),
+                format!(
+                    "it has format version {version}, and this program reads version {CLUSTER_FILE_VERSION}"
+                ),
             )),
         }
     }
 
     /// Returns the canonical text of the file.
     pub fn to_toml(&self) -> Result<String, ConfigError> {
-        let text = toml::to_string(self).map_err(|error| ConfigError::InvalidOption(error.to_string()))?;
+        let text =
+            toml::to_string(self).map_err(|error| ConfigError::InvalidOption(error.to_string()))?;
         Ok(format!("{HEADER_COMMENT}{text}"))
     }
 
@@ -113,14 +120,27 @@ impl ClusterFile {
         let mut addresses = BTreeSet::new();
         for (index, replica) in self.replicas.iter().enumerate() {
             if replica.id.to_index() != index {
-                return Err(format!("replica ids must count from 0: expected id {index}, found {}", replica.id));
+                return Err(format!(
+                    "replica ids must count from 0: expected id {index}, found {}",
+                    replica.id
+                ));
             }
             if !addresses.insert(&replica.address) {
-                return Err(format!("replica {index} repeats the address {}", replica.address));
+                return Err(format!(
+                    "replica {index} repeats the address {}",
+                    replica.address
+                ));
             }
         }
-        let to_member = |entry: &ReplicaEntry| Member { replica_key: entry.replica_key, firm_key: entry.firm_key };
-        let to_client = |entry: &ClientEntry| GenesisClient { id: entry.id, firm: entry.firm, key: entry.key };
+        let to_member = |entry: &ReplicaEntry| Member {
+            replica_key: entry.replica_key,
+            firm_key: entry.firm_key,
+        };
+        let to_client = |entry: &ClientEntry| GenesisClient {
+            id: entry.id,
+            firm: entry.firm,
+            key: entry.key,
+        };
         let genesis = Genesis {
             name: self.name.clone(),
             members: self.replicas.iter().map(to_member).collect(),
@@ -128,11 +148,17 @@ impl ClusterFile {
             limits: self.limits,
             application: self.book.encode(),
         };
-        BookConfiguration::decode(&genesis.application).map_err(|error| format!("[book]: {error}"))?;
-        let cluster = Cluster::new(genesis, Arc::new(Ed25519Verifier)).map_err(|error| error.to_string())?;
+        BookConfiguration::decode(&genesis.application)
+            .map_err(|error| format!("[book]: {error}"))?;
+        let cluster =
+            Cluster::new(genesis, Arc::new(Ed25519Verifier)).map_err(|error| error.to_string())?;
         Ok(ClusterConfig {
             cluster: Arc::new(cluster),
-            replica_addresses: self.replicas.iter().map(|replica| replica.address.clone()).collect(),
+            replica_addresses: self
+                .replicas
+                .iter()
+                .map(|replica| replica.address.clone())
+                .collect(),
             relay_addresses: self.relays.clone(),
             book: self.book.clone(),
         })
@@ -142,7 +168,9 @@ impl ClusterFile {
 impl ClusterConfig {
     /// Reads and validates the `cluster.toml` at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        ClusterFile::read(path)?.to_config().map_err(|reason| ConfigError::from_reason(path, reason))
+        ClusterFile::read(path)?
+            .to_config()
+            .map_err(|reason| ConfigError::from_reason(path, reason))
     }
 
     /// Returns the public keys of `replica`, or an error that names the valid ids.
@@ -150,6 +178,9 @@ impl ClusterConfig {
         let members = &self.cluster.genesis.members;
         members
             .get(replica.to_index())
-            .ok_or(ConfigError::UnknownReplica { id: replica.0, replica_count: members.len() })
+            .ok_or(ConfigError::UnknownReplica {
+                id: replica.0,
+                replica_count: members.len(),
+            })
     }
 }

@@ -9,7 +9,9 @@ use kestrel_protocol::crypto::{PublicKey, Signer};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 
 use crate::address::Address;
-use crate::cluster_file::{CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, ReplicaEntry};
+use crate::cluster_file::{
+    CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, ReplicaEntry,
+};
 use crate::directory::ClusterDirectory;
 use crate::error::{BoxedError, ConfigError};
 use crate::files::{create_directories, write_public_file};
@@ -59,8 +61,13 @@ pub fn create_development_cluster(
     initialize_data: impl FnMut(&Arc<Cluster>, ReplicaId, &Path) -> Result<(), BoxedError>,
 ) -> Result<ClusterConfig, ConfigError> {
     let addresses = compute_addresses(options).map_err(ConfigError::InvalidOption)?;
-    let mut subdirectories = vec![directory.get_clients_directory(), directory.get_firms_directory()];
-    subdirectories.extend((0..addresses.len() as u16).map(|id| directory.get_replica_directory(ReplicaId(id))));
+    let mut subdirectories = vec![
+        directory.get_clients_directory(),
+        directory.get_firms_directory(),
+    ];
+    subdirectories.extend(
+        (0..addresses.len() as u16).map(|id| directory.get_replica_directory(ReplicaId(id))),
+    );
     if directory.get_cluster_path().symlink_metadata().is_ok() {
         return Err(ConfigError::AlreadyExists(directory.get_cluster_path()));
     }
@@ -77,33 +84,60 @@ pub fn create_development_cluster(
         .and_then(|()| write_cluster(directory, options, addresses, initialize_data));
     if result.is_err() {
         // The first error is the one to report.
-        created.iter().for_each(|path| drop(std::fs::remove_dir_all(path)));
+        created
+            .iter()
+            .for_each(|path| drop(std::fs::remove_dir_all(path)));
     }
     result
 }
 
 /// Validates the counts, hosts and ports, and returns each replica's address.
 fn compute_addresses(options: &DevelopmentOptions) -> Result<Vec<Address>, String> {
-    let &DevelopmentOptions { replica_count, client_count, base_port, .. } = options;
+    let &DevelopmentOptions {
+        replica_count,
+        client_count,
+        base_port,
+        ..
+    } = options;
     if !(4..=REPLICA_COUNT_MAX).contains(&replica_count) || replica_count % 3 != 1 {
-        return Err(format!("{}; use 4, 7, 10 and so on", GenesisError::ReplicaCount(replica_count)));
+        return Err(format!(
+            "{}; use 4, 7, 10 and so on",
+            GenesisError::ReplicaCount(replica_count)
+        ));
     }
     if client_count > CLIENT_COUNT_MAX {
-        return Err(format!("client count {client_count} exceeds {CLIENT_COUNT_MAX}"));
+        return Err(format!(
+            "client count {client_count} exceeds {CLIENT_COUNT_MAX}"
+        ));
     }
     if options.hosts.len() > replica_count {
-        return Err(format!("{} hosts are given for {replica_count} replicas", options.hosts.len()));
+        return Err(format!(
+            "{} hosts are given for {replica_count} replicas",
+            options.hosts.len()
+        ));
     }
-    for port in [Some(base_port), options.metrics_base_port].into_iter().flatten() {
+    for port in [Some(base_port), options.metrics_base_port]
+        .into_iter()
+        .flatten()
+    {
         if port == 0 || port.checked_add(replica_count as u16 - 1).is_none() {
-            return Err(format!("base port {port} does not give {replica_count} ports from 1 to 65535"));
+            return Err(format!(
+                "base port {port} does not give {replica_count} ports from 1 to 65535"
+            ));
         }
     }
-    if options.metrics_base_port.is_some_and(|port| usize::from(port.abs_diff(base_port)) < replica_count) {
-        return Err(format!("the metrics ports overlap the {replica_count} replica ports from {base_port}"));
+    if options
+        .metrics_base_port
+        .is_some_and(|port| usize::from(port.abs_diff(base_port)) < replica_count)
+    {
+        return Err(format!(
+            "the metrics ports overlap the {replica_count} replica ports from {base_port}"
+        ));
     }
     let mut hosts = options.hosts.iter().map(String::as_str).cycle();
-    (0..replica_count as u16).map(|id| Address::new(hosts.next().unwrap_or("127.0.0.1"), base_port + id)).collect()
+    (0..replica_count as u16)
+        .map(|id| Address::new(hosts.next().unwrap_or("127.0.0.1"), base_port + id))
+        .collect()
 }
 
 fn write_cluster(
@@ -112,8 +146,9 @@ fn write_cluster(
     addresses: Vec<Address>,
     mut initialize_data: impl FnMut(&Arc<Cluster>, ReplicaId, &Path) -> Result<(), BoxedError>,
 ) -> Result<ClusterConfig, ConfigError> {
-    let generate_key =
-        |path: PathBuf| -> Result<PublicKey, _> { generate_key_file(&path).map(|it| it.get_public_key()) };
+    let generate_key = |path: PathBuf| -> Result<PublicKey, _> {
+        generate_key_file(&path).map(|it| it.get_public_key())
+    };
     let mut file = ClusterFile {
         version: CLUSTER_FILE_VERSION,
         name: "development".to_owned(),
@@ -126,7 +161,12 @@ fn write_cluster(
     for (id, address) in (0..).map(ReplicaId).zip(addresses) {
         let replica_key = generate_key(directory.get_replica_key_path(id))?;
         let firm_key = generate_key(directory.get_firm_key_path(id))?;
-        file.replicas.push(ReplicaEntry { id, address, replica_key, firm_key });
+        file.replicas.push(ReplicaEntry {
+            id,
+            address,
+            replica_key,
+            firm_key,
+        });
         if let Some(port) = options.metrics_base_port {
             let settings = format!("metrics_address = \"127.0.0.1:{}\"\n", port + id.0);
             write_public_file(&directory.get_settings_path(id), &settings)?;
@@ -134,12 +174,17 @@ fn write_cluster(
     }
     for id in (0..options.client_count).map(ClientId) {
         let firm = ReplicaId((id.0 as usize % options.replica_count) as u16);
-        file.clients.push(ClientEntry { id, firm, key: generate_key(directory.get_client_key_path(id))? });
+        file.clients.push(ClientEntry {
+            id,
+            firm,
+            key: generate_key(directory.get_client_key_path(id))?,
+        });
     }
     let config = file.to_config().map_err(ConfigError::InvalidOption)?;
     for replica in config.cluster.iter_replicas() {
         let path = directory.get_data_directory(replica);
-        initialize_data(&config.cluster, replica, &path).map_err(|cause| ConfigError::Initialize { path, cause })?;
+        initialize_data(&config.cluster, replica, &path)
+            .map_err(|cause| ConfigError::Initialize { path, cause })?;
     }
     // Written last, so that its presence means that the directory is complete.
     file.write(&directory.get_cluster_path())?;

@@ -48,7 +48,8 @@ impl ClusterDirectory {
     }
 
     pub fn get_client_key_path(&self, client: ClientId) -> PathBuf {
-        self.get_clients_directory().join(format!("client-{client}.key"))
+        self.get_clients_directory()
+            .join(format!("client-{client}.key"))
     }
 
     pub fn get_firms_directory(&self) -> PathBuf {
@@ -94,28 +95,66 @@ impl ClusterDirectory {
     /// Returns the settings of `replica`, or the defaults if it has no `replica.toml`.
     pub fn load_settings(&self, replica: ReplicaId) -> Result<ReplicaSettings, ConfigError> {
         let path = self.get_settings_path(replica);
-        if matches!(path.try_exists(), Ok(false)) { Ok(ReplicaSettings::default()) } else { read_toml(&path) }
+        if matches!(path.try_exists(), Ok(false)) {
+            Ok(ReplicaSettings::default())
+        } else {
+            read_toml(&path)
+        }
     }
 
-    pub fn load_replica_key(&self, config: &ClusterConfig, replica: ReplicaId) -> Result<SecretKey, ConfigError> {
+    pub fn load_replica_key(
+        &self,
+        config: &ClusterConfig,
+        replica: ReplicaId,
+    ) -> Result<SecretKey, ConfigError> {
         let expected = &config.get_member(replica)?.replica_key;
-        load_matching_key(self.get_replica_key_path(replica), Some(expected), format!("replica {replica}"))
+        load_matching_key(
+            self.get_replica_key_path(replica),
+            Some(expected),
+            format!("replica {replica}"),
+        )
     }
 
     /// Loads the key of the administrative client [`ClientId::from_firm`].
-    pub fn load_firm_key(&self, config: &ClusterConfig, firm: ReplicaId) -> Result<SecretKey, ConfigError> {
+    pub fn load_firm_key(
+        &self,
+        config: &ClusterConfig,
+        firm: ReplicaId,
+    ) -> Result<SecretKey, ConfigError> {
         let expected = &config.get_member(firm)?.firm_key;
-        load_matching_key(self.get_firm_key_path(firm), Some(expected), format!("firm {firm}"))
+        load_matching_key(
+            self.get_firm_key_path(firm),
+            Some(expected),
+            format!("firm {firm}"),
+        )
     }
 
     /// Loads the key of `client`. Only the replicas can check the key of a client that was registered through the log.
-    pub fn load_client_key(&self, config: &ClusterConfig, client: ClientId) -> Result<SecretKey, ConfigError> {
-        let expected = config.cluster.genesis.clients.iter().find(|entry| entry.id == client).map(|entry| &entry.key);
-        load_matching_key(self.get_client_key_path(client), expected, format!("client {client}"))
+    pub fn load_client_key(
+        &self,
+        config: &ClusterConfig,
+        client: ClientId,
+    ) -> Result<SecretKey, ConfigError> {
+        let expected = config
+            .cluster
+            .genesis
+            .clients
+            .iter()
+            .find(|entry| entry.id == client)
+            .map(|entry| &entry.key);
+        load_matching_key(
+            self.get_client_key_path(client),
+            expected,
+            format!("client {client}"),
+        )
     }
 }
 
-fn load_matching_key(path: PathBuf, expected: Option<&PublicKey>, identity: String) -> Result<SecretKey, ConfigError> {
+fn load_matching_key(
+    path: PathBuf,
+    expected: Option<&PublicKey>,
+    identity: String,
+) -> Result<SecretKey, ConfigError> {
     let key = load_key_file(&path)?;
     if expected.is_some_and(|expected| *expected != key.get_public_key()) {
         return Err(ConfigError::KeyMismatch { path, identity });

@@ -9,7 +9,11 @@ pub type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error("cannot {action} {}: {cause}", path.display())]
-    Io { action: &'static str, path: PathBuf, cause: io::Error },
+    Io {
+        action: &'static str,
+        path: PathBuf,
+        cause: io::Error,
+    },
     #[error("{} does not exist; check --dir, or create a cluster with `kestrel cluster init`", .0.display())]
     MissingCluster(PathBuf),
     #[error("{} already exists and is not overwritten; remove it or choose another path", .0.display())]
@@ -33,11 +37,18 @@ impl ConfigError {
     pub(crate) fn wrap_io(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |cause| match cause.kind() {
             io::ErrorKind::AlreadyExists => Self::AlreadyExists(path.to_owned()),
-            _ => Self::Io { action, path: path.to_owned(), cause },
+            _ => Self::Io {
+                action,
+                path: path.to_owned(),
+                cause,
+            },
         }
     }
 
     pub(crate) fn from_reason(path: &Path, reason: impl ToString) -> Self {
-        Self::Invalid { path: path.to_owned(), reason: reason.to_string().trim_end().to_owned() }
+        Self::Invalid {
+            path: path.to_owned(),
+            reason: reason.to_string().trim_end().to_owned(),
+        }
     }
 }

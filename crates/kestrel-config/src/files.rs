@@ -20,10 +20,13 @@ pub fn read_text(path: &Path) -> Result<String, ConfigError> {
         .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes))
         .map_err(ConfigError::wrap_io("read", path))?;
     if bytes.len() as u64 > FILE_BYTES_MAX {
-        return Err(ConfigError::from_reason(path, format!("it is larger than {FILE_BYTES_MAX} bytes")));
+        return Err(ConfigError::from_reason(
+            path,
+            format!("it is larger than {FILE_BYTES_MAX} bytes"),
+        ));
     }
-    let text =
-        str::from_utf8(&bytes).map_err(|_| ConfigError::from_reason(path, "it is not UTF-8 text; save it as UTF-8"))?;
+    let text = str::from_utf8(&bytes)
+        .map_err(|_| ConfigError::from_reason(path, "it is not UTF-8 text; save it as UTF-8"))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
@@ -35,7 +38,11 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
 /// Parses `text`, the content of `path`. An error does not quote its line, which may hold a key or a password.
 pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
     toml::from_str(text).map_err(|error| {
-        let line_number = 1 + text.bytes().take(error.span().unwrap_or(0..0).start).filter(|it| *it == b'\n').count();
+        let line_number = 1 + text
+            .bytes()
+            .take(error.span().unwrap_or(0..0).start)
+            .filter(|it| *it == b'\n')
+            .count();
         ConfigError::from_reason(path, format!("line {line_number}: {}", error.message()))
     })
 }
@@ -48,7 +55,11 @@ pub fn write_public_file(path: &Path, content: &str) -> Result<(), ConfigError> 
 /// Creates `path` with `mode`, and its parent directories, and makes the file durable. It fails if `path` exists.
 pub(crate) fn write_new_file(path: &Path, content: &str, mode: u32) -> Result<(), ConfigError> {
     create_directories(get_parent(path))?;
-    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
+    let file = OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(mode)
+        .open(path);
     let file = file.map_err(ConfigError::wrap_io("create", path))?;
     // A partial file would make the next attempt fail too.
     write_durably(file, path, content.as_bytes())
@@ -70,12 +81,21 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
 
 /// Creates the directory `path` and its missing ancestors durably.
 pub(crate) fn create_directories(path: &Path) -> Result<(), ConfigError> {
-    let missing_paths: Vec<_> = path.ancestors().take_while(|it| !it.as_os_str().is_empty() && !it.exists()).collect();
+    let missing_paths: Vec<_> = path
+        .ancestors()
+        .take_while(|it| !it.as_os_str().is_empty() && !it.exists())
+        .collect();
     std::fs::create_dir_all(path)
-        .and_then(|()| missing_paths.into_iter().try_for_each(sync_parent_directory))
+        .and_then(|()| {
+            missing_paths
+                .into_iter()
+                .try_for_each(sync_parent_directory)
+        })
         .map_err(ConfigError::wrap_io("create directory", path))
 }
 
 fn get_parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    path.parent()
+        .filter(|parent| !parent.as_os_str().is_empty())
+        .unwrap_or(Path::new("."))
 }

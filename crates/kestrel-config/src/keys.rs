@@ -20,15 +20,27 @@ const GROUP_AND_OTHER_BITS: u32 = 0o077;
 pub fn generate_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
     let mut seed = [0; 32];
     rand::rngs::OsRng.fill_bytes(&mut seed);
-    write_new_file(path, &format!("{PRIVATE_KEY_PREFIX}{}\n", hex::encode(seed)), OWNER_ONLY_MODE)?;
+    write_new_file(
+        path,
+        &format!("{PRIVATE_KEY_PREFIX}{}\n", hex::encode(seed)),
+        OWNER_ONLY_MODE,
+    )?;
     Ok(SecretKey::from_seed(&seed))
 }
 
 /// Loads a private key. It refuses a file that its group or other users can access.
 pub fn load_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
-    let mode = path.metadata().map_err(ConfigError::wrap_io("read private key", path))?.permissions().mode() & 0o7777;
+    let mode = path
+        .metadata()
+        .map_err(ConfigError::wrap_io("read private key", path))?
+        .permissions()
+        .mode()
+        & 0o7777;
     if mode & GROUP_AND_OTHER_BITS != 0 {
-        return Err(ConfigError::KeyPermissions { path: path.to_owned(), mode });
+        return Err(ConfigError::KeyPermissions {
+            path: path.to_owned(),
+            mode,
+        });
     }
     let mut seed = [0; 32];
     // The message quotes none of the content, which may be secret.
@@ -51,16 +63,28 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, String> {
     let mut halves = [[0; 32]; 2];
     hex::decode_to_slice(text.trim(), halves.as_flattened_mut())
         .map_err(|_| "expected a public key of 128 hexadecimal digits".to_owned())?;
-    let key = PublicKey { signing: halves[0], exchange: halves[1] };
-    if is_usable(&key) { Ok(key) } else { Err("the public key is damaged or has a small order".to_owned()) }
+    let key = PublicKey {
+        signing: halves[0],
+        exchange: halves[1],
+    };
+    if is_usable(&key) {
+        Ok(key)
+    } else {
+        Err("the public key is damaged or has a small order".to_owned())
+    }
 }
 
 /// Anyone can sign for an Ed25519 key of small order, which ZIP 215 accepts. Every secret that is shared with an X25519
 /// key of small order is zero, which Noise does not check.
 fn is_usable(key: &PublicKey) -> bool {
     const COFACTOR_BITS: [bool; 4] = [true, false, false, false];
-    CompressedEdwardsY(key.signing).decompress().is_some_and(|point| !point.is_small_order())
-        && MontgomeryPoint(key.exchange).mul_bits_be(COFACTOR_BITS.into_iter()).0 != [0; 32]
+    CompressedEdwardsY(key.signing)
+        .decompress()
+        .is_some_and(|point| !point.is_small_order())
+        && MontgomeryPoint(key.exchange)
+            .mul_bits_be(COFACTOR_BITS.into_iter())
+            .0
+            != [0; 32]
 }
 
 /// Stores a [`PublicKey`] field as text, with `#[serde(with = "public_key_text")]`.

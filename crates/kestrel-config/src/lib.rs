@@ -13,11 +13,15 @@ mod ports;
 mod settings;
 
 pub use address::Address;
-pub use cluster_file::{CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, ReplicaEntry};
+pub use cluster_file::{
+    CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, ReplicaEntry,
+};
 pub use development::{DEFAULT_BASE_PORT, DevelopmentOptions, create_development_cluster};
 pub use directory::ClusterDirectory;
 pub use error::{BoxedError, ConfigError};
 pub use files::{read_text, read_toml, sync_parent_directory, write_durably, write_public_file};
-pub use keys::{format_public_key, generate_key_file, load_key_file, parse_public_key, public_key_text};
+pub use keys::{
+    format_public_key, generate_key_file, load_key_file, parse_public_key, public_key_text,
+};
 pub use ports::find_free_ports;
 pub use settings::ReplicaSettings;

@@ -25,19 +25,26 @@ static RESERVED_BLOCKS: Mutex<VecDeque<UdpSocket>> = Mutex::new(VecDeque::new())
 /// running process has recently returned.
 pub fn find_free_ports(port_count: u16) -> io::Result<u16> {
     let block_range = PORT_RANGE.start / BLOCK_PORT_COUNT..PORT_RANGE.end / BLOCK_PORT_COUNT;
-    let mut base_ports =
-        (0..ATTEMPTS_MAX).map(|_| rand::thread_rng().gen_range(block_range.clone()) * BLOCK_PORT_COUNT);
+    let mut base_ports = (0..ATTEMPTS_MAX)
+        .map(|_| rand::thread_rng().gen_range(block_range.clone()) * BLOCK_PORT_COUNT);
     base_ports
         .find(|&base_port| reserve_ports(base_port..base_port.saturating_add(port_count)).is_ok())
-        .ok_or_else(|| io::Error::other(format!("found no {port_count} consecutive free ports in {PORT_RANGE:?}")))
+        .ok_or_else(|| {
+            io::Error::other(format!(
+                "found no {port_count} consecutive free ports in {PORT_RANGE:?}"
+            ))
+        })
 }
 
 fn reserve_ports(mut ports: Range<u16>) -> io::Result<()> {
     let first_ports = ports.clone().step_by(BLOCK_PORT_COUNT.into());
-    let blocks =
-        first_ports.map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port))).collect::<io::Result<Vec<_>>>()?;
+    let blocks = first_ports
+        .map(|port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)))
+        .collect::<io::Result<Vec<_>>>()?;
     ports.try_for_each(probe_port)?;
-    let mut reserved_blocks = RESERVED_BLOCKS.lock().expect("no thread panics while it holds the lock");
+    let mut reserved_blocks = RESERVED_BLOCKS
+        .lock()
+        .expect("no thread panics while it holds the lock");
     reserved_blocks.extend(blocks);
     let excess_count = reserved_blocks.len().saturating_sub(RESERVED_BLOCKS_MAX);
     reserved_blocks.drain(..excess_count);
@@ -58,10 +65,15 @@ mod tests {
 
     #[test]
     fn ports_are_not_returned_twice_although_nothing_listens_on_them() {
-        let mut base_ports: Vec<_> = (0..RESERVED_BLOCKS_MAX / 2).map(|_| find_free_ports(14).unwrap()).collect();
+        let mut base_ports: Vec<_> = (0..RESERVED_BLOCKS_MAX / 2)
+            .map(|_| find_free_ports(14).unwrap())
+            .collect();
         base_ports.sort_unstable();
         let _listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, base_ports[0])).unwrap();
         assert!(probe_port(base_ports[0]).is_err());
-        assert!(base_ports.is_sorted_by(|first, second| first + 14 <= *second), "{base_ports:?}");
+        assert!(
+            base_ports.is_sorted_by(|first, second| first + 14 <= *second),
+            "{base_ports:?}"
+        );
     }
 }

@@ -4,13 +4,19 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
 use kestrel_config::{
-    Address, ClusterConfig, ClusterDirectory, ConfigError, DevelopmentOptions, format_public_key, parse_public_key,
+    Address, ClusterConfig, ClusterDirectory, ConfigError, DevelopmentOptions, format_public_key,
+    parse_public_key,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use tempfile::TempDir;
 
-fn create_in(directory: &ClusterDirectory, options: &DevelopmentOptions) -> Result<ClusterConfig, ConfigError> {
-    kestrel_config::create_development_cluster(directory, options, |_, _, path| Ok(fs::create_dir(path)?))
+fn create_in(
+    directory: &ClusterDirectory,
+    options: &DevelopmentOptions,
+) -> Result<ClusterConfig, ConfigError> {
+    kestrel_config::create_development_cluster(directory, options, |_, _, path| {
+        Ok(fs::create_dir(path)?)
+    })
 }
 
 fn create_cluster(options: &DevelopmentOptions) -> (TempDir, ClusterDirectory, ClusterConfig) {
@@ -33,15 +39,23 @@ fn created_cluster_loads_with_its_keys() {
     directory.load_replica_key(&loaded, ReplicaId(6)).unwrap();
     directory.load_firm_key(&loaded, ReplicaId(6)).unwrap();
     directory.load_client_key(&loaded, ClientId(15)).unwrap();
-    assert!(get_message(directory.load_replica_key(&loaded, ReplicaId(7))).contains("replicas 0 to 6"));
+    assert!(
+        get_message(directory.load_replica_key(&loaded, ReplicaId(7))).contains("replicas 0 to 6")
+    );
 }
 
 #[test]
 fn existing_cluster_is_not_overwritten() {
     let (_root, directory, created) = create_cluster(&DevelopmentOptions::default());
-    assert!(get_message(create_in(&directory, &DevelopmentOptions::default())).contains("already exists"));
+    assert!(
+        get_message(create_in(&directory, &DevelopmentOptions::default()))
+            .contains("already exists")
+    );
     fs::remove_file(directory.get_cluster_path()).unwrap();
-    assert!(get_message(create_in(&directory, &DevelopmentOptions::default())).contains("already exists"));
+    assert!(
+        get_message(create_in(&directory, &DevelopmentOptions::default()))
+            .contains("already exists")
+    );
     directory.load_client_key(&created, ClientId(0)).unwrap();
 }
 
@@ -50,15 +64,22 @@ fn failed_creation_removes_its_files() {
     let root = TempDir::new().unwrap();
     let directory = ClusterDirectory::new(root.path());
     let options = DevelopmentOptions::default();
-    let result = kestrel_config::create_development_cluster(&directory, &options, |_, _, _| Err("disk full".into()));
+    let result = kestrel_config::create_development_cluster(&directory, &options, |_, _, _| {
+        Err("disk full".into())
+    });
     assert!(get_message(result).contains("disk full"));
     assert_eq!(fs::read_dir(root.path()).unwrap().count(), 0);
 }
 
 #[test]
 fn replicas_share_hosts_and_listen_on_every_interface() {
-    let hosts = ["alpha", "10.0.0.2", "::1", "LocalHost"].map(String::from).to_vec();
-    let (_root, _, config) = create_cluster(&DevelopmentOptions { hosts, ..Default::default() });
+    let hosts = ["alpha", "10.0.0.2", "::1", "LocalHost"]
+        .map(String::from)
+        .to_vec();
+    let (_root, _, config) = create_cluster(&DevelopmentOptions {
+        hosts,
+        ..Default::default()
+    });
     let describe = |address: &Address| format!("{address} {}", address.get_listen_address());
     let actual: Vec<_> = config.replica_addresses[..5].iter().map(describe).collect();
     let expected = [
@@ -78,16 +99,24 @@ fn accessible_or_foreign_key_is_refused() {
     fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
     assert!(get_message(directory.load_replica_key(&config, ReplicaId(0))).contains("chmod 600"));
     fs::rename(directory.get_replica_key_path(ReplicaId(1)), &path).unwrap();
-    assert!(get_message(directory.load_replica_key(&config, ReplicaId(0))).contains("does not match"));
+    assert!(
+        get_message(directory.load_replica_key(&config, ReplicaId(0))).contains("does not match")
+    );
 }
 
 #[test]
 fn byte_order_mark_line_endings_and_addresses_keep_the_cluster_id() {
     let (_root, directory, created) = create_cluster(&DevelopmentOptions::default());
     let text = fs::read_to_string(directory.get_cluster_path()).unwrap();
-    let edited = format!("\u{feff}{}", text.replace('\n', "\r\n").replace("127.0.0.1", "alpha"));
+    let edited = format!(
+        "\u{feff}{}",
+        text.replace('\n', "\r\n").replace("127.0.0.1", "alpha")
+    );
     fs::write(directory.get_cluster_path(), edited).unwrap();
-    assert_eq!(directory.load_config().unwrap().cluster.id, created.cluster.id);
+    assert_eq!(
+        directory.load_config().unwrap().cluster.id,
+        created.cluster.id
+    );
 }
 
 #[test]
@@ -96,17 +125,32 @@ fn invalid_cluster_file_names_the_cause() {
     let text = fs::read_to_string(directory.get_cluster_path()).unwrap();
     for (original, replacement, expected) in [
         ("version = 1", "version = 2\nadded = 1", "format version 2"),
-        ("session_window", "session_windows", "unknown field `session_windows`"),
+        (
+            "session_window",
+            "session_windows",
+            "unknown field `session_windows`",
+        ),
         (":7401", ":7400", "repeats the address"),
         (":7401", "", "HOST:PORT"),
         ("id = 1\n", "id = 9\n", "expected id 1"),
         ("firm_key = \"", "firm_key = \"00", "128 hexadecimal digits"),
-        ("session_window = 4096", "session_window = 0", "session_window is 0; expected 1 to"),
+        (
+            "session_window = 4096",
+            "session_window = 0",
+            "session_window is 0; expected 1 to",
+        ),
         ("name = \"development\"", "name = development", "line 4: "),
     ] {
-        fs::write(directory.get_cluster_path(), text.replacen(original, replacement, 1)).unwrap();
+        fs::write(
+            directory.get_cluster_path(),
+            text.replacen(original, replacement, 1),
+        )
+        .unwrap();
         let message = get_message(directory.load_config());
-        assert!(message.contains(expected) && message.contains("cluster.toml"), "{message}");
+        assert!(
+            message.contains(expected) && message.contains("cluster.toml"),
+            "{message}"
+        );
     }
 }
 
@@ -117,9 +161,21 @@ fn public_key_that_authenticates_anyone_is_refused() {
     let (signing, exchange) = text.split_at(64);
     parse_public_key(&text).unwrap();
     // On both curves, the coordinates 0, 1 and -1 belong to points of small order.
-    for coordinate in ["00".repeat(32), format!("01{}", "00".repeat(31)), format!("ec{}7f", "ff".repeat(30))] {
-        for weak_key in [format!("{coordinate}{exchange}"), format!("{signing}{coordinate}")] {
-            assert!(parse_public_key(&weak_key).unwrap_err().contains("small order"), "{weak_key}");
+    for coordinate in [
+        "00".repeat(32),
+        format!("01{}", "00".repeat(31)),
+        format!("ec{}7f", "ff".repeat(30)),
+    ] {
+        for weak_key in [
+            format!("{coordinate}{exchange}"),
+            format!("{signing}{coordinate}"),
+        ] {
+            assert!(
+                parse_public_key(&weak_key)
+                    .unwrap_err()
+                    .contains("small order"),
+                "{weak_key}"
+            );
         }
     }
 }
@@ -128,7 +184,16 @@ fn public_key_that_authenticates_anyone_is_refused() {
 fn error_does_not_quote_a_private_key() {
     let (_root, directory, _) = create_cluster(&DevelopmentOptions::default());
     let path = directory.get_replica_key_path(ReplicaId(0));
-    let seed = fs::read_to_string(&path).unwrap().trim().rsplit(':').next().unwrap().to_owned();
+    let seed = fs::read_to_string(&path)
+        .unwrap()
+        .trim()
+        .rsplit(':')
+        .next()
+        .unwrap()
+        .to_owned();
     let message = get_message(ClusterConfig::load(&path));
-    assert!(message.contains("line 1") && !message.contains(&seed[..16]), "{message}");
+    assert!(
+        message.contains("line 1") && !message.contains(&seed[..16]),
+        "{message}"
+    );
 }

@@ -13,7 +13,13 @@ use crate::{GatewayError, Store, tag};
 
 /// Receives the application messages of all sessions, each once and in order, and queues answers in the store.
 pub trait Application {
-    fn handle_message(&mut self, store: &mut Store, session: SessionIndex, message: &Message<'_>, now: Timestamp);
+    fn handle_message(
+        &mut self,
+        store: &mut Store,
+        session: SessionIndex,
+        message: &Message<'_>,
+        now: Timestamp,
+    );
 
     /// Waits up to `timeout`, or for the waker, and handles the application's own input. When it is called, everything
     /// in `store` is durable, so this is where effects may leave the process.
@@ -44,7 +50,9 @@ pub fn queue_business_reject(
     message: &Message<'_>,
     reason: BusinessRejection,
 ) {
-    let reference = message.get_value(tag::CL_ORD_ID).filter(|_| matches!(reason, BusinessRejection::NotAvailable));
+    let reference = message
+        .get_value(tag::CL_ORD_ID)
+        .filter(|_| matches!(reason, BusinessRejection::NotAvailable));
     let fields = begin_rejection(message)
         .add_value(tag::TEXT, reason)
         .add_bytes(tag::REF_MSG_TYPE, message.get_type())
@@ -65,21 +73,43 @@ impl Echo {
 }
 
 impl Application for Echo {
-    fn handle_message(&mut self, store: &mut Store, session: SessionIndex, message: &Message<'_>, _: Timestamp) {
+    fn handle_message(
+        &mut self,
+        store: &mut Store,
+        session: SessionIndex,
+        message: &Message<'_>,
+        _: Timestamp,
+    ) {
         let &[message_type @ (b'D' | b'd')] = message.get_type() else {
-            return queue_business_reject(store, session, message, BusinessRejection::UnsupportedType);
+            return queue_business_reject(
+                store,
+                session,
+                message,
+                BusinessRejection::UnsupportedType,
+            );
         };
         if store.get_session(session).sent.is_empty() || self.seen_ids.len() == Self::SEEN_IDS_MAX {
             self.seen_ids.clear();
         }
-        let is_new = self.seen_ids.insert((session, message.get_value(tag::CL_ORD_ID).unwrap_or_default().to_vec()));
+        let is_new = self.seen_ids.insert((
+            session,
+            message
+                .get_value(tag::CL_ORD_ID)
+                .unwrap_or_default()
+                .to_vec(),
+        ));
         let is_resent = message.is_flag_set(tag::POSS_RESEND);
         if is_new || !is_resent {
-            let mut body: Vec<_> =
-                message.fields.iter().filter(|field| get_section(field.0) == Section::Body).collect();
+            let mut body: Vec<_> = message
+                .fields
+                .iter()
+                .filter(|field| get_section(field.0) == Section::Body)
+                .collect();
             body.sort_by_key(|field| field.0);
             let header = Fields::default().add_optional(tag::POSS_RESEND, is_resent.then_some('Y'));
-            let fields = body.iter().fold(header, |fields, (tag, value)| fields.add_bytes(*tag, value));
+            let fields = body
+                .iter()
+                .fold(header, |fields, (tag, value)| fields.add_bytes(*tag, value));
             store.queue_message(session, message_type, fields);
         }
     }

@@ -85,8 +85,13 @@ impl GatewayConfig {
     /// Reads and validates `path`. Relative paths in it start at its directory.
     pub fn load(path: &Path) -> Result<Self, GatewayError> {
         let mut config: Self = kestrel_config::read_toml(path)?;
-        config.validate().map_err(|problem| GatewayError::from_problem(path, problem))?;
-        let tls_paths = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.private_key]);
+        config
+            .validate()
+            .map_err(|problem| GatewayError::from_problem(path, problem))?;
+        let tls_paths = config
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.certificate, &mut tls.private_key]);
         for relative_path in tls_paths.chain([&mut config.state_directory]) {
             *relative_path = path.parent().unwrap_or(path).join(&relative_path);
         }
@@ -98,20 +103,45 @@ impl GatewayConfig {
             return Err("expected at least one [[session]]".into());
         }
         if !self.listen_address.ip().is_loopback() && self.tls.is_none() && !self.allow_plaintext {
-            return Err(format!("listen_address {} needs [tls], or allow_plaintext = true", self.listen_address));
+            return Err(format!(
+                "listen_address {} needs [tls], or allow_plaintext = true",
+                self.listen_address
+            ));
         }
-        for comp_id in self.sessions.iter().map(|session| &session.comp_id).chain([&self.comp_id]) {
+        for comp_id in self
+            .sessions
+            .iter()
+            .map(|session| &session.comp_id)
+            .chain([&self.comp_id])
+        {
             if comp_id.is_empty() || !comp_id.bytes().all(|byte| byte.is_ascii_graphic()) {
-                return Err(format!("comp_id {comp_id:?} is not printable ASCII without spaces"));
+                return Err(format!(
+                    "comp_id {comp_id:?} is not printable ASCII without spaces"
+                ));
             }
         }
         for (index, session) in self.sessions.iter().enumerate() {
-            let SessionConfig { comp_id, id, password, .. } = session;
-            if self.sessions[..index].iter().any(|other| other.comp_id == *comp_id || other.id == *id) {
-                return Err(format!("session {comp_id} repeats the comp_id or id of an earlier session"));
+            let SessionConfig {
+                comp_id,
+                id,
+                password,
+                ..
+            } = session;
+            if self.sessions[..index]
+                .iter()
+                .any(|other| other.comp_id == *comp_id || other.id == *id)
+            {
+                return Err(format!(
+                    "session {comp_id} repeats the comp_id or id of an earlier session"
+                ));
             }
-            if password.as_ref().map_or(!session.allow_unauthenticated, String::is_empty) {
-                return Err(format!("session {comp_id} needs a password, or allow_unauthenticated = true"));
+            if password
+                .as_ref()
+                .map_or(!session.allow_unauthenticated, String::is_empty)
+            {
+                return Err(format!(
+                    "session {comp_id} needs a password, or allow_unauthenticated = true"
+                ));
             }
         }
         Ok(())

@@ -27,12 +27,53 @@ const MESSAGES: [(u8, &[Tag], &[&str]); 12] = [
     (b'3', &[45], &["45 58 354 355 371-373"]),
     (b'4', &[36], &["36 123"]),
     (b'5', &[], &["58 354 355"]),
-    (b'A', &[98, 108], &["95 96 98 108 141 383 384 464 553 554 789"]),
-    (b'D', &[11, 40, 54, 60], &[INSTRUMENT, ORDER_REFERENCE, QUANTITY_AND_TEXT, ORDER_TERMS, "23 81 117 140 232"]),
-    (b'F', &[11, 41, 54, 60], &[INSTRUMENT, ORDER_REFERENCE, QUANTITY_AND_TEXT, "37 41 66 586"]),
-    (b'G', &[11, 40, 41, 54, 60], &[INSTRUMENT, ORDER_REFERENCE, QUANTITY_AND_TEXT, ORDER_TERMS, "37 41 66 586"]),
+    (
+        b'A',
+        &[98, 108],
+        &["95 96 98 108 141 383 384 464 553 554 789"],
+    ),
+    (
+        b'D',
+        &[11, 40, 54, 60],
+        &[
+            INSTRUMENT,
+            ORDER_REFERENCE,
+            QUANTITY_AND_TEXT,
+            ORDER_TERMS,
+            "23 81 117 140 232",
+        ],
+    ),
+    (
+        b'F',
+        &[11, 41, 54, 60],
+        &[
+            INSTRUMENT,
+            ORDER_REFERENCE,
+            QUANTITY_AND_TEXT,
+            "37 41 66 586",
+        ],
+    ),
+    (
+        b'G',
+        &[11, 40, 41, 54, 60],
+        &[
+            INSTRUMENT,
+            ORDER_REFERENCE,
+            QUANTITY_AND_TEXT,
+            ORDER_TERMS,
+            "37 41 66 586",
+        ],
+    ),
     (b'H', &[11, 54], &[INSTRUMENT, ORDER_REFERENCE, "37 790"]),
-    (b'q', &[11, 60, 530], &[INSTRUMENT, UNDERLYING, "11 54 58 60 336 354 355 526 530 625"]),
+    (
+        b'q',
+        &[11, 60, 530],
+        &[
+            INSTRUMENT,
+            UNDERLYING,
+            "11 54 58 60 336 354 355 526 530 625",
+        ],
+    ),
 ];
 
 /// Each repeating group's counter and members. The first member begins an entry.
@@ -81,13 +122,28 @@ const SECURITY_TYPES: &str = "ABS AMENDED AN BA BN BOX BRADY BRIDGE BUYSELL CB C
 
 /// The other fields are text.
 const FORMATS: &[(Format, &str)] = &[
-    (Format::Count, "7 9 16 34 36 45 78 90 93 95 108 212 232 348 350 354 362 364 369 383 384 386 453 454 457 539"),
+    (
+        Format::Count,
+        "7 9 16 34 36 45 78 90 93 95 108 212 232 348 350 354 362 364 369 383 384 386 453 454 457 539",
+    ),
     (Format::Count, "627 630 711 789 802 804 864 887"),
-    (Format::Integer, "226 244 315 371 462 538 661 663 698 803 805 847"),
-    (Format::Decimal, "12 38 44 80 99 110 111 140 152 192 202 210 211 218 223 227 228 231 236 245 246 316 389 435 436"),
-    (Format::Decimal, "469 516 640 662 697 810 849 867 879 882-886 898"),
+    (
+        Format::Integer,
+        "226 244 315 371 462 538 661 663 698 803 805 847",
+    ),
+    (
+        Format::Decimal,
+        "12 38 44 80 99 110 111 140 152 192 202 210 211 218 223 227 228 231 236 245 246 316 389 435 436",
+    ),
+    (
+        Format::Decimal,
+        "469 516 640 662 697 810 849 867 879 882-886 898",
+    ),
     (Format::Time, "52 60 122 126 168 586 629"),
-    (Format::Date, "64 75 193 224 225 229 240-242 247 432 541 542 696 701 866 873 874 915-917"),
+    (
+        Format::Date,
+        "64 75 193 224 225 229 240-242 247 432 541 542 696 701 866 873 874 915-917",
+    ),
     (Format::Character(""), "206 317 525"),
     (Format::Character("YN"), "43 97 114 121 123 141 377 464 497"),
     (Format::Character("01"), "591"),
@@ -106,7 +162,10 @@ const FORMATS: &[(Format, &str)] = &[
     (Format::Character("MNOY"), "480"),
     (Format::Character("123NY"), "481"),
     (Format::Character("AGIPRW"), "528"),
-    (Format::Characters("0123456789ABCDEFGHIJKLMNOPQRSUVWXYZabcde"), "18"),
+    (
+        Format::Characters("0123456789ABCDEFGHIJKLMNOPQRSUVWXYZabcde"),
+        "18",
+    ),
     (Format::Characters("123456789A"), "529"),
     (Format::Code("0 1"), "201 203 835 841 854"),
     (Format::Code("0-2"), "427 775 837 843"),
@@ -131,7 +190,8 @@ const FORMATS: &[(Format, &str)] = &[
 pub fn iter_numbers(list: &str) -> impl Iterator<Item = Tag> {
     list.split(' ').flat_map(|item| {
         let (first, last) = item.split_once('-').unwrap_or((item, item));
-        let [first, last] = [first, last].map(|text| text.parse().expect("the lists of this module hold numbers"));
+        let [first, last] =
+            [first, last].map(|text| text.parse().expect("the lists of this module hold numbers"));
         first..=last
     })
 }
@@ -172,7 +232,9 @@ static FIELDS: LazyLock<Vec<Option<FieldDefinition>>> = LazyLock::new(|| {
             .for_each(|tag| fields[tag as usize].message_mask |= 1 << index);
     }
     let mut fields: Vec<_> = fields.into_iter().map(Some).collect();
-    iter_numbers(UNDEFINED_TAGS).chain([0]).for_each(|tag| fields[tag as usize] = None);
+    iter_numbers(UNDEFINED_TAGS)
+        .chain([0])
+        .for_each(|tag| fields[tag as usize] = None);
     fields
 });
 
@@ -183,8 +245,13 @@ pub fn find_field(tag: Tag) -> Option<&'static FieldDefinition> {
 
 /// Returns `None` for a message that the gateway does not serve.
 pub fn find_message(message_type: &[u8]) -> Option<MessageDefinition> {
-    let index = MESSAGES.iter().position(|message| [message.0] == message_type)?;
-    Some(MessageDefinition { required_tags: MESSAGES[index].1, index })
+    let index = MESSAGES
+        .iter()
+        .position(|message| [message.0] == message_type)?;
+    Some(MessageDefinition {
+        required_tags: MESSAGES[index].1,
+        index,
+    })
 }
 
 pub fn is_type_defined(message_type: &[u8]) -> bool {
@@ -203,7 +270,8 @@ pub enum Section {
 
 pub fn get_section(tag: Tag) -> Section {
     match tag {
-        8 | 9 | 34 | 35 | 43 | 49 | 50 | 52 | 56 | 57 | 90 | 91 | 97 | 115 | 116 | 122 | 128 | 129 => Section::Header,
+        8 | 9 | 34 | 35 | 43 | 49 | 50 | 52 | 56 | 57 | 90 | 91 | 97 | 115 | 116 | 122 | 128
+        | 129 => Section::Header,
         142..=145 | 212 | 213 | 347 | 369 | 627..=630 => Section::Header,
         10 | 89 | 93 => Section::Trailer,
         _ => Section::Body,

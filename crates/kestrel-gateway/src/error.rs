@@ -16,8 +16,13 @@ pub enum GatewayError {
     #[error("cannot {action}: {error}")]
     Io { action: String, error: io::Error },
     #[error("cluster session {session} failed: {error}")]
-    Session { session: SessionId, error: SessionError },
-    #[error("cluster session {0} has requests that state_directory does not know: it is old, or the session is shared")]
+    Session {
+        session: SessionId,
+        error: SessionError,
+    },
+    #[error(
+        "cluster session {0} has requests that state_directory does not know: it is old, or the session is shared"
+    )]
     ForeignRequests(SessionId),
     #[error("the execution stream failed: {0}")]
     Stream(#[from] StreamError),
@@ -25,11 +30,17 @@ pub enum GatewayError {
 
 impl GatewayError {
     pub(crate) fn from_problem(path: &Path, problem: impl ToString) -> Self {
-        Self::Invalid { path: path.to_owned(), problem: problem.to_string() }
+        Self::Invalid {
+            path: path.to_owned(),
+            problem: problem.to_string(),
+        }
     }
 
     /// Returns a function for `map_err`.
     pub(crate) fn from_action(action: impl ToString) -> impl FnOnce(io::Error) -> Self {
-        move |error| Self::Io { action: action.to_string(), error }
+        move |error| Self::Io {
+            action: action.to_string(),
+            error,
+        }
     }
 }

@@ -61,17 +61,31 @@ pub struct Journal {
 impl Journal {
     /// Locks or creates `directory`, and recovers its state.
     pub fn open(directory: &Path, is_synced: bool) -> io::Result<(Self, State)> {
-        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(directory)?;
         let disk = RealDisk::new(directory);
         let directory_lock = disk.lock().map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => io::Error::other("another gateway is using it"),
             _ => error,
         })?;
         let (generation, snapshot_index, state) = recover_state(&disk)?;
-        let (journals, snapshots) = (open_files(&disk, JOURNAL_NAMES)?, open_files(&disk, SNAPSHOT_NAMES)?);
-        let mut writer =
-            SnapshotWriter { state: state.clone(), journals, snapshots, snapshot_index, is_synced, frame: Vec::new() };
-        ["", ".."].iter().try_for_each(|path| disk.sync_directory(path))?;
+        let (journals, snapshots) = (
+            open_files(&disk, JOURNAL_NAMES)?,
+            open_files(&disk, SNAPSHOT_NAMES)?,
+        );
+        let mut writer = SnapshotWriter {
+            state: state.clone(),
+            journals,
+            snapshots,
+            snapshot_index,
+            is_synced,
+            frame: Vec::new(),
+        };
+        ["", ".."]
+            .iter()
+            .try_for_each(|path| disk.sync_directory(path))?;
         writer.write_snapshot(generation, Duration::ZERO)?;
         for file in &mut writer.journals {
             extend_file(&mut **file, 2 * JOURNAL_BYTES_MIN, Duration::ZERO)?;
@@ -89,7 +103,9 @@ impl Journal {
             unapplied_records: Vec::new(),
             tasks: Some(tasks),
             end_offsets,
-            snapshot_thread: Some(thread.spawn(move || writer.run_tasks(generation, &queued_tasks, &end_sender))?),
+            snapshot_thread: Some(
+                thread.spawn(move || writer.run_tasks(generation, &queued_tasks, &end_sender))?,
+            ),
             _directory_lock: directory_lock,
         };
         Ok((journal, state))
@@ -103,7 +119,9 @@ impl Journal {
         self.write_frame(records, self.is_synced)?;
         self.unapplied_records.extend_from_slice(records);
         self.end_offset = self.end_offset.or_else(|| self.end_offsets.try_recv().ok());
-        let is_full = self.end_offset.is_some_and(|end_offset| self.offset >= end_offset);
+        let is_full = self
+            .end_offset
+            .is_some_and(|end_offset| self.offset >= end_offset);
         if is_full || self.unapplied_records.len() >= SLICE_BYTES {
             let records = std::mem::take(&mut self.unapplied_records);
             self.send_task(Task::ApplyRecords(records))?;
@@ -119,11 +137,18 @@ impl Journal {
     fn write_frame(&mut self, content: &[u8], is_synced: bool) -> io::Result<()> {
         self.frame.resize(FRAME_HEADER_BYTES, 0);
         self.frame.extend_from_slice(content);
-        seal_frame(&mut self.frame, self.generation, if self.is_synced { BLOCK_BYTES } else { 1 });
+        seal_frame(
+            &mut self.frame,
+            self.generation,
+            if self.is_synced { BLOCK_BYTES } else { 1 },
+        );
         let file = &mut self.files[self.generation as usize % 2];
         let (start, end) = (self.offset, self.offset + self.frame.len() as u64);
         // A cached write that ends within a new page would first read that page from the disk.
-        self.frame.resize((end.next_multiple_of(BLOCK_BYTES as u64) - start) as usize, 0);
+        self.frame.resize(
+            (end.next_multiple_of(BLOCK_BYTES as u64) - start) as usize,
+            0,
+        );
         file.write_at(start, &self.frame)?;
         self.offset = end;
         if is_synced { file.sync() } else { Ok(()) }
@@ -132,13 +157,17 @@ impl Journal {
     fn send_task(&mut self, task: Task) -> io::Result<()> {
         match self.tasks.as_ref().map(|tasks| tasks.send(task)) {
             Some(Ok(())) => Ok(()),
-            _ => self.join_snapshot_thread().and(Err(io::Error::other("the snapshot thread has ended"))),
+            _ => self
+                .join_snapshot_thread()
+                .and(Err(io::Error::other("the snapshot thread has ended"))),
         }
     }
 
     fn join_snapshot_thread(&mut self) -> io::Result<()> {
         self.tasks = None;
-        self.snapshot_thread.take().map_or(Ok(()), |thread| thread.join().expect("the snapshot thread does not panic"))
+        self.snapshot_thread.take().map_or(Ok(()), |thread| {
+            thread.join().expect("the snapshot thread does not panic")
+        })
     }
 }
 
@@ -161,11 +190,18 @@ struct SnapshotWriter {
 }
 
 impl SnapshotWriter {
-    fn run_tasks(mut self, mut generation: u64, tasks: &Receiver<Task>, end_offsets: &Sender<u64>) -> io::Result<()> {
+    fn run_tasks(
+        mut self,
+        mut generation: u64,
+        tasks: &Receiver<Task>,
+        end_offsets: &Sender<u64>,
+    ) -> io::Result<()> {
         for task in tasks {
             match task {
                 Task::ApplyRecords(records) => {
-                    self.state.apply_records(&records).expect("the store encoded the records");
+                    self.state
+                        .apply_records(&records)
+                        .expect("the store encoded the records");
                     // Small flushes keep the kernel from writing many megabytes at once.
                     if !self.is_synced {
                         self.journals[generation as usize % 2].sync()?;
@@ -174,9 +210,14 @@ impl SnapshotWriter {
                 Task::WriteSnapshot(next_generation) => {
                     generation = next_generation;
                     let snapshot_bytes = self.write_snapshot(generation, SLICE_INTERVAL)?;
-                    let journal_bytes = (3 * snapshot_bytes).clamp(JOURNAL_BYTES_MIN, JOURNAL_BYTES_MAX);
+                    let journal_bytes =
+                        (3 * snapshot_bytes).clamp(JOURNAL_BYTES_MIN, JOURNAL_BYTES_MAX);
                     let current_bytes = self.journals[generation as usize % 2].get_length()?;
-                    extend_file(&mut *self.journals[(generation as usize + 1) % 2], journal_bytes, SLICE_INTERVAL)?;
+                    extend_file(
+                        &mut *self.journals[(generation as usize + 1) % 2],
+                        journal_bytes,
+                        SLICE_INTERVAL,
+                    )?;
                     _ = end_offsets.send(journal_bytes.min(current_bytes));
                 }
             }
@@ -191,7 +232,12 @@ impl SnapshotWriter {
         codec::encode_into(&(FORMAT_VERSION, &self.state), frame);
         seal_frame(frame, generation, BLOCK_BYTES);
         self.snapshot_index ^= 1;
-        write_slices(&mut *self.snapshots[self.snapshot_index], 0, frame.chunks(SLICE_BYTES), slice_interval)?;
+        write_slices(
+            &mut *self.snapshots[self.snapshot_index],
+            0,
+            frame.chunks(SLICE_BYTES),
+            slice_interval,
+        )?;
         Ok(frame.len() as u64)
     }
 }
@@ -212,14 +258,24 @@ fn write_slices<'a>(
 
 /// Appends zeros up to `length`, so that the sync of a frame needs no update of the file's size.
 fn extend_file(file: &mut dyn DiskFile, length: u64, slice_interval: Duration) -> io::Result<()> {
-    let (offset, zeros) = (file.get_length()?.next_multiple_of(BLOCK_BYTES as u64), vec![0; SLICE_BYTES]);
+    let (offset, zeros) = (
+        file.get_length()?.next_multiple_of(BLOCK_BYTES as u64),
+        vec![0; SLICE_BYTES],
+    );
     let slice_count = length.saturating_sub(offset).div_ceil(SLICE_BYTES as u64) as usize;
-    write_slices(file, offset, std::iter::repeat_n(&zeros[..], slice_count), slice_interval)
+    write_slices(
+        file,
+        offset,
+        std::iter::repeat_n(&zeros[..], slice_count),
+        slice_interval,
+    )
 }
 
 fn open_files(disk: &RealDisk, names: [&str; 2]) -> io::Result<[Box<dyn DiskFile>; 2]> {
     let open_file = |name| match disk.open_file(name, OpenMode::Write) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.open_file(name, OpenMode::Create),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            disk.open_file(name, OpenMode::Create)
+        }
         result => result,
     };
     Ok([open_file(names[0])?, open_file(names[1])?])
@@ -228,7 +284,11 @@ fn open_files(disk: &RealDisk, names: [&str; 2]) -> io::Result<[Box<dyn DiskFile
 /// Fills in the header at the front of `frame`, and pads it to a multiple of `alignment`.
 fn seal_frame(frame: &mut Vec<u8>, generation: u64, alignment: usize) {
     let frame_bytes = frame.len().next_multiple_of(alignment);
-    let fields = [generation, (frame.len() - FRAME_HEADER_BYTES) as u64, frame_bytes as u64];
+    let fields = [
+        generation,
+        (frame.len() - FRAME_HEADER_BYTES) as u64,
+        frame_bytes as u64,
+    ];
     frame[8..FRAME_HEADER_BYTES].copy_from_slice(fields.map(u64::to_le_bytes).as_flattened());
     let checksum = xxh3_64(&frame[8..]);
     frame[..8].copy_from_slice(&checksum.to_le_bytes());
@@ -242,22 +302,33 @@ fn split_frame(input: &[u8]) -> Option<(u64, &[u8], &[u8])> {
         std::array::from_fn(|index| u64::from_le_bytes(header.as_chunks().0[index]));
     let content = rest.get(..content_bytes as usize)?;
     let is_intact = xxh3_64(&input[8..FRAME_HEADER_BYTES + content.len()]) == checksum;
-    is_intact.then(|| (generation, content, input.get(frame_bytes as usize..).unwrap_or_default()))
+    is_intact.then(|| {
+        (
+            generation,
+            content,
+            input.get(frame_bytes as usize..).unwrap_or_default(),
+        )
+    })
 }
 
 /// Returns the next generation, the index of the snapshot in force, and the state.
 fn recover_state(disk: &RealDisk) -> io::Result<(u64, usize, State)> {
-    let describe_damage = |name: &str| io::Error::other(format!("{name} is damaged, missing or of another version"));
+    let describe_damage =
+        |name: &str| io::Error::other(format!("{name} is damaged, missing or of another version"));
     let read_file = |name: &str| match std::fs::read(disk.describe_path(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         result => result,
     };
     let snapshots = [read_file(SNAPSHOT_NAMES[0])?, read_file(SNAPSHOT_NAMES[1])?];
-    let newest = (0..2).filter_map(|index| Some((split_frame(&snapshots[index])?, index))).max_by_key(|it| it.0.0);
+    let newest = (0..2)
+        .filter_map(|index| Some((split_frame(&snapshots[index])?, index)))
+        .max_by_key(|it| it.0.0);
     let (generation, snapshot_index, mut state) = match newest {
-        Some(((generation, [FORMAT_VERSION, content @ ..], _), index)) => {
-            (generation, index, codec::decode(content).map_err(|_| describe_damage(SNAPSHOT_NAMES[index]))?)
-        }
+        Some(((generation, [FORMAT_VERSION, content @ ..], _), index)) => (
+            generation,
+            index,
+            codec::decode(content).map_err(|_| describe_damage(SNAPSHOT_NAMES[index]))?,
+        ),
         // The journals are extended only after the first snapshot is durable.
         None if read_file(JOURNAL_NAMES[0])?.is_empty() => (0, 0, State::default()),
         _ => return Err(describe_damage("the newer snapshot")),
@@ -268,14 +339,21 @@ fn recover_state(disk: &RealDisk) -> io::Result<(u64, usize, State)> {
         let name = JOURNAL_NAMES[generation as usize % 2];
         let input = read_file(name)?;
         match split_frame(&input) {
-            Some((first, ..)) if first > generation => return Err(describe_damage("the newer snapshot")),
-            Some((first, ..)) if first == generation && !is_previous_complete => {
-                return Err(describe_damage(JOURNAL_NAMES[(generation as usize + 1) % 2]));
+            Some((first, ..)) if first > generation => {
+                return Err(describe_damage("the newer snapshot"));
             }
-            None if input.is_empty() && state.identity.is_some() => return Err(describe_damage(name)),
+            Some((first, ..)) if first == generation && !is_previous_complete => {
+                return Err(describe_damage(
+                    JOURNAL_NAMES[(generation as usize + 1) % 2],
+                ));
+            }
+            None if input.is_empty() && state.identity.is_some() => {
+                return Err(describe_damage(name));
+            }
             _ => {}
         }
-        is_previous_complete = replay_journal(&input, generation, &mut state).ok_or_else(|| describe_damage(name))?;
+        is_previous_complete =
+            replay_journal(&input, generation, &mut state).ok_or_else(|| describe_damage(name))?;
     }
     Ok((generation + 2, snapshot_index, state))
 }
@@ -292,7 +370,8 @@ fn replay_journal(mut input: &[u8], generation: u64, state: &mut State) -> Optio
         input = rest;
     }
     let (field, fields) = (generation.to_le_bytes(), input.get(8..).unwrap_or_default());
-    let mut candidates = memchr::memchr_iter(field[0], fields).filter(|&offset| fields[offset..].starts_with(&field));
+    let mut candidates = memchr::memchr_iter(field[0], fields)
+        .filter(|&offset| fields[offset..].starts_with(&field));
     (!candidates.any(|offset| split_own_frame(&input[offset..]).is_some())).then_some(false)
 }
 
@@ -307,12 +386,25 @@ mod tests {
 
     fn write_sessions(directory: &Path, ids: std::ops::Range<u32>, is_synced: bool) {
         let (mut journal, state) = Journal::open(directory, is_synced).unwrap();
-        assert!(state.sessions.iter().map(|session| session.id.0).eq(0..ids.start));
+        assert!(
+            state
+                .sessions
+                .iter()
+                .map(|session| session.id.0)
+                .eq(0..ids.start)
+        );
         for id in ids {
-            journal.append_records(&codec::encode(&Record::AddSession(SessionId(id)))).unwrap();
-            journal.end_offset = journal.end_offset.or_else(|| journal.end_offsets.recv().ok());
+            journal
+                .append_records(&codec::encode(&Record::AddSession(SessionId(id))))
+                .unwrap();
+            journal.end_offset = journal
+                .end_offset
+                .or_else(|| journal.end_offsets.recv().ok());
         }
-        assert!(Journal::open(directory, false).is_err(), "a second process is refused");
+        assert!(
+            Journal::open(directory, false).is_err(),
+            "a second process is refused"
+        );
     }
 
     /// Returns the number of sessions that a copy of `directory` recovers after one bit of file `name` is flipped.
@@ -320,19 +412,32 @@ mod tests {
         let copy = tempfile::tempdir().unwrap();
         for file_name in JOURNAL_NAMES.into_iter().chain(SNAPSHOT_NAMES) {
             let mut bytes = fs::read(directory.join(file_name)).unwrap();
-            bytes.get_mut(offset).filter(|_| file_name == name).into_iter().for_each(|byte| *byte ^= 0x10);
+            bytes
+                .get_mut(offset)
+                .filter(|_| file_name == name)
+                .into_iter()
+                .for_each(|byte| *byte ^= 0x10);
             fs::write(copy.path().join(file_name), bytes).unwrap();
         }
-        recover_state(&RealDisk::new(copy.path())).ok().map(|(.., state)| state.sessions.len())
+        recover_state(&RealDisk::new(copy.path()))
+            .ok()
+            .map(|(.., state)| state.sessions.len())
     }
 
     #[test]
     fn state_survives_restarts_and_the_files_stay_bounded() {
         let directory = tempfile::tempdir().unwrap();
-        for (ids, is_synced) in [(0..100, true), (100..3000, false), (3000..3001, true), (3001..3001, true)] {
+        for (ids, is_synced) in [
+            (0..100, true),
+            (100..3000, false),
+            (3000..3001, true),
+            (3001..3001, true),
+        ] {
             write_sessions(directory.path(), ids, is_synced);
         }
-        let sizes = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len());
+        let sizes = fs::read_dir(directory.path())
+            .unwrap()
+            .map(|entry| entry.unwrap().metadata().unwrap().len());
         assert!(sizes.sum::<u64>() < 1 << 20);
     }
 
@@ -342,14 +447,19 @@ mod tests {
         write_sessions(directory.path(), 0..3, false);
         for offset in 0..3 * frame_bytes {
             let session_count = count_sessions_after_damage(directory.path(), "journal-0", offset);
-            assert_eq!(session_count, (offset >= 2 * frame_bytes).then_some(2), "offset {offset}");
+            assert_eq!(
+                session_count,
+                (offset >= 2 * frame_bytes).then_some(2),
+                "offset {offset}"
+            );
         }
     }
 
     #[test]
     fn damaged_snapshot_is_replaced_by_the_journals_or_refused() {
         let directory = tempfile::tempdir().unwrap();
-        let count_sessions = || SNAPSHOT_NAMES.map(|name| count_sessions_after_damage(directory.path(), name, 20));
+        let count_sessions =
+            || SNAPSHOT_NAMES.map(|name| count_sessions_after_damage(directory.path(), name, 20));
         write_sessions(directory.path(), 0..3, true);
         assert_eq!(count_sessions(), [Some(3), None]);
         write_sessions(directory.path(), 3..4, true);

@@ -19,7 +19,9 @@ const FRAME_START: &[u8] = b"8=FIX";
 fn is_data_field(length_tag: Tag, tag: Tag) -> bool {
     match tag {
         89 => length_tag == 93,
-        91 | 96 | 213 | 349 | 351 | 353 | 355 | 357 | 359 | 361 | 363 | 365 | 446 | 619 | 622 => length_tag == tag - 1,
+        91 | 96 | 213 | 349 | 351 | 353 | 355 | 357 | 359 | 361 | 363 | 365 | 446 | 619 | 622 => {
+            length_tag == tag - 1
+        }
         _ => false,
     }
 }
@@ -43,21 +45,33 @@ pub fn find_frame(input: &[u8]) -> Frame {
     let find_end = || {
         let length_start = find_field_end(0)?;
         let body_start = find_field_end(length_start)?;
-        let length = window[length_start..body_start - 1].strip_prefix(b"9=").and_then(parse_number);
+        let length = window[length_start..body_start - 1]
+            .strip_prefix(b"9=")
+            .and_then(parse_number);
         let Some(length) = length.filter(|&length| length < MESSAGE_BYTES_MAX as u64) else {
             return Some(Frame::Garbled(1));
         };
         let body_end = body_start + length as usize - 1;
-        find_field_end(body_end + memmem::find(window.get(body_end..)?, b"\x0110=")? + 1).map(Frame::Complete)
+        find_field_end(body_end + memmem::find(window.get(body_end..)?, b"\x0110=")? + 1)
+            .map(Frame::Complete)
     };
-    find_end().unwrap_or(if window.len() == MESSAGE_BYTES_MAX { Frame::Garbled(1) } else { Frame::Incomplete })
+    find_end().unwrap_or(if window.len() == MESSAGE_BYTES_MAX {
+        Frame::Garbled(1)
+    } else {
+        Frame::Incomplete
+    })
 }
 
 /// Parses decimal digits, up to a value that leaves room for arithmetic.
 pub fn parse_number(text: &[u8]) -> Option<u64> {
-    let add_digit =
-        |value: u64, &digit: &u8| value.checked_mul(10)?.checked_add(char::from(digit).to_digit(10)?.into());
-    text.iter().try_fold(0, add_digit).filter(|&value| !text.is_empty() && value <= i64::MAX as u64)
+    let add_digit = |value: u64, &digit: &u8| {
+        value
+            .checked_mul(10)?
+            .checked_add(char::from(digit).to_digit(10)?.into())
+    };
+    text.iter()
+        .try_fold(0, add_digit)
+        .filter(|&value| !text.is_empty() && value <= i64::MAX as u64)
 }
 
 fn compute_checksum(bytes: &[u8]) -> u8 {
@@ -74,13 +88,18 @@ pub struct Message<'a> {
 impl<'a> Message<'a> {
     /// Returns `None` for a garbled message: wrong syntax, first three fields, length or checksum.
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
-        let (mut fields, mut rest, mut body_length) = (Vec::<(Tag, &[u8])>::with_capacity(24), bytes, 0);
+        let (mut fields, mut rest, mut body_length) =
+            (Vec::<(Tag, &[u8])>::with_capacity(24), bytes, 0);
         while !rest.is_empty() {
             let (name, value) = rest.split_at(rest.iter().position(|&byte| byte == b'=')?);
-            let (sign, digits) = name.strip_prefix(b"-").map_or((1, name), |digits| (-1, digits));
+            let (sign, digits) = name
+                .strip_prefix(b"-")
+                .map_or((1, name), |digits| (-1, digits));
             let tag = sign * Tag::try_from(parse_number(digits)?).ok()?;
             let length = match fields.last() {
-                Some(&(length_tag, length)) if is_data_field(length_tag, tag) => parse_number(length)? as usize,
+                Some(&(length_tag, length)) if is_data_field(length_tag, tag) => {
+                    parse_number(length)? as usize
+                }
                 _ => memchr(DELIMITER, &value[1..])?,
             };
             let (value, remainder) = value[1..].split_at_checked(length)?;
@@ -90,14 +109,19 @@ impl<'a> Message<'a> {
                 body_length = rest.len().checked_sub("10=000\x01".len())?;
             }
         }
-        let [(tag::BEGIN_STRING, _), (tag::BODY_LENGTH, length), (tag::MSG_TYPE, _), .., (tag::CHECK_SUM, checksum)] =
-            fields[..]
+        let [
+            (tag::BEGIN_STRING, _),
+            (tag::BODY_LENGTH, length),
+            (tag::MSG_TYPE, _),
+            ..,
+            (tag::CHECK_SUM, checksum),
+        ] = fields[..]
         else {
             return None;
         };
         let expected_checksum = compute_checksum(&bytes[..bytes.len() - "10=000\x01".len()]);
-        let is_intact =
-            parse_number(length)? == body_length as u64 && parse_number(checksum)? == expected_checksum.into();
+        let is_intact = parse_number(length)? == body_length as u64
+            && parse_number(checksum)? == expected_checksum.into();
         (is_intact && checksum.len() == 3).then_some(Self { bytes, fields })
     }
 
@@ -107,7 +131,10 @@ impl<'a> Message<'a> {
 
     /// Returns the first value of `tag`.
     pub fn get_value(&self, tag: Tag) -> Option<&'a [u8]> {
-        self.fields.iter().find(|field| field.0 == tag).map(|field| field.1)
+        self.fields
+            .iter()
+            .find(|field| field.0 == tag)
+            .map(|field| field.1)
     }
 
     pub fn get_number(&self, tag: Tag) -> Option<u64> {
@@ -148,13 +175,16 @@ impl Fields {
     }
 
     fn write_tag(&mut self, tag: Tag) {
-        self.0.extend_from_slice(itoa::Buffer::new().format(tag).as_bytes());
+        self.0
+            .extend_from_slice(itoa::Buffer::new().format(tag).as_bytes());
         self.0.push(b'=');
     }
 
     #[must_use]
     pub fn add_optional(self, tag: Tag, value: Option<impl Display>) -> Self {
-        value.into_iter().fold(self, |fields, value| fields.add_value(tag, value))
+        value
+            .into_iter()
+            .fold(self, |fields, value| fields.add_value(tag, value))
     }
 
     /// Omits an empty value, which FIX does not allow.
@@ -193,7 +223,12 @@ impl Header<'_> {
             .add_bytes(tag::TARGET_COMP_ID, self.target.as_bytes())
             .add_optional(tag::ORIG_SENDING_TIME, self.original_time.map(FixTime));
         let start = output.len();
-        write!(output, "8=FIX.4.4\x019={}\x01", header.0.len() + fields.len()).expect("a write to a Vec succeeds");
+        write!(
+            output,
+            "8=FIX.4.4\x019={}\x01",
+            header.0.len() + fields.len()
+        )
+        .expect("a write to a Vec succeeds");
         output.extend_from_slice(&header.0);
         output.extend_from_slice(fields);
         let checksum = compute_checksum(&output[start..]);
@@ -225,14 +260,21 @@ impl Display for FixTime {
 pub fn parse_time(text: &[u8]) -> Option<Timestamp> {
     let (time, fraction) = text.split_at_checked(17)?;
     let is_fraction = |digits: &[u8]| digits.len() <= 9 && parse_number(digits).is_some();
-    if [time[8], time[11], time[14]] != *b"-::" || !(fraction.is_empty() || is_fraction(fraction.strip_prefix(b".")?)) {
+    if [time[8], time[11], time[14]] != *b"-::"
+        || !(fraction.is_empty() || is_fraction(fraction.strip_prefix(b".")?))
+    {
         return None;
     }
     let read_pair = |start: usize| parse_number(&time[start..start + 2]).map(|value| value as u8);
     let year = parse_number(&time[..4])? as i32;
-    let date = Date::from_calendar_date(year, read_pair(4)?.try_into().ok()?, read_pair(6)?).ok()?;
+    let date =
+        Date::from_calendar_date(year, read_pair(4)?.try_into().ok()?, read_pair(6)?).ok()?;
     // A leap second has the value 60.
     let second = read_pair(15).filter(|&second| second <= 60)?.min(59);
-    let seconds = date.with_hms(read_pair(9)?, read_pair(12)?, second).ok()?.assume_utc().unix_timestamp();
+    let seconds = date
+        .with_hms(read_pair(9)?, read_pair(12)?, second)
+        .ok()?
+        .assume_utc()
+        .unix_timestamp();
     Some(Timestamp(seconds.max(0) as u64 * 1_000_000))
 }

@@ -57,23 +57,33 @@ pub struct Network {
 }
 
 pub fn load_tls(config: &TlsConfig) -> Result<TlsAcceptor, GatewayError> {
-    let TlsConfig { certificate, private_key } = config;
+    let TlsConfig {
+        certificate,
+        private_key,
+    } = config;
     let chain = CertificateDer::pem_file_iter(certificate).and_then(Iterator::collect);
     let chain = chain.map_err(|error| GatewayError::from_problem(certificate, error))?;
-    let key =
-        PrivateKeyDer::from_pem_file(private_key).map_err(|error| GatewayError::from_problem(private_key, error))?;
-    let builder = ServerConfig::builder_with_provider(default_provider().into()).with_safe_default_protocol_versions();
-    let server = builder.and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
+    let key = PrivateKeyDer::from_pem_file(private_key)
+        .map_err(|error| GatewayError::from_problem(private_key, error))?;
+    let builder = ServerConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions();
+    let server =
+        builder.and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
     Ok(Arc::new(server.map_err(|error| GatewayError::from_problem(certificate, error))?).into())
 }
 
 impl Network {
     pub fn spawn_thread(self, listener: std::net::TcpListener) -> io::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
         let run = move || runtime.block_on(Arc::new(self).accept_connections(listener));
-        std::thread::Builder::new().name("gateway-network".into()).spawn(run).map(drop)
+        std::thread::Builder::new()
+            .name("gateway-network".into())
+            .spawn(run)
+            .map(drop)
     }
 
     async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
@@ -87,13 +97,19 @@ impl Network {
                 (Ok((socket, address)), Ok(permit)) => {
                     let network = self.clone();
                     tokio::spawn(async move {
-                        let error = network.serve_socket(id, socket).await.err().map(tracing::field::display);
+                        let error = network
+                            .serve_socket(id, socket)
+                            .await
+                            .err()
+                            .map(tracing::field::display);
                         tracing::info!(connection = id, %address, error, "a connection ended");
                         network.send_input(id, Input::Disconnected).await;
                         drop(permit);
                     });
                 }
-                (Ok((_, address)), Err(_)) => tracing::warn!(%address, CONNECTIONS_MAX, "refused a connection"),
+                (Ok((_, address)), Err(_)) => {
+                    tracing::warn!(%address, CONNECTIONS_MAX, "refused a connection")
+                }
                 (Err(error), _) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(Duration::from_millis(100)).await;
@@ -110,20 +126,37 @@ impl Network {
     async fn serve_socket(&self, id: ConnectionId, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         match &self.tls {
-            Some(tls) => self.serve_stream(id, timeout(LOGON_TIMEOUT, tls.accept(socket)).await??).await,
+            Some(tls) => {
+                self.serve_stream(id, timeout(LOGON_TIMEOUT, tls.accept(socket)).await??)
+                    .await
+            }
             None => self.serve_stream(id, socket).await,
         }
     }
 
-    async fn serve_stream(&self, id: ConnectionId, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+    async fn serve_stream(
+        &self,
+        id: ConnectionId,
+        stream: impl AsyncRead + AsyncWrite,
+    ) -> io::Result<()> {
         let (mut reader, mut writer) = tokio::io::split(stream);
-        let ((chunks, mut queued_chunks), (_is_open, closed)) = (mpsc::unbounded_channel(), oneshot::channel());
+        let ((chunks, mut queued_chunks), (_is_open, closed)) =
+            (mpsc::unbounded_channel(), oneshot::channel());
         let unsent_bytes = Arc::new(AtomicUsize::new(0));
-        self.send_input(id, Input::Connected(Writer { chunks, unsent_bytes: unsent_bytes.clone(), _is_open })).await;
+        self.send_input(
+            id,
+            Input::Connected(Writer {
+                chunks,
+                unsent_bytes: unsent_bytes.clone(),
+                _is_open,
+            }),
+        )
+        .await;
         let read_input = async {
             let mut buffer = vec![0; READ_BYTES];
             while let length @ 1.. = reader.read(&mut buffer).await? {
-                self.send_input(id, Input::Received(buffer[..length].to_vec())).await;
+                self.send_input(id, Input::Received(buffer[..length].to_vec()))
+                    .await;
             }
             // The answers to the last input, such as a Logout, still leave.
             self.send_input(id, Input::Disconnected).await;

@@ -29,15 +29,24 @@ const ROUTING_TAGS: [(Tag, Tag); 3] = [(115, 128), (116, 129), (144, 145)];
 pub fn is_sending_time_accurate(message: &Message<'_>, now: Now) -> bool {
     // The received time is cut to seconds, so the local one is too.
     let local_time = now.wall.0 - now.wall.0 % 1_000_000;
-    message.get_time(tag::SENDING_TIME).is_some_and(|time| time.0.abs_diff(local_time) <= CLOCK_SKEW_MAX_US)
+    message
+        .get_time(tag::SENDING_TIME)
+        .is_some_and(|time| time.0.abs_diff(local_time) <= CLOCK_SKEW_MAX_US)
 }
 
 /// Returns the header fields that route an answer back to the origin of `message`, and its RefSeqNum.
 pub fn begin_rejection(message: &Message<'_>) -> Fields {
-    let routes = ROUTING_TAGS.into_iter().chain(ROUTING_TAGS.map(|(left, right)| (right, left)));
-    let add_route = |fields: Fields, (to, from)| fields.add_bytes(to, message.get_value(from).unwrap_or_default());
+    let routes = ROUTING_TAGS
+        .into_iter()
+        .chain(ROUTING_TAGS.map(|(left, right)| (right, left)));
+    let add_route = |fields: Fields, (to, from)| {
+        fields.add_bytes(to, message.get_value(from).unwrap_or_default())
+    };
     let fields = routes.fold(Fields::default(), add_route);
-    fields.add_value(tag::REF_SEQ_NUM, message.get_number(tag::MSG_SEQ_NUM).unwrap_or(0))
+    fields.add_value(
+        tag::REF_SEQ_NUM,
+        message.get_number(tag::MSG_SEQ_NUM).unwrap_or(0),
+    )
 }
 
 /// The state of a logged-on connection. The sequence numbers are in the [`Store`].
@@ -73,7 +82,11 @@ pub struct Session<'a> {
 
 impl Session<'_> {
     fn get_expected_number(&self) -> u64 {
-        self.store.get_session(self.state.index).counters.last_incoming + 1
+        self.store
+            .get_session(self.state.index)
+            .counters
+            .last_incoming
+            + 1
     }
 
     fn set_expected_number(&mut self, number: u64) {
@@ -81,7 +94,10 @@ impl Session<'_> {
     }
 
     fn consume_if_expected(&mut self, message: &Message<'_>) {
-        if let Some(number) = message.get_number(tag::MSG_SEQ_NUM).filter(|&it| it == self.get_expected_number()) {
+        if let Some(number) = message
+            .get_number(tag::MSG_SEQ_NUM)
+            .filter(|&it| it == self.get_expected_number())
+        {
             self.set_expected_number(number + 1);
         }
     }
@@ -102,13 +118,20 @@ impl Session<'_> {
         }
         while !self.state.is_closed
             && let expected_number = self.get_expected_number()
-            && let Some(entry) = self.state.early_messages.first_entry().filter(|it| *it.key() <= expected_number)
+            && let Some(entry) = self
+                .state
+                .early_messages
+                .first_entry()
+                .filter(|it| *it.key() <= expected_number)
         {
             match entry.remove_entry() {
                 (number, _) if number < expected_number => {}
                 (number, None) => self.set_expected_number(number + 1),
                 (_, Some(bytes)) => {
-                    self.process_message(&Message::parse(&bytes).expect("it was parsed before"), application);
+                    self.process_message(
+                        &Message::parse(&bytes).expect("it was parsed before"),
+                        application,
+                    );
                 }
             }
         }
@@ -132,25 +155,31 @@ impl Session<'_> {
         let comp_ids = [tag::SENDER_COMP_ID, tag::TARGET_COMP_ID].map(|tag| message.get_value(tag));
         let is_duplicate = message.is_flag_set(tag::POSS_DUP_FLAG) && message.get_type() != b"4";
         let original_time = message.get_time(tag::ORIG_SENDING_TIME);
-        let violation =
-            if comp_ids != [&self.state.remote_comp_id, &self.state.local_comp_id].map(|it| Some(it.as_bytes())) {
-                Violation::CompId
-            } else if !is_sending_time_accurate(message, self.now) {
-                Violation::SendingTime
-            } else if is_duplicate && original_time.is_none() && number <= self.get_expected_number() {
-                self.reject_message(message, Violation::MissingTag, Some(tag::ORIG_SENDING_TIME));
-                return None;
-            } else if is_duplicate && original_time > message.get_time(tag::SENDING_TIME) {
-                Violation::SendingTime
-            } else {
-                return Some(number);
-            };
+        let violation = if comp_ids
+            != [&self.state.remote_comp_id, &self.state.local_comp_id].map(|it| Some(it.as_bytes()))
+        {
+            Violation::CompId
+        } else if !is_sending_time_accurate(message, self.now) {
+            Violation::SendingTime
+        } else if is_duplicate && original_time.is_none() && number <= self.get_expected_number() {
+            self.reject_message(message, Violation::MissingTag, Some(tag::ORIG_SENDING_TIME));
+            return None;
+        } else if is_duplicate && original_time > message.get_time(tag::SENDING_TIME) {
+            Violation::SendingTime
+        } else {
+            return Some(number);
+        };
         self.reject_message(message, violation, None);
         self.begin_logout("");
         None
     }
 
-    fn sequence_message(&mut self, message: &Message<'_>, number: u64, application: &mut impl Application) {
+    fn sequence_message(
+        &mut self,
+        message: &Message<'_>,
+        number: u64,
+        application: &mut impl Application,
+    ) {
         match message.get_type() {
             b"A" => self.handle_logon(message, number),
             b"5" => {
@@ -159,13 +188,15 @@ impl Session<'_> {
             }
             // It is answered whatever its number, so that two sides with gaps do not wait for each other.
             b"2" => {
-                let [first, last] =
-                    [tag::BEGIN_SEQ_NO, tag::END_SEQ_NO].map(|tag| message.get_number(tag).unwrap_or(0));
+                let [first, last] = [tag::BEGIN_SEQ_NO, tag::END_SEQ_NO]
+                    .map(|tag| message.get_number(tag).unwrap_or(0));
                 self.resend_messages(first, last);
                 self.consume_or_defer(message, number);
             }
             b"4" if !message.is_flag_set(tag::GAP_FILL_FLAG) => self.move_sequence(message),
-            _ if number > self.get_expected_number() => self.defer_message(number, Some(message.bytes)),
+            _ if number > self.get_expected_number() => {
+                self.defer_message(number, Some(message.bytes))
+            }
             _ if number == self.get_expected_number() => self.process_message(message, application),
             _ if message.is_flag_set(tag::POSS_DUP_FLAG) => {}
             _ => self.close_for_low_number(number),
@@ -183,19 +214,32 @@ impl Session<'_> {
         } else if number < self.get_expected_number() {
             return self.close_for_low_number(number);
         }
-        let logon_number = self.store.get_session(self.state.index).counters.last_outgoing + 1;
+        let logon_number = self
+            .store
+            .get_session(self.state.index)
+            .counters
+            .last_outgoing
+            + 1;
         let remote_expected_number = message.get_number(tag::NEXT_EXPECTED_MSG_SEQ_NUM);
         if let Some(expected) = remote_expected_number.filter(|&expected| expected > logon_number) {
-            return self.close_with_logout(&format!("NextExpectedMsgSeqNum {expected} is above {logon_number}"));
+            return self.close_with_logout(&format!(
+                "NextExpectedMsgSeqNum {expected} is above {logon_number}"
+            ));
         }
         let seconds = message.get_number(tag::HEART_BT_INT).unwrap_or(0);
         self.state.heartbeat_interval = Duration::from_secs(seconds.min(HEARTBEAT_SECONDS_MAX));
         self.state.has_logged_on = true;
-        let fields = Fields::default().add_value(tag::ENCRYPT_METHOD, 0).add_value(tag::HEART_BT_INT, seconds);
+        let fields = Fields::default()
+            .add_value(tag::ENCRYPT_METHOD, 0)
+            .add_value(tag::HEART_BT_INT, seconds);
         let fields = fields.add_optional(tag::RESET_SEQ_NUM_FLAG, is_reset.then_some('Y'));
-        let expected_number = self.get_expected_number() + u64::from(number == self.get_expected_number());
+        let expected_number =
+            self.get_expected_number() + u64::from(number == self.get_expected_number());
         let next_expected_number = remote_expected_number.map(|_| expected_number);
-        self.send_session_message(b'A', fields.add_optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM, next_expected_number));
+        self.send_session_message(
+            b'A',
+            fields.add_optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM, next_expected_number),
+        );
         // With NextExpectedMsgSeqNum, each side resends what the other lacks without a ResendRequest.
         if let Some(first) = remote_expected_number {
             self.state.gap_end = number - 1;
@@ -215,12 +259,16 @@ impl Session<'_> {
 
     fn defer_message(&mut self, number: u64, bytes: Option<&[u8]>) {
         if self.state.early_messages.len() < EARLY_MESSAGES_MAX {
-            self.state.early_messages.insert(number, bytes.map(<[u8]>::to_vec));
+            self.state
+                .early_messages
+                .insert(number, bytes.map(<[u8]>::to_vec));
         }
         let expected_number = self.get_expected_number();
         if expected_number > self.state.gap_end {
             self.state.gap_end = number - 1;
-            let fields = Fields::default().add_value(tag::BEGIN_SEQ_NO, expected_number).add_value(tag::END_SEQ_NO, 0);
+            let fields = Fields::default()
+                .add_value(tag::BEGIN_SEQ_NO, expected_number)
+                .add_value(tag::END_SEQ_NO, 0);
             self.send_session_message(b'2', fields);
         }
     }
@@ -238,7 +286,8 @@ impl Session<'_> {
             _ => {
                 application.handle_message(self.store, self.state.index, message, self.now.wall);
                 self.send_queued_messages(1);
-                let is_excess = self.store.get_session(self.state.index).unsent.len() >= self.state.unsent_reports_max;
+                let is_excess = self.store.get_session(self.state.index).unsent.len()
+                    >= self.state.unsent_reports_max;
                 self.state.excess_message_count += usize::from(is_excess);
                 if self.state.excess_message_count > EXCESS_MESSAGES_MAX {
                     self.close_with_logout("Too many reports are unread");
@@ -248,7 +297,10 @@ impl Session<'_> {
     }
 
     fn move_sequence(&mut self, message: &Message<'_>) {
-        match message.get_number(tag::NEW_SEQ_NO).filter(|&number| number >= self.get_expected_number()) {
+        match message
+            .get_number(tag::NEW_SEQ_NO)
+            .filter(|&number| number >= self.get_expected_number())
+        {
             Some(number) => self.set_expected_number(number),
             None => self.send_reject(message, Violation::IncorrectValue, None),
         }
@@ -260,14 +312,28 @@ impl Session<'_> {
         let mut next_number = first.max(1);
         let requested_end = if last == 0 { u64::MAX } else { last };
         let last_number = requested_end.min(session.counters.last_outgoing);
-        let start_index = session.sent.partition_point(|sent| sent.number < next_number);
-        for sent in session.sent.range(start_index..).take_while(|sent| sent.number <= last_number) {
-            self.state.write_gap_fill(next_number, sent.number, self.now);
+        let start_index = session
+            .sent
+            .partition_point(|sent| sent.number < next_number);
+        for sent in session
+            .sent
+            .range(start_index..)
+            .take_while(|sent| sent.number <= last_number)
+        {
+            self.state
+                .write_gap_fill(next_number, sent.number, self.now);
             let message = &sent.message;
-            self.state.write_message(message.message_type, sent.number, &message.fields, self.now, Some(sent.time));
+            self.state.write_message(
+                message.message_type,
+                sent.number,
+                &message.fields,
+                self.now,
+                Some(sent.time),
+            );
             next_number = sent.number + 1;
         }
-        self.state.write_gap_fill(next_number, last_number + 1, self.now);
+        self.state
+            .write_gap_fill(next_number, last_number + 1, self.now);
     }
 
     fn reject_message(&mut self, message: &Message<'_>, violation: Violation, tag: Option<Tag>) {
@@ -288,7 +354,10 @@ impl Session<'_> {
         if self.state.logout_deadline.is_none() {
             tracing::info!(session = self.state.remote_comp_id, text, "logging out");
             self.state.logout_deadline = Some(self.now.monotonic + LOGOUT_TIMEOUT);
-            self.send_session_message(b'5', Fields::default().add_bytes(tag::TEXT, text.as_bytes()));
+            self.send_session_message(
+                b'5',
+                Fields::default().add_bytes(tag::TEXT, text.as_bytes()),
+            );
         }
     }
 
@@ -299,7 +368,9 @@ impl Session<'_> {
 
     fn close_for_low_number(&mut self, number: u64) {
         let expected_number = self.get_expected_number();
-        self.close_with_logout(&format!("MsgSeqNum too low, expecting {expected_number} but received {number}"));
+        self.close_with_logout(&format!(
+            "MsgSeqNum too low, expecting {expected_number} but received {number}"
+        ));
     }
 
     fn take_outgoing_number(&mut self) -> u64 {
@@ -310,7 +381,8 @@ impl Session<'_> {
 
     fn send_session_message(&mut self, message_type: u8, fields: Fields) {
         let number = self.take_outgoing_number();
-        self.state.write_message(message_type, number, &fields.0, self.now, None);
+        self.state
+            .write_message(message_type, number, &fields.0, self.now, None);
     }
 
     /// Numbers and sends up to `message_count` of the application's messages.
@@ -322,8 +394,15 @@ impl Session<'_> {
         for _ in 0..message_count.min(self.store.get_session(index).unsent.len()) {
             let number = self.take_outgoing_number();
             let message = &self.store.get_session(index).unsent[0];
-            self.state.write_message(message.message_type, number, &message.fields, self.now, None);
-            self.store.add_record(Record::SendMessage(index, number, self.now.wall));
+            self.state.write_message(
+                message.message_type,
+                number,
+                &message.fields,
+                self.now,
+                None,
+            );
+            self.store
+                .add_record(Record::SendMessage(index, number, self.now.wall));
         }
     }
 
@@ -347,12 +426,26 @@ impl Session<'_> {
 }
 
 impl ActiveSession {
-    fn write_message(&mut self, message_type: u8, number: u64, fields: &[u8], now: Now, original: Option<Timestamp>) {
+    fn write_message(
+        &mut self,
+        message_type: u8,
+        number: u64,
+        fields: &[u8],
+        now: Now,
+        original: Option<Timestamp>,
+    ) {
         let (sender, target) = (&self.local_comp_id[..], &self.remote_comp_id[..]);
         // After the wall clock has stepped back, a later OrigSendingTime would make the trader log out.
         let original_time = original.map(|time| time.min(now.wall));
-        Header { message_type, number, sender, target, time: now.wall, original_time }
-            .write_message(fields, &mut self.output);
+        Header {
+            message_type,
+            number,
+            sender,
+            target,
+            time: now.wall,
+            original_time,
+        }
+        .write_message(fields, &mut self.output);
         self.last_sent_time = now.monotonic;
         self.is_closed |= self.output.len() > OUTPUT_BYTES_MAX;
     }
@@ -360,7 +453,9 @@ impl ActiveSession {
     /// Skips the numbers from `start` to before `end`, if there are any.
     fn write_gap_fill(&mut self, start: u64, end: u64, now: Now) {
         if start < end {
-            let fields = Fields::default().add_value(tag::NEW_SEQ_NO, end).add_value(tag::GAP_FILL_FLAG, 'Y');
+            let fields = Fields::default()
+                .add_value(tag::NEW_SEQ_NO, end)
+                .add_value(tag::GAP_FILL_FLAG, 'Y');
             self.write_message(b'4', start, &fields.0, now, Some(now.wall));
         }
     }

@@ -74,7 +74,10 @@ pub struct State {
     pub sessions: Vec<SessionState>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "a record is applied as soon as it is built")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a record is applied as soon as it is built"
+)]
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     SetIdentity(Digest, ClientId),
@@ -100,7 +103,10 @@ impl State {
         match record {
             Record::SetIdentity(cluster, client) => self.identity = Some((cluster, client)),
             Record::SetCursor(cursor) => self.cursor = Some(cursor),
-            Record::AddSession(id) => self.sessions.push(SessionState { id, ..Default::default() }),
+            Record::AddSession(id) => self.sessions.push(SessionState {
+                id,
+                ..Default::default()
+            }),
             Record::SetCounters(index, counters) => self.sessions[index].counters = counters,
             Record::QueueMessage(index, message) => self.sessions[index].unsent.push_back(message),
             Record::SendMessage(index, number, time) => {
@@ -108,7 +114,13 @@ impl State {
                 if session.sent.len() == SENT_MESSAGES_MAX {
                     session.sent.pop_front();
                 }
-                session.sent.extend(session.unsent.pop_front().map(|message| Sent { number, time, message }));
+                session
+                    .sent
+                    .extend(session.unsent.pop_front().map(|message| Sent {
+                        number,
+                        time,
+                        message,
+                    }));
             }
             Record::ClearSent(index) => self.sessions[index].sent.clear(),
             Record::PutOrder(index, id, order) => self.sessions[index].put_order(id, order),
@@ -135,7 +147,10 @@ impl SessionState {
             self.closed_ids.push_back(id);
         }
         if self.closed_ids.len() > CLOSED_ORDERS_MAX
-            && let Some(oldest) = self.closed_ids.pop_front().and_then(|id| self.orders.remove(&id))
+            && let Some(oldest) = self
+                .closed_ids
+                .pop_front()
+                .and_then(|id| self.orders.remove(&id))
         {
             self.order_ids.remove(&xxh3_128(&oldest.name));
         }
@@ -153,7 +168,10 @@ pub struct Store {
 
 impl Store {
     pub(crate) fn from_state(state: State) -> Self {
-        Self { state, ..Self::default() }
+        Self {
+            state,
+            ..Self::default()
+        }
     }
 
     pub(crate) fn get_state(&self) -> &State {
@@ -170,10 +188,14 @@ impl Store {
     }
 
     pub(crate) fn find_or_add_session(&mut self, id: SessionId) -> SessionIndex {
-        self.state.sessions.iter().position(|session| session.id == id).unwrap_or_else(|| {
-            self.add_record(Record::AddSession(id));
-            self.state.sessions.len() - 1
-        })
+        self.state
+            .sessions
+            .iter()
+            .position(|session| session.id == id)
+            .unwrap_or_else(|| {
+                self.add_record(Record::AddSession(id));
+                self.state.sessions.len() - 1
+            })
     }
 
     pub(crate) fn change_counters(&mut self, index: SessionIndex) -> &mut Counters {
@@ -186,13 +208,22 @@ impl Store {
     /// Queues an application message. It is sent as soon as the trader is logged on.
     pub(crate) fn queue_message(&mut self, index: SessionIndex, message_type: u8, fields: Fields) {
         let fields = Bytes::copy_from_slice(&fields.0);
-        self.add_record(Record::QueueMessage(index, Outgoing { message_type, fields }));
+        self.add_record(Record::QueueMessage(
+            index,
+            Outgoing {
+                message_type,
+                fields,
+            },
+        ));
     }
 
     /// Returns the encoded records since the previous call. They must become durable together or not at all.
     pub(crate) fn take_records(&mut self) -> Vec<u8> {
         for index in std::mem::take(&mut self.changed_sessions) {
-            self.add_record(Record::SetCounters(index, self.state.sessions[index].counters));
+            self.add_record(Record::SetCounters(
+                index,
+                self.state.sessions[index].counters,
+            ));
         }
         std::mem::take(&mut self.records)
     }

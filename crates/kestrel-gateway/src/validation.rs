@@ -2,12 +2,18 @@
 //! undefined tags and empty values.
 
 use crate::dictionary::{
-    FieldDefinition, Format, Section, TAG_MAX, find_field, find_message, get_section, is_type_defined, iter_numbers,
+    FieldDefinition, Format, Section, TAG_MAX, find_field, find_message, get_section,
+    is_type_defined, iter_numbers,
 };
 use crate::message::{Message, parse_number, parse_time};
 use crate::tag::{self, Tag};
 
-const REQUIRED_HEADER_TAGS: [Tag; 4] = [tag::MSG_SEQ_NUM, tag::SENDER_COMP_ID, tag::SENDING_TIME, tag::TARGET_COMP_ID];
+const REQUIRED_HEADER_TAGS: [Tag; 4] = [
+    tag::MSG_SEQ_NUM,
+    tag::SENDER_COMP_ID,
+    tag::SENDING_TIME,
+    tag::TARGET_COMP_ID,
+];
 
 /// A SessionRejectReason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,13 +52,18 @@ type Outcome = Result<(), (Violation, Option<Tag>)>;
 /// With `ignores_unknown_tags`, it skips the tags that FIX 4.4 does not define, or not for this message type.
 pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Outcome {
     let mut fields = &message.fields[..];
-    if let Some(pair) = fields.windows(2).find(|pair| get_section(pair[1].0) < get_section(pair[0].0)) {
+    if let Some(pair) = fields
+        .windows(2)
+        .find(|pair| get_section(pair[1].0) < get_section(pair[0].0))
+    {
         return Err((Violation::TagOrder, Some(pair[1].0)));
     } else if !is_type_defined(message.get_type()) {
         return Err((Violation::InvalidType, None));
     }
     let definition = find_message(message.get_type());
-    let mut required_tags = REQUIRED_HEADER_TAGS.iter().chain(definition.map_or(&[][..], |it| it.required_tags));
+    let mut required_tags = REQUIRED_HEADER_TAGS
+        .iter()
+        .chain(definition.map_or(&[][..], |it| it.required_tags));
     if let Some(&tag) = required_tags.find(|&&tag| message.get_value(tag).is_none()) {
         return Err((Violation::MissingTag, Some(tag)));
     } else if let Some(&(tag, _)) = fields.iter().find(|(_, value)| value.is_empty()) {
@@ -64,7 +75,9 @@ pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Ou
         let violation = match find_field(tag) {
             None => Violation::InvalidTag,
             Some(_) if is_body && definition.is_none() => continue,
-            Some(field) if is_body && definition.is_some_and(|it| !it.allows_field(field)) => Violation::UnexpectedTag,
+            Some(field) if is_body && definition.is_some_and(|it| !it.allows_field(field)) => {
+                Violation::UnexpectedTag
+            }
             Some(_) if std::mem::replace(&mut is_seen[tag as usize], true) => {
                 return Err((Violation::RepeatedTag, Some(tag)));
             }
@@ -81,9 +94,16 @@ pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Ou
 }
 
 /// Checks one value. If it is a group's counter, this also checks the group's entries, and removes them from `fields`.
-fn check_field(tag: Tag, field: &FieldDefinition, value: &[u8], fields: &mut &[(Tag, &[u8])]) -> Outcome {
+fn check_field(
+    tag: Tag,
+    field: &FieldDefinition,
+    value: &[u8],
+    fields: &mut &[(Tag, &[u8])],
+) -> Outcome {
     check_format(field.format, value).map_err(|violation| (violation, Some(tag)))?;
-    let Some(&delimiter) = field.group_members.first() else { return Ok(()) };
+    let Some(&delimiter) = field.group_members.first() else {
+        return Ok(());
+    };
     let (mut entry_count, mut seen_mask) = (0, 0u64);
     while let Some(&(member, value)) = fields.first()
         && let Some(index) = field.group_members.iter().position(|&it| it == member)
@@ -95,29 +115,55 @@ fn check_field(tag: Tag, field: &FieldDefinition, value: &[u8], fields: &mut &[(
         }
         seen_mask |= 1 << index;
         *fields = &fields[1..];
-        check_field(member, find_field(member).expect("a group's members are defined"), value, fields)?;
+        check_field(
+            member,
+            find_field(member).expect("a group's members are defined"),
+            value,
+            fields,
+        )?;
     }
-    if parse_number(value) == Some(entry_count) { Ok(()) } else { Err((Violation::GroupCount, Some(tag))) }
+    if parse_number(value) == Some(entry_count) {
+        Ok(())
+    } else {
+        Err((Violation::GroupCount, Some(tag)))
+    }
 }
 
 fn check_format(format: Format, value: &[u8]) -> Result<(), Violation> {
     let magnitude = value.strip_prefix(b"-").unwrap_or(value);
-    let is_listed = |list: &str, item: &[u8]| matches!(item, [byte] if list.as_bytes().contains(byte));
+    let is_listed =
+        |list: &str, item: &[u8]| matches!(item, [byte] if list.as_bytes().contains(byte));
     let (is_well_formed, is_in_range) = match format {
         Format::Text => (true, true),
         Format::Count => (parse_number(magnitude).is_some(), magnitude == value),
         Format::Integer => (parse_number(magnitude).is_some(), true),
         Format::Decimal => {
-            let digit_count = magnitude.iter().filter(|byte| byte.is_ascii_digit()).count();
-            (digit_count > 0 && digit_count + usize::from(magnitude.contains(&b'.')) == magnitude.len(), true)
+            let digit_count = magnitude
+                .iter()
+                .filter(|byte| byte.is_ascii_digit())
+                .count();
+            (
+                digit_count > 0
+                    && digit_count + usize::from(magnitude.contains(&b'.')) == magnitude.len(),
+                true,
+            )
         }
         Format::Time => (parse_time(value).is_some(), true),
-        Format::Date => (value.len() == 8 && parse_time(&[value, b"-00:00:00"].concat()).is_some(), true),
+        Format::Date => (
+            value.len() == 8 && parse_time(&[value, b"-00:00:00"].concat()).is_some(),
+            true,
+        ),
         Format::Character(list) => (value.len() == 1, list.is_empty() || is_listed(list, value)),
-        Format::Characters(list) => (true, value.split(|&byte| byte == b' ').all(|item| is_listed(list, item))),
-        Format::Code(list) => {
-            (parse_number(magnitude).is_some(), iter_numbers(list).any(|code| parse_number(value) == Some(code as u64)))
-        }
+        Format::Characters(list) => (
+            true,
+            value
+                .split(|&byte| byte == b' ')
+                .all(|item| is_listed(list, item)),
+        ),
+        Format::Code(list) => (
+            parse_number(magnitude).is_some(),
+            iter_numbers(list).any(|code| parse_number(value) == Some(code as u64)),
+        ),
         Format::Word(words) => (true, words.split(' ').any(|word| word.as_bytes() == value)),
     };
     match (is_well_formed, is_in_range) {

@@ -39,10 +39,26 @@ impl Runner {
             ignore_unknown_tags: password.is_some(),
             unsent_reports_max: 1000.try_into().unwrap(),
         };
-        let sessions = vec![create_session("TW44", 0, None), create_session("SECURE", 1, Some("secret"))];
-        let acceptor = Acceptor::new(GatewayConfig { comp_id: "ISLD".into(), sessions, ..Default::default() });
-        let now = Now { monotonic: Duration::ZERO, wall: Timestamp(1_800_000_000_000_000) };
-        Self { acceptor, store: Store::default(), echo: Echo::default(), now, outputs: BTreeMap::new() }
+        let sessions = vec![
+            create_session("TW44", 0, None),
+            create_session("SECURE", 1, Some("secret")),
+        ];
+        let acceptor = Acceptor::new(GatewayConfig {
+            comp_id: "ISLD".into(),
+            sessions,
+            ..Default::default()
+        });
+        let now = Now {
+            monotonic: Duration::ZERO,
+            wall: Timestamp(1_800_000_000_000_000),
+        };
+        Self {
+            acceptor,
+            store: Store::default(),
+            echo: Echo::default(),
+            now,
+            outputs: BTreeMap::new(),
+        }
     }
 
     fn collect_output(&mut self) {
@@ -75,20 +91,36 @@ impl Runner {
         let mut text = template.to_owned();
         while let Some((before, rest)) = text.split_once("<TIME") {
             let (offset, after) = rest.split_once('>').unwrap();
-            let time = self.now.wall.0.saturating_add_signed(offset.parse::<i64>().unwrap_or(0) * 1_000_000);
+            let time = self
+                .now
+                .wall
+                .0
+                .saturating_add_signed(offset.parse::<i64>().unwrap_or(0) * 1_000_000);
             text = format!("{before}{}{after}", FixTime(Timestamp(time)));
         }
-        let (body_end, body_start) = (text.find("\x0110=").map(|index| index + 1), text.find('\x01').unwrap() + 1);
+        let (body_end, body_start) = (
+            text.find("\x0110=").map(|index| index + 1),
+            text.find('\x01').unwrap() + 1,
+        );
         if !text.contains("\x019=") {
-            text.insert_str(body_start, &format!("9={}\x01", body_end.unwrap_or(text.len()) - body_start));
+            text.insert_str(
+                body_start,
+                &format!("9={}\x01", body_end.unwrap_or(text.len()) - body_start),
+            );
         }
         let checksum = text.bytes().fold(0, u8::wrapping_add);
-        if body_end.is_some() { text } else { format!("{text}10={checksum:03}\x01") }
+        if body_end.is_some() {
+            text
+        } else {
+            format!("{text}10={checksum:03}\x01")
+        }
     }
 
     fn run_line(&mut self, line: &str, chunk_bytes: usize) -> Result<(), String> {
         let (command, rest) = line.split_at(1);
-        let numbered = rest.split_once(',').and_then(|(id, argument)| Some((id.parse().ok()?, argument)));
+        let numbered = rest
+            .split_once(',')
+            .and_then(|(id, argument)| Some((id.parse().ok()?, argument)));
         let (id, argument) = numbered.unwrap_or((1, rest));
         match (command, argument.trim()) {
             ("i", "CONNECT") => {
@@ -97,16 +129,37 @@ impl Runner {
             }
             ("i", "DISCONNECT") => self.acceptor.close_connection(id),
             ("I", template) => {
-                for chunk in self.complete_message(template).as_bytes().chunks(chunk_bytes) {
-                    self.acceptor.handle_input(id, chunk, self.now, &mut self.store, &mut self.echo);
+                for chunk in self
+                    .complete_message(template)
+                    .as_bytes()
+                    .chunks(chunk_bytes)
+                {
+                    self.acceptor.handle_input(
+                        id,
+                        chunk,
+                        self.now,
+                        &mut self.store,
+                        &mut self.echo,
+                    );
                 }
             }
             (_, expected) => {
                 let list_fields = |text: &str| -> Vec<String> {
                     let fields = text.split('\x01').filter_map(|field| field.split_once('='));
-                    let format_field =
-                        |(tag, value)| format!("{tag}={}", if UNCOMPARED_TAGS.contains(&tag) { "" } else { value });
-                    fields.filter(|(tag, _)| !["9", "10"].contains(tag)).map(format_field).collect()
+                    let format_field = |(tag, value)| {
+                        format!(
+                            "{tag}={}",
+                            if UNCOMPARED_TAGS.contains(&tag) {
+                                ""
+                            } else {
+                                value
+                            }
+                        )
+                    };
+                    fields
+                        .filter(|(tag, _)| !["9", "10"].contains(tag))
+                        .map(format_field)
+                        .collect()
                 };
                 let actual = self.wait_for_message(id)?;
                 if list_fields(actual.as_deref().unwrap_or("")) != list_fields(expected) {
@@ -120,23 +173,42 @@ impl Runner {
 }
 
 fn list_commands(script: &str) -> impl Iterator<Item = String> {
-    script.lines().filter(|line| line.starts_with(['i', 'I', 'e', 'E'])).map(|line| line.replace('|', "\x01"))
+    script
+        .lines()
+        .filter(|line| line.starts_with(['i', 'I', 'e', 'E']))
+        .map(|line| line.replace('|', "\x01"))
 }
 
 fn run_script(script: &str, chunk_bytes: usize) -> Result<(), String> {
     let mut runner = Runner::new();
-    list_commands(script)
-        .try_for_each(|line| runner.run_line(&line, chunk_bytes).map_err(|it| format!("{line:?}: {it}")))
+    list_commands(script).try_for_each(|line| {
+        runner
+            .run_line(&line, chunk_bytes)
+            .map_err(|it| format!("{line:?}: {it}"))
+    })
 }
 
 /// Sends each script's messages whole, and then byte by byte.
 fn run_directory(directory: &Path) {
-    let paths: Vec<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let paths: Vec<_> = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .collect();
     assert!(!paths.is_empty());
-    let run_file = |path| [usize::MAX, 1].iter().try_for_each(|&it| run_script(&fs::read_to_string(path).unwrap(), it));
-    let failures: Vec<_> =
-        paths.iter().filter_map(|path| Some(format!("{path:?} {}", run_file(path).err()?))).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n").replace("\\u{1}", "|"));
+    let run_file = |path| {
+        [usize::MAX, 1]
+            .iter()
+            .try_for_each(|&it| run_script(&fs::read_to_string(path).unwrap(), it))
+    };
+    let failures: Vec<_> = paths
+        .iter()
+        .filter_map(|path| Some(format!("{path:?} {}", run_file(path).err()?)))
+        .collect();
+    assert!(
+        failures.is_empty(),
+        "{}",
+        failures.join("\n").replace("\\u{1}", "|")
+    );
 }
 
 #[test]
@@ -160,16 +232,30 @@ fn runner_notices_a_wrong_expectation() {
 
 #[test]
 fn mutated_messages_cause_no_panic_and_no_garbled_output() {
-    let script = ["resend", "validation"].map(|name| fs::read_to_string(format!("tests/scripts/{name}.def")).unwrap());
+    let script = ["resend", "validation"]
+        .map(|name| fs::read_to_string(format!("tests/scripts/{name}.def")).unwrap());
     let mut random = StdRng::seed_from_u64(1);
     for round in 0..4000 {
         let mut runner = Runner::new();
-        for mut line in list_commands(&script[round % 2]).filter(|line| line.starts_with(['i', 'I'])) {
+        for mut line in
+            list_commands(&script[round % 2]).filter(|line| line.starts_with(['i', 'I']))
+        {
             let index = random.gen_range(0..line.len());
-            if line.starts_with('I') && index > 11 && !line[index..].contains('<') && !line[index..].contains('>') {
+            if line.starts_with('I')
+                && index > 11
+                && !line[index..].contains('<')
+                && !line[index..].contains('>')
+            {
                 line.insert_str(
                     index,
-                    ["\x01", "=", "-", "0", "9223372036854775807", "\x0195=9\x0196="][round / 2 % 6],
+                    [
+                        "\x01",
+                        "=",
+                        "-",
+                        "0",
+                        "9223372036854775807",
+                        "\x0195=9\x0196=",
+                    ][round / 2 % 6],
                 );
             }
             runner.run_line(&line, 40).unwrap();

@@ -15,8 +15,16 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(is_quiet: bool) -> Self {
-        let spinner = if is_quiet { ProgressBar::hidden() } else { ProgressBar::new_spinner() };
-        Self { spinner, last_line: Instant::now(), is_quiet }
+        let spinner = if is_quiet {
+            ProgressBar::hidden()
+        } else {
+            ProgressBar::new_spinner()
+        };
+        Self {
+            spinner,
+            last_line: Instant::now(),
+            is_quiet,
+        }
     }
 
     /// Replaces the current state with `message`.

@@ -20,13 +20,35 @@ pub struct TableReader<R> {
 
 impl<R: BufRead> TableReader<R> {
     /// Reads the header, which must hold each of the first `required_count` of `names`, in any letter case.
-    pub fn new(mut input: R, names: &'static [&'static str], required_count: usize) -> anyhow::Result<Self> {
-        let separator = input.fill_buf()?.iter().copied().find(|byte| SEPARATORS.contains(byte)).unwrap_or(b',');
-        let reader =
-            csv::ReaderBuilder::new().has_headers(false).flexible(true).delimiter(separator).from_reader(input);
+    pub fn new(
+        mut input: R,
+        names: &'static [&'static str],
+        required_count: usize,
+    ) -> anyhow::Result<Self> {
+        let separator = input
+            .fill_buf()?
+            .iter()
+            .copied()
+            .find(|byte| SEPARATORS.contains(byte))
+            .unwrap_or(b',');
+        let reader = csv::ReaderBuilder::new()
+            .has_headers(false)
+            .flexible(true)
+            .delimiter(separator)
+            .from_reader(input);
         let record = csv::ByteRecord::new();
-        let mut table = Self { reader, record, names, field_indexes: Vec::new(), header_length: usize::MAX };
-        ensure!(table.read_row()?, "the file is empty; expected a header with the columns {}", names.join(","));
+        let mut table = Self {
+            reader,
+            record,
+            names,
+            field_indexes: Vec::new(),
+            header_length: usize::MAX,
+        };
+        ensure!(
+            table.read_row()?,
+            "the file is empty; expected a header with the columns {}",
+            names.join(",")
+        );
         table.header_length = table.record.len();
         let header: Vec<String> = table.record.iter().map(normalize_name).collect();
         for (index, name) in names.iter().enumerate() {
@@ -35,7 +57,10 @@ impl<R: BufRead> TableReader<R> {
                 let found = quote_text(header.join(",").as_bytes());
                 bail!("the first row must be a UTF-8 header with the column {name}; found {found}");
             }
-            ensure!(field_index == header.iter().rposition(|field| field == name), "the header repeats column {name}");
+            ensure!(
+                field_index == header.iter().rposition(|field| field == name),
+                "the header repeats column {name}"
+            );
             table.field_indexes.push(field_index);
         }
         Ok(table)
@@ -45,9 +70,14 @@ impl<R: BufRead> TableReader<R> {
     pub fn read_row(&mut self) -> anyhow::Result<bool> {
         while self.reader.read_byte_record(&mut self.record)? {
             let is_filled = |field: &[u8]| !field.trim_ascii().is_empty();
-            if self.record.len() > self.header_length && self.record.iter().skip(self.header_length).any(is_filled) {
+            if self.record.len() > self.header_length
+                && self.record.iter().skip(self.header_length).any(is_filled)
+            {
                 let (line, field_count) = (self.get_line(), self.record.len());
-                bail!("line {line} has {field_count} fields, and the header has {}", self.header_length);
+                bail!(
+                    "line {line} has {field_count} fields, and the header has {}",
+                    self.header_length
+                );
             }
             if self.record.iter().any(is_filled) {
                 return Ok(true);
@@ -62,29 +92,50 @@ impl<R: BufRead> TableReader<R> {
 
     /// Returns the trimmed field of `column`, which is empty if the column or the field is absent.
     pub fn get_field(&self, column: usize) -> &[u8] {
-        self.field_indexes[column].and_then(|index| self.record.get(index)).unwrap_or_default().trim_ascii()
+        self.field_indexes[column]
+            .and_then(|index| self.record.get(index))
+            .unwrap_or_default()
+            .trim_ascii()
     }
 
     /// Returns `None` for an empty field.
-    pub fn parse_optional<T: FromStr<Err: std::fmt::Display>>(&self, column: usize) -> anyhow::Result<Option<T>> {
+    pub fn parse_optional<T: FromStr<Err: std::fmt::Display>>(
+        &self,
+        column: usize,
+    ) -> anyhow::Result<Option<T>> {
         let field = self.get_field(column);
         if field.is_empty() {
             return Ok(None);
         }
-        let text = str::from_utf8(field).map_err(|_| self.describe_error(column, "the text is not UTF-8"))?;
-        text.parse().map(Some).map_err(|cause| self.describe_error(column, cause))
+        let text = str::from_utf8(field)
+            .map_err(|_| self.describe_error(column, "the text is not UTF-8"))?;
+        text.parse()
+            .map(Some)
+            .map_err(|cause| self.describe_error(column, cause))
     }
 
-    pub fn parse_required<T: FromStr<Err: std::fmt::Display>>(&self, column: usize) -> anyhow::Result<T> {
-        self.parse_optional(column)?
-            .with_context(|| format!("line {}: {} is missing", self.get_line(), self.names[column]))
+    pub fn parse_required<T: FromStr<Err: std::fmt::Display>>(
+        &self,
+        column: usize,
+    ) -> anyhow::Result<T> {
+        self.parse_optional(column)?.with_context(|| {
+            format!(
+                "line {}: {} is missing",
+                self.get_line(),
+                self.names[column]
+            )
+        })
     }
 
     /// Returns the index in `keywords` of the field, ignoring letter case.
     pub fn parse_keyword(&self, column: usize, keywords: &[&str]) -> anyhow::Result<usize> {
         let field = self.get_field(column);
-        let index = keywords.iter().position(|keyword| field.eq_ignore_ascii_case(keyword.as_bytes()));
-        index.ok_or_else(|| self.describe_error(column, format_args!("expected {}", keywords.join(" or "))))
+        let index = keywords
+            .iter()
+            .position(|keyword| field.eq_ignore_ascii_case(keyword.as_bytes()));
+        index.ok_or_else(|| {
+            self.describe_error(column, format_args!("expected {}", keywords.join(" or ")))
+        })
     }
 
     /// Returns an error that names the line, the column and the value.
@@ -99,9 +150,15 @@ impl<R: BufRead> TableReader<R> {
 }
 
 fn normalize_name(field: &[u8]) -> String {
-    String::from_utf8_lossy(field).trim().to_ascii_lowercase().replace([' ', '-'], "_")
+    String::from_utf8_lossy(field)
+        .trim()
+        .to_ascii_lowercase()
+        .replace([' ', '-'], "_")
 }
 
 fn quote_text(text: &[u8]) -> String {
-    format!("{:?}", String::from_utf8_lossy(&text[..text.len().min(QUOTED_BYTES_MAX)]))
+    format!(
+        "{:?}",
+        String::from_utf8_lossy(&text[..text.len().min(QUOTED_BYTES_MAX)])
+    )
 }

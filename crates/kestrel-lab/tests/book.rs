@@ -4,7 +4,9 @@ use kestrel_book::*;
 use kestrel_lab::reference_book::ReferenceBook;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId, Timestamp};
-use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink, Mode, StateMachine};
+use kestrel_protocol::state_machine::{
+    Audience, Authority, Context, EventSink, Mode, StateMachine,
+};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -14,7 +16,8 @@ struct Events(Vec<(Audience, EventKind)>);
 
 impl EventSink for Events {
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
-        self.0.push((audience, codec::decode::<Event>(event).unwrap().kind));
+        self.0
+            .push((audience, codec::decode::<Event>(event).unwrap().kind));
     }
 }
 
@@ -34,22 +37,43 @@ impl Books {
     /// Executes `operation` in both books, and asserts that results and events agree.
     fn execute_operation(&mut self, owner: u32, operation: Operation) -> (OperationResult, Events) {
         let authority = match operation {
-            Operation::SetClientLimits(_) | Operation::CancelClientOrders => Authority::Firm(ReplicaId(0)),
-            Operation::ListSymbol(_) | Operation::HaltSymbol(_) | Operation::ResumeSymbol(_) => Authority::Quorum,
+            Operation::SetClientLimits(_) | Operation::CancelClientOrders => {
+                Authority::Firm(ReplicaId(0))
+            }
+            Operation::ListSymbol(_) | Operation::HaltSymbol(_) | Operation::ResumeSymbol(_) => {
+                Authority::Quorum
+            }
             _ => Authority::Client,
         };
         let (client, session) = (ClientId(owner / 2), SessionId(owner % 2));
-        let context = Context { client, session, authority, position: Position(7), timestamp: Timestamp(9) };
-        let (bytes, mut result, mut events, mut expected_events) =
-            (codec::encode(&operation), Vec::new(), Events::default(), Events::default());
+        let context = Context {
+            client,
+            session,
+            authority,
+            position: Position(7),
+            timestamp: Timestamp(9),
+        };
+        let (bytes, mut result, mut events, mut expected_events) = (
+            codec::encode(&operation),
+            Vec::new(),
+            Events::default(),
+            Events::default(),
+        );
         let mut prepared = Default::default();
         Book::prepare(client, session, &bytes, &mut prepared);
         self.book.prefetch(std::slice::from_ref(&prepared));
-        self.book.execute_prepared(&context, &bytes, &prepared, &mut result, &mut events);
+        self.book
+            .execute_prepared(&context, &bytes, &prepared, &mut result, &mut events);
         let expected = self
             .reference
-            .execute(&context, &operation, &mut |audience, kind| expected_events.0.push((audience, kind)));
-        assert_eq!((&codec::decode(&result).unwrap(), &events), (&expected, &expected_events), "{operation:?}");
+            .execute(&context, &operation, &mut |audience, kind| {
+                expected_events.0.push((audience, kind))
+            });
+        assert_eq!(
+            (&codec::decode(&result).unwrap(), &events),
+            (&expected, &expected_events),
+            "{operation:?}"
+        );
         (expected, events)
     }
 
@@ -73,26 +97,51 @@ impl Books {
 }
 
 fn generate_operation(random: &mut SmallRng, id_count: u64) -> Operation {
-    let symbol: Symbol = ["A", "A", "B", "C"].choose(random).unwrap().parse().unwrap();
-    let [client_order_id, original_client_order_id] = [(); 2].map(|()| ClientOrderId(random.gen_range(0..id_count)));
+    let symbol: Symbol = ["A", "A", "B", "C"]
+        .choose(random)
+        .unwrap()
+        .parse()
+        .unwrap();
+    let [client_order_id, original_client_order_id] =
+        [(); 2].map(|()| ClientOrderId(random.gen_range(0..id_count)));
     let side = *[Side::Buy, Side::Sell].choose(random).unwrap();
     let mut generate_number = |range: std::ops::Range<u64>| match random.gen_range(0..40) {
         0 => *[0, 1, u64::MAX, u64::MAX / 2].choose(random).unwrap(),
         _ => random.gen_range(range),
     };
-    let price = Price(generate_number(if side == Side::Buy { 70..104 } else { 97..130 }));
+    let price = Price(generate_number(if side == Side::Buy {
+        70..104
+    } else {
+        97..130
+    }));
     let quantity = Quantity(generate_number(1..30));
     let start = random.gen_bool(0.2).then_some(client_order_id);
     match random.gen_range(0..400) {
         0..240 => Operation::New(NewOrder {
-            time_in_force: *[TimeInForce::Gtc, TimeInForce::Gtc, TimeInForce::Gtc, TimeInForce::Ioc, TimeInForce::Fok]
-                .choose(random)
-                .unwrap(),
+            time_in_force: *[
+                TimeInForce::Gtc,
+                TimeInForce::Gtc,
+                TimeInForce::Gtc,
+                TimeInForce::Ioc,
+                TimeInForce::Fok,
+            ]
+            .choose(random)
+            .unwrap(),
             is_post_only: random.gen_bool(0.1),
-            self_trade_prevention: codec::decode(&[random.gen_range(0..6)]).unwrap_or(SelfTradePrevention::Off),
-            ..NewOrder::new(client_order_id, symbol, side, random.gen_bool(0.95).then_some(price), quantity)
+            self_trade_prevention: codec::decode(&[random.gen_range(0..6)])
+                .unwrap_or(SelfTradePrevention::Off),
+            ..NewOrder::new(
+                client_order_id,
+                symbol,
+                side,
+                random.gen_bool(0.95).then_some(price),
+                quantity,
+            )
         }),
-        240..290 => Operation::Cancel { client_order_id, original_client_order_id },
+        240..290 => Operation::Cancel {
+            client_order_id,
+            original_client_order_id,
+        },
         290..360 => Operation::Replace(Replacement {
             client_order_id,
             original_client_order_id,
@@ -107,7 +156,11 @@ fn generate_operation(random: &mut SmallRng, id_count: u64) -> Operation {
         },
         363..372 => Operation::GetOrder(client_order_id),
         372..380 => Operation::ListOrders { start },
-        380..390 => Operation::GetDepth { symbol, bids_below: start.map(|_| price), asks_above: start.map(|_| price) },
+        380..390 => Operation::GetDepth {
+            symbol,
+            bids_below: start.map(|_| price),
+            asks_above: start.map(|_| price),
+        },
         390 => Operation::SetClientLimits(ClientLimits {
             order_quantity_max: Quantity(quantity.0.saturating_mul(9)),
             open_orders_max: random.gen_range(5..500),
@@ -132,7 +185,10 @@ fn run_seeds(mode: Mode, run_round: impl Fn(&mut Books, &mut dyn FnMut(&mut Book
             let is_reverted = random.gen_bool(0.3);
             let mut execute_random = |books: &mut Books| {
                 for _ in 0..random.gen_range(1..100) {
-                    books.execute_operation(random.gen_range(0..4), generate_operation(&mut random, id_count));
+                    books.execute_operation(
+                        random.gen_range(0..4),
+                        generate_operation(&mut random, id_count),
+                    );
                 }
             };
             run_round(&mut books, &mut execute_random, is_reverted);
@@ -161,12 +217,17 @@ fn restored_book_matches_the_reference_and_writes_the_same_snapshots() {
         execute_random(books);
         if is_restored {
             let snapshot = books.write_snapshot();
-            let mut restored =
-                Books { book: Book::restore(&snapshot, Mode::Final).unwrap(), reference: books.reference.clone() };
+            let mut restored = Books {
+                book: Book::restore(&snapshot, Mode::Final).unwrap(),
+                reference: books.reference.clone(),
+            };
             assert_eq!(restored.write_snapshot(), snapshot);
             let mut random = SmallRng::seed_from_u64(snapshot.len() as u64);
             for operation in (0..50).map(|_| generate_operation(&mut random, 64)) {
-                assert_eq!(restored.execute_operation(0, operation), books.execute_operation(0, operation));
+                assert_eq!(
+                    restored.execute_operation(0, operation),
+                    books.execute_operation(0, operation)
+                );
             }
             assert_eq!(restored.write_snapshot(), books.write_snapshot());
             *books = restored;
@@ -175,11 +236,18 @@ fn restored_book_matches_the_reference_and_writes_the_same_snapshots() {
 }
 
 fn create_order(id: u64, side: Side, quantity: u64) -> NewOrder {
-    NewOrder::new(ClientOrderId(id), "A".parse().unwrap(), side, Some(Price(100)), Quantity(quantity))
+    NewOrder::new(
+        ClientOrderId(id),
+        "A".parse().unwrap(),
+        side,
+        Some(Price(100)),
+        Quantity(quantity),
+    )
 }
 
 fn create_replace(original_id: u64, price: u64, quantity: u64) -> Operation {
-    let (client_order_id, original_client_order_id) = (ClientOrderId(original_id + 100), ClientOrderId(original_id));
+    let (client_order_id, original_client_order_id) =
+        (ClientOrderId(original_id + 100), ClientOrderId(original_id));
     Operation::Replace(Replacement {
         client_order_id,
         original_client_order_id,
@@ -200,7 +268,10 @@ fn create_books_with_sells(quantity: u64) -> Books {
 #[test]
 fn partly_filled_order_keeps_its_priority() {
     let mut books = create_books_with_sells(10);
-    assert_eq!([3, 4].map(|id| books.list_makers(1, create_order(id, Side::Buy, 4))), [[1], [1]]);
+    assert_eq!(
+        [3, 4].map(|id| books.list_makers(1, create_order(id, Side::Buy, 4))),
+        [[1], [1]]
+    );
 }
 
 #[test]
@@ -208,34 +279,64 @@ fn enlarged_order_stays_behind_after_a_restore() {
     let mut books = create_books_with_sells(10);
     books.execute_operation(0, create_replace(1, 100, 11));
     books.book = Book::restore(&books.write_snapshot(), Mode::Speculative).unwrap();
-    assert_eq!(books.list_makers(1, create_order(3, Side::Buy, 12)), [2, 101]);
+    assert_eq!(
+        books.list_makers(1, create_order(3, Side::Buy, 12)),
+        [2, 101]
+    );
 }
 
 #[test]
 fn refused_requests_change_nothing() {
     let mut books = create_books_with_sells(10);
     let snapshot = books.write_snapshot();
-    for operation in [create_replace(1, 0, 5), create_replace(2, 100, 5), Operation::New(create_order(1, Side::Buy, 5))]
-    {
+    for operation in [
+        create_replace(1, 0, 5),
+        create_replace(2, 100, 5),
+        Operation::New(create_order(1, Side::Buy, 5)),
+    ] {
         let (result, events) = books.execute_operation(0, operation);
-        assert!(!result.is_accepted() && events.0.is_empty(), "{operation:?}");
+        assert!(
+            !result.is_accepted() && events.0.is_empty(),
+            "{operation:?}"
+        );
     }
     assert_eq!(books.write_snapshot(), snapshot);
 }
 
 #[test]
 fn ioc_remainder_does_not_rest() {
-    let order = NewOrder { time_in_force: TimeInForce::Ioc, ..create_order(3, Side::Buy, 15) };
-    let quantities = create_books_with_sells(5).execute_operation(1, Operation::New(order)).0.get_quantities();
-    assert_eq!((quantities.filled_quantity, quantities.open_quantity), (Quantity(10), Quantity(0)));
+    let order = NewOrder {
+        time_in_force: TimeInForce::Ioc,
+        ..create_order(3, Side::Buy, 15)
+    };
+    let quantities = create_books_with_sells(5)
+        .execute_operation(1, Operation::New(order))
+        .0
+        .get_quantities();
+    assert_eq!(
+        (quantities.filled_quantity, quantities.open_quantity),
+        (Quantity(10), Quantity(0))
+    );
 }
 
 #[test]
 fn fok_with_self_trade_prevention_does_not_count_own_orders() {
     let modes = (1..6).filter_map(|index| codec::decode(&[index]).ok());
-    let order = NewOrder { time_in_force: TimeInForce::Fok, ..create_order(3, Side::Buy, 10) };
+    let order = NewOrder {
+        time_in_force: TimeInForce::Fok,
+        ..create_order(3, Side::Buy, 10)
+    };
     for self_trade_prevention in modes {
-        assert_eq!(create_books_with_sells(5).list_makers(0, NewOrder { self_trade_prevention, ..order }), [0; 0]);
+        assert_eq!(
+            create_books_with_sells(5).list_makers(
+                0,
+                NewOrder {
+                    self_trade_prevention,
+                    ..order
+                }
+            ),
+            [0; 0]
+        );
     }
     assert_eq!(create_books_with_sells(5).list_makers(0, order), [1, 2]);
 }
@@ -246,7 +347,16 @@ fn mass_cancel_emits_the_same_events_in_two_processes() {
     let cancel_all = || {
         let mut books = create_books_with_sells(5);
         (3..200).for_each(|id| _ = books.list_makers(0, create_order(id * 7919, Side::Sell, 1)));
-        books.execute_operation(0, Operation::MassCancel { symbol: None, side: None, start: None }).1
+        books
+            .execute_operation(
+                0,
+                Operation::MassCancel {
+                    symbol: None,
+                    side: None,
+                    start: None,
+                },
+            )
+            .1
     };
     assert_eq!(cancel_all().0.len(), 2 * 198);
     let events = format!("{:?}", cancel_all());
@@ -255,8 +365,17 @@ fn mass_cancel_emits_the_same_events_in_two_processes() {
     }
     // Another process has other hash seeds and addresses.
     let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    command.args(["mass_cancel_emits_the_same_events_in_two_processes", "--nocapture"]).env(CHILD_VARIABLE, "1");
-    assert!(String::from_utf8(command.output().unwrap().stdout).unwrap().contains(&events));
+    command
+        .args([
+            "mass_cancel_emits_the_same_events_in_two_processes",
+            "--nocapture",
+        ])
+        .env(CHILD_VARIABLE, "1");
+    assert!(
+        String::from_utf8(command.output().unwrap().stdout)
+            .unwrap()
+            .contains(&events)
+    );
 }
 
 #[test]
@@ -264,7 +383,10 @@ fn largest_price_and_quantity_do_not_overflow() {
     let mut configuration = BookConfiguration::default();
     configuration.default_limits.order_quantity_max = Quantity(u64::MAX);
     let mut books = Books::new(configuration, Mode::Final);
-    let create_largest = |id, side| NewOrder { price: Some(Price::MAX), ..create_order(id, side, Quantity::MAX.0) };
+    let create_largest = |id, side| NewOrder {
+        price: Some(Price::MAX),
+        ..create_order(id, side, Quantity::MAX.0)
+    };
     (1..=3).for_each(|id| _ = books.list_makers(0, create_largest(id, Side::Sell)));
     assert_eq!(books.list_makers(2, create_largest(4, Side::Buy)), [1]);
 }
@@ -275,27 +397,62 @@ fn fok_checks_over_many_levels_match_the_reference() {
     let mut books = Books::new(BookConfiguration::default(), Mode::Final);
     let (mut fill_count, mut kill_count) = (0, 0);
     for id in 0..12_000 {
-        let (price, target_id) = (Some(Price(random.gen_range(1..2000))), ClientOrderId(random.gen_range(0..=id)));
-        let order = NewOrder { price, ..create_order(id, Side::Sell, 1) };
+        let (price, target_id) = (
+            Some(Price(random.gen_range(1..2000))),
+            ClientOrderId(random.gen_range(0..=id)),
+        );
+        let order = NewOrder {
+            price,
+            ..create_order(id, Side::Sell, 1)
+        };
         books.execute_operation(0, Operation::New(order));
         if id % 3 == 0 {
-            let cancel = Operation::Cancel { client_order_id: target_id, original_client_order_id: target_id };
+            let cancel = Operation::Cancel {
+                client_order_id: target_id,
+                original_client_order_id: target_id,
+            };
             books.execute_operation(0, cancel);
         } else if id % 50 == 1 {
             // One unit above the available quantity must fail, and the available quantity must trade.
-            let limit = NewOrder { price, time_in_force: TimeInForce::Ioc, ..create_order(id, Side::Buy, 1 << 40) };
+            let limit = NewOrder {
+                price,
+                time_in_force: TimeInForce::Ioc,
+                ..create_order(id, Side::Buy, 1 << 40)
+            };
             let mut copy = Books {
                 book: Book::restore(&books.write_snapshot(), Mode::Final).unwrap(),
                 reference: books.reference.clone(),
             };
-            let available = copy.execute_operation(1, Operation::New(limit)).0.get_quantities().filled_quantity.0;
+            let available = copy
+                .execute_operation(1, Operation::New(limit))
+                .0
+                .get_quantities()
+                .filled_quantity
+                .0;
             let quantity = Quantity(available + u64::from(id % 3000 != 2851));
-            let fok = Operation::New(NewOrder { quantity, time_in_force: TimeInForce::Fok, ..limit });
-            let is_filled = books.execute_operation(1, fok).0.get_quantities().filled_quantity.0 > 0;
-            *if is_filled { &mut fill_count } else { &mut kill_count } += 1;
+            let fok = Operation::New(NewOrder {
+                quantity,
+                time_in_force: TimeInForce::Fok,
+                ..limit
+            });
+            let is_filled = books
+                .execute_operation(1, fok)
+                .0
+                .get_quantities()
+                .filled_quantity
+                .0
+                > 0;
+            *if is_filled {
+                &mut fill_count
+            } else {
+                &mut kill_count
+            } += 1;
         }
     }
-    assert!(fill_count > 0 && kill_count > 100, "{fill_count} fills, {kill_count} kills");
+    assert!(
+        fill_count > 0 && kill_count > 100,
+        "{fill_count} fills, {kill_count} kills"
+    );
 }
 
 #[test]
@@ -315,9 +472,23 @@ fn damaged_snapshot_is_refused_or_gives_a_usable_book() {
             continue;
         };
         for client in (0..2).map(ClientId) {
-            let (authority, position, timestamp) = (Authority::Firm(ReplicaId(0)), Position(0), Timestamp(0));
-            let context = Context { client, session: SessionId(0), authority, position, timestamp };
-            assert!(book.apply(&context, &Operation::CancelClientOrders, &mut Events::default()).is_accepted());
+            let (authority, position, timestamp) =
+                (Authority::Firm(ReplicaId(0)), Position(0), Timestamp(0));
+            let context = Context {
+                client,
+                session: SessionId(0),
+                authority,
+                position,
+                timestamp,
+            };
+            assert!(
+                book.apply(
+                    &context,
+                    &Operation::CancelClientOrders,
+                    &mut Events::default()
+                )
+                .is_accepted()
+            );
         }
     }
     assert!(refusal_count > snapshot.len());

@@ -21,9 +21,17 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_kestrel-lab");
 const WORK_DIRECTORY: &str = env!("CARGO_TARGET_TMPDIR");
 
 /// Calls `inject_faults` with the primary's index during the load, and expects every request to complete.
-fn run_with_faults(inject_faults: impl FnOnce(&mut LocalCluster, usize) -> anyhow::Result<()>) -> Report {
+fn run_with_faults(
+    inject_faults: impl FnOnce(&mut LocalCluster, usize) -> anyhow::Result<()>,
+) -> Report {
     let (program, parent) = (Path::new(PROGRAM), Path::new(WORK_DIRECTORY));
-    let mut cluster = LocalCluster::start(program, parent, DevelopmentOptions::default(), (0..7).collect()).unwrap();
+    let mut cluster = LocalCluster::start(
+        program,
+        parent,
+        DevelopmentOptions::default(),
+        (0..7).collect(),
+    )
+    .unwrap();
     let bench = BenchArguments {
         rate: Some(1000.0),
         seconds: 4.0,
@@ -38,8 +46,13 @@ fn run_with_faults(inject_faults: impl FnOnce(&mut LocalCluster, usize) -> anyho
         let primary = cluster.query_newest_status()?.primary.to_index();
         inject_faults(cluster, primary)
     };
-    let report = cluster.run_verified_load(bench, inject_after_delay).unwrap();
-    assert!(report.sent > 3000 && report.completed == report.sent, "{report}");
+    let report = cluster
+        .run_verified_load(bench, inject_after_delay)
+        .unwrap();
+    assert!(
+        report.sent > 3000 && report.completed == report.sent,
+        "{report}"
+    );
     report
 }
 
@@ -54,20 +67,34 @@ fn run_with_faulty_primary(
         let ReplicaStatus { view, primary, .. } = cluster.query_newest_status()?;
         inject_fault(cluster, primary.to_index())?;
         cluster.wait_until("a later view is active", |cluster| {
-            cluster.query_statuses().iter().any(|status| status.view > view && status.state == ReplicaState::Active)
+            cluster
+                .query_statuses()
+                .iter()
+                .any(|status| status.view > view && status.state == ReplicaState::Active)
         })?;
         let backups = (0..7).filter(|index| *index != primary.to_index());
-        let logs: String = backups.map(|index| fs::read_to_string(cluster.get_log_path(index)).unwrap()).collect();
-        logs.lines().filter(|line| line.contains("Suspected")).for_each(|line| println!("{line}"));
-        is_suspected = reasons.iter().any(|&reason| logs.contains(&format!("{:?}", Event::Suspected { view, reason })));
+        let logs: String = backups
+            .map(|index| fs::read_to_string(cluster.get_log_path(index)).unwrap())
+            .collect();
+        logs.lines()
+            .filter(|line| line.contains("Suspected"))
+            .for_each(|line| println!("{line}"));
+        is_suspected = reasons
+            .iter()
+            .any(|&reason| logs.contains(&format!("{:?}", Event::Suspected { view, reason })));
         Ok(())
     });
     (is_suspected, report)
 }
 
 fn run_with_lying_primary(misbehaviour: Misbehaviour, reasons: &[Suspicion]) -> (bool, Report) {
-    let faults = Faults { misbehaviours: vec![misbehaviour], ..Faults::default() };
-    run_with_faulty_primary(reasons, |cluster, primary| cluster.set_faults(primary, &faults))
+    let faults = Faults {
+        misbehaviours: vec![misbehaviour],
+        ..Faults::default()
+    };
+    run_with_faulty_primary(reasons, |cluster, primary| {
+        cluster.set_faults(primary, &faults)
+    })
 }
 
 #[test]
@@ -77,14 +104,17 @@ fn healthy_cluster_uses_the_fast_path() {
 
 #[test]
 fn two_killed_backups_leave_the_commit_path() {
-    let report = run_with_faults(|cluster, primary| cluster.kill_replicas(&[(primary + 1) % 7, (primary + 2) % 7]));
+    let report = run_with_faults(|cluster, primary| {
+        cluster.kill_replicas(&[(primary + 1) % 7, (primary + 2) % 7])
+    });
     assert!(report.fast_path_share < 1.0);
 }
 
 #[test]
 fn killed_primary_is_replaced() {
-    let (is_suspected, _) =
-        run_with_faulty_primary(&[Suspicion::Unreachable], |it, primary| it.kill_replicas(&[primary]));
+    let (is_suspected, _) = run_with_faulty_primary(&[Suspicion::Unreachable], |it, primary| {
+        it.kill_replicas(&[primary])
+    });
     assert!(is_suspected);
 }
 
@@ -119,7 +149,13 @@ fn replica_with_a_wiped_disk_rejoins_and_is_needed_for_the_quorum() {
 #[test]
 fn lying_primaries_lose_no_request() {
     assert!(run_with_lying_primary(Misbehaviour::Equivocation, &[Suspicion::Equivocation]).0);
-    assert!(run_with_lying_primary(Misbehaviour::Censorship, &[Suspicion::Censorship, Suspicion::Delay]).0);
+    assert!(
+        run_with_lying_primary(
+            Misbehaviour::Censorship,
+            &[Suspicion::Censorship, Suspicion::Delay]
+        )
+        .0
+    );
     assert!(run_with_lying_primary(Misbehaviour::AlteredRequest, &[Suspicion::InvalidProposal]).0);
 }
 
@@ -127,16 +163,25 @@ fn lying_primaries_lose_no_request() {
 #[test]
 #[ignore = "needs CPUs that no other test uses; .ci/run runs it alone"]
 fn primary_that_delays_one_client_by_20_ms_is_replaced() {
-    let (is_suspected, report) = run_with_lying_primary(Misbehaviour::SelectiveDelay, &[Suspicion::Delay]);
+    let (is_suspected, report) =
+        run_with_lying_primary(Misbehaviour::SelectiveDelay, &[Suspicion::Delay]);
     assert!(is_suspected, "{report}");
 }
 
 /// Returns the most bytes that wait for peers' sockets at one of the replicas with these metrics ports.
 fn read_unsent_bytes_max(ports: &[u16]) -> u64 {
     let read_gauge = |port: &u16| {
-        let (mut socket, mut text) = (TcpStream::connect(("127.0.0.1", *port)).unwrap(), String::new());
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").and_then(|()| socket.read_to_string(&mut text)).unwrap();
-        let value = text.lines().find_map(|line| line.strip_prefix("kestrel_queued_bytes{queue=\"peers\"} "));
+        let (mut socket, mut text) = (
+            TcpStream::connect(("127.0.0.1", *port)).unwrap(),
+            String::new(),
+        );
+        socket
+            .write_all(b"GET /metrics HTTP/1.0\r\n\r\n")
+            .and_then(|()| socket.read_to_string(&mut text))
+            .unwrap();
+        let value = text
+            .lines()
+            .find_map(|line| line.strip_prefix("kestrel_queued_bytes{queue=\"peers\"} "));
         value.unwrap().parse::<f64>().unwrap() as u64
     };
     ports.iter().map(read_gauge).max().unwrap()
@@ -146,15 +191,30 @@ fn read_unsent_bytes_max(ports: &[u16]) -> u64 {
 #[ignore = "offers 150,000 requests/s for 75 s"]
 fn replica_paused_for_a_minute_at_full_load_leaves_the_queues_bounded_and_catches_up() {
     let base_port = find_free_ports(7).unwrap();
-    let options = DevelopmentOptions { metrics_base_port: Some(base_port), ..DevelopmentOptions::default() };
-    let mut cluster = LocalCluster::start(Path::new(PROGRAM), Path::new(WORK_DIRECTORY), options, Vec::new()).unwrap();
-    let bench = BenchArguments { seconds: 75.0, timeout: 60.0, ..BenchArguments::new(cluster.get_path()) };
+    let options = DevelopmentOptions {
+        metrics_base_port: Some(base_port),
+        ..DevelopmentOptions::default()
+    };
+    let mut cluster = LocalCluster::start(
+        Path::new(PROGRAM),
+        Path::new(WORK_DIRECTORY),
+        options,
+        Vec::new(),
+    )
+    .unwrap();
+    let bench = BenchArguments {
+        seconds: 75.0,
+        timeout: 60.0,
+        ..BenchArguments::new(cluster.get_path())
+    };
     let mut unsent_bytes = 0;
     let pause_replica = |cluster: &mut LocalCluster, control: &Control| {
         cluster.set_paused(6, true);
         for _ in 0..300 {
             sleep(Duration::from_millis(200));
-            unsent_bytes = unsent_bytes.max(read_unsent_bytes_max(&Vec::from_iter(base_port..base_port + 6)));
+            unsent_bytes = unsent_bytes.max(read_unsent_bytes_max(&Vec::from_iter(
+                base_port..base_port + 6,
+            )));
         }
         cluster.set_paused(6, false);
         // The quorum now needs the resumed replica.
@@ -165,11 +225,20 @@ fn replica_paused_for_a_minute_at_full_load_leaves_the_queues_bounded_and_catche
     println!("{report}\nat most {unsent_bytes} unsent bytes");
     assert!(report.unanswered == 0, "{report}");
     // A link holds at most 24 MiB. Besides the paused peer, one more can lag without stopping the quorum.
-    assert!((1 << 20..50 << 20).contains(&unsent_bytes), "{unsent_bytes} unsent bytes");
+    assert!(
+        (1 << 20..50 << 20).contains(&unsent_bytes),
+        "{unsent_bytes} unsent bytes"
+    );
 }
 
 fn run_chaos_with(options: &str) -> Outcome {
-    let words = ["chaos", "--rate", "1000", "--work-directory", WORK_DIRECTORY];
+    let words = [
+        "chaos",
+        "--rate",
+        "1000",
+        "--work-directory",
+        WORK_DIRECTORY,
+    ];
     let arguments = chaos::Arguments::parse_from(words.into_iter().chain(options.split(' ')));
     run_chaos(Path::new(PROGRAM), &arguments).unwrap()
 }
@@ -177,7 +246,10 @@ fn run_chaos_with(options: &str) -> Outcome {
 #[test]
 fn chaos_run_passes() {
     let outcome = run_chaos_with("--seed 1 --seconds 20");
-    assert!(outcome.reports[0].completed > 15_000 && outcome.coverage.round_count > 0, "{outcome}");
+    assert!(
+        outcome.reports[0].completed > 15_000 && outcome.coverage.round_count > 0,
+        "{outcome}"
+    );
 }
 
 #[test]
@@ -186,6 +258,12 @@ fn records_through_a_killed_relay_and_gateway_equal_the_pruned_final_order() {
     let faults = "kill-relay,kill-gateway,kill-all";
     let options = "--seed 5 --seconds 20 --resting-orders 2000 --relay --fix-rate 200 --prune";
     let outcome = run_chaos_with(&format!("{options} --faults {faults}"));
-    assert!(outcome.reports[1].completed > 7500 && outcome.fix_request_count > 3000, "{outcome}");
-    assert!(outcome.prune_count > 0 && outcome.coverage.fault_counts.len() == 3, "{outcome}");
+    assert!(
+        outcome.reports[1].completed > 7500 && outcome.fix_request_count > 3000,
+        "{outcome}"
+    );
+    assert!(
+        outcome.prune_count > 0 && outcome.coverage.fault_counts.len() == 3,
+        "{outcome}"
+    );
 }

@@ -31,7 +31,11 @@ unsafe impl<T: Sync> Sync for SegmentedArray<T> {}
 
 impl<T> Default for SegmentedArray<T> {
     fn default() -> Self {
-        Self { segments: Vec::new(), length: 0, capacity: 0 }
+        Self {
+            segments: Vec::new(),
+            length: 0,
+            capacity: 0,
+        }
     }
 }
 
@@ -93,13 +97,18 @@ impl<T> SegmentedArray<T> {
     #[inline(always)]
     unsafe fn locate(&self, index: usize) -> NonNull<T> {
         // SAFETY: Every index below `capacity` lies in an allocated segment.
-        unsafe { self.segments.get_unchecked(index / Self::SEGMENT_LENGTH).add(index % Self::SEGMENT_LENGTH) }
+        unsafe {
+            self.segments
+                .get_unchecked(index / Self::SEGMENT_LENGTH)
+                .add(index % Self::SEGMENT_LENGTH)
+        }
     }
 
     #[cold]
     fn grow(&mut self) {
         if self.capacity >= Self::SEGMENT_LENGTH {
-            self.segments.push(Self::allocate_segment(Self::SEGMENT_LENGTH));
+            self.segments
+                .push(Self::allocate_segment(Self::SEGMENT_LENGTH));
             self.capacity += Self::SEGMENT_LENGTH;
             return;
         }
@@ -109,7 +118,10 @@ impl<T> SegmentedArray<T> {
             // SAFETY: `previous` holds `length` elements and was allocated with this layout. `segment` is larger.
             unsafe {
                 segment.copy_from_nonoverlapping(previous, self.length);
-                alloc::dealloc(previous.as_ptr().cast(), Self::compute_layout(self.capacity));
+                alloc::dealloc(
+                    previous.as_ptr().cast(),
+                    Self::compute_layout(self.capacity),
+                );
             }
         }
         self.segments.push(segment);
@@ -117,13 +129,22 @@ impl<T> SegmentedArray<T> {
     }
 
     fn compute_layout(length: usize) -> Layout {
-        let alignment = if length == Self::SEGMENT_LENGTH { SEGMENT_BYTES } else { align_of::<T>() };
-        Layout::from_size_align(length * size_of::<T>(), alignment).expect("a segment has a valid layout")
+        let alignment = if length == Self::SEGMENT_LENGTH {
+            SEGMENT_BYTES
+        } else {
+            align_of::<T>()
+        };
+        Layout::from_size_align(length * size_of::<T>(), alignment)
+            .expect("a segment has a valid layout")
     }
 
     fn allocate_segment(length: usize) -> NonNull<T> {
-        if length == Self::SEGMENT_LENGTH { take_segment() } else { allocate_memory(Self::compute_layout(length)) }
-            .cast()
+        if length == Self::SEGMENT_LENGTH {
+            take_segment()
+        } else {
+            allocate_memory(Self::compute_layout(length))
+        }
+        .cast()
     }
 }
 
@@ -150,7 +171,8 @@ impl<T> Index<u32> for SegmentedArray<T> {
 impl<T> IndexMut<u32> for SegmentedArray<T> {
     #[inline(always)]
     fn index_mut(&mut self, index: u32) -> &mut T {
-        self.get_mut(index).expect("index is below the array's length")
+        self.get_mut(index)
+            .expect("index is below the array's length")
     }
 }
 
@@ -163,7 +185,10 @@ pub struct Slab<T> {
 
 impl<T> Default for Slab<T> {
     fn default() -> Self {
-        Self { elements: SegmentedArray::default(), free_slots: SegmentedArray::default() }
+        Self {
+            elements: SegmentedArray::default(),
+            free_slots: SegmentedArray::default(),
+        }
     }
 }
 

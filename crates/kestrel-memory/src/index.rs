@@ -30,7 +30,12 @@ struct Bucket {
 }
 
 impl Bucket {
-    const EMPTY: Self = Self { hashes: [0; _], slots: [NO_SLOT; _], overflow_count: 0, used_mask: 0 };
+    const EMPTY: Self = Self {
+        hashes: [0; _],
+        slots: [NO_SLOT; _],
+        overflow_count: 0,
+        used_mask: 0,
+    };
     const FULL_MASK: u8 = (1 << BUCKET_ENTRIES) - 1;
 
     /// Returns the mask of the entries with `hash`.
@@ -42,10 +47,15 @@ impl Bucket {
             use std::arch::x86_64::*;
             let halves: [__m128i; 2] = std::mem::transmute(self.hashes);
             let [low, high] = halves.map(|half| _mm_cmpeq_epi32(half, _mm_set1_epi32(hash as i32)));
-            _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(low, high), _mm_setzero_si128())) as u8
+            _mm_movemask_epi8(_mm_packs_epi16(
+                _mm_packs_epi32(low, high),
+                _mm_setzero_si128(),
+            )) as u8
         };
         #[cfg(not(target_arch = "x86_64"))]
-        let mask = (0..BUCKET_ENTRIES).fold(0, |mask, index| mask | u8::from(self.hashes[index] == hash) << index);
+        let mask = (0..BUCKET_ENTRIES).fold(0, |mask, index| {
+            mask | u8::from(self.hashes[index] == hash) << index
+        });
         mask & self.used_mask
     }
 
@@ -118,7 +128,9 @@ impl Default for SlotIndex {
 impl SlotIndex {
     /// Returns an index with the pages that it would have after `entry_count` insertions.
     pub fn with_capacity(entry_count: usize) -> Self {
-        let page_count = entry_count.div_ceil(PAGE_LOAD_MAX.into()).next_power_of_two();
+        let page_count = entry_count
+            .div_ceil(PAGE_LOAD_MAX.into())
+            .next_power_of_two();
         let depth = page_count.ilog2();
         let mut pages = SegmentedArray::default();
         (0..page_count).for_each(|_| pages.push(Page::EMPTY));
@@ -127,7 +139,13 @@ impl SlotIndex {
             hash_key: std::array::from_fn(|index| random_state.hash_one(index)),
             directory: (0..page_count as u32).collect(),
             depth,
-            headers: vec![PageHeader { entry_count: 0, depth: depth as u8 }; page_count],
+            headers: vec![
+                PageHeader {
+                    entry_count: 0,
+                    depth: depth as u8
+                };
+                page_count
+            ],
             pages,
         }
     }
@@ -212,7 +230,10 @@ impl SlotIndex {
                 bucket.used_mask &= !(1 << index);
                 return;
             }
-            bucket.overflow_count = bucket.overflow_count.checked_sub(1).expect("the removed slot is in the index");
+            bucket.overflow_count = bucket
+                .overflow_count
+                .checked_sub(1)
+                .expect("the removed slot is in the index");
         }
         unreachable!("the removed slot is in the index");
     }
@@ -225,7 +246,11 @@ impl SlotIndex {
         let depth = u32::from(self.headers[lower_page as usize].depth) + 1;
         assert!(depth <= DEPTH_MAX, "keyed hashes are spread over the pages");
         if depth > self.depth {
-            self.directory = self.directory.iter().flat_map(|&page| [page, page]).collect();
+            self.directory = self
+                .directory
+                .iter()
+                .flat_map(|&page| [page, page])
+                .collect();
             self.depth = depth;
         }
         let upper_page = self.pages.get_length() as u32;
@@ -233,7 +258,10 @@ impl SlotIndex {
         let shift = self.depth - depth;
         self.directory[upper_prefix << shift..(upper_prefix + 1) << shift].fill(upper_page);
 
-        let header = PageHeader { entry_count: 0, depth: depth as u8 };
+        let header = PageHeader {
+            entry_count: 0,
+            depth: depth as u8,
+        };
         self.headers[lower_page as usize] = header;
         self.headers.push(header);
         self.pages.push(Page::EMPTY);
@@ -255,11 +283,21 @@ mod tests {
     fn keys_are_found_through_splits_and_removals() {
         let mut index = SlotIndex::default();
         // Pairs of slots share a hash.
-        let hashes: Vec<u32> = (0..100_000).map(|slot| index.compute_hash(slot / 2, 0)).collect();
-        (0..).zip(&hashes).for_each(|(slot, &hash)| index.insert(hash, slot));
-        (0..).zip(&hashes).step_by(3).for_each(|(slot, &hash)| index.remove(hash, slot));
+        let hashes: Vec<u32> = (0..100_000)
+            .map(|slot| index.compute_hash(slot / 2, 0))
+            .collect();
+        (0..)
+            .zip(&hashes)
+            .for_each(|(slot, &hash)| index.insert(hash, slot));
+        (0..)
+            .zip(&hashes)
+            .step_by(3)
+            .for_each(|(slot, &hash)| index.remove(hash, slot));
         for (slot, &hash) in (0..).zip(&hashes) {
-            assert_eq!(index.find(hash, |candidate| candidate == slot), (slot % 3 != 0).then_some(slot));
+            assert_eq!(
+                index.find(hash, |candidate| candidate == slot),
+                (slot % 3 != 0).then_some(slot)
+            );
         }
     }
 
@@ -268,7 +306,10 @@ mod tests {
         for shift in [0, 12, 32, 47] {
             let mut index = SlotIndex::default();
             for slot in 0..100_000 {
-                index.insert(index.compute_hash(u64::from(slot) << shift, u64::from(slot % 16) << 32), slot);
+                index.insert(
+                    index.compute_hash(u64::from(slot) << shift, u64::from(slot % 16) << 32),
+                    slot,
+                );
             }
             assert!(index.depth <= 7, "depth {} with shift {shift}", index.depth);
         }

@@ -30,7 +30,9 @@ pub fn start_prefault_thread() -> io::Result<()> {
     if reserve.is_none() {
         let (sender, receiver) = mpsc::sync_channel(RESERVE_SEGMENT_COUNT - 1);
         let fill_reserve = move || while sender.send(allocate_touched_segment()).is_ok() {};
-        std::thread::Builder::new().name("prefault".into()).spawn(fill_reserve)?;
+        std::thread::Builder::new()
+            .name("prefault".into())
+            .spawn(fill_reserve)?;
         *reserve = Some(receiver);
     }
     Ok(())
@@ -38,7 +40,11 @@ pub fn start_prefault_thread() -> io::Result<()> {
 
 /// Returns the memory of a [`Segment`], which the caller deallocates.
 pub(crate) fn take_segment() -> NonNull<u8> {
-    let reserved = RESERVE.lock().unwrap_or_else(PoisonError::into_inner).as_ref().and_then(|it| it.try_recv().ok());
+    let reserved = RESERVE
+        .lock()
+        .unwrap_or_else(PoisonError::into_inner)
+        .as_ref()
+        .and_then(|it| it.try_recv().ok());
     reserved.unwrap_or_else(allocate_segment).0
 }
 
@@ -52,7 +58,9 @@ fn allocate_touched_segment() -> Segment {
 }
 
 fn allocate_segment() -> Segment {
-    let segment = allocate_memory(Layout::from_size_align(SEGMENT_BYTES, SEGMENT_BYTES).expect("the layout is valid"));
+    let segment = allocate_memory(
+        Layout::from_size_align(SEGMENT_BYTES, SEGMENT_BYTES).expect("the layout is valid"),
+    );
     // Recycled heap memory has small pages, which must go before a huge page can be mapped. If either call fails, the
     // segment merely has small pages.
     #[cfg(all(target_os = "linux", not(miri)))]
@@ -66,5 +74,6 @@ fn allocate_segment() -> Segment {
 pub(crate) fn allocate_memory(layout: Layout) -> NonNull<u8> {
     assert!(layout.size() > 0, "layout.size() must be above 0");
     // SAFETY: The layout's size is not zero.
-    NonNull::new(unsafe { alloc::alloc(layout) }).unwrap_or_else(|| alloc::handle_alloc_error(layout))
+    NonNull::new(unsafe { alloc::alloc(layout) })
+        .unwrap_or_else(|| alloc::handle_alloc_error(layout))
 }

@@ -23,7 +23,13 @@ pub struct UndoQueue<T> {
 impl<T> Default for UndoQueue<T> {
     fn default() -> Self {
         let (full_chunks, last_chunk, spare_chunks) = Default::default();
-        Self { full_chunks, last_chunk, last_chunk_mark: 0, discarded_mark: 0, spare_chunks }
+        Self {
+            full_chunks,
+            last_chunk,
+            last_chunk_mark: 0,
+            discarded_mark: 0,
+            spare_chunks,
+        }
     }
 }
 
@@ -43,8 +49,12 @@ impl<T> UndoQueue<T> {
 
     #[cold]
     fn begin_chunk(&mut self) {
-        let chunk = self.spare_chunks.pop().unwrap_or_else(|| Vec::with_capacity(CHUNK_LENGTH));
-        self.full_chunks.push_back(std::mem::replace(&mut self.last_chunk, chunk));
+        let chunk = self
+            .spare_chunks
+            .pop()
+            .unwrap_or_else(|| Vec::with_capacity(CHUNK_LENGTH));
+        self.full_chunks
+            .push_back(std::mem::replace(&mut self.last_chunk, chunk));
         self.last_chunk_mark += CHUNK_LENGTH as u64;
     }
 
@@ -53,12 +63,18 @@ impl<T> UndoQueue<T> {
     /// # Panics
     /// If the entry at `mark` has been discarded.
     pub fn pop_after(&mut self, mark: u64) -> Option<T> {
-        assert!(mark >= self.discarded_mark, "the entry at undo mark {mark} has been discarded");
+        assert!(
+            mark >= self.discarded_mark,
+            "the entry at undo mark {mark} has been discarded"
+        );
         if self.get_mark() <= mark {
             return None;
         }
         if self.last_chunk.is_empty() {
-            self.last_chunk = self.full_chunks.pop_back().expect("a full chunk holds the previous entry");
+            self.last_chunk = self
+                .full_chunks
+                .pop_back()
+                .expect("a full chunk holds the previous entry");
             self.last_chunk_mark -= CHUNK_LENGTH as u64;
         }
         self.last_chunk.pop()
@@ -67,8 +83,14 @@ impl<T> UndoQueue<T> {
     /// Discards the entries before `mark`. They are dropped together with their chunk.
     pub fn discard_before(&mut self, mark: u64) {
         self.discarded_mark = self.discarded_mark.max(mark);
-        let kept_count = self.last_chunk_mark.saturating_sub(mark).div_ceil(CHUNK_LENGTH as u64) as usize;
-        for mut chunk in self.full_chunks.drain(..self.full_chunks.len().saturating_sub(kept_count)) {
+        let kept_count = self
+            .last_chunk_mark
+            .saturating_sub(mark)
+            .div_ceil(CHUNK_LENGTH as u64) as usize;
+        for mut chunk in self
+            .full_chunks
+            .drain(..self.full_chunks.len().saturating_sub(kept_count))
+        {
             if self.spare_chunks.len() < SPARE_CHUNK_COUNT_MAX {
                 chunk.clear();
                 self.spare_chunks.push(chunk);
@@ -84,11 +106,24 @@ mod tests {
     #[test]
     fn entries_after_the_discarded_mark_are_reverted_newest_first() {
         let mut queue = UndoQueue::default();
-        for (discarded_mark, end_mark) in [(0, 1), (1, 128), (128, 129), (130, 1000), (255, 256), (256, 9000)] {
+        for (discarded_mark, end_mark) in [
+            (0, 1),
+            (1, 128),
+            (128, 129),
+            (130, 1000),
+            (255, 256),
+            (256, 9000),
+        ] {
             (queue.get_mark()..end_mark).for_each(|mark| queue.push(mark));
             queue.discard_before(discarded_mark);
-            assert!(queue.full_chunks.len() as u64 <= (end_mark - discarded_mark) / CHUNK_LENGTH as u64 + 1);
-            assert!(std::iter::from_fn(|| queue.pop_after(discarded_mark)).eq((discarded_mark..end_mark).rev()));
+            assert!(
+                queue.full_chunks.len() as u64
+                    <= (end_mark - discarded_mark) / CHUNK_LENGTH as u64 + 1
+            );
+            assert!(
+                std::iter::from_fn(|| queue.pop_after(discarded_mark))
+                    .eq((discarded_mark..end_mark).rev())
+            );
             assert_eq!(queue.get_mark(), discarded_mark);
         }
     }

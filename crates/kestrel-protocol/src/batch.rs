@@ -26,7 +26,10 @@ impl HistoryPoint {
     pub fn extend(&self, batch_digest: &Digest) -> Self {
         let sequence = self.sequence.next();
         let parts: [&[u8]; 3] = [&self.digest.0, &batch_digest.0, &sequence.0.to_le_bytes()];
-        Self { sequence, digest: Digest::from_parts(Domain::History, &parts) }
+        Self {
+            sequence,
+            digest: Digest::from_parts(Domain::History, &parts),
+        }
     }
 }
 
@@ -65,8 +68,18 @@ impl From<BatchContent> for Batch {
             input.extend_from_slice(&envelope.get_signature().0);
         }
         let digest = Digest::from_parts(Domain::Batch, &[&input]);
-        let size = BATCH_OVERHEAD_BYTES + content.envelopes.iter().map(Envelope::get_size).sum::<usize>();
-        Self { point: content.parent.extend(&digest), content, digest, size }
+        let size = BATCH_OVERHEAD_BYTES
+            + content
+                .envelopes
+                .iter()
+                .map(Envelope::get_size)
+                .sum::<usize>();
+        Self {
+            point: content.parent.extend(&digest),
+            content,
+            digest,
+            size,
+        }
     }
 }
 
@@ -109,8 +122,12 @@ pub struct FinalRun {
 impl FinalRun {
     /// Returns whether the batches form one chain that ends at the history that the proof names.
     pub fn is_chained(&self) -> bool {
-        self.batches.last().is_some_and(|last| last.get_point() == self.proof.body.0.point)
-            && self.batches.is_sorted_by(|left, right| left.get_point() == right.parent)
+        self.batches
+            .last()
+            .is_some_and(|last| last.get_point() == self.proof.body.0.point)
+            && self
+                .batches
+                .is_sorted_by(|left, right| left.get_point() == right.parent)
     }
 
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
@@ -123,6 +140,11 @@ impl FinalRun {
 
     /// Returns an upper bound of the encoded size.
     pub fn get_size(&self) -> usize {
-        96 + 68 * self.proof.signatures.len() + self.batches.iter().map(|batch| batch.get_size()).sum::<usize>()
+        96 + 68 * self.proof.signatures.len()
+            + self
+                .batches
+                .iter()
+                .map(|batch| batch.get_size())
+                .sum::<usize>()
     }
 }

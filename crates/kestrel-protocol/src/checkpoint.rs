@@ -16,12 +16,22 @@ pub struct Manifest {
 
 impl Manifest {
     pub fn new(point: HistoryPoint, snapshot: &[u8], chunk_bytes: usize) -> Self {
-        let chunk_digests = snapshot.chunks(chunk_bytes).map(compute_chunk_digest).collect();
-        Self { point, snapshot_bytes: snapshot.len() as u64, chunk_digests }
+        let chunk_digests = snapshot
+            .chunks(chunk_bytes)
+            .map(compute_chunk_digest)
+            .collect();
+        Self {
+            point,
+            snapshot_bytes: snapshot.len() as u64,
+            chunk_digests,
+        }
     }
 
     pub fn to_vote(&self) -> CheckpointVote {
-        CheckpointVote { point: self.point, manifest_digest: Digest::from_value(Domain::Manifest, self) }
+        CheckpointVote {
+            point: self.point,
+            manifest_digest: Digest::from_value(Domain::Manifest, self),
+        }
     }
 }
 

@@ -106,7 +106,11 @@ pub enum GenesisError {
     #[error("client {0} is repeated, names an unknown firm, or has an id above 999999")]
     Client(ClientId),
     #[error("limit {name} is {value}; expected {} to {}", range.start(), range.end())]
-    Limit { name: &'static str, value: usize, range: RangeInclusive<usize> },
+    Limit {
+        name: &'static str,
+        value: usize,
+        range: RangeInclusive<usize>,
+    },
 }
 
 /// A validated [`Genesis`] with its id and its signature scheme.
@@ -123,19 +127,27 @@ impl Cluster {
             return Err(GenesisError::ReplicaCount(members.len()));
         }
         for (index, member) in members.iter().enumerate() {
-            if members[..index].iter().any(|other| other.replica_key == member.replica_key) {
+            if members[..index]
+                .iter()
+                .any(|other| other.replica_key == member.replica_key)
+            {
                 return Err(GenesisError::DuplicateKey(index));
             }
         }
         let mut client_ids = std::collections::BTreeSet::new();
         for client in &genesis.clients {
-            let is_in_range = client.id.0 < ClientId::RANGE_SIZE && client.firm.to_index() < members.len();
+            let is_in_range =
+                client.id.0 < ClientId::RANGE_SIZE && client.firm.to_index() < members.len();
             if !is_in_range || !client_ids.insert(client.id) {
                 return Err(GenesisError::Client(client.id));
             }
         }
         check_limits(&genesis.limits)?;
-        Ok(Self { id: Digest::from_value(Domain::Cluster, &genesis), genesis, verifier })
+        Ok(Self {
+            id: Digest::from_value(Domain::Cluster, &genesis),
+            genesis,
+            verifier,
+        })
     }
 
     pub fn get_limits(&self) -> &Limits {
@@ -166,12 +178,18 @@ impl Cluster {
     }
 
     pub fn get_replica_key(&self, replica: ReplicaId) -> Option<&PublicKey> {
-        self.genesis.members.get(replica.to_index()).map(|member| &member.replica_key)
+        self.genesis
+            .members
+            .get(replica.to_index())
+            .map(|member| &member.replica_key)
     }
 
     /// Returns the empty history, whose digest is the cluster id.
     pub fn get_genesis_point(&self) -> HistoryPoint {
-        HistoryPoint { sequence: Sequence(0), digest: self.id }
+        HistoryPoint {
+            sequence: Sequence(0),
+            digest: self.id,
+        }
     }
 
     /// Returns the digest that a signature of `domain` over `content` signs in this cluster.
@@ -180,7 +198,12 @@ impl Cluster {
     }
 
     /// Returns the MAC key of `client` and `replica`, from the secret that their keys share.
-    pub fn derive_mac_key(&self, shared_secret: &[u8; 32], client: ClientId, replica: ReplicaId) -> MacKey {
+    pub fn derive_mac_key(
+        &self,
+        shared_secret: &[u8; 32],
+        client: ClientId,
+        replica: ReplicaId,
+    ) -> MacKey {
         MacKey::derive(shared_secret, &codec::encode(&(self.id, client, replica)))
     }
 }
@@ -189,15 +212,47 @@ fn check_limits(limits: &Limits) -> Result<(), GenesisError> {
     const COUNT_MAX: usize = u32::MAX as usize;
     let session_window = limits.session_window as usize;
     let checks = [
-        ("speculation_window", limits.speculation_window as usize, 2..=512),
-        ("batch_bytes_max", limits.batch_bytes_max, crate::envelope::ENVELOPE_BYTES_MAX..=1 << 20),
-        ("speculation_bytes_max", limits.speculation_bytes_max, limits.batch_bytes_max..=16 << 20),
-        ("checkpoint_chunk_bytes", limits.checkpoint_chunk_bytes, 16..=4 << 20),
+        (
+            "speculation_window",
+            limits.speculation_window as usize,
+            2..=512,
+        ),
+        (
+            "batch_bytes_max",
+            limits.batch_bytes_max,
+            crate::envelope::ENVELOPE_BYTES_MAX..=1 << 20,
+        ),
+        (
+            "speculation_bytes_max",
+            limits.speculation_bytes_max,
+            limits.batch_bytes_max..=16 << 20,
+        ),
+        (
+            "checkpoint_chunk_bytes",
+            limits.checkpoint_chunk_bytes,
+            16..=4 << 20,
+        ),
         ("session_window", session_window, 1..=COUNT_MAX),
-        ("results_per_client_max", limits.results_per_client_max as usize, session_window..=COUNT_MAX),
-        ("sessions_per_client_max", limits.sessions_per_client_max as usize, 1..=COUNT_MAX),
-        ("clients_per_firm_max", limits.clients_per_firm_max as usize, 0..=ClientId::RANGE_SIZE as usize - 1),
+        (
+            "results_per_client_max",
+            limits.results_per_client_max as usize,
+            session_window..=COUNT_MAX,
+        ),
+        (
+            "sessions_per_client_max",
+            limits.sessions_per_client_max as usize,
+            1..=COUNT_MAX,
+        ),
+        (
+            "clients_per_firm_max",
+            limits.clients_per_firm_max as usize,
+            0..=ClientId::RANGE_SIZE as usize - 1,
+        ),
     ];
-    let violation = checks.into_iter().find(|(_, value, range)| !range.contains(value));
-    violation.map_or(Ok(()), |(name, value, range)| Err(GenesisError::Limit { name, value, range }))
+    let violation = checks
+        .into_iter()
+        .find(|(_, value, range)| !range.contains(value));
+    violation.map_or(Ok(()), |(name, value, range)| {
+        Err(GenesisError::Limit { name, value, range })
+    })
 }

@@ -41,5 +41,9 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, 
 #[inline]
 pub fn decode<'a, T: Deserialize<'a>>(mut input: &'a [u8]) -> Result<T, DecodeError> {
     let value = decode_prefix(&mut input)?;
-    if input.is_empty() { Ok(value) } else { Err(DecodeError::TrailingBytes(input.len())) }
+    if input.is_empty() {
+        Ok(value)
+    } else {
+        Err(DecodeError::TrailingBytes(input.len()))
+    }
 }

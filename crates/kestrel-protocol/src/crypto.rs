@@ -153,7 +153,11 @@ impl Verifier for Ed25519Verifier {
         }
         let mut verifier = batch::Verifier::new();
         for check in checks {
-            verifier.queue((VerificationKeyBytes::from(check.key.signing), check.signature.0.into(), &check.digest.0));
+            verifier.queue((
+                VerificationKeyBytes::from(check.key.signing),
+                check.signature.0.into(),
+                &check.digest.0,
+            ));
         }
         verifier.verify(rand_zebra::rng()).is_ok()
     }
@@ -171,15 +175,30 @@ impl SecretKey {
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let signing_seed = blake3::derive_key("kestrel v1 signing key", seed);
         let exchange_secret = blake3::derive_key("kestrel v1 exchange key", seed);
-        let signing = Ed25519KeyPair::from_seed_unchecked(&signing_seed).expect("the seed has 32 bytes");
-        let exchange =
-            agreement::PrivateKey::from_private_key(&X25519, &exchange_secret).expect("the key has 32 bytes");
-        let exchange_public = exchange.compute_public_key().expect("every X25519 secret has a public key");
+        let signing =
+            Ed25519KeyPair::from_seed_unchecked(&signing_seed).expect("the seed has 32 bytes");
+        let exchange = agreement::PrivateKey::from_private_key(&X25519, &exchange_secret)
+            .expect("the key has 32 bytes");
+        let exchange_public = exchange
+            .compute_public_key()
+            .expect("every X25519 secret has a public key");
         let public_key = PublicKey {
-            signing: signing.public_key().as_ref().try_into().expect("an Ed25519 key has 32 bytes"),
-            exchange: exchange_public.as_ref().try_into().expect("an X25519 key has 32 bytes"),
+            signing: signing
+                .public_key()
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 key has 32 bytes"),
+            exchange: exchange_public
+                .as_ref()
+                .try_into()
+                .expect("an X25519 key has 32 bytes"),
         };
-        Self { signing, exchange, exchange_secret, public_key }
+        Self {
+            signing,
+            exchange,
+            exchange_secret,
+            public_key,
+        }
     }
 
     /// Returns the X25519 secret, for the link handshake.
@@ -194,11 +213,20 @@ impl Signer for SecretKey {
     }
 
     fn sign(&self, digest: &Digest) -> Signature {
-        Signature(self.signing.sign(&digest.0).as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+        Signature(
+            self.signing
+                .sign(&digest.0)
+                .as_ref()
+                .try_into()
+                .expect("an Ed25519 signature has 64 bytes"),
+        )
     }
 
     fn derive_shared_secret(&self, other: &PublicKey) -> Option<[u8; 32]> {
         let other = UnparsedPublicKey::new(&X25519, other.exchange);
-        agreement::agree(&self.exchange, other, (), |secret| secret.try_into().map_err(|_| ())).ok()
+        agreement::agree(&self.exchange, other, (), |secret| {
+            secret.try_into().map_err(|_| ())
+        })
+        .ok()
     }
 }

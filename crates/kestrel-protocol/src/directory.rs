@@ -18,10 +18,17 @@ pub struct ClientDirectory(Arc<RwLock<BTreeMap<ClientId, ClientKeys>>>);
 
 impl ClientDirectory {
     pub fn get_keys(&self, client: ClientId) -> Option<ClientKeys> {
-        self.0.read().expect("no holder of the lock panics").get(&client).cloned()
+        self.0
+            .read()
+            .expect("no holder of the lock panics")
+            .get(&client)
+            .cloned()
     }
 
     pub fn insert(&self, client: ClientId, keys: ClientKeys) {
-        self.0.write().expect("no holder of the lock panics").insert(client, keys);
+        self.0
+            .write()
+            .expect("no holder of the lock panics")
+            .insert(client, keys);
     }
 }

@@ -37,8 +37,18 @@ pub struct Envelope {
 impl From<(EnvelopeHeader, Bytes, Signature)> for Envelope {
     fn from((header, body, signature): (EnvelopeHeader, Bytes, Signature)) -> Self {
         let flags = [u8::from(header.needs_receipt)];
-        let parts: [&[u8]; 4] = [&body, &header.client.0.to_le_bytes(), &header.nonce.to_le_bytes(), &flags];
-        Self { digest: Digest::from_parts(Domain::Envelope, &parts), header, body, signature }
+        let parts: [&[u8]; 4] = [
+            &body,
+            &header.client.0.to_le_bytes(),
+            &header.nonce.to_le_bytes(),
+            &flags,
+        ];
+        Self {
+            digest: Digest::from_parts(Domain::Envelope, &parts),
+            header,
+            body,
+            signature,
+        }
     }
 }
 
@@ -46,7 +56,8 @@ impl Envelope {
     /// Signs `body`, a concatenation of encoded [`Request`]s.
     pub fn sign(header: EnvelopeHeader, body: Bytes, cluster: &Cluster, key: &dyn Signer) -> Self {
         let mut envelope = Self::from((header, body, Signature([0; 64])));
-        envelope.signature = key.sign(&cluster.compute_signing_digest(Domain::Envelope, &envelope.digest.0));
+        envelope.signature =
+            key.sign(&cluster.compute_signing_digest(Domain::Envelope, &envelope.digest.0));
         envelope
     }
 
@@ -87,9 +98,17 @@ impl Envelope {
         key.compute_mac(Domain::Envelope, &[&self.digest.0, &self.signature.0])
     }
 
-    pub fn get_signature_check<'a>(&'a self, cluster: &Cluster, key: &'a PublicKey) -> SignatureCheck<'a> {
+    pub fn get_signature_check<'a>(
+        &'a self,
+        cluster: &Cluster,
+        key: &'a PublicKey,
+    ) -> SignatureCheck<'a> {
         let digest = cluster.compute_signing_digest(Domain::Envelope, &self.digest.0);
-        SignatureCheck { key, digest, signature: &self.signature }
+        SignatureCheck {
+            key,
+            digest,
+            signature: &self.signature,
+        }
     }
 }
 
@@ -104,11 +123,16 @@ pub struct Submission {
 
 impl Submission {
     pub fn new(envelope: Envelope, macs: Vec<Mac>) -> Self {
-        Self { envelope, macs, is_verified: false }
+        Self {
+            envelope,
+            macs,
+            is_verified: false,
+        }
     }
 
     pub fn is_well_formed(&self, cluster: &Cluster) -> bool {
-        self.envelope.get_size() <= ENVELOPE_BYTES_MAX && self.macs.len() == cluster.get_replica_count()
+        self.envelope.get_size() <= ENVELOPE_BYTES_MAX
+            && self.macs.len() == cluster.get_replica_count()
     }
 
     /// Returns whether this process has verified the signature.
@@ -119,10 +143,13 @@ impl Submission {
     /// Verifies each submission against its client's key, as one batch unless a signature is invalid.
     /// [`Self::is_verified`] gives the verdicts.
     pub fn verify_all(cluster: &Cluster, submissions: &mut [(&mut Self, PublicKey)]) {
-        let checks: Vec<_> =
-            submissions.iter().map(|(submission, key)| submission.envelope.get_signature_check(cluster, key)).collect();
+        let checks: Vec<_> = submissions
+            .iter()
+            .map(|(submission, key)| submission.envelope.get_signature_check(cluster, key))
+            .collect();
         let are_all_valid = cluster.verifier.verify_all(&checks);
-        let is_valid = |check| are_all_valid || (checks.len() > 1 && cluster.verifier.verify_all(&[check]));
+        let is_valid =
+            |check| are_all_valid || (checks.len() > 1 && cluster.verifier.verify_all(&[check]));
         let verdicts: Vec<bool> = checks.iter().copied().map(is_valid).collect();
         for ((submission, _), is_valid) in submissions.iter_mut().zip(verdicts) {
             submission.is_verified = is_valid;

@@ -23,7 +23,10 @@ impl<T> Gated<T> {
 
     /// Transforms the value while it is held, for example to encode it.
     pub fn map<U>(self, transform: impl FnOnce(T) -> U) -> Gated<U> {
-        Gated { position: self.position, value: transform(self.value) }
+        Gated {
+            position: self.position,
+            value: transform(self.value),
+        }
     }
 }
 
@@ -35,19 +38,25 @@ pub struct Gate<T> {
 
 impl<T> Default for Gate<T> {
     fn default() -> Self {
-        Self { entries: VecDeque::new() }
+        Self {
+            entries: VecDeque::new(),
+        }
     }
 }
 
 impl<T> Gate<T> {
     pub fn push(&mut self, gated: Gated<T>) {
-        let index = self.entries.partition_point(|entry| entry.position <= gated.position);
+        let index = self
+            .entries
+            .partition_point(|entry| entry.position <= gated.position);
         self.entries.insert(index, gated);
     }
 
     /// Returns the next value whose write is covered by `synced`, the number of durable records.
     pub fn pop(&mut self, synced: WritePosition) -> Option<T> {
-        self.entries.pop_front_if(|entry| entry.position <= synced).map(|entry| entry.value)
+        self.entries
+            .pop_front_if(|entry| entry.position <= synced)
+            .map(|entry| entry.value)
     }
 
     /// Returns the write position that the next value waits for.

@@ -8,7 +8,9 @@ use crate::batch::{Batch, HistoryPoint};
 use crate::cluster::Cluster;
 use crate::crypto::Digest;
 use crate::ids::View;
-use crate::message::consensus::{Certificate, CommitProof, Rank, Report, Statement, TimeoutCertificate};
+use crate::message::consensus::{
+    Certificate, CommitProof, Rank, Report, Statement, TimeoutCertificate,
+};
 
 /// One atomic step. After a crash, the log holds a prefix of the appended records.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,12 +48,23 @@ pub struct DurableState {
 impl DurableState {
     /// Returns the state of a new data directory. Only `init` creates one that is not fenced.
     pub fn new(cluster: &Cluster, is_fenced: bool) -> Self {
-        let report = Report { certificate: Certificate::from_genesis(cluster), batch_digests: Vec::new() };
-        Self { timeout_certificate: None, report, tip: cluster.get_genesis_point(), confirmed: None, is_fenced }
+        let report = Report {
+            certificate: Certificate::from_genesis(cluster),
+            batch_digests: Vec::new(),
+        };
+        Self {
+            timeout_certificate: None,
+            report,
+            tip: cluster.get_genesis_point(),
+            confirmed: None,
+            is_fenced,
+        }
     }
 
     pub fn get_view(&self) -> View {
-        self.timeout_certificate.as_ref().map_or(View(0), |certificate| certificate.body.0.next())
+        self.timeout_certificate
+            .as_ref()
+            .map_or(View(0), |certificate| certificate.body.0.next())
     }
 
     /// Returns the statement of the highest certificate.
@@ -61,8 +74,12 @@ impl DurableState {
 
     /// Returns the highest rank at which this replica may have voted. It never decreases.
     pub fn get_vote_mark(&self) -> Rank {
-        let tip_rank = Rank { view: self.get_certified().view, sequence: self.tip.sequence };
-        self.confirmed.map_or(tip_rank, |confirmed| confirmed.get_rank().max(tip_rank))
+        let tip_rank = Rank {
+            view: self.get_certified().view,
+            sequence: self.tip.sequence,
+        };
+        self.confirmed
+            .map_or(tip_rank, |confirmed| confirmed.get_rank().max(tip_rank))
     }
 
     pub fn apply(&mut self, record: &Record) {
@@ -84,10 +101,16 @@ impl DurableState {
         let certified = &certificate.body.0;
         // Rule V5: the chain switches once per view. Votes past a later certificate of the same view may have
         // completed requests on the fast path.
-        if certified.view > self.get_certified().view || certified.point.sequence >= self.tip.sequence {
+        if certified.view > self.get_certified().view
+            || certified.point.sequence >= self.tip.sequence
+        {
             self.tip = certified.point;
         }
-        let uncertified_count = self.tip.sequence.0.saturating_sub(certified.point.sequence.0) as usize;
+        let uncertified_count = self
+            .tip
+            .sequence
+            .0
+            .saturating_sub(certified.point.sequence.0) as usize;
         let digests = &mut self.report.batch_digests;
         digests.drain(..digests.len().saturating_sub(uncertified_count));
         self.report.certificate = certificate.clone();

@@ -27,7 +27,11 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     pub fn sign(body: T, cluster: &Cluster, signer: ReplicaId, key: &dyn Signer) -> Self {
         let signature = key.sign(&body.compute_signing_digest(cluster));
-        Self { body, signer, signature }
+        Self {
+            body,
+            signer,
+            signature,
+        }
     }
 
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
@@ -55,7 +59,11 @@ impl<T: Signable> Quorum<T> {
         T: Copy,
     {
         let &(_, signature) = self.signatures.iter().find(|(id, _)| *id == signer)?;
-        Some(Signed { body: self.body, signer, signature })
+        Some(Signed {
+            body: self.body,
+            signer,
+            signature,
+        })
     }
 
     pub fn has_signer(&self, replica: ReplicaId) -> bool {
@@ -64,11 +72,21 @@ impl<T: Signable> Quorum<T> {
 }
 
 /// Returns whether each of `signatures` is its replica's signature of `body`.
-pub fn verify_signatures<T: Signable>(cluster: &Cluster, body: &T, signatures: &[(ReplicaId, Signature)]) -> bool {
+pub fn verify_signatures<T: Signable>(
+    cluster: &Cluster,
+    body: &T,
+    signatures: &[(ReplicaId, Signature)],
+) -> bool {
     let digest = body.compute_signing_digest(cluster);
     let checks: Option<Vec<_>> = signatures
         .iter()
-        .map(|(signer, signature)| Some(SignatureCheck { key: cluster.get_replica_key(*signer)?, digest, signature }))
+        .map(|(signer, signature)| {
+            Some(SignatureCheck {
+                key: cluster.get_replica_key(*signer)?,
+                digest,
+                signature,
+            })
+        })
         .collect();
     checks.is_some_and(|checks| cluster.verifier.verify_all(&checks))
 }

@@ -82,10 +82,22 @@ pub trait StateMachine: Sized + Send + 'static {
 
     /// Executes any bytes without panicking, and appends at most `RESULT_BYTES_MAX` bytes to `result`. It must
     /// leave the earlier contents of `result` as they are.
-    fn execute(&mut self, context: &Context, operation: &[u8], result: &mut Vec<u8>, events: &mut impl EventSink);
+    fn execute(
+        &mut self,
+        context: &Context,
+        operation: &[u8],
+        result: &mut Vec<u8>,
+        events: &mut impl EventSink,
+    );
 
     /// Decodes `operation` into `prepared`, which holds the remains of another operation.
-    fn prepare(_client: ClientId, _session: SessionId, _operation: &[u8], _prepared: &mut Self::Prepared) {}
+    fn prepare(
+        _client: ClientId,
+        _session: SessionId,
+        _operation: &[u8],
+        _prepared: &mut Self::Prepared,
+    ) {
+    }
 
     /// Hints that these operations execute next, so that their cache misses can overlap. It changes no result.
     fn prefetch(&mut self, _operations: &[Self::Prepared]) {}

@@ -35,7 +35,8 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn read_u32(&mut self) -> Option<u32> {
-        self.read_varint::<{ u32::BITS }>().map(|value| value as u32)
+        self.read_varint::<{ u32::BITS }>()
+            .map(|value| value as u32)
     }
 
     #[inline(always)]
@@ -77,18 +78,27 @@ mod tests {
     fn read_integers_equal_those_of_the_codec() {
         let (mut random, mut accepted_count) = (StdRng::seed_from_u64(0), 0);
         for _ in 0..200_000 {
-            let (length, continuation_percent) = (random.gen_range(3..24), random.gen_range(30..95));
+            let (length, continuation_percent) =
+                (random.gen_range(3..24), random.gen_range(30..95));
             let generate_byte = |_| {
                 let is_continued = random.gen_ratio(continuation_percent, 100);
                 random.r#gen::<u8>() >> random.gen_range(1..8) | u8::from(is_continued) << 7
             };
             let input: Vec<u8> = (0..length).map(generate_byte).collect();
             let mut reader = Reader(&input);
-            let mut read_all = || Some(((reader.read_u64()?, reader.read_u32()?, reader.read_u64()?), reader.0));
+            let mut read_all = || {
+                Some((
+                    (reader.read_u64()?, reader.read_u32()?, reader.read_u64()?),
+                    reader.0,
+                ))
+            };
             let expected = postcard::take_from_bytes::<(u64, u32, u64)>(&input).ok();
             assert_eq!(read_all(), expected, "{input:x?}");
             accepted_count += usize::from(expected.is_some());
         }
-        assert!((20_000..180_000).contains(&accepted_count), "{accepted_count} accepted");
+        assert!(
+            (20_000..180_000).contains(&accepted_count),
+            "{accepted_count} accepted"
+        );
     }
 }

@@ -59,16 +59,24 @@ impl Downstream {
     }
 
     /// Applies the client's own completion rules to `message`. The relay cannot check MACs, so this only predicts.
-    pub fn classify_message(&mut self, cluster: &Cluster, replica: ReplicaId, message: &ToClient) -> Release {
+    pub fn classify_message(
+        &mut self,
+        cluster: &Cluster,
+        replica: ReplicaId,
+        message: &ToClient,
+    ) -> Release {
         let is_trusted = !self.distrusted.contains(replica);
         match message {
             ToClient::Reply { vote, body } => {
                 if is_trusted && vote.signer == replica && vote.body.0.get_rank() > self.completed {
                     let digest = ReplyBody(body.compute_digest().0.to_vec().into());
-                    self.replies.add_reply(cluster, vote, digest, Duration::ZERO);
+                    self.replies
+                        .add_reply(cluster, vote, digest, Duration::ZERO);
                 }
             }
-            ToClient::LocalCommit(rank) if is_trusted => self.replies.add_local_commit(replica, *rank),
+            ToClient::LocalCommit(rank) if is_trusted => {
+                self.replies.add_local_commit(replica, *rank)
+            }
             ToClient::LocalCommit(_) => {}
             _ => return Release::Now,
         }
@@ -77,9 +85,14 @@ impl Downstream {
             self.completed = self.completed.max(group.statement.get_rank());
         }
         if self.completed > previous {
-            self.replies.retain_groups(|group| group.statement.get_rank() > self.completed);
+            self.replies
+                .retain_groups(|group| group.statement.get_rank() > self.completed);
             return Release::Complete;
         }
-        if self.link.get_unsent_bytes() > HELD_BYTES_MAX { Release::Now } else { Release::Hold }
+        if self.link.get_unsent_bytes() > HELD_BYTES_MAX {
+            Release::Now
+        } else {
+            Release::Hold
+        }
     }
 }

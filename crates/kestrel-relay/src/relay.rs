@@ -25,7 +25,10 @@ use crate::upstream::Upstream;
 const TIMER_TOKEN: Token = Token(REPLICA_COUNT_MAX);
 const LISTENER_TOKEN: Token = Token(1 << 62);
 /// A client link is closed when this much is unsent. Only an authenticated client receives more than a few bytes.
-const CLIENT_LIMITS: LinkLimits = LinkLimits { unsent_bytes_max: 8 << 20, ..LinkLimits::SERVER_END };
+const CLIENT_LIMITS: LinkLimits = LinkLimits {
+    unsent_bytes_max: 8 << 20,
+    ..LinkLimits::SERVER_END
+};
 /// Unsent bytes on all client links whose sockets are full. Past this, the link with the largest backlog is closed.
 const BLOCKED_BYTES_MAX: usize = 128 << 20;
 /// Frames that one client link may deliver before the next link's turn.
@@ -83,17 +86,36 @@ pub struct Relay {
 impl Relay {
     /// Starts to listen. [`Self::run`] does the rest.
     pub fn bind(options: RelayOptions) -> io::Result<Self> {
-        let RelayOptions { cluster, replica_addresses, listen_address } = options;
-        assert_eq!(replica_addresses.len(), cluster.get_replica_count(), "each replica needs one address");
+        let RelayOptions {
+            cluster,
+            replica_addresses,
+            listen_address,
+        } = options;
+        assert_eq!(
+            replica_addresses.len(),
+            cluster.get_replica_count(),
+            "each replica needs one address"
+        );
         let poller = Poller::new(TIMER_TOKEN)?;
-        let listener =
-            Listener::bind(listen_address, Identity::Relay, cluster.id, poller.get_registry(), LISTENER_TOKEN)?;
+        let listener = Listener::bind(
+            listen_address,
+            Identity::Relay,
+            cluster.id,
+            poller.get_registry(),
+            LISTENER_TOKEN,
+        )?;
         let dial_replica = |(index, address): (usize, Address)| {
-            let target = Target::Replica { key: cluster.genesis.members[index].replica_key };
+            let target = Target::Replica {
+                key: cluster.genesis.members[index].replica_key,
+            };
             Upstream::new(Dialer::new(address, target, cluster.id, Token(index)))
         };
         Ok(Self {
-            upstreams: replica_addresses.into_iter().enumerate().map(dial_replica).collect(),
+            upstreams: replica_addresses
+                .into_iter()
+                .enumerate()
+                .map(dial_replica)
+                .collect(),
             cluster,
             poller,
             listener,
@@ -129,7 +151,9 @@ impl Relay {
             let deadline = self.get_deadline().min(end_time);
             self.poller.wait(&mut events, deadline)?;
             let now = Instant::now();
-            events.iter().for_each(|event| self.handle_event(event, now));
+            events
+                .iter()
+                .for_each(|event| self.handle_event(event, now));
             self.listener.expire(self.poller.get_registry(), now);
             for token in mem::take(&mut self.readable) {
                 self.receive_from_client(token, now);
@@ -154,23 +178,35 @@ impl Relay {
             None => upstream.dialer.get_deadline(),
         };
         let deadlines = [
-            self.upstreams.iter_mut().filter_map(get_upstream_deadline).min(),
+            self.upstreams
+                .iter_mut()
+                .filter_map(get_upstream_deadline)
+                .min(),
             (!self.readable.is_empty()).then_some(past),
             self.held.front().map(|(deadline, _)| *deadline),
             self.listener.get_deadline(),
         ];
-        deadlines.into_iter().flatten().fold(self.sweep_time, Instant::min)
+        deadlines
+            .into_iter()
+            .flatten()
+            .fold(self.sweep_time, Instant::min)
     }
 
     fn handle_event(&mut self, event: &mio::event::Event, now: Instant) {
         let token = event.token();
         if self.listener.owns(token) {
             let mut links = Vec::new();
-            self.listener.handle_event(self.poller.get_registry(), event, now, &mut links);
-            links.into_iter().for_each(|link| self.add_client_link(link, now));
+            self.listener
+                .handle_event(self.poller.get_registry(), event, now, &mut links);
+            links
+                .into_iter()
+                .for_each(|link| self.add_client_link(link, now));
         } else if let Some(upstream) = self.upstreams.get_mut(token.0) {
             upstream.dialer.handle_event(event);
-            upstream.has_unwritten_frames |= upstream.dialer.get_link().is_some_and(|it| it.get_unsent_bytes() > 0);
+            upstream.has_unwritten_frames |= upstream
+                .dialer
+                .get_link()
+                .is_some_and(|it| it.get_unsent_bytes() > 0);
         } else if let Some(downstream) = self.downstreams.get_mut(&token) {
             let had_input = downstream.link.has_input();
             downstream.link.handle_event(event);
@@ -190,36 +226,58 @@ impl Relay {
         if let Err(error) = link.register(self.poller.get_registry(), token) {
             return tracing::warn!(%error, "cannot register a client link");
         }
-        self.downstreams.insert(token, Downstream::new(link, &self.cluster, now));
+        self.downstreams
+            .insert(token, Downstream::new(link, &self.cluster, now));
         self.readable.push(token);
         for replica in self.cluster.iter_replicas() {
             if let Some(link) = self.upstreams[replica.to_index()].dialer.get_link() {
-                let message = FromRelay::Connected { replica, link_id: *link.get_id() };
+                let message = FromRelay::Connected {
+                    replica,
+                    link_id: *link.get_id(),
+                };
                 self.send_to_client(token, &message, Release::Now, now);
             }
         }
     }
 
     fn close_client_link(&mut self, token: Token, reason: &dyn Display) {
-        if let Some(client) = self.downstreams.remove(&token).and_then(|downstream| downstream.client) {
+        if let Some(client) = self
+            .downstreams
+            .remove(&token)
+            .and_then(|downstream| downstream.client)
+        {
             tracing::debug!(%client, %reason, "closed a client link");
-            self.upstreams.iter_mut().for_each(|upstream| upstream.detach(token, client));
+            self.upstreams
+                .iter_mut()
+                .for_each(|upstream| upstream.detach(token, client));
         }
     }
 
     fn close_anonymous_links(&mut self, now: Instant) {
         if now >= self.sweep_time {
             self.sweep_time = now + ANONYMOUS_TIMEOUT;
-            let is_expired = |it: &Downstream| it.anonymous_since.is_some_and(|since| now >= since + ANONYMOUS_TIMEOUT);
-            let expired: Vec<_> = self.downstreams.iter().filter(|(_, it)| is_expired(it)).map(|(it, _)| *it).collect();
-            expired.into_iter().for_each(|token| self.close_client_link(token, &"no replica has accepted its client"));
+            let is_expired = |it: &Downstream| {
+                it.anonymous_since
+                    .is_some_and(|since| now >= since + ANONYMOUS_TIMEOUT)
+            };
+            let expired: Vec<_> = self
+                .downstreams
+                .iter()
+                .filter(|(_, it)| is_expired(it))
+                .map(|(it, _)| *it)
+                .collect();
+            expired.into_iter().for_each(|token| {
+                self.close_client_link(token, &"no replica has accepted its client")
+            });
         }
     }
 
     fn receive_from_client(&mut self, token: Token, now: Instant) {
         let mut frame = Vec::new();
         for _ in 0..CLIENT_FRAMES_PER_ROUND_MAX {
-            let Some(downstream) = self.downstreams.get_mut(&token) else { return };
+            let Some(downstream) = self.downstreams.get_mut(&token) else {
+                return;
+            };
             match downstream.link.receive_frame() {
                 Ok(Some(received)) => received.clone_into(&mut frame),
                 Ok(None) => return,
@@ -233,8 +291,16 @@ impl Relay {
     }
 
     /// Only well-formed frames are forwarded, because a replica closes the shared link on any other.
-    fn handle_client_frame(&mut self, token: Token, frame: &[u8], now: Instant) -> Result<(), codec::DecodeError> {
-        let downstream = self.downstreams.get_mut(&token).expect("the caller has read from this link");
+    fn handle_client_frame(
+        &mut self,
+        token: Token,
+        frame: &[u8],
+        now: Instant,
+    ) -> Result<(), codec::DecodeError> {
+        let downstream = self
+            .downstreams
+            .get_mut(&token)
+            .expect("the caller has read from this link");
         let (recipients, frame) = match codec::decode(frame)? {
             ToRelay::Forward { recipients, frame } => (recipients, frame),
             ToRelay::Distrust(replica) if replica.to_index() < self.upstreams.len() => {
@@ -250,13 +316,25 @@ impl Relay {
                 downstream.submitted_at.get_or_insert(now);
                 (submission.envelope.get_client(), None)
             }
-            ToReplica::Certificate { client, .. } | ToReplica::Stream { client, .. } => (client, None),
-            _ => return Err(codec::DecodeError::Invalid("a relay does not forward this message type")),
+            ToReplica::Certificate { client, .. } | ToReplica::Stream { client, .. } => {
+                (client, None)
+            }
+            _ => {
+                return Err(codec::DecodeError::Invalid(
+                    "a relay does not forward this message type",
+                ));
+            }
         };
         if *downstream.client.get_or_insert(client) != client {
-            return Err(codec::DecodeError::Invalid("a link to a relay serves one client"));
+            return Err(codec::DecodeError::Invalid(
+                "a link to a relay serves one client",
+            ));
         }
-        for replica in self.cluster.iter_replicas().filter(|replica| recipients.contains(*replica)) {
+        for replica in self
+            .cluster
+            .iter_replicas()
+            .filter(|replica| recipients.contains(*replica))
+        {
             let upstream = &mut self.upstreams[replica.to_index()];
             let is_forwarded = match attach_mac {
                 Some(mac) => upstream.attach(token, client, mac),
@@ -266,7 +344,12 @@ impl Relay {
             self.statistics.dropped_frames += u64::from(!is_forwarded);
             if !is_forwarded && attach_mac.is_some() {
                 let frame = &codec::encode(&FromReplica::AttachRefused { client });
-                self.send_to_client(token, &FromRelay::Deliver { replica, frame }, Release::Now, now);
+                self.send_to_client(
+                    token,
+                    &FromRelay::Deliver { replica, frame },
+                    Release::Now,
+                    now,
+                );
             }
         }
         Ok(())
@@ -282,7 +365,8 @@ impl Relay {
                 && let Some(link) = upstream.dialer.get_link()
             {
                 self.statistics.writes_to_replicas += 1;
-                self.next_write_time = now + COALESCING_MAX.min(self.latency * COALESCING_PERCENT / 100);
+                self.next_write_time =
+                    now + COALESCING_MAX.min(self.latency * COALESCING_PERCENT / 100);
                 if let Err(error) = link.flush() {
                     self.close_replica_link(replica, &error, now);
                 }
@@ -304,13 +388,18 @@ impl Relay {
             && let Some(link) = dialer.get_link()
         {
             tracing::info!(%replica, "connected to a replica");
-            let message = FromRelay::Connected { replica, link_id: *link.get_id() };
+            let message = FromRelay::Connected {
+                replica,
+                link_id: *link.get_id(),
+            };
             self.send_to_all_clients(&message, now);
         }
         let (mut frame, mut tokens) = (Vec::new(), Vec::new());
         for _ in 0..REPLICA_FRAMES_PER_ROUND_MAX {
             let upstream = &mut self.upstreams[replica.to_index()];
-            let Some(link) = upstream.dialer.get_link().filter(|link| link.has_input()) else { return };
+            let Some(link) = upstream.dialer.get_link().filter(|link| link.has_input()) else {
+                return;
+            };
             match link.receive_frame() {
                 Ok(Some(received)) => received.clone_into(&mut frame),
                 Ok(None) => return,
@@ -318,8 +407,12 @@ impl Relay {
             }
             let message = codec::decode(&frame);
             match &message {
-                Ok(FromReplica::Message { client, .. }) => upstream.handle_message(*client, &mut tokens),
-                Ok(FromReplica::AttachRefused { client }) => upstream.handle_refusal(*client, &mut tokens),
+                Ok(FromReplica::Message { client, .. }) => {
+                    upstream.handle_message(*client, &mut tokens)
+                }
+                Ok(FromReplica::AttachRefused { client }) => {
+                    upstream.handle_refusal(*client, &mut tokens)
+                }
                 Ok(_) => {}
                 Err(error) => return self.close_replica_link(replica, error, now),
             }
@@ -331,7 +424,15 @@ impl Relay {
                     to.anonymous_since = None;
                     release = to.classify_message(&self.cluster, replica, message);
                 }
-                self.send_to_client(token, &FromRelay::Deliver { replica, frame: &frame }, release, now);
+                self.send_to_client(
+                    token,
+                    &FromRelay::Deliver {
+                        replica,
+                        frame: &frame,
+                    },
+                    release,
+                    now,
+                );
             }
         }
     }
@@ -342,13 +443,24 @@ impl Relay {
         }
     }
 
-    fn send_to_client(&mut self, token: Token, message: &FromRelay<'_>, release: Release, now: Instant) {
-        let Some(downstream) = self.downstreams.get_mut(&token) else { return };
+    fn send_to_client(
+        &mut self,
+        token: Token,
+        message: &FromRelay<'_>,
+        release: Release,
+        now: Instant,
+    ) {
+        let Some(downstream) = self.downstreams.get_mut(&token) else {
+            return;
+        };
         if let Err(error) = downstream.link.queue_message(message) {
             return self.close_client_link(token, &error);
         }
         self.statistics.frames_to_clients += 1;
-        if let Some(submitted_at) = downstream.submitted_at.take_if(|_| release == Release::Complete) {
+        if let Some(submitted_at) = downstream
+            .submitted_at
+            .take_if(|_| release == Release::Complete)
+        {
             self.latency = (self.latency * 63 + (now - submitted_at).min(HOLD_TIMEOUT)) / 64;
         }
         if release != Release::Hold {
@@ -361,7 +473,11 @@ impl Relay {
 
     fn write_to_clients(&mut self, now: Instant) {
         while let Some(&(deadline, token)) = self.held.front() {
-            if self.downstreams.get(&token).is_some_and(|downstream| downstream.hold_deadline == Some(deadline)) {
+            if self
+                .downstreams
+                .get(&token)
+                .is_some_and(|downstream| downstream.hold_deadline == Some(deadline))
+            {
                 if deadline > now {
                     break;
                 }
@@ -371,7 +487,11 @@ impl Relay {
         }
         let mut has_blocked_link = false;
         for token in mem::take(&mut self.released) {
-            let Some(downstream) = self.downstreams.get_mut(&token).filter(|it| it.link.get_unsent_bytes() > 0) else {
+            let Some(downstream) = self
+                .downstreams
+                .get_mut(&token)
+                .filter(|it| it.link.get_unsent_bytes() > 0)
+            else {
                 continue;
             };
             self.statistics.writes_to_clients += 1;
@@ -385,10 +505,18 @@ impl Relay {
             }
         }
         if has_blocked_link {
-            let blocked = self.downstreams.iter().filter(|(_, downstream)| downstream.is_blocked);
-            let backlogs = blocked.map(|(token, downstream)| (downstream.link.get_unsent_bytes(), *token)).collect();
+            let blocked = self
+                .downstreams
+                .iter()
+                .filter(|(_, downstream)| downstream.is_blocked);
+            let backlogs = blocked
+                .map(|(token, downstream)| (downstream.link.get_unsent_bytes(), *token))
+                .collect();
             for token in select_links_to_close(backlogs, BLOCKED_BYTES_MAX) {
-                self.close_client_link(token, &"the client links have exceeded their total of unsent bytes");
+                self.close_client_link(
+                    token,
+                    &"the client links have exceeded their total of unsent bytes",
+                );
             }
         }
     }
@@ -411,7 +539,12 @@ mod tests {
 
     #[test]
     fn largest_backlogs_are_closed_until_the_total_fits() {
-        let backlogs = vec![(50, Token(1)), (10, Token(2)), (70, Token(3)), (30, Token(4))];
+        let backlogs = vec![
+            (50, Token(1)),
+            (10, Token(2)),
+            (70, Token(3)),
+            (30, Token(4)),
+        ];
         assert_eq!(select_links_to_close(backlogs.clone(), 160), []);
         assert_eq!(select_links_to_close(backlogs.clone(), 159), [Token(3)]);
         assert_eq!(select_links_to_close(backlogs, 40), [Token(1), Token(3)]);

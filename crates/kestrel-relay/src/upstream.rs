@@ -32,7 +32,11 @@ pub struct Upstream {
 
 impl Upstream {
     pub fn new(dialer: Dialer) -> Self {
-        Self { dialer, has_unwritten_frames: false, attachments: HashMap::default() }
+        Self {
+            dialer,
+            has_unwritten_frames: false,
+            attachments: HashMap::default(),
+        }
     }
 
     /// Forgets the attachments of a lost link.
@@ -46,7 +50,9 @@ impl Upstream {
 
     fn queue_frame(&mut self, frame: &[u8]) -> bool {
         self.has_unwritten_frames = true;
-        self.dialer.get_link().is_some_and(|link| link.queue_frame(frame).is_ok())
+        self.dialer
+            .get_link()
+            .is_some_and(|link| link.queue_frame(frame).is_ok())
     }
 
     /// Returns whether the attach was passed on or joined a pending one. Otherwise the caller refuses it.
@@ -60,8 +66,16 @@ impl Upstream {
         if needs_forwarding && !self.queue_message(&ToReplica::Attach { client, mac }) {
             return false;
         }
-        let attachment = Attachment { mac, is_confirmed: false, subscribers: Vec::new() };
-        let subscribers = &mut self.attachments.entry(client).or_insert(attachment).subscribers;
+        let attachment = Attachment {
+            mac,
+            is_confirmed: false,
+            subscribers: Vec::new(),
+        };
+        let subscribers = &mut self
+            .attachments
+            .entry(client)
+            .or_insert(attachment)
+            .subscribers;
         if !subscribers.contains(&token) {
             subscribers.push(token);
         }
@@ -69,8 +83,16 @@ impl Upstream {
     }
 
     pub fn detach(&mut self, token: Token, client: ClientId) {
-        let Some(attachment) = self.attachments.get_mut(&client) else { return };
-        let Some(index) = attachment.subscribers.iter().position(|subscriber| *subscriber == token) else { return };
+        let Some(attachment) = self.attachments.get_mut(&client) else {
+            return;
+        };
+        let Some(index) = attachment
+            .subscribers
+            .iter()
+            .position(|subscriber| *subscriber == token)
+        else {
+            return;
+        };
         attachment.subscribers.swap_remove(index);
         if attachment.subscribers.is_empty() && attachment.is_confirmed {
             self.queue_message(&ToReplica::Detach { client });
@@ -79,22 +101,30 @@ impl Upstream {
 
     /// Queues `frame` if the link `token` has proved that it holds `client`'s key. A full queue drops it.
     pub fn forward_frame(&mut self, token: Token, client: ClientId, frame: &[u8]) -> bool {
-        self.attachments.get(&client).is_some_and(|it| it.is_confirmed && it.subscribers.contains(&token))
+        self.attachments
+            .get(&client)
+            .is_some_and(|it| it.is_confirmed && it.subscribers.contains(&token))
             && self.queue_frame(frame)
     }
 
     /// Notes a message for `client`, and puts its recipients into `tokens`.
     pub fn handle_message(&mut self, client: ClientId, tokens: &mut Vec<Token>) {
-        let Some(attachment) = self.attachments.get_mut(&client) else { return };
+        let Some(attachment) = self.attachments.get_mut(&client) else {
+            return;
+        };
         tokens.extend_from_slice(&attachment.subscribers);
-        if !std::mem::replace(&mut attachment.is_confirmed, true) && attachment.subscribers.is_empty() {
+        if !std::mem::replace(&mut attachment.is_confirmed, true)
+            && attachment.subscribers.is_empty()
+        {
             self.queue_message(&ToReplica::Detach { client });
         }
     }
 
     /// Notes a refused attach of `client`, and puts its recipients into `tokens`.
     pub fn handle_refusal(&mut self, client: ClientId, tokens: &mut Vec<Token>) {
-        let Some(attachment) = self.attachments.get(&client) else { return };
+        let Some(attachment) = self.attachments.get(&client) else {
+            return;
+        };
         tokens.extend_from_slice(&attachment.subscribers);
         if !attachment.is_confirmed {
             self.attachments.remove(&client);

@@ -10,12 +10,20 @@ pub fn run(shared: &Shared, mut background: Background) -> Result<(), ServerErro
     while !shared.is_stopping() {
         for output in background.poll(shared.start_time.elapsed())? {
             match output {
-                Output::Send(peer, message) => shared.consensus.mailbox.send(Input::SendToPeer(peer, message)),
-                Output::CheckpointStored(manifest) => shared.consensus.mailbox.send(Input::CheckpointStored(manifest)),
+                Output::Send(peer, message) => shared
+                    .consensus
+                    .mailbox
+                    .send(Input::SendToPeer(peer, message)),
+                Output::CheckpointStored(manifest) => shared
+                    .consensus
+                    .mailbox
+                    .send(Input::CheckpointStored(manifest)),
                 Output::Warning(warning) => tracing::warn!("{warning}"),
             }
         }
-        shared.metrics.record_storage_status(&background.get_status());
+        shared
+            .metrics
+            .record_storage_status(&background.get_status());
         background.wait(shared.start_time.elapsed());
     }
     Ok(background.flush()?)

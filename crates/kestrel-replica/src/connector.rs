@@ -40,26 +40,62 @@ impl Connector {
         (id, key): (ReplicaId, &Arc<SecretKey>),
         replica_addresses: &[Address],
     ) -> Result<Self, ServerError> {
-        let replica_keys: Vec<_> = cluster.genesis.members.iter().map(|member| member.replica_key).collect();
+        let replica_keys: Vec<_> = cluster
+            .genesis
+            .members
+            .iter()
+            .map(|member| member.replica_key)
+            .collect();
         let create_peer = |peer: ReplicaId| {
             let index = peer.to_index();
-            let target = Target::Peer { key: replica_keys[index], local_id: id, local_key: Arc::clone(key) };
-            let dialer = Dialer::new(replica_addresses[index].clone(), target, cluster.id, Token(index + 1));
-            DialedPeer { id: peer, dialer, is_failure_logged: false }
+            let target = Target::Peer {
+                key: replica_keys[index],
+                local_id: id,
+                local_key: Arc::clone(key),
+            };
+            let dialer = Dialer::new(
+                replica_addresses[index].clone(),
+                target,
+                cluster.id,
+                Token(index + 1),
+            );
+            DialedPeer {
+                id: peer,
+                dialer,
+                is_failure_logged: false,
+            }
         };
         let peers = (0..id.0).map(ReplicaId).map(create_peer).collect();
-        let identity = Identity::Replica { key: Arc::clone(key), replica_keys };
-        let listener = Listener::bind(address, identity, cluster.id, poll.registry(), LISTENER_TOKEN)
-            .map_err(|cause| ServerError::Listen { address, cause })?;
-        Ok(Self { poll, listener, peers })
+        let identity = Identity::Replica {
+            key: Arc::clone(key),
+            replica_keys,
+        };
+        let listener = Listener::bind(
+            address,
+            identity,
+            cluster.id,
+            poll.registry(),
+            LISTENER_TOKEN,
+        )
+        .map_err(|cause| ServerError::Listen { address, cause })?;
+        Ok(Self {
+            poll,
+            listener,
+            peers,
+        })
     }
 
     pub fn run(mut self, shared: &Shared) -> Result<(), ServerError> {
         let (mut events, mut links) = (Events::with_capacity(256), Vec::new());
         while !shared.is_stopping() {
-            let peer_deadlines = self.peers.iter().filter_map(|peer| peer.dialer.get_deadline());
+            let peer_deadlines = self
+                .peers
+                .iter()
+                .filter_map(|peer| peer.dialer.get_deadline());
             let deadline = peer_deadlines.chain(self.listener.get_deadline()).min();
-            shared.connector.wait(&mut self.poll, &mut events, deadline)?;
+            shared
+                .connector
+                .wait(&mut self.poll, &mut events, deadline)?;
             let (registry, now) = (self.poll.registry(), Instant::now());
             for event in &events {
                 if self.listener.owns(event.token()) {
@@ -69,11 +105,15 @@ impl Connector {
                 }
             }
             self.listener.expire(registry, now);
-            shared.metrics.record_refused_connections(self.listener.get_refusal_count());
+            shared
+                .metrics
+                .record_refused_connections(self.listener.get_refusal_count());
             for link in links.drain(..) {
                 match link.get_peer() {
                     Some(peer) if peer > shared.id => shared.consensus.send_link(peer, link),
-                    Some(peer) => tracing::debug!(%peer, "closed a link from a peer that must not dial"),
+                    Some(peer) => {
+                        tracing::debug!(%peer, "closed a link from a peer that must not dial")
+                    }
                     None => shared.clients.send_link(link),
                 }
             }
@@ -91,7 +131,12 @@ impl Connector {
 }
 
 impl DialedPeer {
-    fn poll(&mut self, shared: &Shared, registry: &Registry, now: Instant) -> Result<(), ServerError> {
+    fn poll(
+        &mut self,
+        shared: &Shared,
+        registry: &Registry,
+        now: Instant,
+    ) -> Result<(), ServerError> {
         let dialer = &mut self.dialer;
         match dialer.poll(registry, now) {
             Some(DialEvent::Connected) => {

@@ -15,10 +15,15 @@ pub enum ServerError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error("cannot listen on {address}: {cause}")]
-    Listen { address: SocketAddr, cause: io::Error },
+    Listen {
+        address: SocketAddr,
+        cause: io::Error,
+    },
     #[error("cannot write {}: {cause}", path.display())]
     PidFile { path: PathBuf, cause: io::Error },
-    #[error("this replica's results or state differ from a quorum's at sequence {0}; check its version and hardware")]
+    #[error(
+        "this replica's results or state differ from a quorum's at sequence {0}; check its version and hardware"
+    )]
     Diverged(Sequence),
     #[error("thread {0} panicked")]
     Panicked(String),

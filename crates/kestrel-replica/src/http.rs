@@ -16,13 +16,16 @@ use crate::shared::Shared;
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub fn bind(address: SocketAddr) -> Result<TcpListener, ServerError> {
-    let listener = TcpListener::bind(address).map_err(|cause| ServerError::Listen { address, cause })?;
+    let listener =
+        TcpListener::bind(address).map_err(|cause| ServerError::Listen { address, cause })?;
     listener.set_nonblocking(true)?;
     Ok(listener)
 }
 
 pub fn run(shared: Arc<Shared>, listener: TcpListener) -> Result<(), ServerError> {
-    let routes = Router::new().route("/metrics", get(serve_metrics)).route("/ready", get(serve_readiness));
+    let routes = Router::new()
+        .route("/metrics", get(serve_metrics))
+        .route("/ready", get(serve_readiness));
     let routes = routes.with_state(Arc::clone(&shared));
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         tokio::select! {
@@ -33,7 +36,10 @@ pub fn run(shared: Arc<Shared>, listener: TcpListener) -> Result<(), ServerError
 }
 
 async fn serve_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], shared.metrics.encode())
+    (
+        [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
+        shared.metrics.encode(),
+    )
 }
 
 /// A replica is ready while it votes. A view change does not count against it, since one happens at every rotation.
@@ -42,8 +48,14 @@ async fn serve_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse
     match status.state {
         ReplicaState::Active | ReplicaState::ChangingView => (StatusCode::OK, "ready\n".to_owned()),
         ReplicaState::Starting | ReplicaState::Fenced => {
-            let cause = status.waiting_for.map(|cause| format!(", waiting for {cause}")).unwrap_or_default();
-            (StatusCode::SERVICE_UNAVAILABLE, format!("{:?}{cause}\n", status.state))
+            let cause = status
+                .waiting_for
+                .map(|cause| format!(", waiting for {cause}"))
+                .unwrap_or_default();
+            (
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("{:?}{cause}\n", status.state),
+            )
         }
     }
 }

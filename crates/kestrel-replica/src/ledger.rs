@@ -44,7 +44,10 @@ pub struct LedgerQueue {
 
 impl LedgerQueue {
     pub fn send(&self, task: LedgerTask) {
-        let is_optional = matches!(task, LedgerTask::SendHistory { .. } | LedgerTask::HandleMessage { .. });
+        let is_optional = matches!(
+            task,
+            LedgerTask::SendHistory { .. } | LedgerTask::HandleMessage { .. }
+        );
         let size = get_task_size(&task);
         if is_optional && self.get_queued_bytes() + size > OPTIONAL_BYTES_MAX {
             return;
@@ -77,7 +80,9 @@ pub fn run<S: StateMachine>(
     let queue = &shared.ledger;
     while !shared.is_stopping() {
         let mut queued = queue.tasks.lock();
-        queue.condition.wait_while(&mut queued, |queued| queued.is_empty() && !shared.is_stopping());
+        queue.condition.wait_while(&mut queued, |queued| {
+            queued.is_empty() && !shared.is_stopping()
+        });
         let tasks = mem::take(&mut *queued);
         drop(queued);
         for task in tasks {
@@ -89,7 +94,10 @@ pub fn run<S: StateMachine>(
             }
             let (size, started_at) = (get_task_size(&task), Instant::now());
             ledger.run_task(task, &mut events)?;
-            shared.metrics.ledger_task_seconds.observe(started_at.elapsed().as_secs_f64());
+            shared
+                .metrics
+                .ledger_task_seconds
+                .observe(started_at.elapsed().as_secs_f64());
             queue.queued_bytes.fetch_sub(size, Ordering::Relaxed);
         }
     }

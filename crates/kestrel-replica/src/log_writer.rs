@@ -34,7 +34,8 @@ pub struct LogQueue {
 impl LogQueue {
     /// Queues `record` for the next sync, without starting one.
     pub fn append(&self, record: Record) {
-        self.unsynced_bytes.fetch_add(get_batch_bytes(&record), Ordering::Relaxed);
+        self.unsynced_bytes
+            .fetch_add(get_batch_bytes(&record), Ordering::Relaxed);
         self.pending.lock().records.push(record);
     }
 
@@ -64,13 +65,21 @@ impl LogQueue {
     /// Returns the records to sync, or `None` after [`Self::wake_if_idle`].
     fn wait_for_records(&self, deadline: Instant) -> Option<Vec<Record>> {
         let mut pending = self.pending.lock();
-        let has_timed_out = !pending.is_sync_requested && self.condition.wait_until(&mut pending, deadline).timed_out();
+        let has_timed_out = !pending.is_sync_requested
+            && self
+                .condition
+                .wait_until(&mut pending, deadline)
+                .timed_out();
         (has_timed_out || pending.is_sync_requested).then(|| mem::take(&mut *pending).records)
     }
 }
 
 fn get_batch_bytes(record: &Record) -> usize {
-    if let Record::Batch(batch) = record { batch.get_size() } else { 0 }
+    if let Record::Batch(batch) = record {
+        batch.get_size()
+    } else {
+        0
+    }
 }
 
 /// Runs until the replica stops. After a failed sync nothing that waits for it is ever released.
@@ -78,7 +87,11 @@ pub fn run(shared: &Shared, mut log: Log) -> Result<(), ServerError> {
     let mut idle_at = Instant::now() + IDLE_DELAY;
     loop {
         let is_stopping = shared.is_stopping();
-        if let Some(records) = shared.log.wait_for_records(if is_stopping { Instant::now() } else { idle_at }) {
+        if let Some(records) =
+            shared
+                .log
+                .wait_for_records(if is_stopping { Instant::now() } else { idle_at })
+        {
             sync_records(shared, &mut log, &records)?;
             if is_stopping || (records.is_empty() && Instant::now() >= idle_at) {
                 log.mark_synced()?;
@@ -104,9 +117,18 @@ fn sync_records(shared: &Shared, log: &mut Log, records: &[Record]) -> Result<()
     let started_at = Instant::now();
     records.iter().for_each(|record| log.append(record));
     let position = log.sync()?;
-    shared.log.synced_position.store(position.0, Ordering::SeqCst);
+    shared
+        .log
+        .synced_position
+        .store(position.0, Ordering::SeqCst);
     shared.consensus.handle_synced(position);
-    shared.log.unsynced_bytes.fetch_sub(records.iter().map(get_batch_bytes).sum(), Ordering::Relaxed);
-    shared.metrics.sync_seconds.observe(started_at.elapsed().as_secs_f64());
+    shared
+        .log
+        .unsynced_bytes
+        .fetch_sub(records.iter().map(get_batch_bytes).sum(), Ordering::Relaxed);
+    shared
+        .metrics
+        .sync_seconds
+        .observe(started_at.elapsed().as_secs_f64());
     Ok(())
 }

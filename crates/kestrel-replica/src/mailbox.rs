@@ -23,7 +23,12 @@ pub struct Mailbox<T> {
 impl<T> Mailbox<T> {
     pub fn new(poll: &Poll) -> io::Result<Self> {
         let (items, is_waiting, is_notified) = Default::default();
-        Ok(Self { items, waker: Waker::new(poll.registry(), WAKE_TOKEN)?, is_waiting, is_notified })
+        Ok(Self {
+            items,
+            waker: Waker::new(poll.registry(), WAKE_TOKEN)?,
+            is_waiting,
+            is_notified,
+        })
     }
 
     pub fn send(&self, item: T) {
@@ -43,16 +48,29 @@ impl<T> Mailbox<T> {
     }
 
     /// Waits for socket events, a wake-up or `deadline`. The receiver checks its inputs after each call.
-    pub fn wait(&self, poll: &mut Poll, events: &mut Events, deadline: Option<Instant>) -> io::Result<()> {
-        let mut timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-        self.is_waiting.store(timeout != Some(Duration::ZERO), Ordering::SeqCst);
+    pub fn wait(
+        &self,
+        poll: &mut Poll,
+        events: &mut Events,
+        deadline: Option<Instant>,
+    ) -> io::Result<()> {
+        let mut timeout =
+            deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
+        self.is_waiting
+            .store(timeout != Some(Duration::ZERO), Ordering::SeqCst);
         if self.is_notified.load(Ordering::SeqCst) {
             timeout = Some(Duration::ZERO);
         }
         let result = poll.poll(events, timeout);
         self.is_waiting.store(false, Ordering::SeqCst);
         self.is_notified.swap(false, Ordering::SeqCst);
-        result.or_else(|error| if error.kind() == io::ErrorKind::Interrupted { Ok(()) } else { Err(error) })
+        result.or_else(|error| {
+            if error.kind() == io::ErrorKind::Interrupted {
+                Ok(())
+            } else {
+                Err(error)
+            }
+        })
     }
 
     pub fn take_all(&self) -> Vec<T> {

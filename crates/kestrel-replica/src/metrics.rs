@@ -53,10 +53,18 @@ impl Metrics {
         let mut registry = Registry::with_prefix("kestrel");
         let stages: Family<[Label; 1], Histogram> =
             Family::new_with_constructor(|| Histogram::new(exponential_buckets(16e-6, 2.0, 17)));
-        registry.register("stage_seconds", "Duration of one pass through a pipeline stage", stages.clone());
+        registry.register(
+            "stage_seconds",
+            "Duration of one pass through a pipeline stage",
+            stages.clone(),
+        );
         let create_stage = |stage| stages.get_or_create(&[("stage", stage)]).clone();
         let batch_bytes = Histogram::new(exponential_buckets(256.0, 2.0, 13));
-        registry.register("batch_bytes", "Size of each stored batch", batch_bytes.clone());
+        registry.register(
+            "batch_bytes",
+            "Size of each stored batch",
+            batch_bytes.clone(),
+        );
         let target = &mut registry;
         Self {
             authentication_seconds: create_stage("authentication"),
@@ -66,29 +74,66 @@ impl Metrics {
             reply_seconds: create_stage("reply"),
             ledger_task_seconds: create_stage("ledger_task"),
             client_links: register(target, "client_links", "Open links from clients and relays"),
-            connected_peers: register(target, "connected_peers", "Replicas with an open link to this one"),
-            peer_disconnections: register(target, "peer_disconnections", "Links to replicas that have closed"),
-            refused_connections: register(target, "refused_connections", "Connections closed in their handshake"),
+            connected_peers: register(
+                target,
+                "connected_peers",
+                "Replicas with an open link to this one",
+            ),
+            peer_disconnections: register(
+                target,
+                "peer_disconnections",
+                "Links to replicas that have closed",
+            ),
+            refused_connections: register(
+                target,
+                "refused_connections",
+                "Connections closed in their handshake",
+            ),
             batch_bytes,
             envelopes: register(target, "envelopes", "Envelopes in stored batches"),
             events: register(target, "events", "Protocol events"),
-            suspicions: register(target, "suspicions", "Views that this replica has timed out"),
+            suspicions: register(
+                target,
+                "suspicions",
+                "Views that this replica has timed out",
+            ),
             rejections: register(target, "rejections", "Received messages that were not used"),
             state: register(target, "state", "1 for the replica's current state"),
             view: register(target, "view", "The current view"),
-            is_primary: register(target, "is_primary", "1 if this replica is the primary of its view"),
-            sequence: register(target, "sequence", "The latest batch that has reached each stage"),
+            is_primary: register(
+                target,
+                "is_primary",
+                "1 if this replica is the primary of its view",
+            ),
+            sequence: register(
+                target,
+                "sequence",
+                "The latest batch that has reached each stage",
+            ),
             queued_bytes: register(target, "queued_bytes", "Bytes in each internal queue"),
-            disk_free_bytes: register(target, "disk_free_bytes", "Free bytes of the data directory's file system"),
-            is_disk_space_low: register(target, "is_disk_space_low", "1 while free space is below free_bytes_warning"),
-            archive_missing_batches: register(target, "archive_missing_batches", "Final batches yet to be backfilled"),
+            disk_free_bytes: register(
+                target,
+                "disk_free_bytes",
+                "Free bytes of the data directory's file system",
+            ),
+            is_disk_space_low: register(
+                target,
+                "is_disk_space_low",
+                "1 while free space is below free_bytes_warning",
+            ),
+            archive_missing_batches: register(
+                target,
+                "archive_missing_batches",
+                "Final batches yet to be backfilled",
+            ),
             registry,
         }
     }
 
     pub fn encode(&self) -> String {
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.registry).expect("writing to a String cannot fail");
+        prometheus_client::encoding::text::encode(&mut text, &self.registry)
+            .expect("writing to a String cannot fail");
         text
     }
 
@@ -98,20 +143,30 @@ impl Metrics {
     }
 
     pub fn record_event(&self, event: &Event) {
-        self.events.get_or_create(&[("event", format_variant(event))]).inc();
+        self.events
+            .get_or_create(&[("event", format_variant(event))])
+            .inc();
         if let Event::Suspected { reason, .. } = event {
-            self.suspicions.get_or_create(&[("reason", format_variant(reason))]).inc();
+            self.suspicions
+                .get_or_create(&[("reason", format_variant(reason))])
+                .inc();
         }
     }
 
     pub fn record_result(&self, source: &str, result: Result<(), Rejection>) {
         if let Err(reason) = result {
-            self.rejections.get_or_create(&[("source", source.to_owned()), ("reason", format_variant(&reason))]).inc();
+            self.rejections
+                .get_or_create(&[
+                    ("source", source.to_owned()),
+                    ("reason", format_variant(&reason)),
+                ])
+                .inc();
         }
     }
 
     pub fn record_refused_connections(&self, total_count: u64) {
-        self.refused_connections.inc_by(total_count - self.refused_connections.get());
+        self.refused_connections
+            .inc_by(total_count - self.refused_connections.get());
     }
 
     pub fn record_status(&self, status: &ReplicaStatus) {
@@ -121,7 +176,11 @@ impl Metrics {
             ("changing_view", ReplicaState::ChangingView),
             ("active", ReplicaState::Active),
         ];
-        set_gauges(&self.state, "state", states.map(|(name, state)| (name, u64::from(state == status.state))));
+        set_gauges(
+            &self.state,
+            "state",
+            states.map(|(name, state)| (name, u64::from(state == status.state))),
+        );
         self.view.set(status.view.0 as i64);
         self.is_primary.set(i64::from(status.primary == status.id));
         let sequences = [
@@ -134,14 +193,24 @@ impl Metrics {
     }
 
     pub fn record_queue_bytes<const N: usize>(&self, queues: [(&'static str, usize); N]) {
-        set_gauges(&self.queued_bytes, "queue", queues.map(|(name, bytes)| (name, bytes as u64)));
+        set_gauges(
+            &self.queued_bytes,
+            "queue",
+            queues.map(|(name, bytes)| (name, bytes as u64)),
+        );
     }
 
     pub fn record_storage_status(&self, status: &StorageStatus) {
-        self.disk_free_bytes.set(i64::try_from(status.free_bytes).unwrap_or(i64::MAX));
+        self.disk_free_bytes
+            .set(i64::try_from(status.free_bytes).unwrap_or(i64::MAX));
         self.is_disk_space_low.set(i64::from(status.is_space_low));
-        self.archive_missing_batches.set(status.missing_batch_count as i64);
-        set_gauges(&self.sequence, "stage", [("checkpoint", status.checkpoint_sequence.0)]);
+        self.archive_missing_batches
+            .set(status.missing_batch_count as i64);
+        set_gauges(
+            &self.sequence,
+            "stage",
+            [("checkpoint", status.checkpoint_sequence.0)],
+        );
     }
 }
 
@@ -158,7 +227,10 @@ fn set_gauges<const N: usize>(
 /// Returns the name of an enum variant in snake case, without its fields.
 fn format_variant(value: &impl Debug) -> String {
     let mut name = String::new();
-    for character in format!("{value:?}").chars().take_while(char::is_ascii_alphanumeric) {
+    for character in format!("{value:?}")
+        .chars()
+        .take_while(char::is_ascii_alphanumeric)
+    {
         if character.is_ascii_uppercase() && !name.is_empty() {
             name.push('_');
         }

@@ -27,8 +27,16 @@ impl Placement {
     pub fn apply(&self) {
         let mut set = CpuSet::new();
         self.cpus.iter().for_each(|cpu| set.set(*cpu));
-        let affinity_result = if self.cpus.is_empty() { Ok(()) } else { sched_setaffinity(None, &set) };
-        let slice_result = if self.has_short_slice { request_short_slice() } else { Ok(()) };
+        let affinity_result = if self.cpus.is_empty() {
+            Ok(())
+        } else {
+            sched_setaffinity(None, &set)
+        };
+        let slice_result = if self.has_short_slice {
+            request_short_slice()
+        } else {
+            Ok(())
+        };
         if let Err(error) = affinity_result.map_err(io::Error::from).and(slice_result) {
             tracing::debug!(%error, placement = ?self, "the kernel refused a thread placement");
         }
@@ -40,7 +48,8 @@ impl Placement {
             self.apply();
             function()
         };
-        std::thread::scope(|scope| scope.spawn(run_function).join()).unwrap_or_else(|it| std::panic::resume_unwind(it))
+        std::thread::scope(|scope| scope.spawn(run_function).join())
+            .unwrap_or_else(|it| std::panic::resume_unwind(it))
     }
 }
 
@@ -48,12 +57,23 @@ fn request_short_slice() -> io::Result<()> {
     // SAFETY: `sched_attr` holds only integers, and both calls access at most `size_of::<sched_attr>()` bytes of it.
     let has_failed = unsafe {
         let mut attributes: libc::sched_attr = std::mem::zeroed();
-        libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_of::<libc::sched_attr>(), 0) != 0 || {
-            attributes.sched_runtime = SHORT_SLICE_NS;
-            libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) != 0
-        }
+        libc::syscall(
+            libc::SYS_sched_getattr,
+            0,
+            &raw mut attributes,
+            size_of::<libc::sched_attr>(),
+            0,
+        ) != 0
+            || {
+                attributes.sched_runtime = SHORT_SLICE_NS;
+                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) != 0
+            }
     };
-    if has_failed { Err(io::Error::last_os_error()) } else { Ok(()) }
+    if has_failed {
+        Err(io::Error::last_os_error())
+    } else {
+        Ok(())
+    }
 }
 
 /// A division of the CPUs that every process on a host computes alike: two for each replica, then those that the
@@ -81,46 +101,90 @@ impl CpuLayout {
     /// this host, because a replica cannot tell which of the others run beside it.
     pub fn detect(replica_count: usize, is_pinning_enabled: Option<bool>) -> io::Result<Self> {
         let allowed = sched_getaffinity(None)?;
-        let cpus: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect();
+        let cpus: Vec<usize> = (0..CpuSet::MAX_CPU)
+            .filter(|cpu| allowed.is_set(*cpu))
+            .collect();
         // Under a CPU quota, the CPUs belong to other containers too.
         let has_room = std::thread::available_parallelism()?.get() == cpus.len()
             && cpus.len() >= CPUS_PER_REPLICA_MIN * replica_count;
-        Ok(if is_pinning_enabled.unwrap_or(has_room) { Self::divide(cpus, replica_count) } else { Self::default() })
+        Ok(if is_pinning_enabled.unwrap_or(has_room) {
+            Self::divide(cpus, replica_count)
+        } else {
+            Self::default()
+        })
     }
 
     fn divide(mut cpus: Vec<usize>, replica_count: usize) -> Self {
         let pair_count = replica_count.min(cpus.len() / CPUS_PER_REPLICA_MIN);
-        let remaining_count = if cpus.len() > (CPUS_PER_REPLICA_MIN + 1) * pair_count { cpus.len() / 4 } else { 0 };
+        let remaining_count = if cpus.len() > (CPUS_PER_REPLICA_MIN + 1) * pair_count {
+            cpus.len() / 4
+        } else {
+            0
+        };
         let remaining = cpus.split_off(cpus.len() - remaining_count);
         let shared = cpus.split_off(2 * pair_count);
-        Self { dedicated: cpus, shared, remaining, reservations: Vec::new() }
+        Self {
+            dedicated: cpus,
+            shared,
+            remaining,
+            reservations: Vec::new(),
+        }
     }
 
     /// Returns whether `cpu` was free. It stays reserved until the layout is dropped.
     fn reserve_cpu(&mut self, cpu: usize) -> bool {
         let address = SocketAddr::from_abstract_name(format!("kestrel-cpu-{cpu}"));
-        address.and_then(|address| UnixDatagram::bind_addr(&address)).map(|it| self.reservations.push(it)).is_ok()
+        address
+            .and_then(|address| UnixDatagram::bind_addr(&address))
+            .map(|it| self.reservations.push(it))
+            .is_ok()
     }
 
     /// No thread is pinned if another process has reserved the CPUs of `replica_index`.
     pub(crate) fn place_replica(&mut self, replica_index: usize) -> ReplicaPlacements {
-        let pair = self.dedicated.as_chunks().0.iter().cycle().nth(replica_index).copied();
+        let pair = self
+            .dedicated
+            .as_chunks()
+            .0
+            .iter()
+            .cycle()
+            .nth(replica_index)
+            .copied();
         let (consensus, log, shared) = match pair.filter(|[first, _]| self.reserve_cpu(*first)) {
             Some([first, second]) => (vec![first], vec![second], self.shared.clone()),
             None => Default::default(),
         };
         ReplicaPlacements {
-            consensus: Placement { cpus: consensus, has_short_slice: true },
-            log: Placement { cpus: log, has_short_slice: true },
-            clients: Placement { cpus: shared.clone(), has_short_slice: true },
-            bulk: Placement { cpus: shared, has_short_slice: false },
+            consensus: Placement {
+                cpus: consensus,
+                has_short_slice: true,
+            },
+            log: Placement {
+                cpus: log,
+                has_short_slice: true,
+            },
+            clients: Placement {
+                cpus: shared.clone(),
+                has_short_slice: true,
+            },
+            bulk: Placement {
+                cpus: shared,
+                has_short_slice: false,
+            },
         }
     }
 
     /// Places a latency-sensitive thread of another program on a CPU that no replica uses, if one is free.
     pub fn place_client(&mut self) -> Placement {
-        let cpu = self.remaining.clone().into_iter().find(|cpu| self.reserve_cpu(*cpu));
-        Placement { cpus: Vec::from_iter(cpu), has_short_slice: true }
+        let cpu = self
+            .remaining
+            .clone()
+            .into_iter()
+            .find(|cpu| self.reserve_cpu(*cpu));
+        Placement {
+            cpus: Vec::from_iter(cpu),
+            has_short_slice: true,
+        }
     }
 }
 
@@ -141,13 +205,21 @@ mod tests {
         let last = layout.place_replica(6);
         assert_eq!([last.consensus.cpus, last.log.cpus].concat(), cpus[12..14]);
         assert_eq!(last.bulk.cpus, cpus[14..24]);
-        assert_eq!((0..9).flat_map(|_| layout.place_client().cpus).collect::<Vec<_>>(), cpus[24..]);
+        assert_eq!(
+            (0..9)
+                .flat_map(|_| layout.place_client().cpus)
+                .collect::<Vec<_>>(),
+            cpus[24..]
+        );
     }
 
     #[test]
     fn replica_of_a_second_cluster_is_not_pinned_until_the_first_has_ended() {
         let cpus = create_cpus(21);
-        let (mut first, mut second) = (CpuLayout::divide(cpus.clone(), 7), CpuLayout::divide(cpus.clone(), 7));
+        let (mut first, mut second) = (
+            CpuLayout::divide(cpus.clone(), 7),
+            CpuLayout::divide(cpus.clone(), 7),
+        );
         assert_eq!(first.place_replica(0).consensus.cpus, [cpus[0]]);
         assert!(second.place_replica(0).bulk.cpus.is_empty());
         drop(first);
@@ -157,15 +229,31 @@ mod tests {
     #[test]
     fn forced_pinning_leaves_shared_cpus_on_a_small_host() {
         let cpus = create_cpus(4);
-        assert_eq!(CpuLayout::divide(cpus.clone(), 7).place_replica(5).bulk.cpus, cpus[2..]);
-        assert!(CpuLayout::divide(create_cpus(2), 7).place_replica(5).consensus.cpus.is_empty());
+        assert_eq!(
+            CpuLayout::divide(cpus.clone(), 7)
+                .place_replica(5)
+                .bulk
+                .cpus,
+            cpus[2..]
+        );
+        assert!(
+            CpuLayout::divide(create_cpus(2), 7)
+                .place_replica(5)
+                .consensus
+                .cpus
+                .is_empty()
+        );
     }
 
     #[test]
     fn applied_placement_restricts_the_thread() {
         let cpu = rustix::thread::sched_getcpu();
         let placed = std::thread::spawn(move || {
-            Placement { cpus: vec![cpu], has_short_slice: true }.apply();
+            Placement {
+                cpus: vec![cpu],
+                has_short_slice: true,
+            }
+            .apply();
             sched_getaffinity(None).unwrap()
         });
         let allowed = placed.join().unwrap();

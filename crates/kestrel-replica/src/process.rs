@@ -19,20 +19,31 @@ pub fn run<S: StateMachine>(
     id: ReplicaId,
     settings: &ReplicaSettings,
 ) -> Result<(), ServerError> {
-    run_with_options::<S>(ServerOptions::load(directory, id, settings)?, &directory.get_pid_path(id))
+    run_with_options::<S>(
+        ServerOptions::load(directory, id, settings)?,
+        &directory.get_pid_path(id),
+    )
 }
 
 /// Like [`run`], with `options` that the caller may have changed. `pid_path` is written only once the data directory
 /// is locked, so a refused second process leaves the first one's file intact.
-pub fn run_with_options<S: StateMachine>(options: ServerOptions, pid_path: &Path) -> Result<(), ServerError> {
+pub fn run_with_options<S: StateMachine>(
+    options: ServerOptions,
+    pid_path: &Path,
+) -> Result<(), ServerError> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let signal_handle = signals.handle();
     kestrel_memory::start_prefault_thread()?;
     let mut server = Server::start::<S>(options)?;
-    fs::write(pid_path, format!("{}\n", process::id()))
-        .map_err(|cause| ServerError::PidFile { path: pid_path.to_owned(), cause })?;
+    fs::write(pid_path, format!("{}\n", process::id())).map_err(|cause| ServerError::PidFile {
+        path: pid_path.to_owned(),
+        cause,
+    })?;
     server.spawn("signals", &Placement::default(), move |_| {
-        signals.forever().take(1).for_each(|signal| tracing::info!(signal, "stopping"));
+        signals
+            .forever()
+            .take(1)
+            .for_each(|signal| tracing::info!(signal, "stopping"));
         Ok(())
     })?;
     server.shared.wait_for_stop();

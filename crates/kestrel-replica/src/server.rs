@@ -52,11 +52,17 @@ pub struct ServerOptions {
 
 impl ServerOptions {
     /// Reads the configuration and the key of replica `id`, and applies `settings` to the defaults.
-    pub fn load(directory: &ClusterDirectory, id: ReplicaId, settings: &ReplicaSettings) -> Result<Self, ServerError> {
+    pub fn load(
+        directory: &ClusterDirectory,
+        id: ReplicaId,
+        settings: &ReplicaSettings,
+    ) -> Result<Self, ServerError> {
         let config = directory.load_config()?;
         let key = Arc::new(directory.load_replica_key(&config, id)?);
         let mut storage = StorageOptions::default();
-        storage.free_bytes_warning = settings.free_bytes_warning.unwrap_or(storage.free_bytes_warning);
+        storage.free_bytes_warning = settings
+            .free_bytes_warning
+            .unwrap_or(storage.free_bytes_warning);
         storage.free_bytes_min = settings.free_bytes_min.unwrap_or(storage.free_bytes_min);
         let mut streams = StreamOptions::default();
         streams.disk_bytes_max = settings.stream_bytes_max.unwrap_or(streams.disk_bytes_max);
@@ -72,7 +78,8 @@ impl ServerOptions {
             storage,
             streams,
             timing: Timing::default(),
-            client_thread_count: (thread::available_parallelism()?.get() / 2).clamp(1, CLIENT_THREAD_COUNT_MAX),
+            client_thread_count: (thread::available_parallelism()?.get() / 2)
+                .clamp(1, CLIENT_THREAD_COUNT_MAX),
             is_pinning_enabled: settings.pin_threads,
             filter: None,
         })
@@ -90,17 +97,27 @@ pub struct Server {
 impl Server {
     /// Locks and recovers the data directory, then binds the sockets and starts the threads.
     pub fn start<S: StateMachine>(options: ServerOptions) -> Result<Self, ServerError> {
-        let ServerOptions { cluster, id, key, filter, .. } = options;
+        let ServerOptions {
+            cluster,
+            id,
+            key,
+            filter,
+            ..
+        } = options;
         let (connector_poll, consensus_poll) = (Poll::new()?, Poll::new()?);
         let client_thread_count = options.client_thread_count.clamp(1, u32::BITS as usize);
-        let client_polls = (0..client_thread_count).map(|_| Poll::new()).collect::<Result<Vec<_>, _>>()?;
-        let mut layout = CpuLayout::detect(cluster.get_replica_count(), options.is_pinning_enabled)?;
+        let client_polls = (0..client_thread_count)
+            .map(|_| Poll::new())
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut layout =
+            CpuLayout::detect(cluster.get_replica_count(), options.is_pinning_enabled)?;
         let placements = layout.place_replica(id.to_index());
         let (directory, metrics) = (ClientDirectory::default(), Arc::new(Metrics::new()));
         let clients = Arc::new(ClientQueues::new(&client_polls, &directory, &metrics)?);
         let stream_clients = Arc::clone(&clients);
         let send = move |client, payload| stream_clients.send_stream_message(client, payload);
-        let start_streams = || StreamService::start(Arc::clone(&options.disk), &cluster, options.streams, send);
+        let start_streams =
+            || StreamService::start(Arc::clone(&options.disk), &cluster, options.streams, send);
         let (streams, mut events) = placements.bulk.run_placed(start_streams)?;
         let replica_options = ReplicaOptions {
             cluster: Arc::clone(&cluster),
@@ -112,9 +129,18 @@ impl Server {
         };
         let store = Store::new(options.disk, Arc::clone(&cluster), id, options.storage);
         let recovery_start = Instant::now();
-        let Opened { replica, log, ledger, background, report } = store.open::<S>(replica_options, &mut events)?;
+        let Opened {
+            replica,
+            log,
+            ledger,
+            background,
+            report,
+        } = store.open::<S>(replica_options, &mut events)?;
         tracing::info!(record_count = report.record_count, duration = ?recovery_start.elapsed(), "recovered");
-        report.fence_reason.iter().for_each(|reason| tracing::warn!(%reason, "the replica starts fenced"));
+        report
+            .fence_reason
+            .iter()
+            .for_each(|reason| tracing::warn!(%reason, "the replica starts fenced"));
         report.events.iter().for_each(consensus::log_event);
 
         let shared = Arc::new(Shared {
@@ -133,25 +159,47 @@ impl Server {
             shutdown: Default::default(),
         });
         let address = options.listen_address;
-        let connector = Connector::bind(connector_poll, address, &cluster, (id, &key), &options.replica_addresses)?;
+        let connector = Connector::bind(
+            connector_poll,
+            address,
+            &cluster,
+            (id, &key),
+            &options.replica_addresses,
+        )?;
         let http_listener = options.metrics_address.map(http::bind).transpose()?;
         tracing::info!(%id, %address, cluster = ?cluster.id, "listening");
 
-        let mut server = Self { shared, threads: Vec::new(), _layout: layout };
-        server.spawn("log", &placements.log, move |shared| log_writer::run(shared, log))?;
-        server.spawn("ledger", &placements.bulk, move |shared| ledger::run(shared, ledger, events))?;
-        server.spawn("background", &placements.bulk, move |shared| background::run(shared, background))?;
+        let mut server = Self {
+            shared,
+            threads: Vec::new(),
+            _layout: layout,
+        };
+        server.spawn("log", &placements.log, move |shared| {
+            log_writer::run(shared, log)
+        })?;
+        server.spawn("ledger", &placements.bulk, move |shared| {
+            ledger::run(shared, ledger, events)
+        })?;
+        server.spawn("background", &placements.bulk, move |shared| {
+            background::run(shared, background)
+        })?;
         server.spawn("consensus", &placements.consensus, move |shared| {
             consensus::run(shared, consensus_poll, replica, filter)
         })?;
         for (index, poll) in client_polls.into_iter().enumerate() {
-            server.spawn(&format!("clients-{index}"), &placements.clients, move |shared| {
-                clients::run(shared, index, poll)
-            })?;
+            server.spawn(
+                &format!("clients-{index}"),
+                &placements.clients,
+                move |shared| clients::run(shared, index, poll),
+            )?;
         }
-        server.spawn("connector", &placements.bulk, move |shared| connector.run(shared))?;
+        server.spawn("connector", &placements.bulk, move |shared| {
+            connector.run(shared)
+        })?;
         if let Some(listener) = http_listener {
-            server.spawn("http", &placements.bulk, move |shared| http::run(Arc::clone(shared), listener))?;
+            server.spawn("http", &placements.bulk, move |shared| {
+                http::run(Arc::clone(shared), listener)
+            })?;
         }
         Ok(server)
     }
@@ -163,12 +211,14 @@ impl Server {
         placement: &Placement,
         run: impl FnOnce(&Arc<Shared>) -> Result<(), ServerError> + Send + 'static,
     ) -> Result<(), ServerError> {
-        let (shared, name, placement) = (Arc::clone(&self.shared), name.to_owned(), placement.clone());
-        self.threads.push(thread::Builder::new().name(name.clone()).spawn(move || {
-            placement.apply();
-            let result = catch_unwind(AssertUnwindSafe(|| run(&shared)));
-            shared.stop(result.unwrap_or(Err(ServerError::Panicked(name))));
-        })?);
+        let (shared, name, placement) =
+            (Arc::clone(&self.shared), name.to_owned(), placement.clone());
+        self.threads
+            .push(thread::Builder::new().name(name.clone()).spawn(move || {
+                placement.apply();
+                let result = catch_unwind(AssertUnwindSafe(|| run(&shared)));
+                shared.stop(result.unwrap_or(Err(ServerError::Panicked(name))));
+            })?);
         Ok(())
     }
 

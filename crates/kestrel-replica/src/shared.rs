@@ -39,7 +39,10 @@ pub struct Shared {
 impl Shared {
     pub fn read_clocks(&self) -> Now {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { monotonic: self.start_time.elapsed(), wall: Timestamp(wall.as_micros() as u64) }
+        Now {
+            monotonic: self.start_time.elapsed(),
+            wall: Timestamp(wall.as_micros() as u64),
+        }
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -62,7 +65,9 @@ impl Shared {
 
     /// Blocks until [`Self::stop`] has been called.
     pub fn wait_for_stop(&self) {
-        self.shutdown.condition.wait_while(&mut self.shutdown.error.lock(), |_| !self.is_stopping());
+        self.shutdown
+            .condition
+            .wait_while(&mut self.shutdown.error.lock(), |_| !self.is_stopping());
     }
 }
 

@@ -96,15 +96,21 @@ impl Background {
     /// Does a bounded amount of the work that is due at the monotonic time `now`. An error must stop the replica.
     pub fn poll(&mut self, now: Duration) -> Result<Vec<Output>> {
         let mut outputs = Vec::new();
-        self.served_checkpoints.retain(|_, served| now < served.requested_at + TRANSFER_IDLE_TIMEOUT);
+        self.served_checkpoints
+            .retain(|_, served| now < served.requested_at + TRANSFER_IDLE_TIMEOUT);
         self.check_space(now, &mut outputs)?;
         // A peer task is taken together with the writes that precede it, so that its answer includes their runs.
         let (write_tasks, peer_task) = {
             let mut queues = self.shared.lock();
             queues.is_signalled = queues.peer_tasks.len() > 1;
-            (std::mem::take(&mut queues.write_tasks), queues.peer_tasks.pop_front())
+            (
+                std::mem::take(&mut queues.write_tasks),
+                queues.peer_tasks.pop_front(),
+            )
         };
-        write_tasks.into_iter().try_for_each(|task| self.run_write_task(task))?;
+        write_tasks
+            .into_iter()
+            .try_for_each(|task| self.run_write_task(task))?;
         if let Some((peer, task)) = peer_task {
             let answer = self.run_peer_task(now, peer, task)?;
             outputs.extend(answer.map(|message| Output::Send(peer, message)));
@@ -124,18 +130,23 @@ impl Background {
         if self.shared.lock().is_signalled {
             return Duration::ZERO;
         }
-        self.next_space_check_at.min(self.backfill.get_deadline()).min(self.next_slice_at.unwrap_or(Duration::MAX))
+        self.next_space_check_at
+            .min(self.backfill.get_deadline())
+            .min(self.next_slice_at.unwrap_or(Duration::MAX))
     }
 
     /// Blocks until [`Self::poll`] has work, for at most 250 ms. `now` is the current monotonic time.
     pub fn wait(&self, now: Duration) {
-        self.shared.wait_for_signal(self.get_next_deadline().saturating_sub(now));
+        self.shared
+            .wait_for_signal(self.get_next_deadline().saturating_sub(now));
     }
 
     /// Makes every queued run durable. An unfinished checkpoint is left to the next start, which takes it again.
     pub fn flush(&mut self) -> Result<()> {
         let write_tasks = std::mem::take(&mut self.shared.lock().write_tasks);
-        write_tasks.into_iter().try_for_each(|task| self.run_write_task(task))?;
+        write_tasks
+            .into_iter()
+            .try_for_each(|task| self.run_write_task(task))?;
         self.archive.seal_file(Source::Backfill)?;
         self.archive.seal_file(Source::Ledger)
     }
@@ -145,7 +156,12 @@ impl Background {
             free_bytes: self.free_bytes,
             is_space_low: self.free_bytes < self.store.options.free_bytes_warning,
             checkpoint_sequence: self.checkpoint_sequence,
-            missing_batch_count: self.archive.find_gaps().iter().map(|gap| gap.last.0 - gap.first.0 + 1).sum(),
+            missing_batch_count: self
+                .archive
+                .find_gaps()
+                .iter()
+                .map(|gap| gap.last.0 - gap.first.0 + 1)
+                .sum(),
         }
     }
 
@@ -155,7 +171,9 @@ impl Background {
         }
         self.next_space_check_at = now + SPACE_CHECK_INTERVAL;
         self.free_bytes = self.store.check_free_bytes()?;
-        if self.free_bytes < self.store.options.free_bytes_warning && now >= self.next_space_warning_at {
+        if self.free_bytes < self.store.options.free_bytes_warning
+            && now >= self.next_space_warning_at
+        {
             self.next_space_warning_at = now + SPACE_WARNING_INTERVAL;
             outputs.push(Output::Warning(format!(
                 "the disk of {} has {} bytes free, and the replica stops below {}; export and prune the archive",
@@ -169,7 +187,10 @@ impl Background {
 
     fn run_write_task(&mut self, task: WriteTask) -> Result<()> {
         match task {
-            WriteTask::Archive { run, has_checkpoint } => {
+            WriteTask::Archive {
+                run,
+                has_checkpoint,
+            } => {
                 // The file ends before the checkpoint, so that a prune at that checkpoint can remove it.
                 if has_checkpoint {
                     self.archive.seal_file(Source::Ledger)?;
@@ -195,7 +216,11 @@ impl Background {
 
     /// Does one step of each paced job. Returns the pause before the next, or `None` if no job remains.
     fn write_slices(&mut self, outputs: &mut Vec<Output>) -> Result<Option<Duration>> {
-        let is_served = |sequence| self.served_checkpoints.values().any(|it| it.manifest.point.sequence == sequence);
+        let is_served = |sequence| {
+            self.served_checkpoints
+                .values()
+                .any(|it| it.manifest.point.sequence == sequence)
+        };
         let stored = self.checkpoints.write_slice(is_served)?;
         if let Some(manifest) = stored {
             self.shared.lock().snapshot_count -= 1;
@@ -209,29 +234,53 @@ impl Background {
         if self.pool.get_spare_bytes() == 0 {
             return Ok(Some(Duration::ZERO));
         }
-        let pool_interval = (has_retired || self.pool.needs_spare()).then_some(self.store.options.slice_interval);
+        let pool_interval =
+            (has_retired || self.pool.needs_spare()).then_some(self.store.options.slice_interval);
         Ok(self.checkpoints.get_slice_interval().or(pool_interval))
     }
 
     /// Returns the answer to `peer`.
-    fn run_peer_task(&mut self, now: Duration, peer: ReplicaId, task: PeerTask) -> Result<Option<PeerMessage>> {
+    fn run_peer_task(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        task: PeerTask,
+    ) -> Result<Option<PeerMessage>> {
         let message = match task {
-            PeerTask::SendHistory { first_sequence, progress } => {
+            PeerTask::SendHistory {
+                first_sequence,
+                progress,
+            } => {
                 let runs = self.archive.read_runs(first_sequence)?;
-                let history = History { progress: *progress, runs, batches: Vec::new() };
+                let history = History {
+                    progress: *progress,
+                    runs,
+                    batches: Vec::new(),
+                };
                 return Ok(Some(PeerMessage::History(Box::new(history))));
             }
             PeerTask::HandleMessage(message) => *message,
         };
         Ok(match message {
-            PeerMessage::ChunkRequest { sequence, index } => {
-                Some(PeerMessage::Chunk { sequence, index, data: self.read_chunk(now, peer, sequence, index)?.into() })
-            }
-            PeerMessage::BackfillRequest { first_sequence } => {
-                Some(PeerMessage::Backfill { first_sequence, runs: self.archive.read_runs(first_sequence)? })
-            }
-            PeerMessage::Backfill { first_sequence, runs } => {
-                self.backfill.handle_answer(now, (peer, first_sequence), runs, &mut self.archive)?;
+            PeerMessage::ChunkRequest { sequence, index } => Some(PeerMessage::Chunk {
+                sequence,
+                index,
+                data: self.read_chunk(now, peer, sequence, index)?.into(),
+            }),
+            PeerMessage::BackfillRequest { first_sequence } => Some(PeerMessage::Backfill {
+                first_sequence,
+                runs: self.archive.read_runs(first_sequence)?,
+            }),
+            PeerMessage::Backfill {
+                first_sequence,
+                runs,
+            } => {
+                self.backfill.handle_answer(
+                    now,
+                    (peer, first_sequence),
+                    runs,
+                    &mut self.archive,
+                )?;
                 None
             }
             _ => None,
@@ -239,21 +288,41 @@ impl Background {
     }
 
     /// Returns a chunk, or no bytes if it is not held intact.
-    fn read_chunk(&mut self, now: Duration, peer: ReplicaId, sequence: Sequence, index: u32) -> Result<Vec<u8>> {
+    fn read_chunk(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        sequence: Sequence,
+        index: u32,
+    ) -> Result<Vec<u8>> {
         let opened = match self.served_checkpoints.remove(&peer) {
-            Some(served) if served.manifest.point.sequence == sequence => Ok((served.file, served.manifest)),
+            Some(served) if served.manifest.point.sequence == sequence => {
+                Ok((served.file, served.manifest))
+            }
             _ => self.store.open_checkpoint(CHECKPOINT_DIRECTORY, sequence),
         };
         let result = opened.and_then(|(file, manifest)| {
             let chunk = self.store.read_chunk(&file, &manifest, index)?;
-            self.served_checkpoints.insert(peer, ServedCheckpoint { file, manifest, requested_at: now });
+            self.served_checkpoints.insert(
+                peer,
+                ServedCheckpoint {
+                    file,
+                    manifest,
+                    requested_at: now,
+                },
+            );
             Ok(chunk)
         });
         match result {
             Err(error) if error.is_not_found() => Ok(Vec::new()),
             Err(error) if error.is_damage() => {
-                self.archive.warnings.push(format!("{error}; it was moved aside"));
-                match self.store.move_aside(&format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence)) {
+                self.archive
+                    .warnings
+                    .push(format!("{error}; it was moved aside"));
+                match self
+                    .store
+                    .move_aside(&format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence))
+                {
                     Err(error) if !error.is_not_found() => Err(error),
                     _ => Ok(Vec::new()),
                 }

@@ -11,20 +11,27 @@ use crate::log::format::format_segment_path;
 use crate::recovery::Recovery;
 use crate::shared::Shared;
 use crate::store::{
-    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, EVIDENCE_DIRECTORY, LOG_DIRECTORY, RETIRED_EXTENSION,
-    Store, TEMPORARY_EXTENSION, retry_after_races,
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, EVIDENCE_DIRECTORY, LOG_DIRECTORY,
+    RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, retry_after_races,
 };
 
 impl Store {
     /// Copies the data of a running or stopped replica into the empty directory `target`, and verifies its log and
     /// newest checkpoint. The copy is itself a fenced data directory, so it is safe however it is restored.
     pub fn back_up(&self, target: Arc<dyn Disk>) -> Result<()> {
-        self.copy_fenced(&Self { disk: target, ..self.clone() })
+        self.copy_fenced(&Self {
+            disk: target,
+            ..self.clone()
+        })
     }
 
     /// Copies `backup` into this data directory, which must be empty or missing. The replica starts fenced.
     pub fn restore(&self, backup: Arc<dyn Disk>) -> Result<()> {
-        Self { disk: backup, ..self.clone() }.copy_fenced(self)
+        Self {
+            disk: backup,
+            ..self.clone()
+        }
+        .copy_fenced(self)
     }
 
     /// Lifts the fence of a stopped replica, and returns whether it was fenced. The replica may then contradict votes
@@ -52,9 +59,13 @@ impl Store {
         }
         let mut recovery = Recovery::begin(target, shared)?;
         let checkpoint = target.list_checkpoints(CHECKPOINT_DIRECTORY)?.pop();
-        checkpoint.map(|sequence| target.read_checkpoint(CHECKPOINT_DIRECTORY, sequence)).transpose()?;
+        checkpoint
+            .map(|sequence| target.read_checkpoint(CHECKPOINT_DIRECTORY, sequence))
+            .transpose()?;
         target.verify_log(checkpoint.unwrap_or_default())?;
-        recovery.recover_log(checkpoint.unwrap_or_default()).map(drop)
+        recovery
+            .recover_log(checkpoint.unwrap_or_default())
+            .map(drop)
     }
 
     /// Copies the intact frames. A plain copy of a segment that is being written could hold a hole.
@@ -63,7 +74,9 @@ impl Store {
             target.remove_file(&format!("{LOG_DIRECTORY}/{name}"))?;
         }
         let summary = self.scan_log(0, |segment| {
-            target.open_file(&format_segment_path(segment.number), OpenMode::Create)?.write_at(0, segment.contents)
+            target
+                .open_file(&format_segment_path(segment.number), OpenMode::Create)?
+                .write_at(0, segment.contents)
         });
         summary.map(drop)
     }
@@ -76,7 +89,8 @@ impl Store {
         while remaining_pass_count > 0 {
             remaining_pass_count -= 1;
             for name in self.list_names(directory)? {
-                let is_unused = name.ends_with(TEMPORARY_EXTENSION) || name.ends_with(RETIRED_EXTENSION);
+                let is_unused =
+                    name.ends_with(TEMPORARY_EXTENSION) || name.ends_with(RETIRED_EXTENSION);
                 let path = format!("{directory}/{name}");
                 if is_unused || name.contains(DAMAGED_INFIX) || !copied_names.insert(name) {
                     continue;
@@ -95,8 +109,15 @@ impl Store {
 
     /// Copies one file. It fails as missing if the file was renamed meanwhile, because it may have been overwritten.
     fn copy_file(&self, target: &Self, path: &str) -> Result<()> {
-        let (source, mut copy) = (self.open_file(path, OpenMode::Read)?, target.open_file(path, OpenMode::Create)?);
-        target.check_io("copy to", path, copy_contents(&*source.handle, &mut *copy.handle))?;
+        let (source, mut copy) = (
+            self.open_file(path, OpenMode::Read)?,
+            target.open_file(path, OpenMode::Create)?,
+        );
+        target.check_io(
+            "copy to",
+            path,
+            copy_contents(&*source.handle, &mut *copy.handle),
+        )?;
         self.open_file(path, OpenMode::Read).map(drop)
     }
 }

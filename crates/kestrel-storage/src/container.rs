@@ -47,32 +47,62 @@ fn verify_container(input: &[u8]) -> Option<&[u8]> {
 impl Store {
     pub(crate) fn encode_container<T: Stored>(&self, value: &T) -> Vec<u8> {
         let payload = codec::encode(value);
-        let length = u32::try_from(payload.len()).expect("a header is far smaller than 4 GiB").to_le_bytes();
-        let mut output = [&T::MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &self.cluster.id.0, &length, &payload].concat();
+        let length = u32::try_from(payload.len())
+            .expect("a header is far smaller than 4 GiB")
+            .to_le_bytes();
+        let mut output = [
+            &T::MAGIC[..],
+            &FORMAT_VERSION.to_le_bytes(),
+            &self.cluster.id.0,
+            &length,
+            &payload,
+        ]
+        .concat();
         output.extend(compute_checksum(&output));
         output
     }
 
     /// Decodes the container at `offset`, reading at most `length_max` bytes. Also returns the offset of its end.
-    pub(crate) fn read_container<T: Stored>(&self, file: &File, offset: u64, length_max: u64) -> Result<(T, u64)> {
+    pub(crate) fn read_container<T: Stored>(
+        &self,
+        file: &File,
+        offset: u64,
+        length_max: u64,
+    ) -> Result<(T, u64)> {
         let input = file.read_range(offset, length_max)?;
         let content = verify_container(&input)
             .filter(|content| content.starts_with(T::MAGIC))
-            .ok_or_else(|| file.report_damage(format!("the header at offset {offset} fails its checksum")))?;
-        let refuse = |detail| StorageError::Unusable { path: file.get_description().to_owned(), detail };
+            .ok_or_else(|| {
+                file.report_damage(format!("the header at offset {offset} fails its checksum"))
+            })?;
+        let refuse = |detail| StorageError::Unusable {
+            path: file.get_description().to_owned(),
+            detail,
+        };
         let version = u16::from_le_bytes([content[8], content[9]]);
         if version != FORMAT_VERSION {
-            return Err(refuse(format!("it has format version {version}, and this program reads {FORMAT_VERSION}")));
+            return Err(refuse(format!(
+                "it has format version {version}, and this program reads {FORMAT_VERSION}"
+            )));
         }
         if content[10..42] != self.cluster.id.0 {
-            return Err(refuse(format!("it does not belong to cluster {}", self.cluster.id)));
+            return Err(refuse(format!(
+                "it does not belong to cluster {}",
+                self.cluster.id
+            )));
         }
-        let value = codec::decode(&content[PREFIX_BYTES..]).map_err(|error| file.report_damage(error))?;
-        Ok((value, offset + (content.len() + size_of::<Checksum>()) as u64))
+        let value =
+            codec::decode(&content[PREFIX_BYTES..]).map_err(|error| file.report_damage(error))?;
+        Ok((
+            value,
+            offset + (content.len() + size_of::<Checksum>()) as u64,
+        ))
     }
 
     /// Reads a file that holds one container.
     pub(crate) fn read_container_file<T: Stored>(&self, path: &str) -> Result<T> {
-        Ok(self.read_container(&self.open_file(path, OpenMode::Read)?, 0, u64::MAX)?.0)
+        Ok(self
+            .read_container(&self.open_file(path, OpenMode::Read)?, 0, u64::MAX)?
+            .0)
     }
 }

@@ -55,7 +55,10 @@ pub trait Disk: Send + Sync {
 
     /// Creates `target` with the synced contents of `source`. It may be a hard link.
     fn link_file(&self, source: &str, target: &str) -> io::Result<()> {
-        copy_contents(&*self.open_file(source, OpenMode::Read)?, &mut *self.open_file(target, OpenMode::Create)?)
+        copy_contents(
+            &*self.open_file(source, OpenMode::Read)?,
+            &mut *self.open_file(target, OpenMode::Create)?,
+        )
     }
 
     fn get_free_bytes(&self) -> io::Result<u64>;

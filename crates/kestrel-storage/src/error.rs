@@ -9,7 +9,11 @@ pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
     #[error("cannot {action} {path}: {cause}")]
-    Io { action: &'static str, path: String, cause: io::Error },
+    Io {
+        action: &'static str,
+        path: String,
+        cause: io::Error,
+    },
     #[error("data directory {path} is locked by another process")]
     Locked { path: String },
     #[error("{path} is damaged: {detail}")]
@@ -17,8 +21,14 @@ pub enum StorageError {
     /// An intact file of another cluster, replica or format version, or a directory that does not suit the operation.
     #[error("cannot use {path}: {detail}")]
     Unusable { path: String, detail: String },
-    #[error("the disk of {path} has {free_bytes} bytes free, below the minimum of {free_bytes_min}")]
-    DiskFull { path: String, free_bytes: u64, free_bytes_min: u64 },
+    #[error(
+        "the disk of {path} has {free_bytes} bytes free, below the minimum of {free_bytes_min}"
+    )]
+    DiskFull {
+        path: String,
+        free_bytes: u64,
+        free_bytes_min: u64,
+    },
     #[error("the log refuses writes because an earlier write or sync failed")]
     LogFailed,
     #[error("cannot restore the engine: {0}")]

@@ -18,8 +18,14 @@ impl Store {
     /// Stores `evidence`, unless its view has some already or its primary has reached the limit.
     pub fn write_evidence(&self, evidence: &Equivocation) -> Result<()> {
         let views = self.list_numbers(EVIDENCE_DIRECTORY, EVIDENCE_EXTENSION)?;
-        let (view, replica_count) = (evidence.first.body.view.0, self.cluster.get_replica_count() as u64);
-        let stored_count = views.iter().filter(|other| *other % replica_count == view % replica_count).count();
+        let (view, replica_count) = (
+            evidence.first.body.view.0,
+            self.cluster.get_replica_count() as u64,
+        );
+        let stored_count = views
+            .iter()
+            .filter(|other| *other % replica_count == view % replica_count)
+            .count();
         if views.contains(&view) || stored_count >= EVIDENCE_COUNT_MAX {
             return Ok(());
         }
@@ -29,7 +35,13 @@ impl Store {
 
     /// Returns the stored evidence in order of view. The replica may be running.
     pub fn read_evidence(&self) -> Result<Vec<Equivocation>> {
-        let views = self.list_numbers(EVIDENCE_DIRECTORY, EVIDENCE_EXTENSION)?.into_iter();
-        views.map(|view| self.read_container_file(&format_path(EVIDENCE_DIRECTORY, view, EVIDENCE_EXTENSION))).collect()
+        let views = self
+            .list_numbers(EVIDENCE_DIRECTORY, EVIDENCE_EXTENSION)?
+            .into_iter();
+        views
+            .map(|view| {
+                self.read_container_file(&format_path(EVIDENCE_DIRECTORY, view, EVIDENCE_EXTENSION))
+            })
+            .collect()
     }
 }

@@ -8,7 +8,8 @@ use crate::archive::index::ArchiveIndex;
 use crate::disk::OpenMode;
 use crate::error::Result;
 use crate::store::{
-    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, LOG_DIRECTORY, Store, retry_after_races,
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, LOG_DIRECTORY, Store,
+    retry_after_races,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -49,17 +50,28 @@ impl Store {
     pub fn inspect(&self) -> Result<Inspection> {
         self.check_io("list", "", self.disk.list_directory(""))?;
         retry_after_races(|| {
-            let mut inspection = Inspection { replica: self.replica, ..Inspection::default() };
+            let mut inspection = Inspection {
+                replica: self.replica,
+                ..Inspection::default()
+            };
             self.inspect_recovery(&mut inspection)?;
             let index = ArchiveIndex::load_all(self)?;
-            (inspection.base_sequence, inspection.archived_ranges) = (index.base, index.merge_ranges([]));
-            inspection.evidence_count = inspection.record_damage(self.read_evidence())?.map_or(0, |it| it.len());
+            (inspection.base_sequence, inspection.archived_ranges) =
+                (index.base, index.merge_ranges([]));
+            inspection.evidence_count = inspection
+                .record_damage(self.read_evidence())?
+                .map_or(0, |it| it.len());
             inspection.log_bytes = self.measure_directory(LOG_DIRECTORY)?;
             inspection.checkpoint_bytes = self.measure_directory(CHECKPOINT_DIRECTORY)?;
             inspection.archive_bytes = self.measure_directory(ARCHIVE_DIRECTORY)?;
             for directory in DIRECTORIES {
-                let names = self.list_names(directory)?.into_iter().filter(|name| name.contains(DAMAGED_INFIX));
-                inspection.moved_files.extend(names.map(|name| format!("{directory}/{name}")));
+                let names = self
+                    .list_names(directory)?
+                    .into_iter()
+                    .filter(|name| name.contains(DAMAGED_INFIX));
+                inspection
+                    .moved_files
+                    .extend(names.map(|name| format!("{directory}/{name}")));
             }
             Ok(inspection)
         })
@@ -69,10 +81,14 @@ impl Store {
     fn inspect_recovery(&self, inspection: &mut Inspection) -> Result<()> {
         inspection.stable_sequence = self.find_stable_sequence()?;
         for sequence in self.list_checkpoints(CHECKPOINT_DIRECTORY)? {
-            if let Some(checkpoint) = inspection.record_damage(self.read_checkpoint(CHECKPOINT_DIRECTORY, sequence))? {
+            if let Some(checkpoint) =
+                inspection.record_damage(self.read_checkpoint(CHECKPOINT_DIRECTORY, sequence))?
+            {
                 inspection.checkpoint_sequences.push(sequence);
                 if inspection.stable_sequence == Some(sequence) {
-                    inspection.record_damage(self.read_proof(CHECKPOINT_DIRECTORY, &checkpoint.manifest))?;
+                    inspection.record_damage(
+                        self.read_proof(CHECKPOINT_DIRECTORY, &checkpoint.manifest),
+                    )?;
                 }
             }
         }
@@ -91,7 +107,10 @@ impl Store {
     }
 
     fn measure_directory(&self, directory: &str) -> Result<u64> {
-        let get_length = |name| self.open_file(&format!("{directory}/{name}"), OpenMode::Read)?.get_length();
+        let get_length = |name| {
+            self.open_file(&format!("{directory}/{name}"), OpenMode::Read)?
+                .get_length()
+        };
         self.list_names(directory)?.iter().map(get_length).sum()
     }
 }

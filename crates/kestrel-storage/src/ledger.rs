@@ -30,8 +30,19 @@ pub struct Ledger<S: StateMachine> {
 }
 
 impl<S: StateMachine> Ledger<S> {
-    pub(crate) fn new(store: &Store, shared: Arc<Shared>, engine: Engine<S>, unarchived_sequence: Sequence) -> Self {
-        Self { store: store.clone(), shared, engine, unarchived_sequence, snapshot_bytes: 0 }
+    pub(crate) fn new(
+        store: &Store,
+        shared: Arc<Shared>,
+        engine: Engine<S>,
+        unarchived_sequence: Sequence,
+    ) -> Self {
+        Self {
+            store: store.clone(),
+            shared,
+            engine,
+            unarchived_sequence,
+            snapshot_bytes: 0,
+        }
     }
 
     pub fn get_engine(&self) -> &Engine<S> {
@@ -41,7 +52,8 @@ impl<S: StateMachine> Ledger<S> {
     /// Returns whether the background work has fallen behind. The caller should hold further tasks back meanwhile.
     pub fn is_congested(&self) -> bool {
         let queues = self.shared.lock();
-        queues.queued_bytes > self.store.options.queued_bytes_max || queues.snapshot_count >= SNAPSHOT_COUNT_MAX
+        queues.queued_bytes > self.store.options.queued_bytes_max
+            || queues.snapshot_count >= SNAPSHOT_COUNT_MAX
     }
 
     /// Runs `task`. `events` receives the events of the batches that it executes.
@@ -49,18 +61,40 @@ impl<S: StateMachine> Ledger<S> {
         match task {
             LedgerTask::Finalize(run) => self.finalize_run(run, events),
             LedgerTask::MarkStable(stable) => self.push_write_task(WriteTask::MarkStable(stable)),
-            LedgerTask::Install { checkpoint, snapshot } => {
+            LedgerTask::Install {
+                checkpoint,
+                snapshot,
+            } => {
                 let point = checkpoint.manifest.point;
                 if point.sequence > self.engine.get_point().sequence {
-                    self.engine = Engine::restore(self.store.cluster.clone(), &snapshot, Mode::Final)?;
-                    self.push_snapshot(Snapshot { point, bytes: snapshot, stable: Some(checkpoint) });
+                    self.engine =
+                        Engine::restore(self.store.cluster.clone(), &snapshot, Mode::Final)?;
+                    self.push_snapshot(Snapshot {
+                        point,
+                        bytes: snapshot,
+                        stable: Some(checkpoint),
+                    });
                 }
             }
-            LedgerTask::SendHistory { peer, first_sequence, progress } => {
-                self.push_peer_task(peer, PeerTask::SendHistory { first_sequence, progress });
+            LedgerTask::SendHistory {
+                peer,
+                first_sequence,
+                progress,
+            } => {
+                self.push_peer_task(
+                    peer,
+                    PeerTask::SendHistory {
+                        first_sequence,
+                        progress,
+                    },
+                );
             }
-            LedgerTask::HandleMessage { peer, message } => self.push_peer_task(peer, PeerTask::HandleMessage(message)),
-            LedgerTask::StoreEvidence(evidence) => self.push_write_task(WriteTask::StoreEvidence(evidence)),
+            LedgerTask::HandleMessage { peer, message } => {
+                self.push_peer_task(peer, PeerTask::HandleMessage(message))
+            }
+            LedgerTask::StoreEvidence(evidence) => {
+                self.push_write_task(WriteTask::StoreEvidence(evidence))
+            }
         }
         Ok(())
     }
@@ -68,16 +102,30 @@ impl<S: StateMachine> Ledger<S> {
     fn finalize_run(&mut self, run: Arc<FinalRun>, events: &mut impl EventSink) {
         let first_sequence = self.engine.get_point().sequence.next();
         let mut snapshots = Vec::new();
-        for batch in run.batches.iter().filter(|batch| batch.get_sequence() >= first_sequence) {
+        for batch in run
+            .batches
+            .iter()
+            .filter(|batch| batch.get_sequence() >= first_sequence)
+        {
             if self.engine.execute(batch, events).is_checkpoint {
                 let mut bytes = Vec::with_capacity(self.snapshot_bytes + self.snapshot_bytes / 4);
                 self.engine.write_snapshot(&mut bytes);
                 self.snapshot_bytes = bytes.len();
-                snapshots.push(Snapshot { point: batch.get_point(), bytes, stable: None });
+                snapshots.push(Snapshot {
+                    point: batch.get_point(),
+                    bytes,
+                    stable: None,
+                });
             }
         }
-        self.archive_run(run, first_sequence.max(self.unarchived_sequence), !snapshots.is_empty());
-        snapshots.into_iter().for_each(|snapshot| self.push_snapshot(snapshot));
+        self.archive_run(
+            run,
+            first_sequence.max(self.unarchived_sequence),
+            !snapshots.is_empty(),
+        );
+        snapshots
+            .into_iter()
+            .for_each(|snapshot| self.push_snapshot(snapshot));
     }
 
     /// Queues the batches of `run` from `first_sequence` for the archive.
@@ -91,7 +139,10 @@ impl<S: StateMachine> Ledger<S> {
         }
         let mut queues = self.shared.lock();
         queues.queued_bytes += run.get_size();
-        queues.write_tasks.push_back(WriteTask::Archive { run, has_checkpoint });
+        queues.write_tasks.push_back(WriteTask::Archive {
+            run,
+            has_checkpoint,
+        });
         // The background thread is woken once per block, not once per run.
         if queues.queued_bytes >= self.store.options.archive_block_bytes && !queues.is_signalled {
             drop(queues);
@@ -105,12 +156,19 @@ impl<S: StateMachine> Ledger<S> {
     }
 
     fn push_write_task(&self, task: WriteTask) {
-        self.shared.update(|queues| queues.write_tasks.push_back(task));
+        self.shared
+            .update(|queues| queues.write_tasks.push_back(task));
     }
 
     fn push_peer_task(&self, peer: ReplicaId, task: PeerTask) {
         self.shared.update(|queues| {
-            if queues.peer_tasks.iter().filter(|(other, _)| *other == peer).count() < PEER_TASK_COUNT_MAX {
+            if queues
+                .peer_tasks
+                .iter()
+                .filter(|(other, _)| *other == peer)
+                .count()
+                < PEER_TASK_COUNT_MAX
+            {
                 queues.peer_tasks.push_back((peer, task));
             }
         });

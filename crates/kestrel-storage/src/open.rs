@@ -88,7 +88,9 @@ impl<F: FnMut(LedgerTask)> Environment for ReplayEnvironment<'_, F> {
 }
 
 fn join_thread<T>(handle: thread::ScopedJoinHandle<'_, T>) -> T {
-    handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    handle
+        .join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// The state from which a replay starts.
@@ -101,7 +103,9 @@ struct ReplayBase {
 
 impl ReplayBase {
     fn get_sequence(&self) -> Sequence {
-        self.checkpoint.as_ref().map_or(Sequence(0), |checkpoint| checkpoint.manifest.point.sequence)
+        self.checkpoint
+            .as_ref()
+            .map_or(Sequence(0), |checkpoint| checkpoint.manifest.point.sequence)
     }
 }
 
@@ -125,16 +129,30 @@ impl Store {
         events: &mut (impl EventSink + Send),
     ) -> Result<Opened<S>> {
         let mut recovery = Recovery::begin(self, Shared::new(self.lock()?))?;
-        let (checkpoint, stable) = (recovery.recover_checkpoint()?, recovery.recover_stable_checkpoint()?);
-        let base = ReplayBase { options, shared: recovery.shared.clone(), checkpoint, stable };
+        let (checkpoint, stable) = (
+            recovery.recover_checkpoint()?,
+            recovery.recover_stable_checkpoint()?,
+        );
+        let base = ReplayBase {
+            options,
+            shared: recovery.shared.clone(),
+            checkpoint,
+            stable,
+        };
         let checkpoint_sequence = base.get_sequence();
         self.sync_segments()?;
-        let (verdict, early_replay) = if self.options.is_recovery_parallel && recovery.fence_reason.is_none() {
-            self.replay_during_verification(&base, events).map(|(verdict, replay)| (verdict, Some(replay)))?
-        } else {
-            (self.verify_log(checkpoint_sequence), None)
-        };
-        let RecoveredLog { log, mut pool, replay_number } = recovery.resume_log(verdict, checkpoint_sequence)?;
+        let (verdict, early_replay) =
+            if self.options.is_recovery_parallel && recovery.fence_reason.is_none() {
+                self.replay_during_verification(&base, events)
+                    .map(|(verdict, replay)| (verdict, Some(replay)))?
+            } else {
+                (self.verify_log(checkpoint_sequence), None)
+            };
+        let RecoveredLog {
+            log,
+            mut pool,
+            replay_number,
+        } = recovery.resume_log(verdict, checkpoint_sequence)?;
         pool.ensure_spare()?;
         // A fence has changed or replaced the log that the early replay read.
         let mut replay = match early_replay.filter(|_| recovery.fence_reason.is_none()) {
@@ -147,16 +165,33 @@ impl Store {
         if replay.report.record_count == 0 {
             self.replay_sequentially(replay_number, &mut replay, events)?;
         }
-        let Replay { replica, ledger, archive, report } = replay;
+        let Replay {
+            replica,
+            ledger,
+            archive,
+            report,
+        } = replay;
         let background = Background::new(self, base.shared, pool, archive, checkpoint_sequence);
-        let report = RecoveryReport { fence_reason: recovery.fence_reason, checkpoint_sequence, ..report };
-        Ok(Opened { replica, log, ledger, background, report })
+        let report = RecoveryReport {
+            fence_reason: recovery.fence_reason,
+            checkpoint_sequence,
+            ..report
+        };
+        Ok(Opened {
+            replica,
+            log,
+            ledger,
+            background,
+            report,
+        })
     }
 
     /// Restores both engines and opens the archive.
     fn begin_replay<S: StateMachine>(&self, base: &ReplayBase) -> Result<Replay<S>> {
         let create_engine = |mode| match &base.checkpoint {
-            Some(checkpoint) => Engine::<S>::restore(self.cluster.clone(), &checkpoint.snapshot, mode),
+            Some(checkpoint) => {
+                Engine::<S>::restore(self.cluster.clone(), &checkpoint.snapshot, mode)
+            }
             None => Engine::create(self.cluster.clone(), mode),
         };
         let (modes, sequence) = ([Mode::Speculative, Mode::Final], base.get_sequence());
@@ -168,11 +203,26 @@ impl Store {
         } else {
             (Archive::open(self, sequence), modes.map(create_engine))
         };
-        let (archive, manifest) = (archive?, base.checkpoint.as_ref().map(|checkpoint| checkpoint.manifest.clone()));
+        let (archive, manifest) = (
+            archive?,
+            base.checkpoint
+                .as_ref()
+                .map(|checkpoint| checkpoint.manifest.clone()),
+        );
         let unarchived_sequence = archive.find_missing_sequence(sequence.next());
         Ok(Replay {
-            replica: Replica::new(base.options.clone(), speculative_engine?, manifest, base.stable.clone()),
-            ledger: Ledger::new(self, base.shared.clone(), final_engine?, unarchived_sequence),
+            replica: Replica::new(
+                base.options.clone(),
+                speculative_engine?,
+                manifest,
+                base.stable.clone(),
+            ),
+            ledger: Ledger::new(
+                self,
+                base.shared.clone(),
+                final_engine?,
+                unarchived_sequence,
+            ),
             archive,
             report: RecoveryReport::default(),
         })
@@ -181,13 +231,25 @@ impl Store {
     fn replay_sequentially<S: StateMachine>(
         &self,
         first_number: u64,
-        Replay { replica, ledger, report, .. }: &mut Replay<S>,
+        Replay {
+            replica,
+            ledger,
+            report,
+            ..
+        }: &mut Replay<S>,
         events: &mut impl EventSink,
     ) -> Result<()> {
         let mut tasks = Vec::new();
-        let mut environment = ReplayEnvironment { submit_task: |task| tasks.push(task), report };
-        self.scan_records(first_number, |record| environment.replay_into(replica, record))?;
-        tasks.into_iter().try_for_each(|task| ledger.run_task(task, events))
+        let mut environment = ReplayEnvironment {
+            submit_task: |task| tasks.push(task),
+            report,
+        };
+        self.scan_records(first_number, |record| {
+            environment.replay_into(replica, record)
+        })?;
+        tasks
+            .into_iter()
+            .try_for_each(|task| ledger.run_task(task, events))
     }
 
     /// Verifies the log on one thread, while two others run the engines on the segments that the checkpoint does not
@@ -203,23 +265,52 @@ impl Store {
             let (segment_sender, segments) = mpsc::sync_channel(REPLAY_SEGMENT_COUNT_MAX);
             let verifier = scope.spawn(move || {
                 self.verify_and_visit_log(base.get_sequence(), |segment| {
-                    if segment.frames.last().is_some_and(|frame| frame.end.sequence_max > base.get_sequence()) {
+                    if segment
+                        .frames
+                        .last()
+                        .is_some_and(|frame| frame.end.sequence_max > base.get_sequence())
+                    {
                         let mut records = Vec::new();
-                        self.visit_records(segment.number, segment.frames, |record| records.push(record))?;
+                        self.visit_records(segment.number, segment.frames, |record| {
+                            records.push(record)
+                        })?;
                         drop(segment_sender.send(records));
                     }
                     Ok(())
                 })
             });
-            let Replay { mut replica, mut ledger, archive, mut report } = self.begin_replay::<S>(base)?;
+            let Replay {
+                mut replica,
+                mut ledger,
+                archive,
+                mut report,
+            } = self.begin_replay::<S>(base)?;
             let (task_sender, tasks) = mpsc::sync_channel(REPLAY_TASK_COUNT_MAX);
-            let executor =
-                scope.spawn(|| tasks.into_iter().try_for_each(|task| ledger.run_task(task, events)).map(|()| ledger));
+            let executor = scope.spawn(|| {
+                tasks
+                    .into_iter()
+                    .try_for_each(|task| ledger.run_task(task, events))
+                    .map(|()| ledger)
+            });
             let submit_task = move |task| drop(task_sender.send(task));
-            let mut environment = ReplayEnvironment { submit_task, report: &mut report };
-            segments.into_iter().flatten().for_each(|record| environment.replay_into(&mut replica, record));
+            let mut environment = ReplayEnvironment {
+                submit_task,
+                report: &mut report,
+            };
+            segments
+                .into_iter()
+                .flatten()
+                .for_each(|record| environment.replay_into(&mut replica, record));
             drop(environment);
-            Ok((join_thread(verifier), Replay { replica, ledger: join_thread(executor)?, archive, report }))
+            Ok((
+                join_thread(verifier),
+                Replay {
+                    replica,
+                    ledger: join_thread(executor)?,
+                    archive,
+                    report,
+                },
+            ))
         })
     }
 }

@@ -13,7 +13,9 @@ use crate::archive::file::trim_run;
 use crate::archive::index::ArchiveIndex;
 use crate::checkpoint::file::Checkpoint;
 use crate::error::{Result, StorageError};
-use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, LOG_DIRECTORY, Store, retry_after_races};
+use crate::store::{
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, LOG_DIRECTORY, Store, retry_after_races,
+};
 
 /// Yields the runs that were final when it was created: the archive's, then the log's. It checks the checksums and
 /// the hash chain, but not the signatures of the commit proofs. It ends after an error.
@@ -53,7 +55,9 @@ impl RunCollector {
     fn apply_proof(&mut self, proof: CommitProof) {
         let (mut point, mut batches) = (proof.body.0.point, Vec::new());
         while point.sequence > self.final_sequence {
-            let Some(batch) = self.batches.get(&point) else { return };
+            let Some(batch) = self.batches.get(&point) else {
+                return;
+            };
             point = batch.parent;
             batches.push(batch.clone());
         }
@@ -72,7 +76,9 @@ impl Store {
             return Err(self.report_unusable("", "it holds no log"));
         }
         retry_after_races(|| self.create_reader()).map_err(|error| match error {
-            StorageError::Damaged { path, detail } if path == self.disk.describe_path(ARCHIVE_DIRECTORY) => {
+            StorageError::Damaged { path, detail }
+                if path == self.disk.describe_path(ARCHIVE_DIRECTORY) =>
+            {
                 StorageError::Unusable { path, detail }
             }
             error => error,
@@ -81,23 +87,47 @@ impl Store {
 
     fn create_reader(&self) -> Result<FinalReader> {
         let index = ArchiveIndex::load_all(self)?;
-        let base = index.base.map(|sequence| self.read_checkpoint(ARCHIVE_DIRECTORY, sequence)).transpose()?;
-        let base_proof = base.as_ref().map(|base| self.read_proof(ARCHIVE_DIRECTORY, &base.manifest)).transpose()?;
-        let archived_sequence = Sequence(index.find_missing_sequence(index.get_first_sequence()).0 - 1);
+        let base = index
+            .base
+            .map(|sequence| self.read_checkpoint(ARCHIVE_DIRECTORY, sequence))
+            .transpose()?;
+        let base_proof = base
+            .as_ref()
+            .map(|base| self.read_proof(ARCHIVE_DIRECTORY, &base.manifest))
+            .transpose()?;
+        let archived_sequence =
+            Sequence(index.find_missing_sequence(index.get_first_sequence()).0 - 1);
         let known_sequences = index.entries.iter().map(|entry| entry.range.last);
-        let known_sequence = known_sequences.chain(self.list_checkpoints(CHECKPOINT_DIRECTORY)?).max();
+        let known_sequence = known_sequences
+            .chain(self.list_checkpoints(CHECKPOINT_DIRECTORY)?)
+            .max();
 
-        let mut collector =
-            RunCollector { final_sequence: archived_sequence, batches: HashMap::new(), runs: Vec::new() };
+        let mut collector = RunCollector {
+            final_sequence: archived_sequence,
+            batches: HashMap::new(),
+            runs: Vec::new(),
+        };
         let summary = self.scan_log(0, |segment| {
-            let frames = segment.frames.into_iter().filter(|frame| frame.header.sequence_max > archived_sequence);
-            self.visit_records(segment.number, frames, |record| collector.apply_record(record))
+            let frames = segment
+                .frames
+                .into_iter()
+                .filter(|frame| frame.header.sequence_max > archived_sequence);
+            self.visit_records(segment.number, frames, |record| {
+                collector.apply_record(record)
+            })
         })?;
         let last_sequence = collector.final_sequence;
-        if last_sequence < known_sequence.unwrap_or_default().max(summary.dropped_sequence_max) {
+        if last_sequence
+            < known_sequence
+                .unwrap_or_default()
+                .max(summary.dropped_sequence_max)
+        {
             return Err(self.report_gap(last_sequence.next()));
         }
-        let point = Some(base.as_ref().map_or(self.cluster.get_genesis_point(), |base| base.manifest.point));
+        let point = Some(
+            base.as_ref()
+                .map_or(self.cluster.get_genesis_point(), |base| base.manifest.point),
+        );
         let log_runs = collector.runs.into_iter();
         Ok(FinalReader {
             base,
@@ -128,7 +158,10 @@ impl FinalReader {
             if !std::mem::take(&mut is_index_current) {
                 self.index = ArchiveIndex::load_all(&self.store)?;
             }
-            let entry = self.index.find_entry(sequence).ok_or_else(|| self.store.report_gap(sequence))?;
+            let entry = self
+                .index
+                .find_entry(sequence)
+                .ok_or_else(|| self.store.report_gap(sequence))?;
             self.index.read_run(&self.store, entry, sequence)
         })
     }
@@ -138,11 +171,20 @@ impl FinalReader {
         let run = if sequence <= self.archived_sequence {
             self.read_archived_run(sequence)?
         } else {
-            let run = self.log_runs.find(|run| run.get_last_sequence() >= sequence);
+            let run = self
+                .log_runs
+                .find(|run| run.get_last_sequence() >= sequence);
             trim_run(run.expect("the log's runs end at last_sequence"), sequence)
         };
-        if run.batches.first().is_none_or(|batch| batch.parent != point) {
-            return Err(self.store.report_damage("", format!("the hash chain breaks before sequence {sequence}")));
+        if run
+            .batches
+            .first()
+            .is_none_or(|batch| batch.parent != point)
+        {
+            return Err(self.store.report_damage(
+                "",
+                format!("the hash chain breaks before sequence {sequence}"),
+            ));
         }
         Ok(run)
     }
@@ -152,7 +194,13 @@ impl Iterator for FinalReader {
     type Item = Result<FinalRun>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let point = self.point.take().filter(|point| point.sequence < self.last_sequence)?;
-        Some(self.read_next_run(point).inspect(|run| self.point = Some(run.proof.body.0.point)))
+        let point = self
+            .point
+            .take()
+            .filter(|point| point.sequence < self.last_sequence)?;
+        Some(
+            self.read_next_run(point)
+                .inspect(|run| self.point = Some(run.proof.body.0.point)),
+        )
     }
 }

@@ -37,7 +37,10 @@ impl RealDisk {
 fn create_directories(path: &Path) -> io::Result<()> {
     if let (false, Some(parent)) = (path.is_dir(), path.parent()) {
         create_directories(parent)?;
-        fs::DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(path)?;
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(DIRECTORY_MODE)
+            .create(path)?;
         File::open(parent)?.sync_all()?;
     }
     Ok(())
@@ -47,13 +50,20 @@ fn create_directories(path: &Path) -> io::Result<()> {
 /// is open once.
 fn is_last_reference(file: &File) -> io::Result<bool> {
     // SAFETY: the descriptor is open, and the call accesses no memory of this process.
-    let set_lease = |lease: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, lease) == 0 };
+    let set_lease =
+        |lease: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, lease) == 0 };
     Ok(file.metadata()?.nlink() == 0 && set_lease(libc::F_WRLCK) && set_lease(libc::F_UNLCK))
 }
 
 impl Disk for RealDisk {
     fn describe_path(&self, path: &str) -> String {
-        if path.is_empty() { self.root.clone() } else { self.root.join(path) }.display().to_string()
+        if path.is_empty() {
+            self.root.clone()
+        } else {
+            self.root.join(path)
+        }
+        .display()
+        .to_string()
     }
 
     fn lock(&self) -> io::Result<DiskLock> {
@@ -61,7 +71,9 @@ impl Disk for RealDisk {
         let directory = File::open(&self.root)?;
         let mut result = directory.try_lock();
         for _ in 0..LOCK_RETRY_COUNT {
-            let Err(TryLockError::WouldBlock) = result else { break };
+            let Err(TryLockError::WouldBlock) = result else {
+                break;
+            };
             thread::sleep(LOCK_RETRY_INTERVAL);
             result = directory.try_lock();
         }
@@ -72,14 +84,27 @@ impl Disk for RealDisk {
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let path = self.root.join(path);
         let (is_writable, is_new) = (mode != OpenMode::Read, mode == OpenMode::Create);
-        let buffered = OpenOptions::new().read(true).write(is_writable).create(is_new).truncate(is_new).open(&path)?;
-        let direct = match is_writable.then(|| OpenOptions::new().write(true).custom_flags(libc::O_DIRECT).open(&path))
-        {
+        let buffered = OpenOptions::new()
+            .read(true)
+            .write(is_writable)
+            .create(is_new)
+            .truncate(is_new)
+            .open(&path)?;
+        let direct = match is_writable.then(|| {
+            OpenOptions::new()
+                .write(true)
+                .custom_flags(libc::O_DIRECT)
+                .open(&path)
+        }) {
             // The file system has no direct I/O.
             Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => None,
             result => result.transpose()?,
         };
-        Ok(Box::new(RealFile { buffered, direct, aligned_buffer: Vec::new() }))
+        Ok(Box::new(RealFile {
+            buffered,
+            direct,
+            aligned_buffer: Vec::new(),
+        }))
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
@@ -87,7 +112,9 @@ impl Disk for RealDisk {
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {
-        fs::read_dir(self.root.join(path))?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        fs::read_dir(self.root.join(path))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
     }
 
     fn sync_directory(&self, path: &str) -> io::Result<()> {
@@ -103,7 +130,9 @@ impl Disk for RealDisk {
     }
 
     fn remove_file_gradually(&self, path: &str) -> io::Result<()> {
-        let Ok(file) = OpenOptions::new().write(true).open(self.root.join(path)) else { return self.remove_file(path) };
+        let Ok(file) = OpenOptions::new().write(true).open(self.root.join(path)) else {
+            return self.remove_file(path);
+        };
         self.remove_file(path)?;
         let mut length = file.metadata()?.len();
         while length > RELEASE_BYTES {
@@ -174,7 +203,9 @@ impl DiskFile for RealFile {
 
     fn drop_cache(&mut self) -> io::Result<()> {
         // SAFETY: the descriptor is open, and the call accesses no memory of this process.
-        match unsafe { libc::posix_fadvise(self.buffered.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) } {
+        match unsafe {
+            libc::posix_fadvise(self.buffered.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED)
+        } {
             0 => Ok(()),
             code => Err(io::Error::from_raw_os_error(code)),
         }
@@ -187,15 +218,25 @@ mod tests {
 
     #[test]
     fn gradual_removal_leaves_open_and_linked_files_whole() {
-        let (directory, contents) = (tempfile::tempdir().unwrap(), vec![7; 3 * RELEASE_BYTES as usize]);
+        let (directory, contents) = (
+            tempfile::tempdir().unwrap(),
+            vec![7; 3 * RELEASE_BYTES as usize],
+        );
         let disk = RealDisk::new(directory.path());
         let names = ["open", "linked", "unused"];
-        names.iter().for_each(|name| fs::write(directory.path().join(name), &contents).unwrap());
+        names
+            .iter()
+            .for_each(|name| fs::write(directory.path().join(name), &contents).unwrap());
         let reader = disk.open_file("open", OpenMode::Read).unwrap();
         disk.link_file("linked", "link").unwrap();
         // A path handle does not count as open, and shows the length of the removed file.
-        let observer = OpenOptions::new().read(true).custom_flags(libc::O_PATH).open(directory.path().join("unused"));
-        names.iter().for_each(|name| disk.remove_file_gradually(name).unwrap());
+        let observer = OpenOptions::new()
+            .read(true)
+            .custom_flags(libc::O_PATH)
+            .open(directory.path().join("unused"));
+        names
+            .iter()
+            .for_each(|name| disk.remove_file_gradually(name).unwrap());
         assert_eq!(disk.list_directory("").unwrap(), ["link"]);
         assert_eq!(reader.get_length().unwrap(), contents.len() as u64);
         assert_eq!(fs::read(directory.path().join("link")).unwrap(), contents);

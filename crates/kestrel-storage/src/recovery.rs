@@ -42,17 +42,29 @@ impl<'a> Recovery<'a> {
         store.create_directories()?;
         store.remove_temporary_files(CHECKPOINT_DIRECTORY)?;
         store.remove_temporary_files(EVIDENCE_DIRECTORY)?;
-        let fence_reason = store.has_fence_marker()?.then(|| "a recovery or a restore was interrupted".to_owned());
-        Ok(Self { store, shared, fence_reason })
+        let fence_reason = store
+            .has_fence_marker()?
+            .then(|| "a recovery or a restore was interrupted".to_owned());
+        Ok(Self {
+            store,
+            shared,
+            fence_reason,
+        })
     }
 
     /// Writes the fence marker, and then moves `paths` aside.
-    fn fence(&mut self, reason: impl ToString, paths: impl IntoIterator<Item = String>) -> Result<()> {
+    fn fence(
+        &mut self,
+        reason: impl ToString,
+        paths: impl IntoIterator<Item = String>,
+    ) -> Result<()> {
         if self.fence_reason.is_none() {
             self.store.write_fence_marker()?;
             self.fence_reason = Some(reason.to_string());
         }
-        paths.into_iter().try_for_each(|path| self.store.move_aside(&path))
+        paths
+            .into_iter()
+            .try_for_each(|path| self.store.move_aside(&path))
     }
 
     /// Returns the value that was read from `path`, or `None` after moving the file aside if it is damaged.
@@ -65,9 +77,17 @@ impl<'a> Recovery<'a> {
 
     /// Returns the newest intact checkpoint.
     pub fn recover_checkpoint(&mut self) -> Result<Option<Checkpoint>> {
-        for sequence in self.store.list_checkpoints(CHECKPOINT_DIRECTORY)?.into_iter().rev() {
+        for sequence in self
+            .store
+            .list_checkpoints(CHECKPOINT_DIRECTORY)?
+            .into_iter()
+            .rev()
+        {
             let result = self.store.read_checkpoint(CHECKPOINT_DIRECTORY, sequence);
-            let checkpoint = self.check_damage(format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence), result)?;
+            let checkpoint = self.check_damage(
+                format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence),
+                result,
+            )?;
             if checkpoint.is_some() {
                 return Ok(checkpoint);
             }
@@ -77,9 +97,14 @@ impl<'a> Recovery<'a> {
 
     /// Returns the stable checkpoint. Its chunks are verified when a peer asks for them.
     pub fn recover_stable_checkpoint(&mut self) -> Result<Option<Arc<StableCheckpoint>>> {
-        let Some(sequence) = self.store.find_stable_sequence()? else { return Ok(None) };
+        let Some(sequence) = self.store.find_stable_sequence()? else {
+            return Ok(None);
+        };
         let result = self.store.open_checkpoint(CHECKPOINT_DIRECTORY, sequence);
-        let Some((_, manifest)) = self.check_damage(format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence), result)?
+        let Some((_, manifest)) = self.check_damage(
+            format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence),
+            result,
+        )?
         else {
             return Ok(None);
         };
@@ -95,14 +120,21 @@ impl<'a> Recovery<'a> {
     }
 
     /// Like [`Self::recover_log`], after the caller has synced the segments and obtained the `verdict` on them.
-    pub fn resume_log(&mut self, verdict: Result<LogSummary>, checkpoint: Sequence) -> Result<RecoveredLog> {
+    pub fn resume_log(
+        &mut self,
+        verdict: Result<LogSummary>,
+        checkpoint: Sequence,
+    ) -> Result<RecoveredLog> {
         let store = self.store;
         let numbers = store.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?;
         let mut recovered = match verdict {
             Ok(summary) => self.continue_log(&summary, checkpoint)?,
             Err(error) if error.is_damage() => {
-                let reason =
-                    if numbers.is_empty() { "the data directory holds no log".into() } else { error.to_string() };
+                let reason = if numbers.is_empty() {
+                    "the data directory holds no log".into()
+                } else {
+                    error.to_string()
+                };
                 self.fence(reason, numbers.into_iter().map(format_segment_path))?;
                 self.create_log(true)?
             }
@@ -128,39 +160,83 @@ impl<'a> Recovery<'a> {
     fn continue_log(&self, summary: &LogSummary, checkpoint: Sequence) -> Result<RecoveredLog> {
         let (store, last) = (self.store, summary.get_last_used());
         let open_segment = |&ScannedSegment { header, length, .. }| {
-            Ok(Segment { header, length, file: store.open_file(&format_segment_path(header.number), OpenMode::Write)? })
+            Ok(Segment {
+                header,
+                length,
+                file: store.open_file(&format_segment_path(header.number), OpenMode::Write)?,
+            })
         };
-        let spare_segments = summary.spare.iter().map(open_segment).collect::<Result<_>>()?;
-        let closed_segments = summary.used[..summary.used.len() - 1].iter().map(|segment| ClosedSegment {
-            number: segment.header.number,
-            length: segment.length,
-            sequence_max: segment.end.sequence_max,
-        });
+        let spare_segments = summary
+            .spare
+            .iter()
+            .map(open_segment)
+            .collect::<Result<_>>()?;
+        let closed_segments = summary.used[..summary.used.len() - 1]
+            .iter()
+            .map(|segment| ClosedSegment {
+                number: segment.header.number,
+                length: segment.length,
+                sequence_max: segment.end.sequence_max,
+            });
         self.shared.update(|queues| {
-            (queues.spare_segments, queues.closed_segments) = (spare_segments, closed_segments.collect());
+            (queues.spare_segments, queues.closed_segments) =
+                (spare_segments, closed_segments.collect());
         });
         let last_number = summary.spare.last().unwrap_or(last).header.number;
         let pool = SegmentPool::open(store, self.shared.clone(), Some(last_number))?;
         let (state, tail) = (store.read_state(summary)?, (last.position, last.end));
-        let log = Log::new(self.shared.clone(), open_segment(last)?, tail, state, self.compute_incarnation());
-        let first_replayed = summary.used.iter().find(|segment| segment.end.sequence_max > checkpoint);
-        Ok(RecoveredLog { log, pool, replay_number: first_replayed.unwrap_or(last).header.number })
+        let log = Log::new(
+            self.shared.clone(),
+            open_segment(last)?,
+            tail,
+            state,
+            self.compute_incarnation(),
+        );
+        let first_replayed = summary
+            .used
+            .iter()
+            .find(|segment| segment.end.sequence_max > checkpoint);
+        Ok(RecoveredLog {
+            log,
+            pool,
+            replay_number: first_replayed.unwrap_or(last).header.number,
+        })
     }
 
     fn create_log(&self, is_fenced: bool) -> Result<RecoveredLog> {
         let mut pool = SegmentPool::open(self.store, self.shared.clone(), None)?;
         pool.ensure_spare()?;
-        let segment = self.shared.lock().spare_segments.pop_front().expect("a segment was just prepared");
-        let (replay_number, tail) = (segment.header.number, (segment.header.get_first_position(), ChainEnd::default()));
+        let segment = self
+            .shared
+            .lock()
+            .spare_segments
+            .pop_front()
+            .expect("a segment was just prepared");
+        let (replay_number, tail) = (
+            segment.header.number,
+            (segment.header.get_first_position(), ChainEnd::default()),
+        );
         let state = DurableState::new(&self.store.cluster, is_fenced);
-        let mut log = Log::new(self.shared.clone(), segment, tail, state, self.compute_incarnation());
+        let mut log = Log::new(
+            self.shared.clone(),
+            segment,
+            tail,
+            state,
+            self.compute_incarnation(),
+        );
         log.append_uncounted(&Record::Fenced(is_fenced));
-        Ok(RecoveredLog { log, pool, replay_number })
+        Ok(RecoveredLog {
+            log,
+            pool,
+            replay_number,
+        })
     }
 
     /// Recovers the checkpoints and the log without starting the engines.
     pub fn recover_files(&mut self) -> Result<Log> {
-        let checkpoint = self.recover_checkpoint()?.map(|checkpoint| checkpoint.manifest.point.sequence);
+        let checkpoint = self
+            .recover_checkpoint()?
+            .map(|checkpoint| checkpoint.manifest.point.sequence);
         self.recover_stable_checkpoint()?;
         Ok(self.recover_log(checkpoint.unwrap_or_default())?.log)
     }
@@ -171,7 +247,10 @@ impl Store {
     pub fn initialize(&self) -> Result<()> {
         let shared = Shared::new(self.lock()?);
         self.check_empty()?;
-        Recovery::begin(self, shared)?.create_log(false)?.log.mark_synced()
+        Recovery::begin(self, shared)?
+            .create_log(false)?
+            .log
+            .mark_synced()
     }
 
     pub(crate) fn check_empty(&self) -> Result<()> {
@@ -195,7 +274,9 @@ impl Store {
     /// Makes what reads of the log return durable.
     pub(crate) fn sync_segments(&self) -> Result<()> {
         let numbers = self.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?;
-        numbers.into_iter().try_for_each(|number| self.sync_before_reading(&format_segment_path(number)))
+        numbers
+            .into_iter()
+            .try_for_each(|number| self.sync_before_reading(&format_segment_path(number)))
     }
 
     /// Verifies every frame, and that the checkpoint at `checkpoint` covers the segments that were dropped.
@@ -212,7 +293,9 @@ impl Store {
         let summary = self.scan_log(0, visit)?;
         let dropped = summary.dropped_sequence_max;
         if dropped > checkpoint {
-            let detail = format!("it begins after sequence {dropped}, but the newest checkpoint is at {checkpoint}");
+            let detail = format!(
+                "it begins after sequence {dropped}, but the newest checkpoint is at {checkpoint}"
+            );
             return Err(self.report_damage(LOG_DIRECTORY, detail));
         }
         Ok(summary)
@@ -221,7 +304,9 @@ impl Store {
     /// Folds the last segment, which begins with the state before it.
     pub(crate) fn read_state(&self, summary: &LogSummary) -> Result<DurableState> {
         let mut state = DurableState::new(&self.cluster, true);
-        self.scan_records(summary.get_last_used().header.number, |record| state.apply(&record))?;
+        self.scan_records(summary.get_last_used().header.number, |record| {
+            state.apply(&record)
+        })?;
         Ok(state)
     }
 }

@@ -16,7 +16,10 @@ use crate::log::pool::{ClosedSegment, Segment};
 
 /// A write that the ledger requests. These run in order and are never dropped.
 pub(crate) enum WriteTask {
-    Archive { run: Arc<FinalRun>, has_checkpoint: bool },
+    Archive {
+        run: Arc<FinalRun>,
+        has_checkpoint: bool,
+    },
     Checkpoint(Snapshot),
     MarkStable(Arc<StableCheckpoint>),
     StoreEvidence(Box<Equivocation>),
@@ -24,7 +27,10 @@ pub(crate) enum WriteTask {
 
 /// Work on behalf of a peer. It may be dropped.
 pub(crate) enum PeerTask {
-    SendHistory { first_sequence: Sequence, progress: Box<Progress> },
+    SendHistory {
+        first_sequence: Sequence,
+        progress: Box<Progress>,
+    },
     HandleMessage(Box<PeerMessage>),
 }
 
@@ -51,7 +57,11 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(lock: Arc<DiskLock>) -> Arc<Self> {
-        Arc::new(Self { queues: Mutex::default(), signal: Condvar::new(), _lock: lock })
+        Arc::new(Self {
+            queues: Mutex::default(),
+            signal: Condvar::new(),
+            _lock: lock,
+        })
     }
 
     /// Locks the queues. No holder does I/O.
@@ -72,10 +82,17 @@ impl Shared {
     /// Drops what a discarded ledger has queued.
     pub fn discard_write_tasks(&self) {
         let mut queues = self.lock();
-        (queues.write_tasks, queues.queued_bytes, queues.snapshot_count) = Default::default();
+        (
+            queues.write_tasks,
+            queues.queued_bytes,
+            queues.snapshot_count,
+        ) = Default::default();
     }
 
     pub fn wait_for_signal(&self, timeout: Duration) {
-        drop(self.signal.wait_timeout_while(self.lock(), timeout, |queues| !queues.is_signalled));
+        drop(
+            self.signal
+                .wait_timeout_while(self.lock(), timeout, |queues| !queues.is_signalled),
+        );
     }
 }

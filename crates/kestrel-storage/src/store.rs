@@ -14,7 +14,12 @@ pub(crate) const LOG_DIRECTORY: &str = "log";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 pub(crate) const ARCHIVE_DIRECTORY: &str = "archive";
 pub(crate) const EVIDENCE_DIRECTORY: &str = "evidence";
-pub(crate) const DIRECTORIES: [&str; 4] = [LOG_DIRECTORY, CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY, EVIDENCE_DIRECTORY];
+pub(crate) const DIRECTORIES: [&str; 4] = [
+    LOG_DIRECTORY,
+    CHECKPOINT_DIRECTORY,
+    ARCHIVE_DIRECTORY,
+    EVIDENCE_DIRECTORY,
+];
 /// Extension of a file that is not complete yet.
 pub(crate) const TEMPORARY_EXTENSION: &str = "tmp";
 /// Extension of an obsolete file that is kept to be overwritten. Removing it would stall the log on a file system that
@@ -55,27 +60,52 @@ pub(crate) fn retry_after_races<T>(mut operation: impl FnMut() -> Result<T>) -> 
 }
 
 impl Store {
-    pub fn new(disk: Arc<dyn Disk>, cluster: Arc<Cluster>, replica: ReplicaId, options: StorageOptions) -> Self {
-        Self { disk, cluster, replica, options }
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        cluster: Arc<Cluster>,
+        replica: ReplicaId,
+        options: StorageOptions,
+    ) -> Self {
+        Self {
+            disk,
+            cluster,
+            replica,
+            options,
+        }
     }
 
-    pub(crate) fn check_io<T>(&self, action: &'static str, path: &str, result: io::Result<T>) -> Result<T> {
-        result.map_err(|cause| StorageError::Io { action, path: self.disk.describe_path(path), cause })
+    pub(crate) fn check_io<T>(
+        &self,
+        action: &'static str,
+        path: &str,
+        result: io::Result<T>,
+    ) -> Result<T> {
+        result.map_err(|cause| StorageError::Io {
+            action,
+            path: self.disk.describe_path(path),
+            cause,
+        })
     }
 
     pub(crate) fn report_damage(&self, path: &str, detail: impl ToString) -> StorageError {
-        StorageError::Damaged { path: self.disk.describe_path(path), detail: detail.to_string() }
+        StorageError::Damaged {
+            path: self.disk.describe_path(path),
+            detail: detail.to_string(),
+        }
     }
 
     pub(crate) fn report_unusable(&self, path: &str, detail: impl ToString) -> StorageError {
-        StorageError::Unusable { path: self.disk.describe_path(path), detail: detail.to_string() }
+        StorageError::Unusable {
+            path: self.disk.describe_path(path),
+            detail: detail.to_string(),
+        }
     }
 
     pub(crate) fn lock(&self) -> Result<Arc<DiskLock>> {
         match self.disk.lock() {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                Err(StorageError::Locked { path: self.disk.describe_path("") })
-            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StorageError::Locked {
+                path: self.disk.describe_path(""),
+            }),
             result => self.check_io("lock", "", result).map(Arc::new),
         }
     }
@@ -94,14 +124,21 @@ impl Store {
         let free_bytes = self.check_io("read the free space of", "", self.disk.get_free_bytes())?;
         let free_bytes_min = self.options.free_bytes_min;
         if free_bytes < free_bytes_min {
-            return Err(StorageError::DiskFull { path: self.disk.describe_path(""), free_bytes, free_bytes_min });
+            return Err(StorageError::DiskFull {
+                path: self.disk.describe_path(""),
+                free_bytes,
+                free_bytes_min,
+            });
         }
         Ok(free_bytes)
     }
 
     pub(crate) fn open_file(&self, path: &str, mode: OpenMode) -> Result<File> {
         let handle = self.check_io("open", path, self.disk.open_file(path, mode))?;
-        Ok(File { handle, description: self.disk.describe_path(path) })
+        Ok(File {
+            handle,
+            description: self.disk.describe_path(path),
+        })
     }
 
     /// Returns the sorted names in `directory`. A missing directory is empty.
@@ -116,8 +153,17 @@ impl Store {
 
     /// Returns the sorted numbers of the files that [`format_path`] names.
     pub(crate) fn list_numbers(&self, directory: &str, extension: &str) -> Result<Vec<u64>> {
-        let parse_number = |name: &String| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok();
-        let mut numbers: Vec<u64> = self.list_names(directory)?.iter().filter_map(parse_number).collect();
+        let parse_number = |name: &String| {
+            name.strip_suffix(extension)?
+                .strip_suffix('.')?
+                .parse()
+                .ok()
+        };
+        let mut numbers: Vec<u64> = self
+            .list_names(directory)?
+            .iter()
+            .filter_map(parse_number)
+            .collect();
         numbers.sort_unstable();
         Ok(numbers)
     }
@@ -150,7 +196,9 @@ impl Store {
 
     pub(crate) fn remove_temporary_files(&self, directory: &str) -> Result<()> {
         let names = self.list_names(directory)?;
-        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_EXTENSION));
+        let mut temporary_names = names
+            .iter()
+            .filter(|name| name.ends_with(TEMPORARY_EXTENSION));
         temporary_names.try_for_each(|name| self.remove_file(&format!("{directory}/{name}")))
     }
 
@@ -174,8 +222,14 @@ impl Store {
     /// Gives a damaged file an unused name that storage ignores.
     pub(crate) fn move_aside(&self, path: &str) -> Result<()> {
         let names = self.list_names(get_parent(path))?;
-        let is_unused = |target: &String| names.iter().all(|name| target.rsplit('/').next() != Some(name));
-        let target = (1..).map(|index| format!("{path}{DAMAGED_INFIX}{index}")).find(is_unused);
+        let is_unused = |target: &String| {
+            names
+                .iter()
+                .all(|name| target.rsplit('/').next() != Some(name))
+        };
+        let target = (1..)
+            .map(|index| format!("{path}{DAMAGED_INFIX}{index}"))
+            .find(is_unused);
         self.rename_durably(path, &target.expect("a directory has finitely many names"))
     }
 }
@@ -188,11 +242,18 @@ pub(crate) struct File {
 
 impl File {
     fn describe_error(&self, action: &'static str, cause: io::Error) -> StorageError {
-        StorageError::Io { action, path: self.description.clone(), cause }
+        StorageError::Io {
+            action,
+            path: self.description.clone(),
+            cause,
+        }
     }
 
     pub fn report_damage(&self, detail: impl ToString) -> StorageError {
-        StorageError::Damaged { path: self.description.clone(), detail: detail.to_string() }
+        StorageError::Damaged {
+            path: self.description.clone(),
+            detail: detail.to_string(),
+        }
     }
 
     pub fn get_description(&self) -> &str {
@@ -200,16 +261,23 @@ impl File {
     }
 
     pub fn get_length(&self) -> Result<u64> {
-        self.handle.get_length().map_err(|cause| self.describe_error("read", cause))
+        self.handle
+            .get_length()
+            .map_err(|cause| self.describe_error("read", cause))
     }
 
     /// Replaces the contents of `buffer` with `length_max` bytes from `offset`, or with fewer if the file ends.
     pub fn read_into(&self, offset: u64, length_max: u64, buffer: &mut Vec<u8>) -> Result<()> {
-        buffer.resize(self.get_length()?.saturating_sub(offset).min(length_max) as usize, 0);
+        buffer.resize(
+            self.get_length()?.saturating_sub(offset).min(length_max) as usize,
+            0,
+        );
         if buffer.is_empty() {
             return Ok(());
         }
-        self.handle.read_at(offset, buffer).map_err(|cause| self.describe_error("read", cause))
+        self.handle
+            .read_at(offset, buffer)
+            .map_err(|cause| self.describe_error("read", cause))
     }
 
     /// Returns `length_max` bytes from `offset`, or fewer if the file ends.
@@ -220,10 +288,14 @@ impl File {
     }
 
     pub fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<()> {
-        self.handle.write_at(offset, data).map_err(|cause| self.describe_error("write", cause))
+        self.handle
+            .write_at(offset, data)
+            .map_err(|cause| self.describe_error("write", cause))
     }
 
     pub fn sync(&mut self) -> Result<()> {
-        self.handle.sync().map_err(|cause| self.describe_error("sync", cause))
+        self.handle
+            .sync()
+            .map_err(|cause| self.describe_error("sync", cause))
     }
 }

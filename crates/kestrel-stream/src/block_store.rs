@@ -58,7 +58,8 @@ pub(crate) struct BlockStore {
 impl BlockStore {
     /// Accesses no file.
     pub fn new(disk: Arc<dyn Disk>, cluster_id: Digest, extent_bytes: usize) -> Self {
-        let (file, manifest, generation, extent_count, free_extents, released_extents) = Default::default();
+        let (file, manifest, generation, extent_count, free_extents, released_extents) =
+            Default::default();
         Self {
             disk,
             cluster_id,
@@ -74,48 +75,70 @@ impl BlockStore {
 
     /// Loads the newest intact manifest, and returns its index, which is empty if there is none.
     pub fn load_manifest(&mut self) -> &[u8] {
-        let manifests = MANIFEST_PATHS.iter().filter_map(|path| match self.read_manifest(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            result => self.log_failure(result),
-        });
-        (self.generation, self.manifest) = manifests.max_by_key(|(generation, _)| *generation).unwrap_or_default();
+        let manifests = MANIFEST_PATHS
+            .iter()
+            .filter_map(|path| match self.read_manifest(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+                result => self.log_failure(result),
+            });
+        (self.generation, self.manifest) = manifests
+            .max_by_key(|(generation, _)| *generation)
+            .unwrap_or_default();
         &self.manifest.index
     }
 
     /// Frees everything except `blocks`, and returns those of `blocks` that are not stored.
     pub fn reconcile_blocks(&mut self, blocks: BTreeSet<BlockNumber>) -> Vec<BlockNumber> {
-        self.manifest.extents.retain(|number, _| blocks.contains(number));
+        self.manifest
+            .extents
+            .retain(|number, _| blocks.contains(number));
         let used_extents: BTreeSet<_> = self.manifest.extents.values().flatten().copied().collect();
         self.extent_count = used_extents.last().map_or(0, |last| last + 1);
-        self.free_extents = (0..self.extent_count).filter(|extent| !used_extents.contains(extent)).collect();
-        blocks.into_iter().filter(|number| !self.manifest.extents.contains_key(number)).collect()
+        self.free_extents = (0..self.extent_count)
+            .filter(|extent| !used_extents.contains(extent))
+            .collect();
+        blocks
+            .into_iter()
+            .filter(|number| !self.manifest.extents.contains_key(number))
+            .collect()
     }
 
     /// Writes a block without a sync, and returns the bytes that it occupies.
     pub fn write_block(&mut self, number: BlockNumber, content: &[u8]) -> io::Result<u64> {
-        let (record, extent_bytes) = (self.encode_record(Some(number), content)?, self.extent_bytes);
+        let (record, extent_bytes) = (
+            self.encode_record(Some(number), content)?,
+            self.extent_bytes,
+        );
         let extents = self.allocate_extents(record.len() / extent_bytes)?;
         self.manifest.extents.insert(number, extents.clone());
         let mut remainder = &record[..];
         for run in extents.chunk_by(|left, right| left + 1 == *right) {
-            let bytes = remainder.split_off(..run.len() * extent_bytes).expect("the extents cover the record");
-            self.get_file()?.write_at(u64::from(run[0]) * extent_bytes as u64, bytes)?;
+            let bytes = remainder
+                .split_off(..run.len() * extent_bytes)
+                .expect("the extents cover the record");
+            self.get_file()?
+                .write_at(u64::from(run[0]) * extent_bytes as u64, bytes)?;
         }
         Ok(record.len() as u64)
     }
 
     pub fn read_block(&mut self, number: BlockNumber) -> io::Result<Vec<u8>> {
-        let (extents, extent_bytes) = (self.manifest.extents.get(&number).cloned(), self.extent_bytes);
+        let (extents, extent_bytes) = (
+            self.manifest.extents.get(&number).cloned(),
+            self.extent_bytes,
+        );
         let extents = extents.ok_or_else(|| io::Error::other("the block has not been written"))?;
         let mut record = vec![0; extents.len() * extent_bytes];
         for (extent, buffer) in extents.into_iter().zip(record.chunks_mut(extent_bytes)) {
-            self.get_file()?.read_at(u64::from(extent) * extent_bytes as u64, buffer)?;
+            self.get_file()?
+                .read_at(u64::from(extent) * extent_bytes as u64, buffer)?;
         }
         self.decode_record(Some(number), &record)
     }
 
     pub fn remove_block(&mut self, number: BlockNumber) {
-        self.released_extents.extend(self.manifest.extents.remove(&number).into_iter().flatten());
+        self.released_extents
+            .extend(self.manifest.extents.remove(&number).into_iter().flatten());
     }
 
     /// Makes the written blocks durable, and then `index`.
@@ -126,15 +149,22 @@ impl BlockStore {
 
     pub fn log_failure<T>(&self, result: io::Result<T>) -> Option<T> {
         let path = || self.disk.describe_path(DIRECTORY);
-        result.inspect_err(|error| tracing::warn!(path = path(), %error, "an event file operation failed")).ok()
+        result
+            .inspect_err(
+                |error| tracing::warn!(path = path(), %error, "an event file operation failed"),
+            )
+            .ok()
     }
 
     fn allocate_extents(&mut self, count: usize) -> io::Result<Vec<ExtentIndex>> {
-        let has_released_share = self.released_extents.len() as u64 * RELEASED_SHARE_DIVISOR > self.extent_count.into();
+        let has_released_share =
+            self.released_extents.len() as u64 * RELEASED_SHARE_DIVISOR > self.extent_count.into();
         if self.free_extents.len() < count && has_released_share {
             self.write_manifest()?;
         }
-        let mut extents: Vec<_> = std::iter::from_fn(|| self.free_extents.pop_first()).take(count).collect();
+        let mut extents: Vec<_> = std::iter::from_fn(|| self.free_extents.pop_first())
+            .take(count)
+            .collect();
         let end = self.extent_count + (count - extents.len()) as ExtentIndex;
         extents.extend(std::mem::replace(&mut self.extent_count, end)..end);
         Ok(extents)
@@ -142,7 +172,8 @@ impl BlockStore {
 
     fn write_manifest(&mut self) -> io::Result<()> {
         self.get_file()?.sync()?;
-        let record = self.encode_record(None, &codec::encode(&(self.generation + 1, &self.manifest)))?;
+        let record =
+            self.encode_record(None, &codec::encode(&(self.generation + 1, &self.manifest)))?;
         let mut file = self.open_or_create_file(MANIFEST_PATHS[self.generation as usize % 2])?;
         file.write_at(0, &record)?;
         file.sync()?;
@@ -159,7 +190,10 @@ impl BlockStore {
     }
 
     fn get_file(&mut self) -> io::Result<&mut Box<dyn DiskFile>> {
-        let file = self.file.take().map_or_else(|| self.open_or_create_file(BLOCKS_PATH), Ok)?;
+        let file = self
+            .file
+            .take()
+            .map_or_else(|| self.open_or_create_file(BLOCKS_PATH), Ok)?;
         Ok(self.file.insert(file))
     }
 
@@ -168,7 +202,9 @@ impl BlockStore {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.disk.create_directory(DIRECTORY)?;
                 let file = self.disk.open_file(path, OpenMode::Create)?;
-                [DIRECTORY, ""].iter().try_for_each(|directory| self.disk.sync_directory(directory))?;
+                [DIRECTORY, ""]
+                    .iter()
+                    .try_for_each(|directory| self.disk.sync_directory(directory))?;
                 Ok(file)
             }
             result => result,
@@ -195,7 +231,9 @@ impl BlockStore {
             Ok((checksum, compressed)) if checksum == self.compute_checksum(number, compressed) => {
                 zstd::decode_all(compressed)
             }
-            _ => Err(io::Error::other("checksum mismatch: the file is damaged, or has another version or cluster")),
+            _ => Err(io::Error::other(
+                "checksum mismatch: the file is damaged, or has another version or cluster",
+            )),
         }
     }
 }

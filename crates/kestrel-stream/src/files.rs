@@ -31,7 +31,12 @@ pub(crate) enum FileResult {
 }
 
 /// Runs `jobs` until their sender is dropped. It reports each attempt to write the index on `index_writes`.
-pub(crate) fn run_jobs(mut store: BlockStore, jobs: Receiver<FileJob>, inbox: &Inbox, index_writes: &Sender<()>) {
+pub(crate) fn run_jobs(
+    mut store: BlockStore,
+    jobs: Receiver<FileJob>,
+    inbox: &Inbox,
+    index_writes: &Sender<()>,
+) {
     for job in jobs {
         match job {
             FileJob::WriteBlock(number, records) => {
@@ -43,7 +48,10 @@ pub(crate) fn run_jobs(mut store: BlockStore, jobs: Receiver<FileJob>, inbox: &I
             FileJob::ReadBlock(number) => {
                 let start_time = Instant::now();
                 let result = store.read_block(number);
-                inbox.add_file_result(FileResult::Read { number, records: store.log_failure(result).map(Bytes::from) });
+                inbox.add_file_result(FileResult::Read {
+                    number,
+                    records: store.log_failure(result).map(Bytes::from),
+                });
                 // Subscribers that catch up get at most half of this thread's time.
                 std::thread::sleep(start_time.elapsed());
             }

@@ -42,7 +42,11 @@ struct Index {
 /// What a partition holds at one cursor.
 pub(crate) enum Lookup<'a> {
     /// The records of the block that covers the cursor.
-    Records { start: Cursor, end: Cursor, records: &'a [u8] },
+    Records {
+        start: Cursor,
+        end: Cursor,
+        records: &'a [u8],
+    },
     /// The block is being read from disk.
     Pending,
     /// The events from the cursor to before `end` are not retained.
@@ -75,15 +79,25 @@ impl History {
     ) -> Self {
         let partition_count = partition_map.get_partition_count();
         let stored = codec::decode::<Index>(store.load_manifest()).ok();
-        let mut index = stored.filter(|index| index.partitions.len() == partition_count).unwrap_or_else(|| Index {
-            partitions: (0..partition_count).map(|_| Partition::new()).collect(),
-            end: Cursor::GENESIS,
-            timestamp: Timestamp(0),
-            next_block_number: BlockNumber(0),
-        });
-        let blocks = index.partitions.iter().flat_map(Partition::get_blocks).map(|block| block.number).collect();
+        let mut index = stored
+            .filter(|index| index.partitions.len() == partition_count)
+            .unwrap_or_else(|| Index {
+                partitions: (0..partition_count).map(|_| Partition::new()).collect(),
+                end: Cursor::GENESIS,
+                timestamp: Timestamp(0),
+                next_block_number: BlockNumber(0),
+            });
+        let blocks = index
+            .partitions
+            .iter()
+            .flat_map(Partition::get_blocks)
+            .map(|block| block.number)
+            .collect();
         for number in store.reconcile_blocks(blocks) {
-            index.partitions.iter_mut().for_each(|partition| partition.remove_block(number));
+            index
+                .partitions
+                .iter_mut()
+                .for_each(|partition| partition.remove_block(number));
         }
         Self {
             index,
@@ -108,7 +122,10 @@ impl History {
 
     pub fn get_first_cursor(&self, partition_index: usize) -> Cursor {
         let partition = &self.index.partitions[partition_index];
-        partition.get_blocks().front().map_or(partition.open_start, |block| block.start)
+        partition
+            .get_blocks()
+            .front()
+            .map_or(partition.open_start, |block| block.start)
     }
 
     /// Records a concatenation of encoded [`Entry`] values.
@@ -117,7 +134,10 @@ impl History {
             match codec::decode_prefix(&mut entries).expect("the recorder encoded the entry") {
                 Entry::BatchBegin(sequence) => self.begin_batch(sequence),
                 Entry::Event(audience, payload) => self.record_event(audience, payload),
-                Entry::BatchEnd { timestamp, is_checkpoint } => {
+                Entry::BatchEnd {
+                    timestamp,
+                    is_checkpoint,
+                } => {
                     if !self.is_replaying {
                         self.index.end = Cursor::from_sequence(self.index.end.sequence.next());
                         self.index.timestamp = timestamp;
@@ -153,7 +173,16 @@ impl History {
         }
         let partition_index = self.partition_map.find_partition_index(audience);
         let records = &mut self.index.partitions[partition_index].open_records;
-        codec::encode_into(&(audience, PageEvent { cursor: self.index.end, payload }), records);
+        codec::encode_into(
+            &(
+                audience,
+                PageEvent {
+                    cursor: self.index.end,
+                    payload,
+                },
+            ),
+            records,
+        );
         self.index.end = self.index.end.next();
         if records.len() >= self.options.block_bytes {
             self.close_block(partition_index);
@@ -167,7 +196,12 @@ impl History {
         let records = Bytes::copy_from_slice(&partition.open_records);
         partition.open_records.clear();
         let start = std::mem::replace(&mut partition.open_start, end);
-        partition.push_block(Block { number, start, end, charged_bytes: 0 });
+        partition.push_block(Block {
+            number,
+            start,
+            end,
+            charged_bytes: 0,
+        });
         if partition_index != PUBLIC_STATE_PARTITION {
             return self.write_block(number, records);
         }
@@ -176,17 +210,35 @@ impl History {
             self.has_overflowed = true;
             let (dropped, _) = self.unwritten_blocks[0];
             let blocks = self.index.partitions[partition_index].get_blocks();
-            let numbers: Vec<_> = blocks.iter().map(|block| block.number).take_while(|it| *it <= dropped).collect();
-            numbers.into_iter().for_each(|number| self.remove_block(number));
+            let numbers: Vec<_> = blocks
+                .iter()
+                .map(|block| block.number)
+                .take_while(|it| *it <= dropped)
+                .collect();
+            numbers
+                .into_iter()
+                .for_each(|number| self.remove_block(number));
         }
     }
 
     /// Makes room and queues the write. Until it has finished, the block is charged its uncompressed size.
     fn write_block(&mut self, number: BlockNumber, records: Bytes) {
         self.set_charge(number, records.len() as u64);
-        let charged_bytes_max = self.options.disk_bytes_max - self.options.disk_bytes_max / RESERVE_DIVISOR;
-        while self.index.partitions.iter().map(Partition::get_charged_bytes).sum::<u64>() > charged_bytes_max {
-            let largest = self.index.partitions.iter().max_by_key(|partition| partition.get_charged_bytes());
+        let charged_bytes_max =
+            self.options.disk_bytes_max - self.options.disk_bytes_max / RESERVE_DIVISOR;
+        while self
+            .index
+            .partitions
+            .iter()
+            .map(Partition::get_charged_bytes)
+            .sum::<u64>()
+            > charged_bytes_max
+        {
+            let largest = self
+                .index
+                .partitions
+                .iter()
+                .max_by_key(|partition| partition.get_charged_bytes());
             let oldest = largest.expect("there are partitions").get_blocks()[0].number;
             self.remove_block(oldest);
             if oldest == number {
@@ -199,12 +251,22 @@ impl History {
 
     fn set_charge(&mut self, number: BlockNumber, file_bytes: u64) {
         let charged_bytes = file_bytes.next_multiple_of(self.options.get_extent_bytes() as u64);
-        self.index.partitions.iter_mut().for_each(|partition| partition.set_charge(number, charged_bytes));
+        self.index
+            .partitions
+            .iter_mut()
+            .for_each(|partition| partition.set_charge(number, charged_bytes));
     }
 
     fn remove_block(&mut self, number: BlockNumber) {
-        self.index.partitions.iter_mut().for_each(|partition| partition.remove_block(number));
-        if self.unwritten_blocks.pop_front_if(|(unwritten, _)| *unwritten == number).is_none() {
+        self.index
+            .partitions
+            .iter_mut()
+            .for_each(|partition| partition.remove_block(number));
+        if self
+            .unwritten_blocks
+            .pop_front_if(|(unwritten, _)| *unwritten == number)
+            .is_none()
+        {
             self.send_job(FileJob::RemoveBlock(number));
         }
     }
@@ -213,7 +275,10 @@ impl History {
     /// blocks: a start drops those that are not stored.
     fn write_checkpoint(&mut self) {
         for partition_index in 0..self.index.partitions.len() {
-            if !self.index.partitions[partition_index].open_records.is_empty() {
+            if !self.index.partitions[partition_index]
+                .open_records
+                .is_empty()
+            {
                 self.close_block(partition_index);
             }
         }
@@ -233,7 +298,9 @@ impl History {
     }
 
     fn send_job(&self, job: FileJob) {
-        self.jobs.send(job).expect("the file thread runs until the history is dropped");
+        self.jobs
+            .send(job)
+            .expect("the file thread runs until the history is dropped");
     }
 
     pub fn handle_file_result(&mut self, result: FileResult) {
@@ -257,17 +324,31 @@ impl History {
         let partition = &self.index.partitions[partition_index];
         if cursor >= partition.open_start {
             let (start, end) = (partition.open_start, self.index.end);
-            return Lookup::Records { start, end, records: &partition.open_records };
+            return Lookup::Records {
+                start,
+                end,
+                records: &partition.open_records,
+            };
         }
-        let Some(block) = partition.find_block(cursor) else { return Lookup::Gap { end: partition.open_start } };
+        let Some(block) = partition.find_block(cursor) else {
+            return Lookup::Gap {
+                end: partition.open_start,
+            };
+        };
         if cursor < block.start {
             return Lookup::Gap { end: block.start };
         }
         let mut blocks_in_memory = self.cached_blocks.iter().chain(&self.unwritten_blocks);
         if let Some((_, records)) = blocks_in_memory.find(|(number, _)| *number == block.number) {
-            return Lookup::Records { start: block.start, end: block.end, records };
+            return Lookup::Records {
+                start: block.start,
+                end: block.end,
+                records,
+            };
         }
-        if !self.requested_blocks.contains(&block.number) && self.requested_blocks.len() < REQUESTED_BLOCK_COUNT_MAX {
+        if !self.requested_blocks.contains(&block.number)
+            && self.requested_blocks.len() < REQUESTED_BLOCK_COUNT_MAX
+        {
             self.requested_blocks.push_back(block.number);
             if self.requested_blocks.len() == 1 {
                 self.send_job(FileJob::ReadBlock(block.number));

@@ -44,7 +44,9 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.state.lock().expect("no holder of the inbox lock panics")
+        self.state
+            .lock()
+            .expect("no holder of the inbox lock panics")
     }
 
     fn wake_service(&self, mut state: MutexGuard<'_, State>) {
@@ -59,7 +61,10 @@ impl Inbox {
         let mut state = self.lock_state();
         while state.input.entries.len() >= ENTRY_BYTES_MAX {
             state.is_recorder_waiting = true;
-            state = self.input_taken.wait(state).expect("no holder of the inbox lock panics");
+            state = self
+                .input_taken
+                .wait(state)
+                .expect("no holder of the inbox lock panics");
         }
         state.input.entries.extend_from_slice(entries);
         if is_urgent || state.needs_entries || state.input.entries.len() >= WAKEUP_BYTES {
@@ -95,7 +100,11 @@ impl Inbox {
         let has_needed_entries = needs_entries && !state.input.entries.is_empty();
         if !state.is_urgent && !has_needed_entries && !timeout.is_zero() {
             state.is_service_waiting = true;
-            state = self.input_added.wait_timeout(state, timeout).expect("no holder of the inbox lock panics").0;
+            state = self
+                .input_added
+                .wait_timeout(state, timeout)
+                .expect("no holder of the inbox lock panics")
+                .0;
         }
         (state.is_urgent, state.is_service_waiting) = (false, false);
         std::mem::swap(&mut state.input, input);

@@ -21,8 +21,16 @@ pub(crate) struct PartitionMap {
 
 impl PartitionMap {
     pub fn new(cluster: &Cluster) -> Self {
-        let genesis_firms = cluster.genesis.clients.iter().map(|client| (client.id, client.firm.to_index())).collect();
-        Self { genesis_firms, firm_count: cluster.get_replica_count() }
+        let genesis_firms = cluster
+            .genesis
+            .clients
+            .iter()
+            .map(|client| (client.id, client.firm.to_index()))
+            .collect();
+        Self {
+            genesis_firms,
+            firm_count: cluster.get_replica_count(),
+        }
     }
 
     pub fn get_firm_count(&self) -> usize {
@@ -45,7 +53,8 @@ impl PartitionMap {
             Audience::Public => 0,
             Audience::PublicState => PUBLIC_STATE_PARTITION,
             Audience::Client(client) => {
-                let first_index = PUBLIC_PARTITION_COUNT + self.find_firm_index(client) * PARTITIONS_PER_FIRM;
+                let first_index =
+                    PUBLIC_PARTITION_COUNT + self.find_firm_index(client) * PARTITIONS_PER_FIRM;
                 first_index + client.0 as usize % PARTITIONS_PER_FIRM
             }
         }
@@ -79,7 +88,12 @@ pub(crate) struct Partition {
 
 impl Partition {
     pub fn new() -> Self {
-        Self { blocks: VecDeque::new(), charged_bytes: 0, open_start: Cursor::GENESIS, open_records: Vec::new() }
+        Self {
+            blocks: VecDeque::new(),
+            charged_bytes: 0,
+            open_start: Cursor::GENESIS,
+            open_records: Vec::new(),
+        }
     }
 
     pub fn get_blocks(&self) -> &VecDeque<Block> {
@@ -92,7 +106,8 @@ impl Partition {
 
     /// Returns the first block that ends after `cursor`.
     pub fn find_block(&self, cursor: Cursor) -> Option<&Block> {
-        self.blocks.get(self.blocks.partition_point(|block| block.end <= cursor))
+        self.blocks
+            .get(self.blocks.partition_point(|block| block.end <= cursor))
     }
 
     pub fn push_block(&mut self, block: Block) {
@@ -101,20 +116,26 @@ impl Partition {
     }
 
     fn find_index(&self, number: BlockNumber) -> Option<usize> {
-        self.blocks.binary_search_by_key(&number, |block| block.number).ok()
+        self.blocks
+            .binary_search_by_key(&number, |block| block.number)
+            .ok()
     }
 
     /// Does nothing if the partition does not hold the block.
     pub fn set_charge(&mut self, number: BlockNumber, charged_bytes: u64) {
         if let Some(index) = self.find_index(number) {
-            self.charged_bytes -= std::mem::replace(&mut self.blocks[index].charged_bytes, charged_bytes);
+            self.charged_bytes -=
+                std::mem::replace(&mut self.blocks[index].charged_bytes, charged_bytes);
             self.charged_bytes += charged_bytes;
         }
     }
 
     /// Does nothing if the partition does not hold the block.
     pub fn remove_block(&mut self, number: BlockNumber) {
-        if let Some(block) = self.find_index(number).and_then(|index| self.blocks.remove(index)) {
+        if let Some(block) = self
+            .find_index(number)
+            .and_then(|index| self.blocks.remove(index))
+        {
             self.charged_bytes -= block.charged_bytes;
         }
     }

@@ -16,7 +16,10 @@ use crate::inbox::{Inbox, WAKEUP_BYTES};
 pub(crate) enum Entry<'a> {
     Event(Audience, #[serde(with = "serde_bytes")] &'a [u8]),
     BatchBegin(Sequence),
-    BatchEnd { timestamp: Timestamp, is_checkpoint: bool },
+    BatchEnd {
+        timestamp: Timestamp,
+        is_checkpoint: bool,
+    },
 }
 
 /// Passes the events of final batches to the service thread. Batches that it has recorded before a restart are
@@ -42,8 +45,17 @@ impl Drop for EventRecorder {
 }
 
 impl EventRecorder {
-    pub(crate) fn new(inbox: Arc<Inbox>, manifest_writes: Receiver<()>, threads: Vec<JoinHandle<()>>) -> Self {
-        Self { entries: Vec::new(), inbox, manifest_writes, threads }
+    pub(crate) fn new(
+        inbox: Arc<Inbox>,
+        manifest_writes: Receiver<()>,
+        threads: Vec<JoinHandle<()>>,
+    ) -> Self {
+        Self {
+            entries: Vec::new(),
+            inbox,
+            manifest_writes,
+            threads,
+        }
     }
 
     fn flush_entries(&mut self, is_urgent: bool) {
@@ -67,7 +79,13 @@ impl EventSink for EventRecorder {
     }
 
     fn end_batch(&mut self, timestamp: Timestamp, is_checkpoint: bool) {
-        codec::encode_into(&Entry::BatchEnd { timestamp, is_checkpoint }, &mut self.entries);
+        codec::encode_into(
+            &Entry::BatchEnd {
+                timestamp,
+                is_checkpoint,
+            },
+            &mut self.entries,
+        );
         self.flush_entries(is_checkpoint);
         if is_checkpoint {
             // An error means that the file thread has panicked.

@@ -51,14 +51,20 @@ impl StreamService {
         let store = BlockStore::new(disk, cluster.id, options.get_extent_bytes());
         let (store_sender, store_receiver) = mpsc::channel();
         let partition_map = PartitionMap::new(cluster);
-        let subscriptions = Subscriptions::new(partition_map.get_firm_count(), options.clone(), Box::new(send));
+        let subscriptions = Subscriptions::new(
+            partition_map.get_firm_count(),
+            options.clone(),
+            Box::new(send),
+        );
         let thread_inbox = inbox.clone();
         let run_files = move || {
             if let Ok(store) = store_receiver.recv() {
                 run_jobs(store, job_receiver, &thread_inbox, &manifest_sender);
             }
         };
-        let file_thread = thread::Builder::new().name("stream-files".into()).spawn(run_files)?;
+        let file_thread = thread::Builder::new()
+            .name("stream-files".into())
+            .spawn(run_files)?;
         let service = ServiceThread {
             inbox: inbox.clone(),
             store,
@@ -68,8 +74,14 @@ impl StreamService {
             job_sender,
             subscriptions,
         };
-        let service_thread = thread::Builder::new().name("stream".into()).spawn(|| service.run_loop())?;
-        let recorder = EventRecorder::new(inbox.clone(), manifest_receiver, vec![service_thread, file_thread]);
+        let service_thread = thread::Builder::new()
+            .name("stream".into())
+            .spawn(|| service.run_loop())?;
+        let recorder = EventRecorder::new(
+            inbox.clone(),
+            manifest_receiver,
+            vec![service_thread, file_thread],
+        );
         Ok((Self(inbox), recorder))
     }
 
@@ -102,14 +114,27 @@ impl ServiceThread {
                 return;
             }
         }
-        let mut history = History::open(&mut self.store, self.partition_map, self.options, self.job_sender);
-        self.store_sender.send(self.store).expect("the file thread waits for the store");
+        let mut history = History::open(
+            &mut self.store,
+            self.partition_map,
+            self.options,
+            self.job_sender,
+        );
+        self.store_sender
+            .send(self.store)
+            .expect("the file thread waits for the store");
         loop {
             history.record_entries(&input.entries);
             input.entries.clear();
-            input.file_results.drain(..).for_each(|result| history.handle_file_result(result));
+            input
+                .file_results
+                .drain(..)
+                .for_each(|result| history.handle_file_result(result));
             let now = Instant::now();
-            input.requests.drain(..).for_each(|request| self.subscriptions.handle_request(&history, request, now));
+            input
+                .requests
+                .drain(..)
+                .for_each(|request| self.subscriptions.handle_request(&history, request, now));
             let pass = self.subscriptions.send_responses(&mut history, now);
             thread::sleep((RESPONSE_INTERVAL * pass.response_count).saturating_sub(now.elapsed()));
             let has_subscribers = !self.subscriptions.is_empty();

@@ -35,7 +35,13 @@ pub(crate) struct Subscription {
 }
 
 impl Subscription {
-    pub fn new(audience: Audience, partition_index: usize, cursor: Cursor, attempt: u32, now: Instant) -> Self {
+    pub fn new(
+        audience: Audience,
+        partition_index: usize,
+        cursor: Cursor,
+        attempt: u32,
+        now: Instant,
+    ) -> Self {
         Self {
             audience,
             partition_index,
@@ -68,12 +74,20 @@ impl Subscription {
     }
 
     /// Scans up to one block or one page. Returns the response that is due, and whether more can be scanned at once.
-    pub fn poll_response(&mut self, history: &mut History, now: Instant) -> (Option<StreamResponse>, bool) {
+    pub fn poll_response(
+        &mut self,
+        history: &mut History,
+        now: Instant,
+    ) -> (Option<StreamResponse>, bool) {
         let mut events = Vec::new();
         let mut has_more = false;
         if self.scanned < history.get_end() && self.unacknowledged_bytes < WINDOW_BYTES {
             match history.look_up_records(self.partition_index, self.scanned) {
-                Lookup::Records { start, end, records } => {
+                Lookup::Records {
+                    start,
+                    end,
+                    records,
+                } => {
                     self.scan_block(start, end, records, &mut events);
                     has_more = self.scanned < history.get_end();
                 }
@@ -81,7 +95,13 @@ impl Subscription {
                 Lookup::Gap { end } if self.sent == self.scanned => {
                     let is_due = self.response_time.is_none();
                     self.response_time.get_or_insert(now);
-                    return (is_due.then_some(StreamResponse::Gap { start: self.sent, end }), false);
+                    return (
+                        is_due.then_some(StreamResponse::Gap {
+                            start: self.sent,
+                            end,
+                        }),
+                        false,
+                    );
                 }
                 // The range before the gap is reported first.
                 Lookup::Gap { .. } => self.response_time = None,
@@ -91,8 +111,17 @@ impl Subscription {
         if events.is_empty() && !self.response_time.is_none_or(is_due) {
             return (None, has_more);
         }
-        let timestamp = if self.scanned >= history.get_end() { history.get_timestamp() } else { Timestamp(0) };
-        let page = Page { start: self.sent, end: self.scanned, timestamp, events: events.into() };
+        let timestamp = if self.scanned >= history.get_end() {
+            history.get_timestamp()
+        } else {
+            Timestamp(0)
+        };
+        let page = Page {
+            start: self.sent,
+            end: self.scanned,
+            timestamp,
+            events: events.into(),
+        };
         if page.get_cost() > 0 {
             self.unacknowledged.push_back((page.end, page.get_cost()));
             self.unacknowledged_bytes += page.get_cost();
@@ -103,11 +132,16 @@ impl Subscription {
 
     /// Appends this subscription's events in the block from `start` to `end` to `events`, up to [`PAGE_BYTES`].
     fn scan_block(&mut self, start: Cursor, end: Cursor, records: &[u8], events: &mut Vec<u8>) {
-        let mut remainder = &records[if self.scan_hint.0 == start { self.scan_hint.1 } else { 0 }..];
+        let mut remainder = &records[if self.scan_hint.0 == start {
+            self.scan_hint.1
+        } else {
+            0
+        }..];
         let first = std::mem::replace(&mut self.scanned, end);
         while let Ok(audience) = codec::decode_prefix::<Audience>(&mut remainder) {
             let encoded = remainder;
-            let event: PageEvent<'_> = codec::decode_prefix(&mut remainder).expect("the history encoded the record");
+            let event: PageEvent<'_> =
+                codec::decode_prefix(&mut remainder).expect("the history encoded the record");
             if audience == self.audience && event.cursor >= first {
                 events.extend_from_slice(&encoded[..encoded.len() - remainder.len()]);
                 if events.len() >= PAGE_BYTES {

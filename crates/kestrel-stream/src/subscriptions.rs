@@ -28,8 +28,17 @@ pub(crate) struct Pass {
 }
 
 impl Subscriptions {
-    pub fn new(firm_count: usize, options: StreamOptions, send: Box<dyn FnMut(ClientId, Bytes) + Send>) -> Self {
-        Self { entries: BTreeMap::new(), counts_by_firm: vec![0; firm_count], options, send }
+    pub fn new(
+        firm_count: usize,
+        options: StreamOptions,
+        send: Box<dyn FnMut(ClientId, Bytes) + Send>,
+    ) -> Self {
+        Self {
+            entries: BTreeMap::new(),
+            counts_by_firm: vec![0; firm_count],
+            options,
+            send,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,25 +56,37 @@ impl Subscriptions {
         let firm_index = partition_map.find_firm_index(client);
         let response = match request {
             StreamRequest::GetRange(topic) => {
-                let first = history.get_first_cursor(partition_map.find_partition_index(topic.to_audience(client)));
-                StreamResponse::Range { first, end: history.get_end() }
+                let first = history.get_first_cursor(
+                    partition_map.find_partition_index(topic.to_audience(client)),
+                );
+                StreamResponse::Range {
+                    first,
+                    end: history.get_end(),
+                }
             }
-            StreamRequest::Subscribe { topic, cursor, attempt } => {
+            StreamRequest::Subscribe {
+                topic,
+                cursor,
+                attempt,
+            } => {
                 if let Some(subscription) = self.entries.get_mut(&(client, id)) {
                     return subscription.renew_lease(cursor, attempt, now);
                 }
                 if !self.is_at_limit(client, firm_index) {
                     let audience = topic.to_audience(client);
                     let partition_index = partition_map.find_partition_index(audience);
-                    self.entries
-                        .insert((client, id), Subscription::new(audience, partition_index, cursor, attempt, now));
+                    self.entries.insert(
+                        (client, id),
+                        Subscription::new(audience, partition_index, cursor, attempt, now),
+                    );
                     self.counts_by_firm[firm_index] += 1;
                     return;
                 }
                 StreamResponse::TooManySubscriptions
             }
             StreamRequest::Unsubscribe => {
-                self.counts_by_firm[firm_index] -= usize::from(self.entries.remove(&(client, id)).is_some());
+                self.counts_by_firm[firm_index] -=
+                    usize::from(self.entries.remove(&(client, id)).is_some());
                 return;
             }
         };
@@ -73,7 +94,9 @@ impl Subscriptions {
     }
 
     fn is_at_limit(&self, client: ClientId, firm_index: usize) -> bool {
-        let own_entries = self.entries.range((client, SubscriptionId(0))..=(client, SubscriptionId(u64::MAX)));
+        let own_entries = self
+            .entries
+            .range((client, SubscriptionId(0))..=(client, SubscriptionId(u64::MAX)));
         self.counts_by_firm[firm_index] >= self.options.subscriptions_per_firm_max
             || own_entries.count() >= self.options.subscriptions_per_client_max
     }

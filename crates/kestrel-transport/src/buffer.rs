@@ -40,7 +40,8 @@ impl Buffer {
                 self.bytes.copy_within(self.start..self.end, 0);
                 (self.start, self.end) = (0, self.len());
             }
-            self.bytes.resize(self.bytes.len().max(self.end + length), 0);
+            self.bytes
+                .resize(self.bytes.len().max(self.end + length), 0);
         }
         &mut self.bytes[self.end..]
     }

@@ -28,10 +28,20 @@ pub enum DialEvent {
 }
 
 enum State {
-    Waiting { retry_time: Option<Instant> },
-    Connecting { initiator: Box<Initiator>, deadline: Instant },
-    Connected { link: Box<Link>, start_time: Instant },
-    Detached { start_time: Instant },
+    Waiting {
+        retry_time: Option<Instant>,
+    },
+    Connecting {
+        initiator: Box<Initiator>,
+        deadline: Instant,
+    },
+    Connected {
+        link: Box<Link>,
+        start_time: Instant,
+    },
+    Detached {
+        start_time: Instant,
+    },
 }
 
 pub struct Dialer {
@@ -45,9 +55,21 @@ pub struct Dialer {
 
 impl Dialer {
     /// Creates a dialer whose sockets use `token`. The first [`Self::poll`] connects.
-    pub fn new(address: impl Into<RemoteAddress>, target: Target, cluster_id: Digest, token: Token) -> Self {
+    pub fn new(
+        address: impl Into<RemoteAddress>,
+        target: Target,
+        cluster_id: Digest,
+        token: Token,
+    ) -> Self {
         let address = address.into();
-        Self { address, target, cluster_id, token, backoff: BACKOFF_MIN, state: State::Waiting { retry_time: None } }
+        Self {
+            address,
+            target,
+            cluster_id,
+            token,
+            backoff: BACKOFF_MIN,
+            state: State::Waiting { retry_time: None },
+        }
     }
 
     pub fn get_address(&self) -> &RemoteAddress {
@@ -64,7 +86,9 @@ impl Dialer {
 
     /// Removes the established link, still registered. No new attempt starts before [`Self::disconnect`].
     pub fn take_link(&mut self) -> Option<Link> {
-        let State::Connected { start_time, .. } = self.state else { return None };
+        let State::Connected { start_time, .. } = self.state else {
+            return None;
+        };
         match mem::replace(&mut self.state, State::Detached { start_time }) {
             State::Connected { link, .. } => Some(*link),
             _ => None,
@@ -115,25 +139,43 @@ impl Dialer {
         }
         let delay = self.backoff.mul_f64(rand::thread_rng().gen_range(0.5..1.0));
         self.backoff = (2 * self.backoff).min(BACKOFF_MAX);
-        self.state = State::Waiting { retry_time: Some(now + delay) };
+        self.state = State::Waiting {
+            retry_time: Some(now + delay),
+        };
     }
 
     fn advance(&mut self, registry: &Registry, now: Instant) -> Result<bool, LinkError> {
         match &mut self.state {
             State::Waiting { retry_time } if retry_time.is_none_or(|time| time <= now) => {
-                let mut socket = Socket::new(TcpStream::connect(self.address.get_socket_address()?)?, false)?;
+                let mut socket = Socket::new(
+                    TcpStream::connect(self.address.get_socket_address()?)?,
+                    false,
+                )?;
                 socket.register(registry, self.token)?;
                 let initiator = Box::new(Initiator::start(socket, &self.target, &self.cluster_id)?);
-                self.state = State::Connecting { initiator, deadline: now + HANDSHAKE_TIMEOUT };
+                self.state = State::Connecting {
+                    initiator,
+                    deadline: now + HANDSHAKE_TIMEOUT,
+                };
                 Ok(false)
             }
-            State::Connecting { initiator, deadline } => {
+            State::Connecting {
+                initiator,
+                deadline,
+            } => {
                 if !initiator.advance()? {
-                    return if now < *deadline { Ok(false) } else { Err(LinkError::HandshakeTimeout) };
+                    return if now < *deadline {
+                        Ok(false)
+                    } else {
+                        Err(LinkError::HandshakeTimeout)
+                    };
                 }
                 let previous = mem::replace(&mut self.state, State::Waiting { retry_time: None });
                 if let State::Connecting { initiator, .. } = previous {
-                    self.state = State::Connected { link: Box::new(initiator.finish()?), start_time: now };
+                    self.state = State::Connected {
+                        link: Box::new(initiator.finish()?),
+                        start_time: now,
+                    };
                 }
                 Ok(true)
             }

@@ -9,7 +9,9 @@ pub enum LinkError {
     Io(#[from] io::Error),
     #[error("the remote end closed the connection")]
     Closed,
-    #[error("the remote end closed the connection during the handshake: check its cluster id, version and key")]
+    #[error(
+        "the remote end closed the connection during the handshake: check its cluster id, version and key"
+    )]
     HandshakeRefused,
     #[error("the handshake did not finish within its timeout")]
     HandshakeTimeout,

@@ -33,7 +33,11 @@ const KIND_RELAY: u8 = 3;
 #[derive(Clone)]
 pub enum Target {
     /// A replica, dialed by another replica. Both ends are authenticated.
-    Peer { key: PublicKey, local_id: ReplicaId, local_key: Arc<SecretKey> },
+    Peer {
+        key: PublicKey,
+        local_id: ReplicaId,
+        local_key: Arc<SecretKey>,
+    },
     /// A replica, dialed by a client or a relay. Only the replica is authenticated.
     Replica { key: PublicKey },
     /// A relay, dialed by a client. The link is encrypted, and neither end is authenticated.
@@ -68,32 +72,53 @@ pub(crate) struct Initiator {
 }
 
 impl Initiator {
-    pub fn start(mut socket: Socket, target: &Target, cluster_id: &Digest) -> Result<Self, LinkError> {
+    pub fn start(
+        mut socket: Socket,
+        target: &Target,
+        cluster_id: &Digest,
+    ) -> Result<Self, LinkError> {
         let (kind, sender, limits) = match target {
             Target::Peer { local_id, .. } => (KIND_PEER, local_id.0, LinkLimits::PEER),
             Target::Replica { .. } => (KIND_CLIENT, 0, LinkLimits::CLIENT_END),
             Target::Relay => (KIND_RELAY, 0, LinkLimits::CLIENT_END),
         };
-        let preface = [&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &[kind], &sender.to_le_bytes(), &cluster_id.0].concat();
+        let preface = [
+            &MAGIC[..],
+            &WIRE_VERSION.to_le_bytes(),
+            &[kind],
+            &sender.to_le_bytes(),
+            &cluster_id.0,
+        ]
+        .concat();
         let builder = create_builder(kind, &preface)?;
         let builder = match target {
-            Target::Peer { key, local_key, .. } => {
-                builder.remote_public_key(&key.exchange)?.local_private_key(local_key.get_exchange_secret())?
-            }
+            Target::Peer { key, local_key, .. } => builder
+                .remote_public_key(&key.exchange)?
+                .local_private_key(local_key.get_exchange_secret())?,
             Target::Replica { key } => builder.remote_public_key(&key.exchange)?,
             Target::Relay => builder,
         };
         let mut noise = builder.build_initiator()?;
         socket.output.append(&preface);
-        socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| noise.write_message(&[], message))?;
-        Ok(Self { socket, noise, limits })
+        socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| {
+            noise.write_message(&[], message)
+        })?;
+        Ok(Self {
+            socket,
+            noise,
+            limits,
+        })
     }
 
     /// Continues the handshake, and returns whether [`Self::finish`] may be called.
     pub fn advance(&mut self) -> Result<bool, LinkError> {
         self.socket.write()?;
         match self.socket.receive_record() {
-            Ok(Some(message)) => self.noise.read_message(message, &mut []).map(|_| true).map_err(Into::into),
+            Ok(Some(message)) => self
+                .noise
+                .read_message(message, &mut [])
+                .map(|_| true)
+                .map_err(Into::into),
             Ok(None) => Ok(false),
             Err(LinkError::Closed) => Err(LinkError::HandshakeRefused),
             Err(error) => Err(error),
@@ -120,10 +145,18 @@ pub(crate) fn respond(
             return Ok(None);
         }
     }
-    let (preface, _) = socket.input.get_data().split_first_chunk::<PREFACE_BYTES>().expect("the length is checked");
+    let (preface, _) = socket
+        .input
+        .get_data()
+        .split_first_chunk::<PREFACE_BYTES>()
+        .expect("the length is checked");
     let preface = *preface;
     let (kind, sender) = parse_preface(&preface, cluster_id)?;
-    let message_bytes = if kind == KIND_RELAY { 32 } else { HANDSHAKE_MESSAGE_BYTES };
+    let message_bytes = if kind == KIND_RELAY {
+        32
+    } else {
+        HANDSHAKE_MESSAGE_BYTES
+    };
     while socket.input.len() < PREFACE_BYTES + 2 + message_bytes {
         if !socket.read()? {
             return Ok(None);
@@ -132,26 +165,38 @@ pub(crate) fn respond(
     let builder = create_builder(kind, &preface)?;
     let builder = match (kind, identity) {
         (KIND_PEER, Identity::Replica { key, replica_keys }) => {
-            let sender_key = replica_keys.get(sender.to_index()).ok_or(LinkError::Preface("unknown replica id"))?;
-            builder.local_private_key(key.get_exchange_secret())?.remote_public_key(&sender_key.exchange)?
+            let sender_key = replica_keys
+                .get(sender.to_index())
+                .ok_or(LinkError::Preface("unknown replica id"))?;
+            builder
+                .local_private_key(key.get_exchange_secret())?
+                .remote_public_key(&sender_key.exchange)?
         }
-        (KIND_CLIENT, Identity::Replica { key, .. }) => builder.local_private_key(key.get_exchange_secret())?,
+        (KIND_CLIENT, Identity::Replica { key, .. }) => {
+            builder.local_private_key(key.get_exchange_secret())?
+        }
         (KIND_RELAY, Identity::Relay) => builder,
         _ => return Err(LinkError::Preface("this port does not serve the link kind")),
     };
     let mut noise = builder.build_responder()?;
-    let (header, message) = socket.input.consume(PREFACE_BYTES + 2 + message_bytes)[PREFACE_BYTES..].split_at(2);
+    let (header, message) =
+        socket.input.consume(PREFACE_BYTES + 2 + message_bytes)[PREFACE_BYTES..].split_at(2);
     if header != (message_bytes as u16).to_be_bytes() {
         return Err(LinkError::Preface("wrong handshake message length"));
     }
     noise.read_message(message, &mut [])?;
-    socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| noise.write_message(&[], message))?;
+    socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| {
+        noise.write_message(&[], message)
+    })?;
     socket.write()?;
     Ok(Some((noise, (kind == KIND_PEER).then_some(sender))))
 }
 
 /// Returns the link kind and the initiator's replica id.
-fn parse_preface(preface: &[u8; PREFACE_BYTES], cluster_id: &Digest) -> Result<(u8, ReplicaId), LinkError> {
+fn parse_preface(
+    preface: &[u8; PREFACE_BYTES],
+    cluster_id: &Digest,
+) -> Result<(u8, ReplicaId), LinkError> {
     if !preface.starts_with(MAGIC) {
         Err(LinkError::Preface("not the Kestrel protocol"))
     } else if preface[4..6] != WIRE_VERSION.to_le_bytes() {
@@ -159,6 +204,9 @@ fn parse_preface(preface: &[u8; PREFACE_BYTES], cluster_id: &Digest) -> Result<(
     } else if !preface.ends_with(&cluster_id.0) {
         Err(LinkError::Preface("different cluster id"))
     } else {
-        Ok((preface[6], ReplicaId(u16::from_le_bytes([preface[7], preface[8]]))))
+        Ok((
+            preface[6],
+            ReplicaId(u16::from_le_bytes([preface[7], preface[8]])),
+        ))
     }
 }

@@ -33,11 +33,20 @@ pub struct LinkLimits {
 
 impl LinkLimits {
     /// Either end of a link between replicas. The backlog holds one speculation window and its MACs.
-    pub const PEER: Self = Self { frame_bytes_max: PEER_MESSAGE_BYTES_MAX, unsent_bytes_max: 24 << 20 };
+    pub const PEER: Self = Self {
+        frame_bytes_max: PEER_MESSAGE_BYTES_MAX,
+        unsent_bytes_max: 24 << 20,
+    };
     /// The end of a client link that dialed.
-    pub const CLIENT_END: Self = Self { frame_bytes_max: FROM_REPLICA_BYTES_MAX, unsent_bytes_max: 8 << 20 };
+    pub const CLIENT_END: Self = Self {
+        frame_bytes_max: FROM_REPLICA_BYTES_MAX,
+        unsent_bytes_max: 8 << 20,
+    };
     /// The end of a client link that accepted.
-    pub const SERVER_END: Self = Self { frame_bytes_max: TO_REPLICA_BYTES_MAX, unsent_bytes_max: 16 << 20 };
+    pub const SERVER_END: Self = Self {
+        frame_bytes_max: TO_REPLICA_BYTES_MAX,
+        unsent_bytes_max: 16 << 20,
+    };
 }
 
 /// One authenticated, encrypted connection. Queued frames leave together at the next [`Self::flush`].
@@ -64,10 +73,23 @@ impl Link {
         peer: Option<ReplicaId>,
         limits: LinkLimits,
     ) -> Result<Self, LinkError> {
-        let id = handshake.get_handshake_hash().try_into().expect("a SHA-256 hash has 32 bytes");
+        let id = handshake
+            .get_handshake_hash()
+            .try_into()
+            .expect("a SHA-256 hash has 32 bytes");
         let cipher = Box::new(handshake.into_transport_mode()?);
         let (received, queued) = Default::default();
-        Ok(Self { socket, cipher, id, peer, limits, received, queued, is_drained: false, permit: None })
+        Ok(Self {
+            socket,
+            cipher,
+            id,
+            peer,
+            limits,
+            received,
+            queued,
+            is_drained: false,
+            permit: None,
+        })
     }
 
     /// Returns the handshake hash. Both ends have the same one, and no other link does.
@@ -110,10 +132,15 @@ impl Link {
             if let Some((header, body)) = self.received.get_data().split_first_chunk() {
                 let length = u32::from_le_bytes(*header) as usize;
                 if length > self.limits.frame_bytes_max {
-                    return Err(LinkError::FrameTooLarge { length, limit: self.limits.frame_bytes_max });
+                    return Err(LinkError::FrameTooLarge {
+                        length,
+                        limit: self.limits.frame_bytes_max,
+                    });
                 }
                 if body.len() >= length {
-                    return Ok(Some(&self.received.consume(FRAME_HEADER_BYTES + length)[FRAME_HEADER_BYTES..]));
+                    return Ok(Some(
+                        &self.received.consume(FRAME_HEADER_BYTES + length)[FRAME_HEADER_BYTES..],
+                    ));
                 }
             }
             match self.decrypt_record()? {
@@ -131,10 +158,18 @@ impl Link {
 
     /// Decrypts the next record into `received`, and returns its plaintext length.
     pub(crate) fn decrypt_record(&mut self) -> Result<Option<usize>, LinkError> {
-        let Some(record) = self.socket.receive_record()? else { return Ok(None) };
-        let length = self.cipher.read_message(record, self.received.reserve(record.len()))?;
+        let Some(record) = self.socket.receive_record()? else {
+            return Ok(None);
+        };
+        let length = self
+            .cipher
+            .read_message(record, self.received.reserve(record.len()))?;
         self.received.commit(length);
-        if self.cipher.receiving_nonce().is_multiple_of(REKEY_INTERVAL_RECORDS) {
+        if self
+            .cipher
+            .receiving_nonce()
+            .is_multiple_of(REKEY_INTERVAL_RECORDS)
+        {
             self.cipher.rekey_incoming();
         }
         Ok(Some(length))
@@ -189,9 +224,18 @@ impl Link {
     }
 }
 
-fn encrypt_record(cipher: &mut TransportState, plaintext: &[u8], socket: &mut Socket) -> Result<(), LinkError> {
-    socket.queue_record(plaintext.len() + TAG_BYTES, |record| cipher.write_message(plaintext, record))?;
-    if cipher.sending_nonce().is_multiple_of(REKEY_INTERVAL_RECORDS) {
+fn encrypt_record(
+    cipher: &mut TransportState,
+    plaintext: &[u8],
+    socket: &mut Socket,
+) -> Result<(), LinkError> {
+    socket.queue_record(plaintext.len() + TAG_BYTES, |record| {
+        cipher.write_message(plaintext, record)
+    })?;
+    if cipher
+        .sending_nonce()
+        .is_multiple_of(REKEY_INTERVAL_RECORDS)
+    {
         cipher.rekey_outgoing();
     }
     Ok(())
@@ -204,16 +248,28 @@ mod tests {
     /// Returns a link, and the bare Noise state of its other end. Nothing passes through the link's socket.
     fn create_link() -> (Link, TransportState) {
         let create_builder = || snow::Builder::new("Noise_NN_25519_AESGCM_SHA256".parse().unwrap());
-        let mut ends = [create_builder().build_initiator().unwrap(), create_builder().build_responder().unwrap()];
+        let mut ends = [
+            create_builder().build_initiator().unwrap(),
+            create_builder().build_responder().unwrap(),
+        ];
         let mut message = [0; 64];
         for sender in 0..2 {
             let length = ends[sender].write_message(&[], &mut message).unwrap();
-            ends[1 - sender].read_message(&message[..length], &mut []).unwrap();
+            ends[1 - sender]
+                .read_message(&message[..length], &mut [])
+                .unwrap();
         }
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let socket = Socket::new(mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap(), false).unwrap();
+        let socket = Socket::new(
+            mio::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap(),
+            false,
+        )
+        .unwrap();
         let [initiator, responder] = ends;
-        (Link::new(socket, initiator, None, LinkLimits::PEER).unwrap(), responder.into_transport_mode().unwrap())
+        (
+            Link::new(socket, initiator, None, LinkLimits::PEER).unwrap(),
+            responder.into_transport_mode().unwrap(),
+        )
     }
 
     #[test]
@@ -226,10 +282,18 @@ mod tests {
             }
             encrypt_record(&mut link.cipher, b"x", &mut link.socket).unwrap();
             let record = link.socket.output.consume(link.socket.output.len());
-            assert_eq!(remote.read_message(&record[2..], &mut [0; 32]), Ok(1), "record {index}");
+            assert_eq!(
+                remote.read_message(&record[2..], &mut [0; 32]),
+                Ok(1),
+                "record {index}"
+            );
 
-            link.socket.queue_record(1 + TAG_BYTES, |record| remote.write_message(b"x", record)).unwrap();
-            link.socket.input.append(link.socket.output.consume(link.socket.output.len()));
+            link.socket
+                .queue_record(1 + TAG_BYTES, |record| remote.write_message(b"x", record))
+                .unwrap();
+            link.socket
+                .input
+                .append(link.socket.output.consume(link.socket.output.len()));
             assert_eq!(link.decrypt_record().unwrap(), Some(1), "record {index}");
         }
     }

@@ -31,7 +31,10 @@ pub struct ListenerLimits {
 
 impl Default for ListenerLimits {
     fn default() -> Self {
-        Self { handshakes_max: 2048, client_links_max: 8192 }
+        Self {
+            handshakes_max: 2048,
+            client_links_max: 8192,
+        }
     }
 }
 
@@ -107,27 +110,64 @@ impl Listener {
 
     /// Returns when [`Self::expire`] must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.pending.values().next().map(|pending| pending.deadline).into_iter().chain(self.accept_retry_time).min()
+        self.pending
+            .values()
+            .next()
+            .map(|pending| pending.deadline)
+            .into_iter()
+            .chain(self.accept_retry_time)
+            .min()
     }
 
     /// Closes the handshakes that have timed out, and repeats a failed accept.
     pub fn expire(&mut self, registry: &Registry, now: Instant) {
-        while self.pending.values().next().is_some_and(|pending| pending.deadline <= now) {
+        while self
+            .pending
+            .values()
+            .next()
+            .is_some_and(|pending| pending.deadline <= now)
+        {
             self.close_oldest();
         }
-        if self.accept_retry_time.take_if(|time| *time <= now).is_some() {
+        if self
+            .accept_retry_time
+            .take_if(|time| *time <= now)
+            .is_some()
+        {
             self.accept_all(registry, now);
         }
     }
 
     /// Handles `event`, and appends each newly established link to `links`. These are not registered.
-    pub fn handle_event(&mut self, registry: &Registry, event: &Event, now: Instant, links: &mut Vec<Link>) {
+    pub fn handle_event(
+        &mut self,
+        registry: &Registry,
+        event: &Event,
+        now: Instant,
+        links: &mut Vec<Link>,
+    ) {
         if event.token() == self.first_token {
             return self.accept_all(registry, now);
         }
-        let Some(Pending { stage, address, deadline }) = self.pending.remove(&event.token()) else { return };
+        let Some(Pending {
+            stage,
+            address,
+            deadline,
+        }) = self.pending.remove(&event.token())
+        else {
+            return;
+        };
         match self.advance(stage, registry, event, links) {
-            Ok(Some(stage)) => _ = self.pending.insert(event.token(), Pending { stage, address, deadline }),
+            Ok(Some(stage)) => {
+                _ = self.pending.insert(
+                    event.token(),
+                    Pending {
+                        stage,
+                        address,
+                        deadline,
+                    },
+                )
+            }
             Ok(None) => {}
             Err(error) => self.record_refusal(address, &error),
         }
@@ -145,10 +185,21 @@ impl Listener {
             Stage::AwaitingConfirmation(link) => link,
             Stage::AwaitingPreface(mut socket) => {
                 socket.handle_event(event);
-                let Some((noise, peer)) = handshake::respond(&mut socket, &self.identity, &self.cluster_id)? else {
+                let Some((noise, peer)) =
+                    handshake::respond(&mut socket, &self.identity, &self.cluster_id)?
+                else {
                     return Ok(Some(Stage::AwaitingPreface(socket)));
                 };
-                Link::new(socket, noise, peer, if peer.is_some() { LinkLimits::PEER } else { LinkLimits::SERVER_END })?
+                Link::new(
+                    socket,
+                    noise,
+                    peer,
+                    if peer.is_some() {
+                        LinkLimits::PEER
+                    } else {
+                        LinkLimits::SERVER_END
+                    },
+                )?
             }
         };
         link.handle_event(event);
@@ -168,7 +219,9 @@ impl Listener {
     fn check_link_limit(&self) -> io::Result<()> {
         let link_count = Arc::strong_count(&self.permits) - 1;
         if link_count >= self.limits.client_links_max {
-            return Err(io::Error::other(format!("{link_count} links have reached client_links_max")));
+            return Err(io::Error::other(format!(
+                "{link_count} links have reached client_links_max"
+            )));
         }
         Ok(())
     }
@@ -191,14 +244,24 @@ impl Listener {
         }
     }
 
-    fn admit(&mut self, stream: TcpStream, address: SocketAddr, registry: &Registry, now: Instant) -> io::Result<()> {
+    fn admit(
+        &mut self,
+        stream: TcpStream,
+        address: SocketAddr,
+        registry: &Registry,
+        now: Instant,
+    ) -> io::Result<()> {
         if self.pending.len() >= self.limits.handshakes_max {
             self.close_oldest();
         }
         self.last_token.0 += 1;
         let mut socket = Socket::new(stream, true)?;
         socket.register(registry, self.last_token)?;
-        let pending = Pending { stage: Stage::AwaitingPreface(socket), address, deadline: now + HANDSHAKE_TIMEOUT };
+        let pending = Pending {
+            stage: Stage::AwaitingPreface(socket),
+            address,
+            deadline: now + HANDSHAKE_TIMEOUT,
+        };
         self.pending.insert(self.last_token, pending);
         Ok(())
     }

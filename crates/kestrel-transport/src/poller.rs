@@ -24,8 +24,16 @@ impl Poller {
         let poll = Poll::new()?;
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        poll.registry().register(&mut SourceFd(&timer.as_raw_fd()), timer_token, Interest::READABLE)?;
-        Ok(Self { poll, timer, armed_deadline: None })
+        poll.registry().register(
+            &mut SourceFd(&timer.as_raw_fd()),
+            timer_token,
+            Interest::READABLE,
+        )?;
+        Ok(Self {
+            poll,
+            timer,
+            armed_deadline: None,
+        })
     }
 
     pub fn get_registry(&self) -> &Registry {
@@ -39,10 +47,19 @@ impl Poller {
         if timeout > PRECISE_WAIT_MAX {
             timeout -= PRECISE_WAIT_MAX / 2;
         } else if !timeout.is_zero() {
-            if self.armed_deadline.is_none_or(|armed| armed <= now || armed > deadline) {
+            if self
+                .armed_deadline
+                .is_none_or(|armed| armed <= now || armed > deadline)
+            {
                 // Setting the timer also clears its expirations, so it never has to be read.
-                let it_value = Timespec { tv_sec: 0, tv_nsec: timeout.subsec_nanos().into() };
-                let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+                let it_value = Timespec {
+                    tv_sec: 0,
+                    tv_nsec: timeout.subsec_nanos().into(),
+                };
+                let setting = Itimerspec {
+                    it_interval: Timespec::default(),
+                    it_value,
+                };
                 rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
                 self.armed_deadline = Some(deadline);
             }

@@ -34,7 +34,11 @@ impl RemoteAddress {
         if result.is_ok() || state.result.is_err() {
             state.result = result.as_ref().copied().map_err(io::Error::to_string);
         }
-        state.next_lookup_time = self.0.address.is_host_name().then(|| Instant::now() + LOOKUP_INTERVAL);
+        state.next_lookup_time = self
+            .0
+            .address
+            .is_host_name()
+            .then(|| Instant::now() + LOOKUP_INTERVAL);
         result.map(drop)
     }
 
@@ -45,27 +49,47 @@ impl RemoteAddress {
     /// Starts a lookup if one is due. It has its own thread, because `getaddrinfo` can block for many seconds.
     pub(crate) fn refresh(&self, now: Instant) {
         let mut state = self.lock_state();
-        if state.next_lookup_time.take_if(|time| *time <= now).is_none() {
+        if state
+            .next_lookup_time
+            .take_if(|time| *time <= now)
+            .is_none()
+        {
             return;
         }
         let address = self.clone();
-        let resolve = move || address.resolve().inspect_err(|error| tracing::debug!(%error, "a lookup failed"));
-        if thread::Builder::new().name("resolver".to_owned()).spawn(resolve).is_err() {
+        let resolve = move || {
+            address
+                .resolve()
+                .inspect_err(|error| tracing::debug!(%error, "a lookup failed"))
+        };
+        if thread::Builder::new()
+            .name("resolver".to_owned())
+            .spawn(resolve)
+            .is_err()
+        {
             state.next_lookup_time = Some(now + LOOKUP_INTERVAL);
         }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.state.lock().expect("no thread panics while it holds the lock")
+        self.0
+            .state
+            .lock()
+            .expect("no thread panics while it holds the lock")
     }
 }
 
 /// It does not block: a host name is first looked up by [`RemoteAddress::resolve`] or by a dialer.
 impl From<Address> for RemoteAddress {
     fn from(address: Address) -> Self {
-        let state =
-            State { result: Err(format!("{address} is not resolved yet")), next_lookup_time: Some(Instant::now()) };
-        let remote = Self(Arc::new(Shared { address, state: Mutex::new(state) }));
+        let state = State {
+            result: Err(format!("{address} is not resolved yet")),
+            next_lookup_time: Some(Instant::now()),
+        };
+        let remote = Self(Arc::new(Shared {
+            address,
+            state: Mutex::new(state),
+        }));
         if !remote.0.address.is_host_name() {
             remote.resolve().expect("an IP address needs no lookup");
         }
@@ -92,14 +116,23 @@ mod tests {
     #[test]
     fn stale_address_is_replaced_once_a_lookup_is_due() {
         let remote = RemoteAddress::from(Address::new("localhost", 7400).unwrap());
-        let (stale_address, due_time) = ("127.0.0.9:7400".parse().unwrap(), Instant::now() + LOOKUP_INTERVAL);
-        *remote.lock_state() = State { result: Ok(stale_address), next_lookup_time: Some(due_time) };
+        let (stale_address, due_time) = (
+            "127.0.0.9:7400".parse().unwrap(),
+            Instant::now() + LOOKUP_INTERVAL,
+        );
+        *remote.lock_state() = State {
+            result: Ok(stale_address),
+            next_lookup_time: Some(due_time),
+        };
         remote.refresh(due_time - LOOKUP_INTERVAL / 2);
         assert_eq!(remote.lock_state().next_lookup_time, Some(due_time));
         remote.refresh(due_time);
         while remote.lock_state().next_lookup_time.is_none() {
             thread::yield_now();
         }
-        assert_eq!(remote.get_socket_address().unwrap().to_string(), "127.0.0.1:7400");
+        assert_eq!(
+            remote.get_socket_address().unwrap().to_string(),
+            "127.0.0.1:7400"
+        );
     }
 }

@@ -37,7 +37,11 @@ impl Socket {
     pub fn new(stream: TcpStream, is_connected: bool) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let socket = SockRef::from(&stream);
-        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME).with_interval(KEEPALIVE_TIME / 2))?;
+        socket.set_tcp_keepalive(
+            &TcpKeepalive::new()
+                .with_time(KEEPALIVE_TIME)
+                .with_interval(KEEPALIVE_TIME / 2),
+        )?;
         socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
         Ok(Self {
             stream,
@@ -51,7 +55,11 @@ impl Socket {
     }
 
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.stream, token, Interest::READABLE | Interest::WRITABLE)
+        registry.register(
+            &mut self.stream,
+            token,
+            Interest::READABLE | Interest::WRITABLE,
+        )
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
@@ -102,7 +110,9 @@ impl Socket {
             if let Some((header, body)) = self.input.get_data().split_first_chunk() {
                 let length = usize::from(u16::from_be_bytes(*header));
                 if body.len() >= length {
-                    return Ok(Some(&self.input.consume(RECORD_HEADER_BYTES + length)[RECORD_HEADER_BYTES..]));
+                    return Ok(Some(
+                        &self.input.consume(RECORD_HEADER_BYTES + length)[RECORD_HEADER_BYTES..],
+                    ));
                 }
             }
             if !self.read()? {
@@ -117,9 +127,16 @@ impl Socket {
         length_max: usize,
         write_message: impl FnOnce(&mut [u8]) -> Result<usize, snow::Error>,
     ) -> Result<(), LinkError> {
-        let (header, body) = self.output.reserve(RECORD_HEADER_BYTES + length_max).split_at_mut(RECORD_HEADER_BYTES);
+        let (header, body) = self
+            .output
+            .reserve(RECORD_HEADER_BYTES + length_max)
+            .split_at_mut(RECORD_HEADER_BYTES);
         let length = write_message(body)?;
-        header.copy_from_slice(&u16::try_from(length).expect("a Noise message fits 16 bits").to_be_bytes());
+        header.copy_from_slice(
+            &u16::try_from(length)
+                .expect("a Noise message fits 16 bits")
+                .to_be_bytes(),
+        );
         self.output.commit(RECORD_HEADER_BYTES + length);
         Ok(())
     }

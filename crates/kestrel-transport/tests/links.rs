@@ -20,16 +20,25 @@ fn create_key(index: u8) -> Arc<SecretKey> {
 }
 
 fn create_replica_identity() -> Identity {
-    Identity::Replica { key: create_key(0), replica_keys: (0..4).map(|id| create_key(id).get_public_key()).collect() }
+    Identity::Replica {
+        key: create_key(0),
+        replica_keys: (0..4).map(|id| create_key(id).get_public_key()).collect(),
+    }
 }
 
 fn create_client_target() -> Target {
-    Target::Replica { key: create_key(0).get_public_key() }
+    Target::Replica {
+        key: create_key(0).get_public_key(),
+    }
 }
 
 fn create_peer_target(local_id: u16, key_index: u8) -> Target {
     let key = create_key(0).get_public_key();
-    Target::Peer { key, local_id: ReplicaId(local_id), local_key: create_key(key_index) }
+    Target::Peer {
+        key,
+        local_id: ReplicaId(local_id),
+        local_key: create_key(key_index),
+    }
 }
 
 /// A listener and a dialer on one event loop.
@@ -45,9 +54,27 @@ impl Fixture {
     fn new(identity: Identity, target: Target, dialer_cluster_id: Digest) -> Self {
         let poll = Poll::new().unwrap();
         let address = "127.0.0.1:0".parse().unwrap();
-        let listener = Listener::bind(address, identity, CLUSTER_ID, poll.registry(), LISTENER_TOKEN).unwrap();
-        let dialer = Dialer::new(listener.get_address().unwrap(), target, dialer_cluster_id, DIALER_TOKEN);
-        Self { poll, listener, dialer, accepted: Vec::new(), failure_count: 0 }
+        let listener = Listener::bind(
+            address,
+            identity,
+            CLUSTER_ID,
+            poll.registry(),
+            LISTENER_TOKEN,
+        )
+        .unwrap();
+        let dialer = Dialer::new(
+            listener.get_address().unwrap(),
+            target,
+            dialer_cluster_id,
+            DIALER_TOKEN,
+        );
+        Self {
+            poll,
+            listener,
+            dialer,
+            accepted: Vec::new(),
+            failure_count: 0,
+        }
     }
 
     fn connect(identity: Identity, target: Target) -> Self {
@@ -64,13 +91,19 @@ impl Fixture {
         let deadline = Instant::now() + Duration::from_secs(60);
         let mut events = Events::with_capacity(64);
         while !is_done(self) {
-            assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
-            self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+            assert!(
+                Instant::now() < deadline,
+                "the condition did not hold within 60 s"
+            );
+            self.poll
+                .poll(&mut events, Some(Duration::from_millis(1)))
+                .unwrap();
             let (registry, now) = (self.poll.registry(), Instant::now());
             for event in &events {
                 if self.listener.owns(event.token()) {
                     let first_index = self.accepted.len();
-                    self.listener.handle_event(registry, event, now, &mut self.accepted);
+                    self.listener
+                        .handle_event(registry, event, now, &mut self.accepted);
                     for (index, link) in self.accepted.iter_mut().enumerate().skip(first_index) {
                         link.register(registry, Token(index)).unwrap();
                     }
@@ -80,7 +113,10 @@ impl Fixture {
                     link.handle_event(event);
                 }
             }
-            self.failure_count += usize::from(matches!(self.dialer.poll(registry, now), Some(DialEvent::Failed(_))));
+            self.failure_count += usize::from(matches!(
+                self.dialer.poll(registry, now),
+                Some(DialEvent::Failed(_))
+            ));
         }
     }
 
@@ -104,15 +140,27 @@ impl Fixture {
 #[test]
 fn every_link_kind_delivers_frames_and_agrees_on_its_id() {
     let cases = [
-        (create_replica_identity(), create_peer_target(2, 2), Some(ReplicaId(2))),
+        (
+            create_replica_identity(),
+            create_peer_target(2, 2),
+            Some(ReplicaId(2)),
+        ),
         (create_replica_identity(), create_client_target(), None),
         (Identity::Relay, Target::Relay, None),
     ];
     for (identity, target, expected_peer) in cases {
         let mut fixture = Fixture::connect(identity, target);
         assert_eq!(fixture.accepted[0].get_peer(), expected_peer);
-        assert_eq!(fixture.accepted[0].get_id(), fixture.dialer.get_link().unwrap().get_id());
-        fixture.dialer.get_link().unwrap().queue_frame(b"request").unwrap();
+        assert_eq!(
+            fixture.accepted[0].get_id(),
+            fixture.dialer.get_link().unwrap().get_id()
+        );
+        fixture
+            .dialer
+            .get_link()
+            .unwrap()
+            .queue_frame(b"request")
+            .unwrap();
         assert_eq!(fixture.receive_frames(1).unwrap(), [b"request"]);
     }
 }
@@ -122,9 +170,17 @@ fn frames_of_any_size_arrive_intact_and_in_order() {
     let mut fixture = Fixture::connect(create_replica_identity(), create_peer_target(1, 1));
     let mut random = rand::rngs::StdRng::seed_from_u64(1);
     let lengths = [0, 1, 65_515, 65_519, 65_520, 9 << 20, 0, 3];
-    let expected: Vec<Vec<u8>> = lengths.iter().map(|length| (0..*length).map(|_| random.r#gen()).collect()).collect();
+    let expected: Vec<Vec<u8>> = lengths
+        .iter()
+        .map(|length| (0..*length).map(|_| random.r#gen()).collect())
+        .collect();
     for frame in &expected {
-        fixture.dialer.get_link().unwrap().queue_frame(frame).unwrap();
+        fixture
+            .dialer
+            .get_link()
+            .unwrap()
+            .queue_frame(frame)
+            .unwrap();
     }
     assert!(fixture.receive_frames(expected.len()).unwrap() == expected);
 }
@@ -134,7 +190,12 @@ fn wrong_keys_clusters_and_kinds_are_refused() {
     let cases = [
         (create_peer_target(2, 3), CLUSTER_ID),
         (create_peer_target(9, 9), CLUSTER_ID),
-        (Target::Replica { key: create_key(1).get_public_key() }, CLUSTER_ID),
+        (
+            Target::Replica {
+                key: create_key(1).get_public_key(),
+            },
+            CLUSTER_ID,
+        ),
         (create_client_target(), Digest([8; 32])),
         (Target::Relay, CLUSTER_ID),
     ];
@@ -148,15 +209,30 @@ fn wrong_keys_clusters_and_kinds_are_refused() {
 
 #[test]
 fn replayed_handshake_yields_no_link() {
-    let mut fixture = Fixture::new(create_replica_identity(), create_peer_target(1, 1), CLUSTER_ID);
+    let mut fixture = Fixture::new(
+        create_replica_identity(),
+        create_peer_target(1, 1),
+        CLUSTER_ID,
+    );
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
-    fixture.dialer = Dialer::new(proxy.local_addr().unwrap(), create_peer_target(1, 1), CLUSTER_ID, DIALER_TOKEN);
+    fixture.dialer = Dialer::new(
+        proxy.local_addr().unwrap(),
+        create_peer_target(1, 1),
+        CLUSTER_ID,
+        DIALER_TOKEN,
+    );
     let address = fixture.get_address();
     let recorder = std::thread::spawn(move || {
-        let (mut initiator, mut responder) = (proxy.accept().unwrap().0, TcpStream::connect(address).unwrap());
+        let (mut initiator, mut responder) = (
+            proxy.accept().unwrap().0,
+            TcpStream::connect(address).unwrap(),
+        );
         let mut forward = |is_from_initiator: bool, length: usize| {
-            let (from, to) =
-                if is_from_initiator { (&mut initiator, &mut responder) } else { (&mut responder, &mut initiator) };
+            let (from, to) = if is_from_initiator {
+                (&mut initiator, &mut responder)
+            } else {
+                (&mut responder, &mut initiator)
+            };
             let mut bytes = vec![0; length];
             from.read_exact(&mut bytes).unwrap();
             to.write_all(&bytes).unwrap();
@@ -176,8 +252,16 @@ fn replayed_handshake_yields_no_link() {
 #[test]
 fn oversized_frame_is_refused() {
     let mut fixture = Fixture::connect(create_replica_identity(), create_client_target());
-    fixture.dialer.get_link().unwrap().queue_frame(&vec![0; LinkLimits::SERVER_END.frame_bytes_max + 1]).unwrap();
-    assert!(matches!(fixture.receive_frames(1), Err(LinkError::FrameTooLarge { .. })));
+    fixture
+        .dialer
+        .get_link()
+        .unwrap()
+        .queue_frame(&vec![0; LinkLimits::SERVER_END.frame_bytes_max + 1])
+        .unwrap();
+    assert!(matches!(
+        fixture.receive_frames(1),
+        Err(LinkError::FrameTooLarge { .. })
+    ));
 }
 
 #[test]
@@ -190,27 +274,48 @@ fn backlog_is_bounded_and_loses_no_queued_frame() {
         frame_count += 1;
     }
     assert!(link.get_unsent_bytes() < LinkLimits::CLIENT_END.unsent_bytes_max + 31_000);
-    assert_eq!(fixture.receive_frames(frame_count).unwrap().len(), frame_count);
+    assert_eq!(
+        fixture.receive_frames(frame_count).unwrap().len(),
+        frame_count
+    );
 }
 
 #[test]
 fn idle_and_garbage_connections_do_not_lock_out_a_client() {
-    let mut fixture = Fixture::new(create_replica_identity(), create_client_target(), CLUSTER_ID);
-    fixture.listener.set_limits(ListenerLimits { handshakes_max: 4, ..ListenerLimits::default() });
-    let mut streams: Vec<_> = (0..10).map(|_| TcpStream::connect(fixture.get_address()).unwrap()).collect();
+    let mut fixture = Fixture::new(
+        create_replica_identity(),
+        create_client_target(),
+        CLUSTER_ID,
+    );
+    fixture.listener.set_limits(ListenerLimits {
+        handshakes_max: 4,
+        ..ListenerLimits::default()
+    });
+    let mut streams: Vec<_> = (0..10)
+        .map(|_| TcpStream::connect(fixture.get_address()).unwrap())
+        .collect();
     streams[9].write_all(&[0xff; 200]).unwrap();
     fixture.run_until(|fixture| fixture.accepted.len() == 1);
-    fixture.listener.expire(fixture.poll.registry(), Instant::now() + HANDSHAKE_TIMEOUT);
+    fixture
+        .listener
+        .expire(fixture.poll.registry(), Instant::now() + HANDSHAKE_TIMEOUT);
     assert_eq!(fixture.listener.get_refusal_count(), 10);
     assert_eq!(fixture.listener.get_deadline(), None);
 }
 
 #[test]
 fn client_link_limit_does_not_apply_to_replicas() {
-    for (target, expected_link_count) in [(create_client_target(), 0), (create_peer_target(1, 1), 1)] {
+    for (target, expected_link_count) in
+        [(create_client_target(), 0), (create_peer_target(1, 1), 1)]
+    {
         let mut fixture = Fixture::new(create_replica_identity(), target, CLUSTER_ID);
-        fixture.listener.set_limits(ListenerLimits { client_links_max: 0, ..ListenerLimits::default() });
-        fixture.run_until(|fixture| fixture.accepted.len() == 1 || fixture.listener.get_refusal_count() == 1);
+        fixture.listener.set_limits(ListenerLimits {
+            client_links_max: 0,
+            ..ListenerLimits::default()
+        });
+        fixture.run_until(|fixture| {
+            fixture.accepted.len() == 1 || fixture.listener.get_refusal_count() == 1
+        });
         assert_eq!(fixture.accepted.len(), expected_link_count);
     }
 }
@@ -227,9 +332,16 @@ fn dialer_reconnects_with_a_new_link_id() {
 
 #[test]
 fn dialer_resolves_a_host_name_by_itself() {
-    let mut fixture = Fixture::new(create_replica_identity(), create_client_target(), CLUSTER_ID);
+    let mut fixture = Fixture::new(
+        create_replica_identity(),
+        create_client_target(),
+        CLUSTER_ID,
+    );
     let address = kestrel_config::Address::new("localhost", fixture.get_address().port()).unwrap();
     fixture.dialer = Dialer::new(address, create_client_target(), CLUSTER_ID, DIALER_TOKEN);
     fixture.run_until(|fixture| fixture.dialer.is_connected());
-    assert!(fixture.failure_count > 0, "the first attempt must not wait for the lookup");
+    assert!(
+        fixture.failure_count > 0,
+        "the first attempt must not wait for the lookup"
+    );
 }

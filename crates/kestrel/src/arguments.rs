@@ -55,16 +55,35 @@ impl DataArguments {
         let id = ReplicaId(self.replica);
         config.get_member(id)?;
         let store = create_store(config.cluster.clone(), id, directory.get_data_directory(id));
-        Ok(LocalReplica { id, directory, config, store })
+        Ok(LocalReplica {
+            id,
+            directory,
+            config,
+            store,
+        })
     }
 }
 
-pub fn create_store(cluster: Arc<Cluster>, replica: ReplicaId, data_directory: impl Into<PathBuf>) -> Store {
-    Store::new(Arc::new(RealDisk::new(data_directory)), cluster, replica, StorageOptions::default())
+pub fn create_store(
+    cluster: Arc<Cluster>,
+    replica: ReplicaId,
+    data_directory: impl Into<PathBuf>,
+) -> Store {
+    Store::new(
+        Arc::new(RealDisk::new(data_directory)),
+        cluster,
+        replica,
+        StorageOptions::default(),
+    )
 }
 
 /// Parses a positive, possibly fractional number of seconds.
 pub fn parse_seconds(text: &str) -> Result<Duration, String> {
-    let seconds = text.parse().ok().filter(|seconds| *seconds > 0.0 && *seconds <= SECONDS_MAX);
-    seconds.map(Duration::from_secs_f64).ok_or_else(|| format!("expected seconds above 0 and up to {SECONDS_MAX}"))
+    let seconds = text
+        .parse()
+        .ok()
+        .filter(|seconds| *seconds > 0.0 && *seconds <= SECONDS_MAX);
+    seconds
+        .map(Duration::from_secs_f64)
+        .ok_or_else(|| format!("expected seconds above 0 and up to {SECONDS_MAX}"))
 }

@@ -24,17 +24,34 @@ pub struct ClusterStatus {
 impl ClusterStatus {
     pub fn query_replicas(config: &ClusterConfig, timeout: Duration) -> Self {
         let replicas = kestrel_client::query_status(&Endpoints::from_config(config), timeout);
-        let mut views: Vec<View> = replicas.iter().flatten().map(|status| status.view).collect();
+        let mut views: Vec<View> = replicas
+            .iter()
+            .flatten()
+            .map(|status| status.view)
+            .collect();
         views.sort_unstable();
-        let view = views.get(views.len().saturating_sub(config.cluster.get_fault_limit() + 1)).copied();
+        let view = views
+            .get(
+                views
+                    .len()
+                    .saturating_sub(config.cluster.get_fault_limit() + 1),
+            )
+            .copied();
         let primary = view.map(|view| config.cluster.get_primary(view));
-        Self { replicas, view, primary, quorum_size: config.cluster.get_quorum_size() }
+        Self {
+            replicas,
+            view,
+            primary,
+            quorum_size: config.cluster.get_quorum_size(),
+        }
     }
 
     /// Iterates over the ids of the replicas that are in `state`.
     pub fn iter_replicas_in(&self, state: ReplicaState) -> impl Iterator<Item = ReplicaId> {
         let entries = (0..).map(ReplicaId).zip(&self.replicas);
-        entries.filter(move |(_, entry)| entry.as_ref().is_ok_and(|status| status.state == state)).map(|(id, _)| id)
+        entries
+            .filter(move |(_, entry)| entry.as_ref().is_ok_and(|status| status.state == state))
+            .map(|(id, _)| id)
     }
 
     pub fn count_active(&self) -> usize {
@@ -48,6 +65,9 @@ impl ClusterStatus {
     /// Returns a clause such as "4 of 7 replicas are active, and a quorum is 5".
     pub fn describe_quorum(&self) -> String {
         let (active_count, replica_count) = (self.count_active(), self.replicas.len());
-        format!("{active_count} of {replica_count} replicas are active, and a quorum is {}", self.quorum_size)
+        format!(
+            "{active_count} of {replica_count} replicas are active, and a quorum is {}",
+            self.quorum_size
+        )
     }
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::Context;
 use kestrel_book::OperationResult;
 use kestrel_client::{
-    Acknowledgement, Client, Endpoints, Error, Operation, Options, RequestOptions, Response, Session,
+    Acknowledgement, Client, Endpoints, Error, Operation, Options, RequestOptions, Response,
+    Session,
 };
 use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::crypto::SecretKey;
@@ -58,8 +59,17 @@ impl ClientArguments {
         let (directory, config) = self.common.directory.load()?;
         let client = ClientId(self.client);
         let key = directory.load_client_key(&config, client)?;
-        let session = SessionId(self.session.unwrap_or(DEFAULT_SESSION_BASE.wrapping_add(client.0)));
-        Connection::open(config, (client, session), key, &directory.get_client_key_path(client), self.common.timeout)
+        let session = SessionId(
+            self.session
+                .unwrap_or(DEFAULT_SESSION_BASE.wrapping_add(client.0)),
+        );
+        Connection::open(
+            config,
+            (client, session),
+            key,
+            &directory.get_client_key_path(client),
+            self.common.timeout,
+        )
     }
 }
 
@@ -73,7 +83,13 @@ impl FirmArguments {
         let firm = ReplicaId(self.firm);
         let key = directory.load_firm_key(&config, firm)?;
         let identity = (ClientId::from_firm(firm), SessionId(0));
-        Connection::open(config, identity, key, &directory.get_firm_key_path(firm), self.common.timeout)
+        Connection::open(
+            config,
+            identity,
+            key,
+            &directory.get_firm_key_path(firm),
+            self.common.timeout,
+        )
     }
 }
 
@@ -98,20 +114,46 @@ impl Connection {
     ) -> anyhow::Result<Self> {
         let key_lock = File::open(key_path).and_then(|file| file.lock().map(|()| file));
         let key_lock = key_lock.with_context(|| format!("cannot lock {}", key_path.display()))?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let options = Options { request_timeout: timeout, ..Default::default() };
-        let client = Client::connect(Endpoints::from_config(&config), client_id, Arc::new(key), options)?;
-        let session = runtime.block_on(client.open_session(session_id, Acknowledgement::OnDelivery));
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build()?;
+        let options = Options {
+            request_timeout: timeout,
+            ..Default::default()
+        };
+        let client = Client::connect(
+            Endpoints::from_config(&config),
+            client_id,
+            Arc::new(key),
+            options,
+        )?;
+        let session =
+            runtime.block_on(client.open_session(session_id, Acknowledgement::OnDelivery));
         let session = session.with_context(|| {
             let status = ClusterStatus::query_replicas(&config, STATUS_TIMEOUT);
-            let hint = if status.has_quorum() { String::new() } else { format!(" ({})", status.describe_quorum()) };
+            let hint = if status.has_quorum() {
+                String::new()
+            } else {
+                format!(" ({})", status.describe_quorum())
+            };
             format!("cannot resume session {session_id} of client {client_id}{hint}")
         })?;
-        Ok(Self { config, session, client, runtime, timeout, _key_lock: key_lock })
+        Ok(Self {
+            config,
+            session,
+            client,
+            runtime,
+            timeout,
+            _key_lock: key_lock,
+        })
     }
 
     /// Executes one operation. After [`Error::OutcomeUnknown`] it may still execute, until the session is resumed.
-    pub fn execute(&self, operation: &impl Operation, options: RequestOptions) -> anyhow::Result<Response> {
+    pub fn execute(
+        &self,
+        operation: &impl Operation,
+        options: RequestOptions,
+    ) -> anyhow::Result<Response> {
         let mut pending = self.session.submit_with(operation, options)?;
         self.runtime.block_on(pending.wait(self.timeout)).map_err(|error| match error {
             Error::OutcomeUnknown { .. } => anyhow::Error::new(error)
@@ -121,8 +163,13 @@ impl Connection {
     }
 
     /// Executes one operation of the book, and decodes its result.
-    pub fn query_book(&self, operation: &kestrel_book::Operation) -> anyhow::Result<OperationResult> {
-        Ok(self.execute(operation, RequestOptions::default())?.decode()?)
+    pub fn query_book(
+        &self,
+        operation: &kestrel_book::Operation,
+    ) -> anyhow::Result<OperationResult> {
+        Ok(self
+            .execute(operation, RequestOptions::default())?
+            .decode()?)
     }
 }
 

@@ -7,22 +7,39 @@ use crate::output::format_count;
 pub fn describe_operation(operation: &Operation) -> String {
     match operation {
         Operation::New(order) => {
-            let price = order.price.map_or("market".to_owned(), |price| price.to_string());
-            let post_only = if order.is_post_only { ", post-only" } else { "" };
+            let price = order
+                .price
+                .map_or("market".to_owned(), |price| price.to_string());
+            let post_only = if order.is_post_only {
+                ", post-only"
+            } else {
+                ""
+            };
             let prevention = match order.self_trade_prevention {
                 SelfTradePrevention::Off => String::new(),
                 mode => format!(", {mode}"),
             };
-            let (id, side, quantity, symbol) = (order.client_order_id, order.side, order.quantity, order.symbol);
+            let (id, side, quantity, symbol) = (
+                order.client_order_id,
+                order.side,
+                order.quantity,
+                order.symbol,
+            );
             format!(
                 "order {id} ({side} {quantity} {symbol} at {price}, {}{post_only}{prevention})",
                 order.time_in_force
             )
         }
-        Operation::Cancel { original_client_order_id, .. } => format!("cancel of order {original_client_order_id}"),
+        Operation::Cancel {
+            original_client_order_id,
+            ..
+        } => format!("cancel of order {original_client_order_id}"),
         Operation::Replace(replacement) => format!(
             "order {} (replaces order {} with {} at {})",
-            replacement.client_order_id, replacement.original_client_order_id, replacement.quantity, replacement.price
+            replacement.client_order_id,
+            replacement.original_client_order_id,
+            replacement.quantity,
+            replacement.price
         ),
         _ => format!("{operation:?}"),
     }
@@ -36,9 +53,14 @@ pub fn describe_result(result: &OperationResult) -> String {
         ),
         OperationResult::Rejected(reason) => format!("rejected: {reason}"),
         OperationResult::MassCanceled { canceled_count, .. } => {
-            format!("canceled {}", format_count((*canceled_count).into(), "order"))
+            format!(
+                "canceled {}",
+                format_count((*canceled_count).into(), "order")
+            )
         }
         OperationResult::Applied => "applied".to_owned(),
-        OperationResult::Order(_) | OperationResult::Orders { .. } | OperationResult::Depth(_) => "read".to_owned(),
+        OperationResult::Order(_) | OperationResult::Orders { .. } | OperationResult::Depth(_) => {
+            "read".to_owned()
+        }
     }
 }

@@ -32,7 +32,9 @@ fn main() -> ExitCode {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         print_notice!("warning: cannot raise the limit on open files: {error}");
     }
-    let Err(error) = commands::run_command(Arguments::parse().command) else { return ExitCode::SUCCESS };
+    let Err(error) = commands::run_command(Arguments::parse().command) else {
+        return ExitCode::SUCCESS;
+    };
     if error.is::<output::OutputClosed>() {
         return ExitCode::SUCCESS;
     }

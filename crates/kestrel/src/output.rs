@@ -65,13 +65,23 @@ pub enum Alignment {
 pub fn format_table(columns: &[(&str, Alignment)], rows: &[Vec<String>]) -> String {
     let titles: Vec<String> = columns.iter().map(|(title, _)| title.to_string()).collect();
     let iter_rows = || std::iter::once(&titles).chain(rows);
-    let compute_width = |index| iter_rows().filter_map(|row| row.get(index)).map(String::len).max().unwrap_or(0);
+    let compute_width = |index| {
+        iter_rows()
+            .filter_map(|row| row.get(index))
+            .map(String::len)
+            .max()
+            .unwrap_or(0)
+    };
     let widths: Vec<usize> = (0..columns.len()).map(compute_width).collect();
     let format_row = |row: &Vec<String>| {
-        let cells = row.iter().zip(columns).zip(&widths).map(|((cell, (_, alignment)), &width)| match alignment {
-            Alignment::Left => format!("{cell:<width$}"),
-            Alignment::Right => format!("{cell:>width$}"),
-        });
+        let cells = row
+            .iter()
+            .zip(columns)
+            .zip(&widths)
+            .map(|((cell, (_, alignment)), &width)| match alignment {
+                Alignment::Left => format!("{cell:<width$}"),
+                Alignment::Right => format!("{cell:>width$}"),
+            });
         cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
     };
     iter_rows().map(format_row).collect::<Vec<_>>().join("\n")
@@ -88,16 +98,29 @@ pub struct Progress {
 impl Progress {
     pub fn new(label: &'static str, total: u64) -> Self {
         let style = ProgressStyle::with_template("{prefix} {wide_bar} {percent}%{msg}, {eta} left");
-        let bar = ProgressBar::new(total).with_style(style.expect("the template is valid")).with_prefix(label);
-        let next_line_time = (!io::stderr().is_terminal()).then(|| Instant::now() + PROGRESS_LINE_INTERVAL);
-        Self { bar, label, next_line_time }
+        let bar = ProgressBar::new(total)
+            .with_style(style.expect("the template is valid"))
+            .with_prefix(label);
+        let next_line_time =
+            (!io::stderr().is_terminal()).then(|| Instant::now() + PROGRESS_LINE_INTERVAL);
+        Self {
+            bar,
+            label,
+            next_line_time,
+        }
     }
 
     /// Reports that `completed` of the total is done, which covers `request_count` requests.
     pub fn update(&mut self, completed: u64, request_count: u64) {
-        let message =
-            if request_count > 0 { format!(", {}", format_count(request_count, "request")) } else { String::new() };
-        if self.next_line_time.is_some_and(|time| Instant::now() >= time) {
+        let message = if request_count > 0 {
+            format!(", {}", format_count(request_count, "request"))
+        } else {
+            String::new()
+        };
+        if self
+            .next_line_time
+            .is_some_and(|time| Instant::now() >= time)
+        {
             let percent = 100 * completed / self.bar.length().unwrap_or(0).max(completed).max(1);
             print_notice!("{}: {percent}%{message}", self.label);
             self.next_line_time = Some(Instant::now() + PROGRESS_LINE_INTERVAL);

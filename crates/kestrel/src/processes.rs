@@ -30,8 +30,12 @@ impl StopSignal {
         let flag = Arc::new(AtomicBool::new(false));
         // SAFETY: `signal` takes no pointer. The old disposition shows whether `nohup` started this process.
         let is_hangup_ignored = unsafe { libc::signal(SIGHUP, libc::SIG_IGN) } == libc::SIG_IGN;
-        for signal in [SIGINT, SIGTERM].into_iter().chain((!is_hangup_ignored).then_some(SIGHUP)) {
-            signal_hook::flag::register(signal, flag.clone()).context("cannot install a signal handler")?;
+        for signal in [SIGINT, SIGTERM]
+            .into_iter()
+            .chain((!is_hangup_ignored).then_some(SIGHUP))
+        {
+            signal_hook::flag::register(signal, flag.clone())
+                .context("cannot install a signal handler")?;
         }
         Ok(Self(flag))
     }
@@ -55,10 +59,18 @@ pub struct ReplicaProcesses {
 
 impl ReplicaProcesses {
     /// Starts `replicas`. Call it on the main thread: Linux kills the children when the calling thread ends.
-    pub fn start(directory: &ClusterDirectory, replicas: impl Iterator<Item = ReplicaId>) -> anyhow::Result<Self> {
-        let mut processes = Self { directory: directory.clone(), children: Vec::new() };
+    pub fn start(
+        directory: &ClusterDirectory,
+        replicas: impl Iterator<Item = ReplicaId>,
+    ) -> anyhow::Result<Self> {
+        let mut processes = Self {
+            directory: directory.clone(),
+            children: Vec::new(),
+        };
         for replica in replicas {
-            let child = processes.spawn_replica(replica).with_context(|| format!("cannot start replica {replica}"))?;
+            let child = processes
+                .spawn_replica(replica)
+                .with_context(|| format!("cannot start replica {replica}"))?;
             processes.children.push((replica, child));
         }
         Ok(processes)
@@ -69,8 +81,14 @@ impl ReplicaProcesses {
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(["replica", "--dir"]).arg(self.directory.get_root()).args(["--id", &replica.to_string()]);
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command
+            .args(["replica", "--dir"])
+            .arg(self.directory.get_root())
+            .args(["--id", &replica.to_string()]);
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log);
         let parent_id = std::process::id();
         let bind_to_parent = move || {
             // SAFETY: this `prctl` operation takes no pointer.
@@ -78,7 +96,11 @@ impl ReplicaProcesses {
                 return Err(io::Error::last_os_error());
             }
             // The parent may have died before the call.
-            if std::os::unix::process::parent_id() == parent_id { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+            if std::os::unix::process::parent_id() == parent_id {
+                Ok(())
+            } else {
+                Err(io::ErrorKind::NotFound.into())
+            }
         };
         // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
         unsafe { command.pre_exec(bind_to_parent) };
@@ -86,13 +108,18 @@ impl ReplicaProcesses {
     }
 
     pub fn get_log_path(&self, replica: ReplicaId) -> PathBuf {
-        self.directory.get_replica_directory(replica).join("replica.log")
+        self.directory
+            .get_replica_directory(replica)
+            .join("replica.log")
     }
 
     /// Returns whether `replica` is a child that owns its data directory, as its pid file shows.
     pub fn has_started(&self, replica: ReplicaId) -> bool {
-        let recorded_id = fs::read_to_string(self.directory.get_pid_path(replica)).unwrap_or_default();
-        self.children.iter().any(|(id, child)| *id == replica && recorded_id.trim() == child.id().to_string())
+        let recorded_id =
+            fs::read_to_string(self.directory.get_pid_path(replica)).unwrap_or_default();
+        self.children
+            .iter()
+            .any(|(id, child)| *id == replica && recorded_id.trim() == child.id().to_string())
     }
 
     /// Reaps the children that have ended.
@@ -100,7 +127,10 @@ impl ReplicaProcesses {
         let mut exits = Vec::new();
         self.children.retain_mut(|(replica, child)| {
             let status = child.try_wait().ok().flatten();
-            exits.extend(status.map(|status| Exit { replica: *replica, status }));
+            exits.extend(status.map(|status| Exit {
+                replica: *replica,
+                status,
+            }));
             status.is_none()
         });
         exits
@@ -113,12 +143,20 @@ impl ReplicaProcesses {
             return summary;
         }
         let tail = self.read_log_tail(exit.replica).unwrap_or_default();
-        format!("{summary}: {}", String::from_utf8_lossy(&tail).lines().last().unwrap_or("its log is empty"))
+        format!(
+            "{summary}: {}",
+            String::from_utf8_lossy(&tail)
+                .lines()
+                .last()
+                .unwrap_or("its log is empty")
+        )
     }
 
     fn read_log_tail(&self, replica: ReplicaId) -> io::Result<Vec<u8>> {
         let mut log = File::open(self.get_log_path(replica))?;
-        log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+        log.seek(SeekFrom::Start(
+            log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES),
+        ))?;
         let mut tail = Vec::new();
         log.take(LOG_TAIL_BYTES).read_to_end(&mut tail)?;
         Ok(tail)
@@ -126,7 +164,9 @@ impl ReplicaProcesses {
 
     /// Sends SIGKILL to `replica`, and forgets it.
     pub fn kill_replica(&mut self, replica: ReplicaId) {
-        self.children.extract_if(.., |(id, _)| *id == replica).for_each(|(_, child)| kill_child(child));
+        self.children
+            .extract_if(.., |(id, _)| *id == replica)
+            .for_each(|(_, child)| kill_child(child));
     }
 }
 
@@ -150,6 +190,8 @@ impl Drop for ReplicaProcesses {
             thread::sleep(POLL_INTERVAL);
             self.collect_exits();
         }
-        self.children.drain(..).for_each(|(_, child)| kill_child(child));
+        self.children
+            .drain(..)
+            .for_each(|(_, child)| kill_child(child));
     }
 }

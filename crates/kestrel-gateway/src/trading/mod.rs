@@ -14,7 +14,8 @@ use std::time::{Duration, Instant};
 
 use kestrel_book::{Operation, OperationResult};
 use kestrel_client::{
-    Acknowledgement, Command, Cursor, Driver, Endpoints, Event, RequestNumber, SessionId, Start, Topic,
+    Acknowledgement, Command, Cursor, Driver, Endpoints, Event, RequestNumber, SessionId, Start,
+    Topic,
 };
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
@@ -62,15 +63,27 @@ pub struct Trading {
 
 impl Trading {
     /// Starts to open the cluster session of each of the server's FIX sessions.
-    pub fn connect(server: &mut Server, endpoints: Endpoints, key: Arc<dyn Signer>) -> Result<Self, GatewayError> {
+    pub fn connect(
+        server: &mut Server,
+        endpoints: Endpoints,
+        key: Arc<dyn Signer>,
+    ) -> Result<Self, GatewayError> {
         let Server { config, store, .. } = server;
         let start = store.get_state().cursor.map_or(Start::Latest, Start::At);
-        let subscriber = Subscriber::new(&endpoints.cluster, SubscriptionId(rand::random()), Topic::Private, start);
-        let mut driver = Driver::new(endpoints).map_err(GatewayError::from_action("start the cluster client"))?;
+        let subscriber = Subscriber::new(
+            &endpoints.cluster,
+            SubscriptionId(rand::random()),
+            Topic::Private,
+            start,
+        );
+        let mut driver = Driver::new(endpoints)
+            .map_err(GatewayError::from_action("start the cluster client"))?;
         driver.add_client(config.client, key, Default::default());
         let mut channels = BTreeMap::new();
         for session in &config.sessions {
-            driver.get_client(0).open_session(session.id, Acknowledgement::Explicit);
+            driver
+                .get_client(0)
+                .open_session(session.id, Acknowledgement::Explicit);
             let channel = Channel {
                 index: store.find_or_add_session(session.id),
                 config: session.clone(),
@@ -83,29 +96,52 @@ impl Trading {
             channels.insert(session.id, channel);
         }
         let (events, now) = (VecDeque::new(), Instant::now());
-        Ok(Self { driver, subscriber, channels, events, start_time: now, cursor_time: now, is_busy: false })
+        Ok(Self {
+            driver,
+            subscriber,
+            channels,
+            events,
+            start_time: now,
+            cursor_time: now,
+            is_busy: false,
+        })
     }
 
     /// Acknowledges the reported results, and submits the pending requests.
     fn submit_requests(&mut self, store: &Store) {
         // The stream must start before the first order, and the start must be durable.
         let is_ready = |channel: &Channel| channel.is_open && store.get_state().cursor.is_some();
-        for (&id, channel) in self.channels.iter_mut().filter(|(_, channel)| is_ready(channel)) {
+        for (&id, channel) in self
+            .channels
+            .iter_mut()
+            .filter(|(_, channel)| is_ready(channel))
+        {
             let session = store.get_session(channel.index);
             let last_completed = session.counters.last_completed;
-            if std::mem::replace(&mut channel.acknowledged_through, last_completed) != last_completed {
-                self.driver.get_client(0).acknowledge(id, RequestNumber(last_completed));
+            if std::mem::replace(&mut channel.acknowledged_through, last_completed)
+                != last_completed
+            {
+                self.driver
+                    .get_client(0)
+                    .acknowledge(id, RequestNumber(last_completed));
             }
-            let get_operation = |index: usize| session.orders[session.pending_ids.get(index)?].get_operation();
+            let get_operation =
+                |index: usize| session.orders[session.pending_ids.get(index)?].get_operation();
             // A mass cancel may need several requests, and later orders must not overtake them.
             while channel.submitted_count < SUBMITTED_REQUESTS_MAX
                 && let Some(operation) = get_operation(channel.submitted_count)
                 && !matches!(
-                    channel.submitted_count.checked_sub(1).and_then(get_operation),
+                    channel
+                        .submitted_count
+                        .checked_sub(1)
+                        .and_then(get_operation),
                     Some(Operation::MassCancel { .. })
                 )
-                && let command =
-                    (Command { operation: &codec::encode(&operation), token: 0, options: Default::default() })
+                && let command = (Command {
+                    operation: &codec::encode(&operation),
+                    token: 0,
+                    options: Default::default(),
+                })
                 && self.driver.get_client(0).submit(id, command).is_ok()
             {
                 channel.submitted_count += 1;
@@ -120,17 +156,25 @@ impl Trading {
             _ if result.is_ok() => result = handle_session_event(channels, store, event),
             _ => {}
         };
-        self.driver.poll(timeout, handle_event).map_err(GatewayError::from_action("wait for the cluster"))?;
+        self.driver
+            .poll(timeout, handle_event)
+            .map_err(GatewayError::from_action("wait for the cluster"))?;
         result?;
         let now = self.start_time.elapsed();
         while self.events.len() < WAITING_EVENTS_MAX
             && let Some(update) = self.subscriber.poll_update(now)?
         {
-            let decode =
-                |event: &kestrel_client::StreamEvent| (event.cursor, event.decode().expect("f + 1 replicas sent it"));
+            let decode = |event: &kestrel_client::StreamEvent| {
+                (
+                    event.cursor,
+                    event.decode().expect("f + 1 replicas sent it"),
+                )
+            };
             self.events.extend(update.events.iter().map(decode));
         }
-        self.subscriber.send_requests(now, |replica, request| self.driver.send_stream_request(0, replica, request));
+        self.subscriber.send_requests(now, |replica, request| {
+            self.driver.send_stream_request(0, replica, request)
+        });
         Ok(())
     }
 
@@ -140,8 +184,17 @@ impl Trading {
             let unsent_count = store.get_session(channel.index).unsent.len();
             let is_overflowed = unsent_count >= channel.config.unsent_reports_max.get();
             if !std::mem::replace(&mut channel.is_overflowed, is_overflowed) && is_overflowed {
-                tracing::warn!(session = channel.config.comp_id, unsent_count, "canceling all orders of the session");
-                Desk { store, index: channel.index, now: read_wall_clock() }.cancel_all_orders();
+                tracing::warn!(
+                    session = channel.config.comp_id,
+                    unsent_count,
+                    "canceling all orders of the session"
+                );
+                Desk {
+                    store,
+                    index: channel.index,
+                    now: read_wall_clock(),
+                }
+                .cancel_all_orders();
             }
         }
     }
@@ -151,25 +204,50 @@ impl Trading {
         let (now, event_count) = (read_wall_clock(), self.events.len());
         loop {
             for channel in self.channels.values_mut().filter(|channel| channel.is_open) {
-                let mut desk = Desk { store, index: channel.index, now };
-                while channel.results.pop_front_if(|result| desk.report_result(result)).is_some() {
+                let mut desk = Desk {
+                    store,
+                    index: channel.index,
+                    now,
+                };
+                while channel
+                    .results
+                    .pop_front_if(|result| desk.report_result(result))
+                    .is_some()
+                {
                     channel.submitted_count -= 1;
                 }
             }
             let waiting_count = self.events.len();
             let mut report_event = |event: &kestrel_book::Event| {
-                let channel = outcomes::get_event_order(event).and_then(|(session, _)| self.channels.get(&session));
-                channel.is_none_or(|channel| Desk { store, index: channel.index, now }.report_event(event))
+                let channel = outcomes::get_event_order(event)
+                    .and_then(|(session, _)| self.channels.get(&session));
+                channel.is_none_or(|channel| {
+                    Desk {
+                        store,
+                        index: channel.index,
+                        now,
+                    }
+                    .report_event(event)
+                })
             };
-            while self.events.pop_front_if(|(_, event)| report_event(event)).is_some() {}
+            while self
+                .events
+                .pop_front_if(|(_, event)| report_event(event))
+                .is_some()
+            {}
             if self.events.len() == waiting_count {
                 break;
             }
         }
         self.is_busy = event_count >= WAITING_EVENTS_MAX && self.events.len() < event_count;
         let stored_cursor = store.get_state().cursor;
-        let is_due = self.events.len() < event_count || self.cursor_time.elapsed() >= CURSOR_INTERVAL;
-        if let Some(cursor) = self.events.front().map(|event| event.0).or(self.subscriber.get_cursor())
+        let is_due =
+            self.events.len() < event_count || self.cursor_time.elapsed() >= CURSOR_INTERVAL;
+        if let Some(cursor) = self
+            .events
+            .front()
+            .map(|event| event.0)
+            .or(self.subscriber.get_cursor())
             && stored_cursor.is_none_or(|stored| is_due && stored != cursor)
         {
             store.add_record(Record::SetCursor(cursor));
@@ -184,13 +262,29 @@ fn handle_session_event(
     event: Event<'_>,
 ) -> Result<(), GatewayError> {
     let (session, number, outcome) = match event {
-        Event::Recovered { session, number, outcome } => (session, number, Some(outcome)),
-        Event::Completed(completion) => (completion.session, completion.number, Some(completion.outcome)),
-        Event::Opened { session, next_number, .. } => (session, next_number, None),
-        Event::SessionFailed { session, error } => return Err(GatewayError::Session { session, error }),
+        Event::Recovered {
+            session,
+            number,
+            outcome,
+        } => (session, number, Some(outcome)),
+        Event::Completed(completion) => (
+            completion.session,
+            completion.number,
+            Some(completion.outcome),
+        ),
+        Event::Opened {
+            session,
+            next_number,
+            ..
+        } => (session, next_number, None),
+        Event::SessionFailed { session, error } => {
+            return Err(GatewayError::Session { session, error });
+        }
         Event::Abandoned { .. } | Event::Stream { .. } => return Ok(()),
     };
-    let channel = channels.get_mut(&session).expect("the gateway opened the session");
+    let channel = channels
+        .get_mut(&session)
+        .expect("the gateway opened the session");
     let stored = store.get_session(channel.index);
     // A session that has never been open here is adopted as it is: none of its requests came from this state.
     let is_new = !stored.counters.has_opened;
@@ -198,7 +292,8 @@ fn handle_session_event(
     match outcome {
         None if is_new || number.0 == expected_number => {
             let counters = store.change_counters(channel.index);
-            (counters.has_opened, counters.last_completed) = (true, number.0 - 1 - channel.results.len() as u64);
+            (counters.has_opened, counters.last_completed) =
+                (true, number.0 - 1 - channel.results.len() as u64);
             (channel.is_open, channel.submitted_count) = (true, channel.results.len());
             tracing::info!(%session, recovered_count = channel.results.len(), "opened a cluster session");
         }
@@ -206,7 +301,9 @@ fn handle_session_event(
         Some(Outcome::Executed { result, .. })
             if number.0 == expected_number && channel.results.len() < stored.pending_ids.len() =>
         {
-            channel.results.push_back(codec::decode(result).expect("a completed result is the book's"));
+            channel
+                .results
+                .push_back(codec::decode(result).expect("a completed result is the book's"));
         }
         _ => return Err(GatewayError::ForeignRequests(session)),
     }
@@ -214,15 +311,31 @@ fn handle_session_event(
 }
 
 impl Application for Trading {
-    fn handle_message(&mut self, store: &mut Store, index: SessionIndex, message: &Message<'_>, now: Timestamp) {
+    fn handle_message(
+        &mut self,
+        store: &mut Store,
+        index: SessionIndex,
+        message: &Message<'_>,
+        now: Timestamp,
+    ) {
         let config = &self.channels[&store.get_session(index).id].config;
         Desk { store, index, now }.handle_request(message, config);
     }
 
     fn poll(&mut self, store: &mut Store, timeout: Duration) -> Result<(), GatewayError> {
         self.submit_requests(store);
-        let stream_timeout = self.subscriber.get_next_deadline().saturating_sub(self.start_time.elapsed());
-        self.receive_input(store, if self.is_busy { Duration::ZERO } else { timeout.min(stream_timeout) })?;
+        let stream_timeout = self
+            .subscriber
+            .get_next_deadline()
+            .saturating_sub(self.start_time.elapsed());
+        self.receive_input(
+            store,
+            if self.is_busy {
+                Duration::ZERO
+            } else {
+                timeout.min(stream_timeout)
+            },
+        )?;
         self.report_outcomes(store);
         self.limit_unsent_reports(store);
         Ok(())

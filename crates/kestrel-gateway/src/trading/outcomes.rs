@@ -5,8 +5,8 @@
 //! the total order, so they cannot wait for each other.
 
 use kestrel_book::{
-    ClientOrderId, Event, EventKind, Liquidity, Operation, OperationResult, OrderResult, Quantity, RejectReason,
-    Replacement,
+    ClientOrderId, Event, EventKind, Liquidity, Operation, OperationResult, OrderResult, Quantity,
+    RejectReason, Replacement,
 };
 use kestrel_client::SessionId;
 
@@ -31,7 +31,9 @@ impl From<RejectReason> for Refusal {
 pub fn get_event_order(event: &Event) -> Option<(SessionId, ClientOrderId)> {
     match event.kind {
         EventKind::Execution(execution) => Some((execution.session, execution.client_order_id)),
-        EventKind::Cancellation(cancellation) => Some((cancellation.session, cancellation.client_order_id)),
+        EventKind::Cancellation(cancellation) => {
+            Some((cancellation.session, cancellation.client_order_id))
+        }
         _ => None,
     }
 }
@@ -44,8 +46,14 @@ impl Desk<'_> {
         let mut order = Order::clone(&session.orders[&id]);
         let operation = order.get_operation().expect("the entry is pending");
         let target_id = match operation {
-            Operation::Cancel { original_client_order_id: id, .. }
-            | Operation::Replace(Replacement { original_client_order_id: id, .. }) => Some(id.0),
+            Operation::Cancel {
+                original_client_order_id: id,
+                ..
+            }
+            | Operation::Replace(Replacement {
+                original_client_order_id: id,
+                ..
+            }) => Some(id.0),
             _ => None,
         };
         let is_replace = matches!(operation, Operation::Replace(_));
@@ -56,11 +64,20 @@ impl Desk<'_> {
             }
             (_, OperationResult::Accepted(quantities), Some(target_id)) => {
                 let target = Order::clone(&session.orders[&target_id]);
-                if target.cumulative_quantity.0 < quantities.cumulative_quantity.0 - quantities.filled_quantity.0 {
+                if target.cumulative_quantity.0
+                    < quantities.cumulative_quantity.0 - quantities.filled_quantity.0
+                {
                     return false;
                 }
-                (order.cumulative_quantity, order.notional) = (target.cumulative_quantity, target.notional);
-                self.put_order(target_id, Order { status: Status::Superseded(id), ..target });
+                (order.cumulative_quantity, order.notional) =
+                    (target.cumulative_quantity, target.notional);
+                self.put_order(
+                    target_id,
+                    Order {
+                        status: Status::Superseded(id),
+                        ..target
+                    },
+                );
                 if is_replace {
                     self.report_acceptance(&mut order, ExecutionType::Replaced, quantities);
                 } else {
@@ -83,9 +100,18 @@ impl Desk<'_> {
         true
     }
 
-    fn report_acceptance(&mut self, order: &mut Order, kind: ExecutionType, quantities: &OrderResult) {
+    fn report_acceptance(
+        &mut self,
+        order: &mut Order,
+        kind: ExecutionType,
+        quantities: &OrderResult,
+    ) {
         let has_remainder = quantities.canceled_quantity.0 > 0;
-        order.status = if has_remainder { Status::Discarding(quantities.cumulative_quantity) } else { Status::Working };
+        order.status = if has_remainder {
+            Status::Discarding(quantities.cumulative_quantity)
+        } else {
+            Status::Working
+        };
         self.queue_report(order, kind, |fields| fields);
         order.original_name.clear();
         self.report_remainder(order);
@@ -100,25 +126,45 @@ impl Desk<'_> {
 
     /// Leaves `request` pending until the book has examined all orders of the session.
     fn continue_mass_cancel(&mut self, request: &mut Order, result: &OperationResult) {
-        let Some(Operation::MassCancel { symbol, side, .. }) = request.get_operation() else { return };
+        let Some(Operation::MassCancel { symbol, side, .. }) = request.get_operation() else {
+            return;
+        };
         // A refusal means that the order at `start` has left the book, and the scan starts again.
         let mut start = None;
-        if let OperationResult::MassCanceled { canceled_count, next } = *result {
-            request.cumulative_quantity = Quantity(request.cumulative_quantity.0 + u64::from(canceled_count));
+        if let OperationResult::MassCanceled {
+            canceled_count,
+            next,
+        } = *result
+        {
+            request.cumulative_quantity =
+                Quantity(request.cumulative_quantity.0 + u64::from(canceled_count));
             if next.is_none() {
                 request.status = Status::Canceled;
-                return self.queue_mass_cancel_report(request, if symbol.is_some() { b'1' } else { b'7' }, None);
+                return self.queue_mass_cancel_report(
+                    request,
+                    if symbol.is_some() { b'1' } else { b'7' },
+                    None,
+                );
             }
             start = next;
         }
-        request.status = Status::Pending(Operation::MassCancel { symbol, side, start });
+        request.status = Status::Pending(Operation::MassCancel {
+            symbol,
+            side,
+            start,
+        });
     }
 
     /// Reports a fill or an unrequested cancellation. It returns false, and changes nothing, if it must wait.
     pub fn report_event(&mut self, event: &Event) -> bool {
-        let Some((_, ClientOrderId(id))) = get_event_order(event) else { return true };
+        let Some((_, ClientOrderId(id))) = get_event_order(event) else {
+            return true;
+        };
         let Some(mut order) = self.get_order(id).cloned() else {
-            tracing::warn!(?event, "cannot report an event of an order that state_directory does not know");
+            tracing::warn!(
+                ?event,
+                "cannot report an event of an order that state_directory does not know"
+            );
             return true;
         };
         match event.kind {
@@ -131,9 +177,15 @@ impl Desk<'_> {
                     order.status = Status::Filled;
                 }
                 self.queue_report(&order, ExecutionType::Trade, |fields| {
-                    let liquidity_code = if execution.liquidity == Liquidity::Maker { 1 } else { 2 };
+                    let liquidity_code = if execution.liquidity == Liquidity::Maker {
+                        1
+                    } else {
+                        2
+                    };
                     let fields = fields.add_value(tag::LAST_QTY, execution.quantity);
-                    fields.add_value(tag::LAST_PX, execution.price).add_value(tag::LAST_LIQUIDITY_IND, liquidity_code)
+                    fields
+                        .add_value(tag::LAST_PX, execution.price)
+                        .add_value(tag::LAST_LIQUIDITY_IND, liquidity_code)
                 });
             }
             _ => order.status = Status::Discarding(order.cumulative_quantity),

@@ -9,14 +9,31 @@ const DIRECTORY_VARIABLE: &str = "KESTREL_FIX44_DIRECTORY";
 /// sibling of the checkout. Without either, it reports that the check is skipped.
 pub fn find_quickfix_file(name: &str) -> Option<PathBuf> {
     let find_in_sibling = || {
-        let siblings = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(3)?.read_dir().ok()?;
-        siblings.filter_map(|entry| Some(entry.ok()?.path().join("fix44"))).find(|path| path.is_dir())
+        let siblings = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .ancestors()
+            .nth(3)?
+            .read_dir()
+            .ok()?;
+        siblings
+            .filter_map(|entry| Some(entry.ok()?.path().join("fix44")))
+            .find(|path| path.is_dir())
     };
-    let directory = std::env::var_os(DIRECTORY_VARIABLE).map(PathBuf::from).or_else(find_in_sibling);
+    let directory = std::env::var_os(DIRECTORY_VARIABLE)
+        .map(PathBuf::from)
+        .or_else(find_in_sibling);
     // The test harness does not capture a direct write.
     match &directory {
-        Some(directory) => assert!(directory.join(name).exists(), "{} has no {name}", directory.display()),
-        None => _ = writeln!(std::io::stderr(), "SKIPPED a check with QuickFIX's {name}: set {DIRECTORY_VARIABLE}"),
+        Some(directory) => assert!(
+            directory.join(name).exists(),
+            "{} has no {name}",
+            directory.display()
+        ),
+        None => {
+            _ = writeln!(
+                std::io::stderr(),
+                "SKIPPED a check with QuickFIX's {name}: set {DIRECTORY_VARIABLE}"
+            )
+        }
     }
     directory.map(|directory| directory.join(name))
 }

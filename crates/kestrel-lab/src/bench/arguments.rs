@@ -89,23 +89,41 @@ pub struct BenchArguments {
 impl BenchArguments {
     /// Returns the defaults for the cluster in `directory`.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), ..Self::parse_from(["bench", "--dir", "."]) }
+        Self {
+            directory: directory.into(),
+            ..Self::parse_from(["bench", "--dir", "."])
+        }
     }
 
     pub fn get_rate(&self) -> f64 {
-        self.rate.unwrap_or(if self.workload == Workload::Single { 100.0 } else { 150_000.0 })
+        self.rate.unwrap_or(if self.workload == Workload::Single {
+            100.0
+        } else {
+            150_000.0
+        })
     }
 
     pub fn get_session_count(&self) -> u32 {
-        self.sessions.unwrap_or(if self.workload == Workload::Single { 1 } else { 40_000 })
+        self.sessions
+            .unwrap_or(if self.workload == Workload::Single {
+                1
+            } else {
+                40_000
+            })
     }
 }
 
 /// The limit keeps seconds representable in nanoseconds, and admits Unix times.
 fn parse_non_negative(text: &str) -> Result<f64, String> {
-    text.parse().ok().filter(|value| (0.0..=9e9).contains(value)).ok_or("expected a number from 0 to 9e9".into())
+    text.parse()
+        .ok()
+        .filter(|value| (0.0..=9e9).contains(value))
+        .ok_or("expected a number from 0 to 9e9".into())
 }
 
 pub(crate) fn parse_positive(text: &str) -> Result<f64, String> {
-    parse_non_negative(text).ok().filter(|value| *value > 0.0).ok_or("expected a number above 0, up to 9e9".into())
+    parse_non_negative(text)
+        .ok()
+        .filter(|value| *value > 0.0)
+        .ok_or("expected a number above 0, up to 9e9".into())
 }

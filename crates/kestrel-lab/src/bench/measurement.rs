@@ -1,7 +1,9 @@
 //! The mergeable counts and histograms of the timed requests of one thread or process.
 
 use hdrhistogram::Histogram;
-use hdrhistogram::serialization::{Deserializer as HistogramDecoder, Serializer as _, V2DeflateSerializer};
+use hdrhistogram::serialization::{
+    Deserializer as HistogramDecoder, Serializer as _, V2DeflateSerializer,
+};
 use serde::{Deserialize, Serialize, de, ser};
 
 use super::{BenchArguments, Timeline};
@@ -24,7 +26,9 @@ impl Default for LatencyHistogram {
 
 impl LatencyHistogram {
     pub fn record_nanoseconds(&mut self, value_ns: u64) {
-        self.0.record(value_ns / 1000).expect("the histogram resizes itself");
+        self.0
+            .record(value_ns / 1000)
+            .expect("the histogram resizes itself");
     }
 
     fn merge(&mut self, other: &Self) {
@@ -36,7 +40,9 @@ impl LatencyHistogram {
 impl Serialize for LatencyHistogram {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = Vec::new();
-        V2DeflateSerializer::new().serialize(&self.0, &mut bytes).map_err(ser::Error::custom)?;
+        V2DeflateSerializer::new()
+            .serialize(&self.0, &mut bytes)
+            .map_err(ser::Error::custom)?;
         hex::serialize(bytes, serializer)
     }
 }
@@ -44,7 +50,10 @@ impl Serialize for LatencyHistogram {
 impl<'de> Deserialize<'de> for LatencyHistogram {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes: Vec<u8> = hex::deserialize(deserializer)?;
-        HistogramDecoder::new().deserialize(&mut &bytes[..]).map(Self).map_err(de::Error::custom)
+        HistogramDecoder::new()
+            .deserialize(&mut &bytes[..])
+            .map(Self)
+            .map_err(de::Error::custom)
     }
 }
 
@@ -90,14 +99,20 @@ fn get_entry<T: Clone + Default>(series: &mut Vec<T>, index: u64) -> &mut T {
 
 fn merge_series<T: Copy + Default>(series: &mut Vec<T>, other: &[T], combine: impl Fn(T, T) -> T) {
     series.resize(series.len().max(other.len()), T::default());
-    series.iter_mut().zip(other).for_each(|(entry, other)| *entry = combine(*entry, *other));
+    series
+        .iter_mut()
+        .zip(other)
+        .for_each(|(entry, other)| *entry = combine(*entry, *other));
 }
 
 impl Measurement {
     pub fn new(arguments: &BenchArguments, is_flooding: bool) -> Self {
         Self {
             miss_latency_us: (arguments.timeout * 1e6) as u64,
-            timeline: Timeline { interval_ms: arguments.timeline_ms, ..Timeline::default() },
+            timeline: Timeline {
+                interval_ms: arguments.timeline_ms,
+                ..Timeline::default()
+            },
             is_shard: arguments.shard_count > 1,
             is_flooding,
             ..Self::default()
@@ -125,7 +140,10 @@ impl Measurement {
         self.latencies.record_nanoseconds(latency_ns);
         let interval_ns = self.timeline.interval_ms * 1_000_000;
         *get_entry(&mut self.timeline.completed, completion_ns / interval_ns) += 1;
-        let latency_max_us = get_entry(&mut self.timeline.latency_max_us, (row.sent_ns - start_ns) / interval_ns);
+        let latency_max_us = get_entry(
+            &mut self.timeline.latency_max_us,
+            (row.sent_ns - start_ns) / interval_ns,
+        );
         *latency_max_us = (latency_ns / 1000).max(*latency_max_us);
         if self.is_shard {
             let millisecond = completion_ns / 1_000_000;
@@ -148,15 +166,30 @@ impl Measurement {
         self.latencies.merge(&other.latencies);
         self.lags.merge(&other.lags);
         self.refusals.merge(&other.refusals);
-        merge_series(&mut self.activity, &other.activity, |left, right| left | right);
-        merge_series(&mut self.timeline.completed, &other.timeline.completed, u64::saturating_add);
-        merge_series(&mut self.timeline.latency_max_us, &other.timeline.latency_max_us, u64::max);
+        merge_series(&mut self.activity, &other.activity, |left, right| {
+            left | right
+        });
+        merge_series(
+            &mut self.timeline.completed,
+            &other.timeline.completed,
+            u64::saturating_add,
+        );
+        merge_series(
+            &mut self.timeline.latency_max_us,
+            &other.timeline.latency_max_us,
+            u64::max,
+        );
     }
 
     /// Returns the longest distance between two milliseconds with a completion, which is within 1 ms of the gap.
     pub fn compute_activity_gap_us(&self) -> u64 {
-        let is_active = |millisecond: &usize| self.activity[millisecond / 8] & (1 << (millisecond % 8)) != 0;
+        let is_active =
+            |millisecond: &usize| self.activity[millisecond / 8] & (1 << (millisecond % 8)) != 0;
         let active: Vec<usize> = (0..self.activity.len() * 8).filter(is_active).collect();
-        active.windows(2).map(|pair| (pair[1] - pair[0]) as u64 * 1000).max().unwrap_or(0)
+        active
+            .windows(2)
+            .map(|pair| (pair[1] - pair[0]) as u64 * 1000)
+            .max()
+            .unwrap_or(0)
     }
 }

@@ -26,7 +26,13 @@ pub fn run_merge(arguments: &MergeArguments) -> anyhow::Result<()> {
         let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
         parse_file().with_context(|| format!("cannot read report {}", path.display()))
     };
-    let merged = merge_reports(arguments.inputs.iter().map(read_report).collect::<anyhow::Result<_>>()?)?;
+    let merged = merge_reports(
+        arguments
+            .inputs
+            .iter()
+            .map(read_report)
+            .collect::<anyhow::Result<_>>()?,
+    )?;
     match &arguments.report {
         Some(path) => File::create(path)
             .and_then(|file| merged.write_json(file))
@@ -35,7 +41,10 @@ pub fn run_merge(arguments: &MergeArguments) -> anyhow::Result<()> {
     }
     eprintln!("{merged}");
     let (count, expected) = (merged.shard_indexes.len(), merged.shard_count as usize);
-    ensure!(count == expected, "the report covers only {count} of the {expected} shards");
+    ensure!(
+        count == expected,
+        "the report covers only {count} of the {expected} shards"
+    );
     Ok(())
 }
 
@@ -44,8 +53,15 @@ fn merge_reports(mut reports: Vec<Report>) -> anyhow::Result<Report> {
         report.measurement.timeline = report.timeline.clone();
     }
     let (first, others) = reports.split_first().context("no report is given")?;
-    let (mut measurement, mut shard_indexes) = (first.measurement.clone(), first.shard_indexes.clone());
-    let get_run = |report: &Report| (report.start_unix_ns, report.shard_count, report.timeline.interval_ms);
+    let (mut measurement, mut shard_indexes) =
+        (first.measurement.clone(), first.shard_indexes.clone());
+    let get_run = |report: &Report| {
+        (
+            report.start_unix_ns,
+            report.shard_count,
+            report.timeline.interval_ms,
+        )
+    };
     for report in others {
         ensure!(
             get_run(report) == get_run(first),
@@ -63,7 +79,12 @@ fn merge_reports(mut reports: Vec<Report>) -> anyhow::Result<Report> {
     if !others.is_empty() {
         measurement.longest_gap_us = measurement.compute_activity_gap_us();
     }
-    Ok(Report::from_measurement(measurement, first.start_unix_ns, shard_indexes, first.shard_count))
+    Ok(Report::from_measurement(
+        measurement,
+        first.start_unix_ns,
+        shard_indexes,
+        first.shard_count,
+    ))
 }
 
 #[cfg(test)]
@@ -74,7 +95,11 @@ mod tests {
 
     /// Returns the report of a shard whose requests are all sent at time 0, after a round trip through JSON.
     fn create_report(shard_index: u32, completion_times_ms: &[u64]) -> Report {
-        let arguments = BenchArguments { shard_index, shard_count: 2, ..BenchArguments::new(".") };
+        let arguments = BenchArguments {
+            shard_index,
+            shard_count: 2,
+            ..BenchArguments::new(".")
+        };
         let mut measurement = Measurement::new(&arguments, false);
         for time_ms in completion_times_ms {
             let completion = Completion {
@@ -86,7 +111,12 @@ mod tests {
                 open_quantity: 0,
             };
             measurement.record_send(0, 0);
-            let row = Row { session: 0, client_order_id: 0, sent_ns: 0, status: Status::Completed(completion) };
+            let row = Row {
+                session: 0,
+                client_order_id: 0,
+                sent_ns: 0,
+                status: Status::Completed(completion),
+            };
             measurement.record_row(&row, 0);
         }
         let report = Report::from_threads(&arguments, 0, vec![measurement]);
@@ -95,17 +125,31 @@ mod tests {
 
     #[test]
     fn merged_report_covers_both_shards() {
-        let merged = merge_reports(vec![create_report(0, &[1, 2, 150]), create_report(1, &[100])]).unwrap();
-        assert_eq!((merged.sent, merged.completed, merged.fast_path_share), (4, 4, 0.75));
-        assert_eq!((merged.latency_us.p50, merged.longest_gap_us), (2000, 98_000));
+        let merged = merge_reports(vec![
+            create_report(0, &[1, 2, 150]),
+            create_report(1, &[100]),
+        ])
+        .unwrap();
+        assert_eq!(
+            (merged.sent, merged.completed, merged.fast_path_share),
+            (4, 4, 0.75)
+        );
+        assert_eq!(
+            (merged.latency_us.p50, merged.longest_gap_us),
+            (2000, 98_000)
+        );
         assert_eq!(merged.timeline.completed, [2, 2]);
     }
 
     #[test]
     fn repeated_shard_and_other_run_are_refused() {
-        let error = merge_reports(vec![create_report(0, &[1]), create_report(0, &[1])]).unwrap_err();
+        let error =
+            merge_reports(vec![create_report(0, &[1]), create_report(0, &[1])]).unwrap_err();
         assert_eq!(error.to_string(), "shard 0 is given twice");
-        let other_run = Report { start_unix_ns: 1, ..create_report(1, &[1]) };
+        let other_run = Report {
+            start_unix_ns: 1,
+            ..create_report(1, &[1])
+        };
         assert!(merge_reports(vec![create_report(0, &[1]), other_run]).is_err());
     }
 }

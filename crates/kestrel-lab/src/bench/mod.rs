@@ -45,7 +45,10 @@ pub struct Clock {
 impl Default for Clock {
     fn default() -> Self {
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { origin: Instant::now(), origin_unix_ns: since_epoch.as_nanos() as u64 }
+        Self {
+            origin: Instant::now(),
+            origin_unix_ns: since_epoch.as_nanos() as u64,
+        }
     }
 }
 
@@ -83,7 +86,10 @@ impl Control {
 
 /// Runs the command: [`run_bench`], stopped by SIGINT or SIGTERM.
 pub fn run(arguments: &BenchArguments) -> anyhow::Result<()> {
-    let control = Control { is_stopped: crate::interrupt::register_signals()?, ..Control::default() };
+    let control = Control {
+        is_stopped: crate::interrupt::register_signals()?,
+        ..Control::default()
+    };
     let report = run_bench(arguments, &control)?;
     eprintln!("{report}");
     if arguments.report.is_none() {
@@ -94,19 +100,35 @@ pub fn run(arguments: &BenchArguments) -> anyhow::Result<()> {
 }
 
 /// Makes one run, and writes the files that `arguments` names, also after a failure of the cluster.
-pub fn run_bench<'a>(arguments: &'a BenchArguments, control: &'a Control) -> anyhow::Result<Report> {
+pub fn run_bench<'a>(
+    arguments: &'a BenchArguments,
+    control: &'a Control,
+) -> anyhow::Result<Report> {
     let mut progress = Progress::new(arguments.quiet);
     let directory = ClusterDirectory::new(&arguments.directory);
     let config = directory.load_config()?;
     let sources = create_sources(arguments, &config)?;
-    let session_count = sources.iter().map(|(_, source)| source.list_sessions().len()).sum();
-    let preload_count = sources.iter().map(|(_, source)| source.count_preload()).sum();
+    let session_count = sources
+        .iter()
+        .map(|(_, source)| source.list_sessions().len())
+        .sum();
+    let preload_count = sources
+        .iter()
+        .map(|(_, source)| source.count_preload())
+        .sum();
     let mut workers = create_workers(arguments, &directory, &config, sources, control)?;
-    let create_report = |path| File::create(path).with_context(|| format!("cannot create report {path:?}"));
+    let create_report =
+        |path| File::create(path).with_context(|| format!("cannot create report {path:?}"));
     let report_file = arguments.report.as_ref().map(create_report).transpose()?;
-    let history = arguments.history.as_deref().map(HistoryWriter::create).transpose()?;
+    let history = arguments
+        .history
+        .as_deref()
+        .map(HistoryWriter::create)
+        .transpose()?;
     if let Some(history) = &history {
-        workers.iter_mut().for_each(|worker| worker.set_history(history));
+        workers
+            .iter_mut()
+            .for_each(|worker| worker.set_history(history));
     }
 
     let mut layout = CpuLayout::detect(config.cluster.get_replica_count(), None)?;
@@ -124,17 +146,26 @@ pub fn run_bench<'a>(arguments: &'a BenchArguments, control: &'a Control) -> any
         };
         let threads: Vec<_> = workers.into_iter().map(spawn_worker).collect();
         while !threads.iter().all(|thread| thread.is_finished()) {
-            if control.start_ns.get().is_none() && control.ready_thread_count.load(Relaxed) == threads.len() {
+            if control.start_ns.get().is_none()
+                && control.ready_thread_count.load(Relaxed) == threads.len()
+            {
                 start_timed_load(arguments, control, &progress);
             }
             progress.update_state(describe_progress(control, session_count, preload_count));
             thread::sleep(PROGRESS_INTERVAL);
         }
-        threads.into_iter().map(|thread| thread.join().expect("a load thread panicked")).collect()
+        threads
+            .into_iter()
+            .map(|thread| thread.join().expect("a load thread panicked"))
+            .collect()
     });
 
     let (measurements, results): (Vec<_>, Vec<_>) = outcomes.into_iter().unzip();
-    let report = Report::from_threads(arguments, control.start_ns.get().copied().unwrap_or(0), measurements);
+    let report = Report::from_threads(
+        arguments,
+        control.start_ns.get().copied().unwrap_or(0),
+        measurements,
+    );
     if let Some(file) = report_file {
         report.write_json(file).context("cannot write the report")?;
     }
@@ -146,24 +177,39 @@ pub fn run_bench<'a>(arguments: &'a BenchArguments, control: &'a Control) -> any
 
 fn start_timed_load(arguments: &BenchArguments, control: &Control, progress: &Progress) {
     let now_ns = control.clock.get_unix_ns();
-    let start_ns = arguments.start_at.map_or(now_ns + START_DELAY_NS, |seconds| (seconds * 1e6) as u64 * 1000);
+    let start_ns = arguments
+        .start_at
+        .map_or(now_ns + START_DELAY_NS, |seconds| {
+            (seconds * 1e6) as u64 * 1000
+        });
     if start_ns < now_ns {
         let delay = Duration::from_nanos(now_ns - start_ns);
-        progress.print_line(&format!("warning: the preload ended {delay:.1?} after --start-at"));
+        progress.print_line(&format!(
+            "warning: the preload ended {delay:.1?} after --start-at"
+        ));
     }
     while !control.should_stop() && control.clock.get_unix_ns() + 2 * START_DELAY_NS < start_ns {
         thread::sleep(PROGRESS_INTERVAL);
     }
     control.start_ns.get_or_init(|| start_ns);
-    progress.print_line(&format!("measuring, after {} preloaded requests", control.preloaded_count.load(Relaxed)));
+    progress.print_line(&format!(
+        "measuring, after {} preloaded requests",
+        control.preloaded_count.load(Relaxed)
+    ));
 }
 
 fn describe_progress(control: &Control, session_count: usize, preload_count: u64) -> String {
-    let [opened, preloaded, sent, completed] =
-        [&control.opened_count, &control.preloaded_count, &control.sent_count, &control.completed_count]
-            .map(|count| count.load(Relaxed));
+    let [opened, preloaded, sent, completed] = [
+        &control.opened_count,
+        &control.preloaded_count,
+        &control.sent_count,
+        &control.completed_count,
+    ]
+    .map(|count| count.load(Relaxed));
     match control.start_ns.get() {
-        None => format!("preparing: {opened} of {session_count} sessions, {preloaded} of {preload_count} orders"),
+        None => format!(
+            "preparing: {opened} of {session_count} sessions, {preloaded} of {preload_count} orders"
+        ),
         Some(start_ns) => {
             let seconds = control.clock.get_unix_ns().saturating_sub(*start_ns) / 1_000_000_000;
             format!("at {seconds} s: {sent} sent, {completed} completed")
@@ -175,32 +221,64 @@ fn describe_progress(control: &Control, session_count: usize, preload_count: u64
 type IndexedSource = (u32, Box<dyn RequestSource>);
 
 /// Returns the sources of this shard's client keys that have a session.
-fn create_sources(arguments: &BenchArguments, config: &ClusterConfig) -> anyhow::Result<Vec<IndexedSource>> {
+fn create_sources(
+    arguments: &BenchArguments,
+    config: &ClusterConfig,
+) -> anyhow::Result<Vec<IndexedSource>> {
     let listed_count = config.cluster.genesis.clients.len() as u32;
     let client_count = arguments.clients.unwrap_or(listed_count);
-    let &BenchArguments { shard_index, shard_count, .. } = arguments;
+    let &BenchArguments {
+        shard_index,
+        shard_count,
+        ..
+    } = arguments;
     ensure!(listed_count > 0, "cluster.toml lists no client keys");
-    ensure!(client_count <= listed_count, "--clients is {client_count}, and cluster.toml lists {listed_count} keys");
-    ensure!(shard_index < shard_count, "--shard-index {shard_index} must be below --shard-count {shard_count}");
-    ensure!(shard_count <= client_count, "--shard-count {shard_count} exceeds the {client_count} client keys");
+    ensure!(
+        client_count <= listed_count,
+        "--clients is {client_count}, and cluster.toml lists {listed_count} keys"
+    );
+    ensure!(
+        shard_index < shard_count,
+        "--shard-index {shard_index} must be below --shard-count {shard_count}"
+    );
+    ensure!(
+        shard_count <= client_count,
+        "--shard-count {shard_count} exceeds the {client_count} client keys"
+    );
     let is_in_shard = |client_index: u32| client_index % shard_count == shard_index;
 
     if let Some(path) = &arguments.trace {
-        let read_file = || read_trace(BufReader::with_capacity(1 << 20, File::open(path)?), client_count);
-        let traces = read_file().with_context(|| format!("cannot read trace {}", path.display()))?;
+        let read_file = || {
+            read_trace(
+                BufReader::with_capacity(1 << 20, File::open(path)?),
+                client_count,
+            )
+        };
         let traces =
-            (0..).zip(traces).filter(|(index, it)| is_in_shard(*index) && it.preload.len() + it.timed.len() > 0);
-        return Ok(traces.map(|(index, trace)| (index, Box::new(trace) as _)).collect());
+            read_file().with_context(|| format!("cannot read trace {}", path.display()))?;
+        let traces = (0..)
+            .zip(traces)
+            .filter(|(index, it)| is_in_shard(*index) && it.preload.len() + it.timed.len() > 0);
+        return Ok(traces
+            .map(|(index, trace)| (index, Box::new(trace) as _))
+            .collect());
     }
     let (book, session_count) = (&config.book, arguments.get_session_count());
-    ensure!(book.accepts_any_symbol || !book.symbols.is_empty(), "cluster.toml lists no symbols; use --trace");
+    ensure!(
+        book.accepts_any_symbol || !book.symbols.is_empty(),
+        "cluster.toml lists no symbols; use --trace"
+    );
     let options = GeneratorOptions::new(
         arguments.workload,
         arguments.seed,
         (client_count, session_count),
         arguments.resting_orders,
         (arguments.seconds * 1e9) as u64,
-        if book.accepts_any_symbol { &[] } else { &book.symbols },
+        if book.accepts_any_symbol {
+            &[]
+        } else {
+            &book.symbols
+        },
     );
     let active_count = client_count.min(session_count);
     let create_source = |index| {
@@ -211,7 +289,10 @@ fn create_sources(arguments: &BenchArguments, config: &ClusterConfig) -> anyhow:
         };
         (index, Box::new(Generator::new(&options, index, rate)) as _)
     };
-    Ok((0..active_count).filter(|index| is_in_shard(*index)).map(create_source).collect())
+    Ok((0..active_count)
+        .filter(|index| is_in_shard(*index))
+        .map(create_source)
+        .collect())
 }
 
 fn is_flooding(arguments: &BenchArguments, client_index: u32) -> bool {
@@ -227,34 +308,69 @@ fn create_workers<'a>(
     control: &'a Control,
 ) -> anyhow::Result<Vec<Worker<'a>>> {
     let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let thread_count = arguments.threads.map_or(core_count.div_ceil(4), |count| count as usize);
+    let thread_count = arguments
+        .threads
+        .map_or(core_count.div_ceil(4), |count| count as usize);
     let mut groups: Vec<Vec<IndexedSource>> = (0..=thread_count).map(|_| Vec::new()).collect();
     for (ordinal, source) in sources.into_iter().enumerate() {
-        groups[if is_flooding(arguments, source.0) { thread_count } else { ordinal % thread_count }].push(source);
+        groups[if is_flooding(arguments, source.0) {
+            thread_count
+        } else {
+            ordinal % thread_count
+        }]
+        .push(source);
     }
     let endpoints = create_endpoints(arguments, config)?;
     // A trace is in memory anyway, so its requests wait instead of being refused.
-    let backlog_max = if arguments.trace.is_some() { u32::MAX as usize / 2 } else { Tuning::default().backlog_max };
+    let backlog_max = if arguments.trace.is_some() {
+        u32::MAX as usize / 2
+    } else {
+        Tuning::default().backlog_max
+    };
     let mut workers = Vec::new();
     for group in groups.into_iter().filter(|group| !group.is_empty()) {
         let mut driver = Driver::new(endpoints.clone())?;
         for (index, _) in &group {
             let id = config.cluster.genesis.clients[*index as usize].id;
             let key = Arc::new(directory.load_client_key(config, id)?);
-            driver.add_client(id, key, Tuning { backlog_max, ..Tuning::default() });
+            driver.add_client(
+                id,
+                key,
+                Tuning {
+                    backlog_max,
+                    ..Tuning::default()
+                },
+            );
         }
         let is_flooding = is_flooding(arguments, group[0].0);
-        workers.push(Worker::new(arguments, control, driver, group.into_iter().map(|it| it.1).collect(), is_flooding));
+        workers.push(Worker::new(
+            arguments,
+            control,
+            driver,
+            group.into_iter().map(|it| it.1).collect(),
+            is_flooding,
+        ));
     }
     Ok(workers)
 }
 
-fn create_endpoints(arguments: &BenchArguments, config: &ClusterConfig) -> anyhow::Result<Endpoints> {
+fn create_endpoints(
+    arguments: &BenchArguments,
+    config: &ClusterConfig,
+) -> anyhow::Result<Endpoints> {
     let mut config = config.clone();
     if !arguments.replica_addresses.is_empty() {
-        let (count, expected) = (arguments.replica_addresses.len(), config.replica_addresses.len());
-        ensure!(count == expected, "--replica-addresses has {count} addresses; expected {expected}");
-        config.replica_addresses.clone_from(&arguments.replica_addresses);
+        let (count, expected) = (
+            arguments.replica_addresses.len(),
+            config.replica_addresses.len(),
+        );
+        ensure!(
+            count == expected,
+            "--replica-addresses has {count} addresses; expected {expected}"
+        );
+        config
+            .replica_addresses
+            .clone_from(&arguments.replica_addresses);
     }
     if arguments.direct || !arguments.relays.is_empty() {
         config.relay_addresses.clone_from(&arguments.relays);

@@ -20,16 +20,27 @@ pub struct Percentiles {
 
 impl Percentiles {
     /// Each of `miss_count` misses ranks above every sample, with at least `miss_latency_us`.
-    pub(crate) fn compute(samples: &LatencyHistogram, miss_count: u64, miss_latency_us: u64) -> Self {
+    pub(crate) fn compute(
+        samples: &LatencyHistogram,
+        miss_count: u64,
+        miss_latency_us: u64,
+    ) -> Self {
         let sample_count = samples.0.len() as f64;
         let get_value = |quantile: f64| {
             let rank = (quantile * (sample_count + miss_count as f64)).ceil();
             if rank > sample_count {
                 return miss_latency_us.max(samples.0.max());
             }
-            samples.0.value_at_quantile((rank - 0.5).max(0.0) / sample_count.max(1.0))
+            samples
+                .0
+                .value_at_quantile((rank - 0.5).max(0.0) / sample_count.max(1.0))
         };
-        Self { p50: get_value(0.5), p99: get_value(0.99), p999: get_value(0.999), max: get_value(1.0) }
+        Self {
+            p50: get_value(0.5),
+            p99: get_value(0.99),
+            p999: get_value(0.999),
+            max: get_value(1.0),
+        }
     }
 }
 
@@ -75,23 +86,44 @@ pub struct Report {
 }
 
 fn divide(numerator: u64, denominator: u64) -> f64 {
-    if denominator == 0 { 0.0 } else { numerator as f64 / denominator as f64 }
+    if denominator == 0 {
+        0.0
+    } else {
+        numerator as f64 / denominator as f64
+    }
 }
 
 fn compute_latency(measurement: &Measurement) -> Percentiles {
     let miss_count = measurement.refused_count + measurement.unanswered_count;
-    Percentiles::compute(&measurement.latencies, miss_count, measurement.miss_latency_us)
+    Percentiles::compute(
+        &measurement.latencies,
+        miss_count,
+        measurement.miss_latency_us,
+    )
 }
 
 impl Report {
-    pub(super) fn from_threads(arguments: &BenchArguments, start_unix_ns: u64, threads: Vec<Measurement>) -> Self {
-        let (flooding, others): (Vec<_>, Vec<_>) = threads.into_iter().partition(|thread| thread.is_flooding);
+    pub(super) fn from_threads(
+        arguments: &BenchArguments,
+        start_unix_ns: u64,
+        threads: Vec<Measurement>,
+    ) -> Self {
+        let (flooding, others): (Vec<_>, Vec<_>) =
+            threads.into_iter().partition(|thread| thread.is_flooding);
         let mut total = Measurement::new(arguments, false);
         others.iter().for_each(|thread| total.merge(thread));
         let other_clients_latency_us = flooding.first().map(|_| compute_latency(&total));
         flooding.iter().for_each(|thread| total.merge(thread));
-        let report = Self::from_measurement(total, start_unix_ns, vec![arguments.shard_index], arguments.shard_count);
-        Self { other_clients_latency_us, ..report }
+        let report = Self::from_measurement(
+            total,
+            start_unix_ns,
+            vec![arguments.shard_index],
+            arguments.shard_count,
+        );
+        Self {
+            other_clients_latency_us,
+            ..report
+        }
     }
 
     pub(super) fn from_measurement(
@@ -101,7 +133,9 @@ impl Report {
         shard_count: u32,
     ) -> Self {
         let completed = measurement.latencies.0.len();
-        let submitted_count = measurement.sent_count.saturating_sub(measurement.refused_count);
+        let submitted_count = measurement
+            .sent_count
+            .saturating_sub(measurement.refused_count);
         Self {
             sent: measurement.sent_count,
             completed,
@@ -117,7 +151,10 @@ impl Report {
             refusal_latency_us: Percentiles::compute(&measurement.refusals, 0, 0),
             rejected: measurement.rejected_count,
             transmissions_per_request: divide(measurement.transmission_count, submitted_count),
-            requests_per_envelope: divide(measurement.transmission_count, measurement.envelope_count),
+            requests_per_envelope: divide(
+                measurement.transmission_count,
+                measurement.envelope_count,
+            ),
             start_unix_ns,
             shard_indexes,
             shard_count,
@@ -137,15 +174,29 @@ impl Report {
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(|value| value as f64 / 1000.0);
-        write!(formatter, "p50 {p50:.2}, p99 {p99:.2}, p99.9 {p999:.2}, max {max:.2} ms")
+        let [p50, p99, p999, max] =
+            [self.p50, self.p99, self.p999, self.max].map(|value| value as f64 / 1000.0);
+        write!(
+            formatter,
+            "p50 {p50:.2}, p99 {p99:.2}, p99.9 {p999:.2}, max {max:.2} ms"
+        )
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { sent, completed, refused, unanswered, completed_per_second, .. } = self;
-        let (fast_percent, gap_ms) = (self.fast_path_share * 100.0, self.longest_gap_us as f64 / 1000.0);
+        let Self {
+            sent,
+            completed,
+            refused,
+            unanswered,
+            completed_per_second,
+            ..
+        } = self;
+        let (fast_percent, gap_ms) = (
+            self.fast_path_share * 100.0,
+            self.longest_gap_us as f64 / 1000.0,
+        );
         writeln!(
             formatter,
             "requests: {sent} sent, {completed} completed, {refused} refused, {unanswered} unanswered"
@@ -170,10 +221,24 @@ mod tests {
     fn misses_rank_above_every_completed_request() {
         let mut samples = LatencyHistogram::default();
         (1..=990).for_each(|value_us| samples.record_nanoseconds(value_us * 1000));
-        assert_eq!(Percentiles::compute(&samples, 10, 5000), Percentiles { p50: 500, p99: 990, p999: 5000, max: 5000 });
+        assert_eq!(
+            Percentiles::compute(&samples, 10, 5000),
+            Percentiles {
+                p50: 500,
+                p99: 990,
+                p999: 5000,
+                max: 5000
+            }
+        );
         assert_eq!(Percentiles::compute(&samples, 11, 10).p99, 990);
         assert_eq!(Percentiles::compute(&samples, 11, 5000).p99, 5000);
-        assert_eq!(Percentiles::compute(&LatencyHistogram::default(), 1, 5000).p50, 5000);
-        assert_eq!(Percentiles::compute(&LatencyHistogram::default(), 0, 5000), Percentiles::default());
+        assert_eq!(
+            Percentiles::compute(&LatencyHistogram::default(), 1, 5000).p50,
+            5000
+        );
+        assert_eq!(
+            Percentiles::compute(&LatencyHistogram::default(), 0, 5000),
+            Percentiles::default()
+        );
     }
 }

@@ -63,7 +63,12 @@ impl<'a> Worker<'a> {
         sources: Vec<Box<dyn RequestSource>>,
         is_flooding: bool,
     ) -> Self {
-        let create_lane = |source| Lane { source, next_request: None, last_sent_ns: 0, recorder: None };
+        let create_lane = |source| Lane {
+            source,
+            next_request: None,
+            last_sent_ns: 0,
+            recorder: None,
+        };
         let tracker = Tracker {
             control,
             lanes: sources.into_iter().map(create_lane).collect(),
@@ -74,11 +79,19 @@ impl<'a> Worker<'a> {
             measurement: Measurement::new(arguments, is_flooding),
             error: None,
         };
-        Self { arguments, driver, tracker, operation_bytes: Vec::new() }
+        Self {
+            arguments,
+            driver,
+            tracker,
+            operation_bytes: Vec::new(),
+        }
     }
 
     pub fn set_history(&mut self, history: &HistoryWriter) {
-        self.tracker.lanes.iter_mut().for_each(|lane| lane.recorder = Some(history.create_recorder()));
+        self.tracker
+            .lanes
+            .iter_mut()
+            .for_each(|lane| lane.recorder = Some(history.create_recorder()));
     }
 
     /// Returns the measurement, also after a failure.
@@ -89,8 +102,15 @@ impl<'a> Worker<'a> {
         if result.is_err() {
             self.tracker.control.has_failed.store(true, Relaxed);
         }
-        let tokens: Vec<usize> = self.tracker.unfinished.iter().map(|(token, _)| token).collect();
-        tokens.iter().for_each(|token| self.tracker.finish_request(*token, Status::Unanswered));
+        let tokens: Vec<usize> = self
+            .tracker
+            .unfinished
+            .iter()
+            .map(|(token, _)| token)
+            .collect();
+        tokens
+            .iter()
+            .for_each(|token| self.tracker.finish_request(*token, Status::Unanswered));
         if tokens.is_empty() && result.is_ok() {
             self.driver.close(CLOSE_TIMEOUT);
         }
@@ -102,7 +122,9 @@ impl<'a> Worker<'a> {
         let control = self.tracker.control;
         for (index, lane) in self.tracker.lanes.iter().enumerate() {
             for session in lane.source.list_sessions() {
-                self.driver.get_client(index).open_session(SessionId(session), Acknowledgement::OnDelivery);
+                self.driver
+                    .get_client(index)
+                    .open_session(SessionId(session), Acknowledgement::OnDelivery);
                 self.tracker.unopened_count += 1;
             }
         }
@@ -120,7 +142,11 @@ impl<'a> Worker<'a> {
                 !self.has_timed_out(),
                 "no answer for {} s (--timeout) while {}; check the cluster with `kestrel status`",
                 self.arguments.timeout,
-                if self.tracker.unopened_count > 0 { "opening the sessions" } else { "preloading the book" }
+                if self.tracker.unopened_count > 0 {
+                    "opening the sessions"
+                } else {
+                    "preloading the book"
+                }
             );
         }
         Ok(())
@@ -128,7 +154,9 @@ impl<'a> Worker<'a> {
 
     fn submit_preload(&mut self, index: usize) {
         for _ in self.driver.get_client(index).get_backlog()..PRELOAD_BACKLOG {
-            let Some(request) = self.tracker.lanes[index].source.take_preload() else { break };
+            let Some(request) = self.tracker.lanes[index].source.take_preload() else {
+                break;
+            };
             self.submit_request(index, &request, self.tracker.control.clock.get_unix_ns());
         }
     }
@@ -138,9 +166,14 @@ impl<'a> Worker<'a> {
         while control.start_ns.get().is_none() && !control.should_stop() {
             self.poll_driver(SLEEP_MAX)?;
         }
-        let Some(&start_ns) = control.start_ns.get() else { return Ok(()) };
+        let Some(&start_ns) = control.start_ns.get() else {
+            return Ok(());
+        };
         self.tracker.start_ns = Some(start_ns);
-        self.tracker.lanes.iter_mut().for_each(|lane| lane.next_request = lane.source.take_timed());
+        self.tracker
+            .lanes
+            .iter_mut()
+            .for_each(|lane| lane.next_request = lane.source.take_timed());
         let initial_counts = self.count_transmissions();
         let result = self.follow_schedule(start_ns);
         let (counts, measurement) = (self.count_transmissions(), &mut self.tracker.measurement);
@@ -158,11 +191,17 @@ impl<'a> Worker<'a> {
         while !control.should_stop() {
             let now_ns = control.clock.get_unix_ns();
             let lane_indexes = 0..self.tracker.lanes.len();
-            let next_due_ns = lane_indexes.filter_map(|index| self.submit_due(index, start_ns, now_ns)).min();
+            let next_due_ns = lane_indexes
+                .filter_map(|index| self.submit_due(index, start_ns, now_ns))
+                .min();
             let sleep = match next_due_ns {
                 Some(due_ns) => {
                     self.tracker.last_progress_ns = now_ns;
-                    let wake_ns = if due_ns <= now_ns { 0 } else { due_ns.max(now_ns + send_interval_ns) };
+                    let wake_ns = if due_ns <= now_ns {
+                        0
+                    } else {
+                        due_ns.max(now_ns + send_interval_ns)
+                    };
                     Duration::from_nanos(wake_ns.saturating_sub(control.clock.get_unix_ns()))
                 }
                 None if self.tracker.unfinished.is_empty() || self.has_timed_out() => break,
@@ -182,16 +221,32 @@ impl<'a> Worker<'a> {
                 break;
             }
             count += 1;
-            self.tracker.measurement.record_send(request.time_ns, now_ns - due_ns);
+            self.tracker
+                .measurement
+                .record_send(request.time_ns, now_ns - due_ns);
             self.submit_request(index, &request, due_ns);
             let lane = &mut self.tracker.lanes[index];
             lane.next_request = lane.source.take_timed();
         }
-        if count > 0 && self.tracker.control.sent_count.fetch_add(count as u64, Relaxed) == 0 {
-            self.tracker.control.last_completion_ns.fetch_max(now_ns, Relaxed);
+        if count > 0
+            && self
+                .tracker
+                .control
+                .sent_count
+                .fetch_add(count as u64, Relaxed)
+                == 0
+        {
+            self.tracker
+                .control
+                .last_completion_ns
+                .fetch_max(now_ns, Relaxed);
         }
-        let (next_request, end_ns) = (&mut self.tracker.lanes[index].next_request, self.tracker.control.end_ns.get());
-        next_request.take_if(|request| end_ns.is_some_and(|end_ns| start_ns + request.time_ns > *end_ns));
+        let (next_request, end_ns) = (
+            &mut self.tracker.lanes[index].next_request,
+            self.tracker.control.end_ns.get(),
+        );
+        next_request
+            .take_if(|request| end_ns.is_some_and(|end_ns| start_ns + request.time_ns > *end_ns));
         next_request.map(|request| start_ns + request.time_ns)
     }
 
@@ -201,16 +256,28 @@ impl<'a> Worker<'a> {
         lane.last_sent_ns = scheduled_ns.max(lane.last_sent_ns + 1);
         let row = Row {
             session: request.session,
-            client_order_id: request.operation.get_client_order_id().unwrap_or_default().0,
+            client_order_id: request
+                .operation
+                .get_client_order_id()
+                .unwrap_or_default()
+                .0,
             sent_ns: lane.last_sent_ns,
             status: Status::Unanswered,
         };
         let token = self.tracker.unfinished.insert((index, row));
         self.operation_bytes.clear();
         codec::encode_into(&request.operation, &mut self.operation_bytes);
-        let command =
-            Command { operation: &self.operation_bytes, token: token as u64, options: RequestOptions::default() };
-        if self.driver.get_client(index).submit(SessionId(request.session), command).is_err() {
+        let command = Command {
+            operation: &self.operation_bytes,
+            token: token as u64,
+            options: RequestOptions::default(),
+        };
+        if self
+            .driver
+            .get_client(index)
+            .submit(SessionId(request.session), command)
+            .is_err()
+        {
             self.tracker.finish_request(token, Status::Refused);
         }
     }
@@ -229,7 +296,11 @@ impl<'a> Worker<'a> {
         if let Some(time_ns) = event_time_ns {
             tracker.last_progress_ns = time_ns;
             let control = tracker.control;
-            let counter = if tracker.start_ns.is_some() { &control.completed_count } else { &control.preloaded_count };
+            let counter = if tracker.start_ns.is_some() {
+                &control.completed_count
+            } else {
+                &control.preloaded_count
+            };
             counter.fetch_add((initial_count - tracker.unfinished.len()) as u64, Relaxed);
         }
         tracker.error.take().map_or(Ok(()), Err)
@@ -244,7 +315,10 @@ impl<'a> Worker<'a> {
     fn count_transmissions(&mut self) -> (u64, u64) {
         (0..self.tracker.lanes.len()).fold((0, 0), |sums, index| {
             let statistics = self.driver.get_client(index).get_statistics();
-            (sums.0 + statistics.transmission_count, sums.1 + statistics.envelope_count)
+            (
+                sums.0 + statistics.transmission_count,
+                sums.1 + statistics.envelope_count,
+            )
         })
     }
 }
@@ -256,21 +330,34 @@ impl Tracker<'_> {
                 let status = self.decode_status(completion.outcome, completion.path, now_ns);
                 self.finish_request(completion.token as usize, status);
             }
-            Event::Abandoned { token, was_sent, .. } => {
-                self.finish_request(token as usize, if was_sent { Status::Unanswered } else { Status::Refused });
+            Event::Abandoned {
+                token, was_sent, ..
+            } => {
+                self.finish_request(
+                    token as usize,
+                    if was_sent {
+                        Status::Unanswered
+                    } else {
+                        Status::Refused
+                    },
+                );
             }
             Event::Opened { session, epoch, .. } => {
                 self.lanes[index].source.set_epoch(session.0, epoch.0);
                 self.unopened_count -= 1;
                 self.control.opened_count.fetch_add(1, Relaxed);
             }
-            Event::SessionFailed { session, error } => self.error = Some(anyhow!("session {session} failed: {error}")),
+            Event::SessionFailed { session, error } => {
+                self.error = Some(anyhow!("session {session} failed: {error}"))
+            }
             _ => {}
         }
     }
 
     fn decode_status(&mut self, outcome: Outcome<'_>, path: Path, completed_ns: u64) -> Status {
-        let Outcome::Executed { position, result } = outcome else { return Status::Refused };
+        let Outcome::Executed { position, result } = outcome else {
+            return Status::Refused;
+        };
         let Ok(result) = codec::decode::<OperationResult>(result) else {
             self.error = Some(anyhow!("the result at position {position} is malformed"));
             return Status::Unanswered;
@@ -292,9 +379,9 @@ impl Tracker<'_> {
         if let Some(start_ns) = self.start_ns {
             self.measurement.record_row(&row, start_ns);
             if status == Status::Refused {
-                self.measurement
-                    .refusals
-                    .record_nanoseconds(self.control.clock.get_unix_ns().saturating_sub(row.sent_ns));
+                self.measurement.refusals.record_nanoseconds(
+                    self.control.clock.get_unix_ns().saturating_sub(row.sent_ns),
+                );
             }
         }
         if let Some(recorder) = &mut self.lanes[index].recorder {
@@ -306,7 +393,11 @@ impl Tracker<'_> {
     fn record_gap(&mut self, now_ns: u64) {
         if self.start_ns.is_some() {
             let previous_ns = self.control.last_completion_ns.fetch_max(now_ns, Relaxed);
-            let gap_us = if previous_ns == 0 { 0 } else { now_ns.saturating_sub(previous_ns) / 1000 };
+            let gap_us = if previous_ns == 0 {
+                0
+            } else {
+                now_ns.saturating_sub(previous_ns) / 1000
+            };
             self.measurement.longest_gap_us = self.measurement.longest_gap_us.max(gap_us);
         }
     }

@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use kestrel_client::{Endpoints, query_status};
 use kestrel_config::{
-    ClusterConfig, ClusterDirectory, DEFAULT_BASE_PORT, DevelopmentOptions, create_development_cluster, find_free_ports,
+    ClusterConfig, ClusterDirectory, DEFAULT_BASE_PORT, DevelopmentOptions,
+    create_development_cluster, find_free_ports,
 };
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
@@ -49,18 +50,34 @@ impl LocalCluster {
         mut options: DevelopmentOptions,
         filtered: Vec<usize>,
     ) -> anyhow::Result<Self> {
-        let root =
-            TempDir::with_prefix_in("kestrel-", parent).with_context(|| format!("cannot write to {parent:?}"))?;
+        let root = TempDir::with_prefix_in("kestrel-", parent)
+            .with_context(|| format!("cannot write to {parent:?}"))?;
         if options.base_port == DEFAULT_BASE_PORT {
             options.base_port = find_free_ports(options.replica_count as u16)?;
         }
-        let config = create_development_cluster(&ClusterDirectory::new(root.path()), &options, |cluster, id, path| {
-            Ok(Store::new(Arc::new(RealDisk::new(path)), Arc::clone(cluster), id, StorageOptions::default())
+        let config = create_development_cluster(
+            &ClusterDirectory::new(root.path()),
+            &options,
+            |cluster, id, path| {
+                Ok(Store::new(
+                    Arc::new(RealDisk::new(path)),
+                    Arc::clone(cluster),
+                    id,
+                    StorageOptions::default(),
+                )
                 .initialize()?)
-        })?;
+            },
+        )?;
         let children = (0..options.replica_count).map(|_| None).collect();
         let faults = vec![Faults::default(); options.replica_count];
-        let mut cluster = Self { program: program.to_owned(), config, filtered, children, faults, root };
+        let mut cluster = Self {
+            program: program.to_owned(),
+            config,
+            filtered,
+            children,
+            faults,
+            root,
+        };
         cluster.heal()?;
         cluster.wait_until_active()?;
         Ok(cluster)
@@ -92,26 +109,52 @@ impl LocalCluster {
     }
 
     pub fn start_replica(&mut self, index: usize) -> anyhow::Result<()> {
-        let log = File::options().create(true).append(true).open(self.get_log_path(index))?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.get_log_path(index))?;
         let mut command = Command::new(&self.program);
-        command.args(["replica", "--id", &index.to_string(), "--dir"]).arg(self.get_path());
-        command.args(self.filtered.contains(&index).then_some("--filter")).stdin(Stdio::piped()).stderr(log);
-        self.children[index] = Some(command.spawn().with_context(|| format!("cannot run {:?}", self.program))?);
+        command
+            .args(["replica", "--id", &index.to_string(), "--dir"])
+            .arg(self.get_path());
+        command
+            .args(self.filtered.contains(&index).then_some("--filter"))
+            .stdin(Stdio::piped())
+            .stderr(log);
+        self.children[index] = Some(
+            command
+                .spawn()
+                .with_context(|| format!("cannot run {:?}", self.program))?,
+        );
         self.set_faults(index, &self.get_faults(index))
     }
 
     /// Kills the replicas at once. It is an error if one had stopped by itself.
     pub fn kill_replicas(&mut self, indexes: &[usize]) -> anyhow::Result<()> {
         self.check_processes()?;
-        let mut children: Vec<Child> = indexes.iter().filter_map(|index| self.children[*index].take()).collect();
+        let mut children: Vec<Child> = indexes
+            .iter()
+            .filter_map(|index| self.children[*index].take())
+            .collect();
         children.iter_mut().try_for_each(Child::kill)?;
-        Ok(children.iter_mut().try_for_each(|child| child.wait().map(|_| ()))?)
+        Ok(children
+            .iter_mut()
+            .try_for_each(|child| child.wait().map(|_| ()))?)
     }
 
     pub fn set_paused(&self, index: usize, is_paused: bool) {
         if let Some(child) = &self.children[index] {
             // SAFETY: the call takes only integers. The child has not been reaped, so the id is still its own.
-            unsafe { libc::kill(child.id() as i32, if is_paused { libc::SIGSTOP } else { libc::SIGCONT }) };
+            unsafe {
+                libc::kill(
+                    child.id() as i32,
+                    if is_paused {
+                        libc::SIGSTOP
+                    } else {
+                        libc::SIGCONT
+                    },
+                )
+            };
         }
     }
 
@@ -122,7 +165,10 @@ impl LocalCluster {
     /// Replaces all faults of the replica.
     pub fn set_faults(&mut self, index: usize, faults: &Faults) -> anyhow::Result<()> {
         self.faults[index] = faults.clone();
-        if let Some(input) = self.children[index].as_mut().and_then(|child| child.stdin.as_mut()) {
+        if let Some(input) = self.children[index]
+            .as_mut()
+            .and_then(|child| child.stdin.as_mut())
+        {
             writeln!(input, "{}", serde_json::to_string(faults)?)
                 .with_context(|| format!("replica {index} has stopped"))?;
         }
@@ -132,12 +178,24 @@ impl LocalCluster {
     /// Drops the traffic from `side` to the other replicas and to and from the clients and, unless `is_one_way`, from
     /// the other replicas to `side`. Liars keep lying.
     pub fn partition_network(&mut self, side: &[usize], is_one_way: bool) -> anyhow::Result<()> {
-        for index in (0..self.get_replica_count()).filter(|index| !is_one_way || side.contains(index)) {
-            let is_across = |peer: &ReplicaId| side.contains(&peer.to_index()) != side.contains(&index);
-            let blocked_peers = self.config.cluster.iter_replicas().filter(is_across).collect();
+        for index in
+            (0..self.get_replica_count()).filter(|index| !is_one_way || side.contains(index))
+        {
+            let is_across =
+                |peer: &ReplicaId| side.contains(&peer.to_index()) != side.contains(&index);
+            let blocked_peers = self
+                .config
+                .cluster
+                .iter_replicas()
+                .filter(is_across)
+                .collect();
             self.set_faults(
                 index,
-                &Faults { blocked_peers, blocks_clients: side.contains(&index), ..self.get_faults(index) },
+                &Faults {
+                    blocked_peers,
+                    blocks_clients: side.contains(&index),
+                    ..self.get_faults(index)
+                },
             )?;
         }
         Ok(())
@@ -161,8 +219,19 @@ impl LocalCluster {
                 self.start_replica(index)?;
             }
             self.set_paused(index, false);
-            let Faults { misbehaviours, seed, .. } = self.get_faults(index);
-            self.set_faults(index, &Faults { misbehaviours, seed, ..Faults::default() })?;
+            let Faults {
+                misbehaviours,
+                seed,
+                ..
+            } = self.get_faults(index);
+            self.set_faults(
+                index,
+                &Faults {
+                    misbehaviours,
+                    seed,
+                    ..Faults::default()
+                },
+            )?;
         }
         Ok(())
     }
@@ -170,10 +239,17 @@ impl LocalCluster {
     /// Fails if a replica has stopped by itself.
     pub fn check_processes(&mut self) -> anyhow::Result<()> {
         for index in 0..self.get_replica_count() {
-            if let Some(status) = self.children[index].as_mut().map(Child::try_wait).transpose()?.flatten() {
+            if let Some(status) = self.children[index]
+                .as_mut()
+                .map(Child::try_wait)
+                .transpose()?
+                .flatten()
+            {
                 let log = fs::read_to_string(self.get_log_path(index))?;
                 let last_lines = Vec::from_iter(log.lines().rev().take(3));
-                bail!("replica {index} stopped by itself ({status}); its last lines, newest first: {last_lines:?}");
+                bail!(
+                    "replica {index} stopped by itself ({status}); its last lines, newest first: {last_lines:?}"
+                );
             }
         }
         Ok(())
@@ -181,26 +257,40 @@ impl LocalCluster {
 
     /// Returns the status of each replica that answers.
     pub fn query_statuses(&self) -> Vec<ReplicaStatus> {
-        query_status(&Endpoints::from_config(&self.config), STATUS_TIMEOUT).into_iter().flatten().collect()
+        query_status(&Endpoints::from_config(&self.config), STATUS_TIMEOUT)
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// Returns the status of an active replica in the highest view.
     pub fn query_newest_status(&mut self) -> anyhow::Result<ReplicaStatus> {
         let mut newest = None;
         self.wait_until("a replica is active", |cluster| {
-            let active = cluster.query_statuses().into_iter().filter(|status| status.state == ReplicaState::Active);
+            let active = cluster
+                .query_statuses()
+                .into_iter()
+                .filter(|status| status.state == ReplicaState::Active);
             newest = active.max_by_key(|status| status.view);
             newest.is_some()
         })?;
         newest.context("no replica is active")
     }
 
-    pub fn wait_until(&mut self, description: &str, mut condition: impl FnMut(&Self) -> bool) -> anyhow::Result<()> {
+    pub fn wait_until(
+        &mut self,
+        description: &str,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> anyhow::Result<()> {
         let deadline = Instant::now() + WAIT_TIMEOUT;
         while !condition(self) {
             self.check_processes()?;
             if Instant::now() >= deadline {
-                let statuses: String = self.query_statuses().iter().map(|status| format!("\n{status:?}")).collect();
+                let statuses: String = self
+                    .query_statuses()
+                    .iter()
+                    .map(|status| format!("\n{status:?}"))
+                    .collect();
                 bail!("timed out waiting until {description}:{statuses}");
             }
             thread::sleep(POLL_INTERVAL);
@@ -211,14 +301,20 @@ impl LocalCluster {
     pub fn wait_until_active(&mut self) -> anyhow::Result<()> {
         self.wait_until("every replica is active", |cluster| {
             let statuses = cluster.query_statuses();
-            statuses.iter().filter(|status| status.state == ReplicaState::Active).count() == cluster.get_replica_count()
+            statuses
+                .iter()
+                .filter(|status| status.state == ReplicaState::Active)
+                .count()
+                == cluster.get_replica_count()
         })
     }
 
     /// Waits until a further timed request completes.
     pub fn wait_for_completion(&mut self, control: &Control) -> anyhow::Result<()> {
         let completed_count = control.completed_count.load(Relaxed);
-        self.wait_until("a request completes", |_| control.completed_count.load(Relaxed) > completed_count)
+        self.wait_until("a request completes", |_| {
+            control.completed_count.load(Relaxed) > completed_count
+        })
     }
 
     /// Runs `bench`, calls `inject_faults` when its timed load begins, and verifies the history.
@@ -228,21 +324,31 @@ impl LocalCluster {
         inject_faults: impl FnOnce(&mut Self, &Control) -> anyhow::Result<()>,
     ) -> anyhow::Result<Report> {
         let history = self.get_path().join("history.khist");
-        let bench =
-            BenchArguments { directory: self.get_path().into(), history: Some(history.clone()), quiet: true, ..bench };
+        let bench = BenchArguments {
+            directory: self.get_path().into(),
+            history: Some(history.clone()),
+            quiet: true,
+            ..bench
+        };
         let control = Control::default();
         let report = thread::scope(|scope| {
             let load = scope.spawn(|| run_bench(&bench, &control));
             while control.start_ns.get().is_none() && !load.is_finished() {
                 thread::sleep(Duration::from_millis(2));
             }
-            let result = if load.is_finished() { Ok(()) } else { inject_faults(self, &control) };
+            let result = if load.is_finished() {
+                Ok(())
+            } else {
+                inject_faults(self, &control)
+            };
             control.is_stopped.fetch_or(result.is_err(), Relaxed);
             result.and(load.join().expect("the load thread panicked"))
         })?;
         self.check_processes()?;
-        let verdict =
-            verify_histories(&VerifyArguments { quiet: true, ..VerifyArguments::new(self.get_path(), vec![history]) })?;
+        let verdict = verify_histories(&VerifyArguments {
+            quiet: true,
+            ..VerifyArguments::new(self.get_path(), vec![history])
+        })?;
         ensure!(verdict.is_valid(), "verification failed:\n{verdict}");
         Ok(report)
     }

@@ -49,21 +49,39 @@ pub struct Arguments {
 
 /// Runs the replica until a signal or the end of standard input, so that it never outlives its parent.
 pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
-    tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(false).with_target(false).init();
-    let (directory, id) = (ClusterDirectory::new(&arguments.directory), ReplicaId(arguments.id));
+    tracing_subscriber::fmt()
+        .with_writer(io::stderr)
+        .with_ansi(false)
+        .with_target(false)
+        .init();
+    let (directory, id) = (
+        ClusterDirectory::new(&arguments.directory),
+        ReplicaId(arguments.id),
+    );
     let mut options = ServerOptions::load(&directory, id, &directory.load_settings(id)?)?;
     let (sender, updates) = mpsc::sync_channel(16);
     thread::spawn(move || {
-        for faults in serde_json::Deserializer::from_reader(io::stdin()).into_iter::<Faults>().map_while(Result::ok) {
+        for faults in serde_json::Deserializer::from_reader(io::stdin())
+            .into_iter::<Faults>()
+            .map_while(Result::ok)
+        {
             sender.send(faults).ok();
         }
         process::exit(0);
     });
     if arguments.filter {
-        let filter = FaultFilter::new(Arc::clone(&options.cluster), Arc::clone(&options.key), id, updates);
+        let filter = FaultFilter::new(
+            Arc::clone(&options.cluster),
+            Arc::clone(&options.key),
+            id,
+            updates,
+        );
         options.filter = Some(Box::new(filter));
     }
-    Ok(kestrel_replica::run_with_options::<Book>(options, &directory.get_pid_path(id))?)
+    Ok(kestrel_replica::run_with_options::<Book>(
+        options,
+        &directory.get_pid_path(id),
+    )?)
 }
 
 struct FaultFilter {
@@ -81,7 +99,12 @@ struct FaultFilter {
 }
 
 impl FaultFilter {
-    fn new(cluster: Arc<Cluster>, key: Arc<SecretKey>, id: ReplicaId, updates: mpsc::Receiver<Faults>) -> Self {
+    fn new(
+        cluster: Arc<Cluster>,
+        key: Arc<SecretKey>,
+        id: ReplicaId,
+        updates: mpsc::Receiver<Faults>,
+    ) -> Self {
         Self {
             cluster,
             key,
@@ -99,9 +122,15 @@ impl FaultFilter {
     /// A liar keeps its forks, its recorded messages and its random state while `misbehaviours` and `seed` are unchanged.
     fn replace_faults(&mut self, faults: Faults) {
         if (&faults.misbehaviours, faults.seed) != (&self.faults.misbehaviours, self.faults.seed) {
-            let context =
-                LiarContext::new(Arc::clone(&self.cluster), self.id, self.key.clone(), Timing::default(), faults.seed);
-            self.liar = (!faults.misbehaviours.is_empty()).then(|| LyingReplica::new(context, &faults.misbehaviours));
+            let context = LiarContext::new(
+                Arc::clone(&self.cluster),
+                self.id,
+                self.key.clone(),
+                Timing::default(),
+                faults.seed,
+            );
+            self.liar = (!faults.misbehaviours.is_empty())
+                .then(|| LyingReplica::new(context, &faults.misbehaviours));
         }
         self.faults = faults;
     }
@@ -109,8 +138,13 @@ impl FaultFilter {
     /// Logs the size of each outgoing view-change message that is the largest so far. `targets` reads these lines.
     fn log_message_size(&mut self, traffic: &Traffic) {
         use PeerMessage::{Equivocation, NewView, Timeout, TimeoutCertificate, ViewChange};
-        let Traffic::ToPeer(_, message) = traffic else { return };
-        if matches!(message, Equivocation(_) | Timeout { .. } | TimeoutCertificate(_) | ViewChange(_) | NewView(_)) {
+        let Traffic::ToPeer(_, message) = traffic else {
+            return;
+        };
+        if matches!(
+            message,
+            Equivocation(_) | Timeout { .. } | TimeoutCertificate(_) | ViewChange(_) | NewView(_)
+        ) {
             let view_change_bytes = codec::encode(message).len();
             if view_change_bytes > self.view_change_bytes_max {
                 self.view_change_bytes_max = view_change_bytes;
@@ -119,9 +153,18 @@ impl FaultFilter {
         }
     }
 
-    fn schedule_traffic(&mut self, now: Instant, delay: Duration, traffic: Traffic, output: &mut Vec<Traffic>) {
+    fn schedule_traffic(
+        &mut self,
+        now: Instant,
+        delay: Duration,
+        traffic: Traffic,
+        output: &mut Vec<Traffic>,
+    ) {
         let (is_blocked, delay) = match &traffic {
-            Traffic::ToPeer(peer, _) => (self.faults.blocked_peers.contains(peer), delay + self.faults.delay),
+            Traffic::ToPeer(peer, _) => (
+                self.faults.blocked_peers.contains(peer),
+                delay + self.faults.delay,
+            ),
             Traffic::ToClient(..) => (self.faults.blocks_clients, delay + self.faults.delay),
             Traffic::FromClient(..) => (self.faults.blocks_clients, delay),
             Traffic::FromPeer(..) => (false, delay),
@@ -138,25 +181,50 @@ impl FaultFilter {
 impl MessageFilter for FaultFilter {
     fn filter_traffic(&mut self, now: Instant, traffic: Traffic, output: &mut Vec<Traffic>) {
         self.log_message_size(&traffic);
-        let Some(liar) = &mut self.liar else { return self.schedule_traffic(now, Duration::ZERO, traffic, output) };
-        let wall = Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
-        let clocks = Now { monotonic: now - self.origin, wall };
+        let Some(liar) = &mut self.liar else {
+            return self.schedule_traffic(now, Duration::ZERO, traffic, output);
+        };
+        let wall = Timestamp(
+            SystemTime::UNIX_EPOCH
+                .elapsed()
+                .unwrap_or_default()
+                .as_micros() as u64,
+        );
+        let clocks = Now {
+            monotonic: now - self.origin,
+            wall,
+        };
         let mut passed = Vec::new();
         match traffic {
             Traffic::FromPeer(peer, ref message) => {
-                passed.extend(liar.filter_inbound(clocks, Inbound::Peer(peer, message)).map(|delay| (delay, traffic)));
+                passed.extend(
+                    liar.filter_inbound(clocks, Inbound::Peer(peer, message))
+                        .map(|delay| (delay, traffic)),
+                );
             }
             Traffic::FromClient(_, ref submission) => {
-                passed
-                    .extend(liar.filter_inbound(clocks, Inbound::Submission(submission)).map(|delay| (delay, traffic)));
+                passed.extend(
+                    liar.filter_inbound(clocks, Inbound::Submission(submission))
+                        .map(|delay| (delay, traffic)),
+                );
             }
-            Traffic::ToPeer(peer, message) => liar.filter_outbound(clocks, Outbound::Peer(peer, message)),
-            Traffic::ToClient(client, message) => liar.filter_outbound(clocks, Outbound::Client(client, message)),
+            Traffic::ToPeer(peer, message) => {
+                liar.filter_outbound(clocks, Outbound::Peer(peer, message))
+            }
+            Traffic::ToClient(client, message) => {
+                liar.filter_outbound(clocks, Outbound::Client(client, message))
+            }
         }
-        passed.extend(liar.take_outbound().into_iter().map(|(delay, message)| match message {
-            Outbound::Peer(peer, message) => (delay, Traffic::ToPeer(peer, message)),
-            Outbound::Client(client, message) => (delay, Traffic::ToClient(client, message)),
-        }));
+        passed.extend(
+            liar.take_outbound()
+                .into_iter()
+                .map(|(delay, message)| match message {
+                    Outbound::Peer(peer, message) => (delay, Traffic::ToPeer(peer, message)),
+                    Outbound::Client(client, message) => {
+                        (delay, Traffic::ToClient(client, message))
+                    }
+                }),
+        );
         for (delay, traffic) in passed {
             self.schedule_traffic(now, delay, traffic, output);
         }
@@ -184,20 +252,39 @@ mod tests {
     fn liar_keeps_its_state_until_its_misbehaviours_or_its_seed_change() {
         let root = tempfile::tempdir().unwrap();
         let directory = ClusterDirectory::new(root.path());
-        let config = create_development_cluster(&directory, &DevelopmentOptions::default(), |_, _, _| Ok(())).unwrap();
+        let config = create_development_cluster(
+            &directory,
+            &DevelopmentOptions::default(),
+            |_, _, _| Ok(()),
+        )
+        .unwrap();
         let key = Arc::new(directory.load_replica_key(&config, ReplicaId(0)).unwrap());
         let (sender, updates) = mpsc::sync_channel(1);
         let mut filter = FaultFilter::new(config.cluster, key, ReplicaId(0), updates);
         // The distorted heartbeats expose the state of the liar's random generator.
         let mut distort_heartbeats = |seed, blocks_clients| {
             let (misbehaviours, mut output) = (vec![Misbehaviour::FalseStatus], Vec::new());
-            sender.send(Faults { misbehaviours, seed, blocks_clients, ..Faults::default() }).unwrap();
+            sender
+                .send(Faults {
+                    misbehaviours,
+                    seed,
+                    blocks_clients,
+                    ..Faults::default()
+                })
+                .unwrap();
             filter.release_traffic(Instant::now(), &mut output);
             for _ in 0..8 {
-                let heartbeat = Traffic::ToPeer(ReplicaId(1), PeerMessage::Heartbeat(Heartbeat::default()));
+                let heartbeat =
+                    Traffic::ToPeer(ReplicaId(1), PeerMessage::Heartbeat(Heartbeat::default()));
                 filter.filter_traffic(Instant::now(), heartbeat, &mut output);
             }
-            let encode = |traffic| if let Traffic::ToPeer(_, it) = traffic { codec::encode(&it) } else { Vec::new() };
+            let encode = |traffic| {
+                if let Traffic::ToPeer(_, it) = traffic {
+                    codec::encode(&it)
+                } else {
+                    Vec::new()
+                }
+            };
             output.into_iter().flat_map(encode).collect::<Vec<u8>>()
         };
         let first_output = distort_heartbeats(1, false);

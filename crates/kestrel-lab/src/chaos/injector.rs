@@ -59,22 +59,34 @@ impl Injector<'_> {
             }
             sleep(round.healthy_duration);
             self.coverage.round_count += 1;
-            self.run_round(round).with_context(|| format!("round {}", self.coverage.round_count))?;
+            self.run_round(round)
+                .with_context(|| format!("round {}", self.coverage.round_count))?;
         }
     }
 
     fn print_line(&self, text: &str) {
-        eprintln!("{:7.1} s: round {}: {text}", self.start.elapsed().as_secs_f64(), self.coverage.round_count);
+        eprintln!(
+            "{:7.1} s: round {}: {text}",
+            self.start.elapsed().as_secs_f64(),
+            self.coverage.round_count
+        );
     }
 
     fn run_round(&mut self, round: Round) -> anyhow::Result<()> {
         // The plan counts faulty and fenced replicas per round, so none may be left from the previous one.
         self.cluster.wait_until_active()?;
-        for step in round.steps.iter().filter(|step| step.fault == Fault::RollBackDisk) {
+        for step in round
+            .steps
+            .iter()
+            .filter(|step| step.fault == Fault::RollBackDisk)
+        {
             self.copy_disk(step.victims[0])?;
         }
         let mut impaired = self.start_liars(&round)?;
-        let is_gateway_killed = round.steps.iter().any(|step| step.fault == Fault::KillGateway);
+        let is_gateway_killed = round
+            .steps
+            .iter()
+            .any(|step| step.fault == Fault::KillGateway);
         for step in round.steps {
             impaired.extend(self.apply_step(step)?);
         }
@@ -100,18 +112,31 @@ impl Injector<'_> {
     }
 
     fn restore_services(&mut self) -> anyhow::Result<()> {
-        self.relay.iter_mut().chain(&mut self.gateway).try_for_each(|service| service.restore_process())
+        self.relay
+            .iter_mut()
+            .chain(&mut self.gateway)
+            .try_for_each(|service| service.restore_process())
     }
 
     /// Requires answers while the `impaired` replicas are still faulty.
-    fn check_service(&mut self, impaired: &BTreeSet<usize>, includes_fix: bool) -> anyhow::Result<()> {
+    fn check_service(
+        &mut self,
+        impaired: &BTreeSet<usize>,
+        includes_fix: bool,
+    ) -> anyhow::Result<()> {
         sleep(DRAIN_DURATION);
         let start = Instant::now();
-        self.wait_for_answers(includes_fix).context("a tolerated fault stalled the service")?;
+        self.wait_for_answers(includes_fix)
+            .context("a tolerated fault stalled the service")?;
         let delay = start.elapsed();
-        ensure!(delay < SERVICE_TIMEOUT, "a tolerated fault stalled the service for {delay:.1?}");
+        ensure!(
+            delay < SERVICE_TIMEOUT,
+            "a tolerated fault stalled the service for {delay:.1?}"
+        );
         if !self.load.get_remaining_time().is_zero() {
-            self.print_line(&format!("served with {impaired:?} faulty after {delay:.1?}"));
+            self.print_line(&format!(
+                "served with {impaired:?} faulty after {delay:.1?}"
+            ));
             self.coverage.tolerated_count += 1;
             self.coverage.service_delay_max = self.coverage.service_delay_max.max(delay);
         }
@@ -122,11 +147,18 @@ impl Injector<'_> {
     fn wait_for_answers(&mut self, includes_fix: bool) -> anyhow::Result<()> {
         let (load, initial_counts) = (self.load, self.load.count_answers(includes_fix));
         let result = self.cluster.wait_until("every client gets an answer", |_| {
-            let has_answers = initial_counts.iter().zip(load.count_answers(includes_fix)).all(|(old, new)| new > *old);
+            let has_answers = initial_counts
+                .iter()
+                .zip(load.count_answers(includes_fix))
+                .all(|(old, new)| new > *old);
             has_answers || load.get_remaining_time().is_zero()
         });
-        result
-            .with_context(|| format!("answers went from {initial_counts:?} to {:?}", load.count_answers(includes_fix)))
+        result.with_context(|| {
+            format!(
+                "answers went from {initial_counts:?} to {:?}",
+                load.count_answers(includes_fix)
+            )
+        })
     }
 
     /// Returns the liars. They lie only once one of them leads, because a known liar's turn would be skipped.
@@ -139,28 +171,56 @@ impl Injector<'_> {
                 break;
             }
             self.cluster.partition_network(&[primary], true)?;
-            self.cluster.wait_until("the isolated primary is replaced", |cluster| {
-                cluster.query_statuses().iter().any(|it| it.view > view && it.state == ReplicaState::Active)
-            })?;
+            self.cluster
+                .wait_until("the isolated primary is replaced", |cluster| {
+                    cluster
+                        .query_statuses()
+                        .iter()
+                        .any(|it| it.view > view && it.state == ReplicaState::Active)
+                })?;
             self.cluster.heal()?;
             status = self.cluster.query_newest_status()?;
         }
         for (index, misbehaviours) in &round.liars {
-            let role = if *index == status.primary.to_index() { "primary" } else { "backup" };
+            let role = if *index == status.primary.to_index() {
+                "primary"
+            } else {
+                "backup"
+            };
             self.print_line(&format!("{role} {index} lies: {misbehaviours:?}"));
-            let (misbehaviours, seed) = (misbehaviours.clone(), round.liar_seed.wrapping_add(*index as u64));
-            self.cluster.set_faults(*index, &Faults { misbehaviours, seed, ..Faults::default() })?;
+            let (misbehaviours, seed) = (
+                misbehaviours.clone(),
+                round.liar_seed.wrapping_add(*index as u64),
+            );
+            self.cluster.set_faults(
+                *index,
+                &Faults {
+                    misbehaviours,
+                    seed,
+                    ..Faults::default()
+                },
+            )?;
         }
-        self.coverage.lying_primary_count += usize::from(liars.contains(&status.primary.to_index()));
+        self.coverage.lying_primary_count +=
+            usize::from(liars.contains(&status.primary.to_index()));
         sleep(round.lead_duration);
         Ok(liars)
     }
 
     /// Returns the victims.
     fn apply_step(&mut self, step: Step) -> anyhow::Result<Vec<usize>> {
-        let Step { fault, mut victims, delay, .. } = step;
+        let Step {
+            fault,
+            mut victims,
+            delay,
+            ..
+        } = step;
         if step.targets_primary
-            && let Some(status) = self.cluster.query_statuses().into_iter().max_by_key(|status| status.view)
+            && let Some(status) = self
+                .cluster
+                .query_statuses()
+                .into_iter()
+                .max_by_key(|status| status.view)
             && !victims.contains(&status.primary.to_index())
             && let Some(victim) = victims.first_mut()
         {
@@ -171,32 +231,65 @@ impl Injector<'_> {
         let cluster = &mut *self.cluster;
         match fault {
             Fault::Kill | Fault::KillQuorum | Fault::KillAll => cluster.kill_replicas(&victims)?,
-            Fault::Pause => victims.iter().for_each(|index| cluster.set_paused(*index, true)),
+            Fault::Pause => victims
+                .iter()
+                .for_each(|index| cluster.set_paused(*index, true)),
             Fault::Partition => cluster.partition_network(&victims, false)?,
             Fault::OneWayPartition => cluster.partition_network(&victims, true)?,
             Fault::Delay => {
-                let mut add_delay = |index| cluster.set_faults(index, &Faults { delay, ..cluster.get_faults(index) });
+                let mut add_delay = |index| {
+                    cluster.set_faults(
+                        index,
+                        &Faults {
+                            delay,
+                            ..cluster.get_faults(index)
+                        },
+                    )
+                };
                 victims.iter().try_for_each(|index| add_delay(*index))?;
             }
-            Fault::WipeDisk | Fault::RollBackDisk => self.replace_disk(victims[0], fault == Fault::RollBackDisk)?,
+            Fault::WipeDisk | Fault::RollBackDisk => {
+                self.replace_disk(victims[0], fault == Fault::RollBackDisk)?
+            }
             Fault::Restore => cluster.restore_replicas()?,
-            Fault::KillRelay => self.relay.as_mut().expect("the plan has a relay").kill_process()?,
-            Fault::KillGateway => self.gateway.as_mut().expect("the plan has a gateway").kill_process()?,
+            Fault::KillRelay => self
+                .relay
+                .as_mut()
+                .expect("the plan has a relay")
+                .kill_process()?,
+            Fault::KillGateway => self
+                .gateway
+                .as_mut()
+                .expect("the plan has a gateway")
+                .kill_process()?,
         }
         sleep(step.duration);
         Ok(victims)
     }
 
     fn get_copy_path(&self, index: usize) -> PathBuf {
-        self.cluster.get_data_directory(index).with_file_name("old-data")
+        self.cluster
+            .get_data_directory(index)
+            .with_file_name("old-data")
     }
 
     /// Copies the data of the stopped replica, and then lets it vote again.
     fn copy_disk(&mut self, index: usize) -> anyhow::Result<()> {
-        let paths = [self.cluster.get_data_directory(index), self.get_copy_path(index)];
+        let paths = [
+            self.cluster.get_data_directory(index),
+            self.get_copy_path(index),
+        ];
         let guard = self.disk_lock.lock().expect("no thread panics");
         self.cluster.kill_replicas(&[index])?;
-        ensure!(process::Command::new("cp").arg("-a").args(&paths).status()?.success(), "cannot copy {:?}", paths[0]);
+        ensure!(
+            process::Command::new("cp")
+                .arg("-a")
+                .args(&paths)
+                .status()?
+                .success(),
+            "cannot copy {:?}",
+            paths[0]
+        );
         drop(guard);
         self.cluster.start_replica(index)?;
         self.cluster.wait_until_active()?;
@@ -208,7 +301,10 @@ impl Injector<'_> {
         let _guard = self.disk_lock.lock().expect("no thread panics");
         self.cluster.wipe_disk(index)?;
         if uses_copy {
-            fs::rename(self.get_copy_path(index), self.cluster.get_data_directory(index))?;
+            fs::rename(
+                self.get_copy_path(index),
+                self.cluster.get_data_directory(index),
+            )?;
         }
         self.cluster.start_replica(index)
     }

@@ -33,13 +33,17 @@ pub(super) struct Load<'a> {
 pub(super) type Task<'scope, T> = ScopedJoinHandle<'scope, anyhow::Result<T>>;
 
 pub(super) fn join_tasks<T>(tasks: Vec<Task<'_, T>>) -> anyhow::Result<Vec<T>> {
-    tasks.into_iter().map(|task| task.join().expect("no thread panics")).collect()
+    tasks
+        .into_iter()
+        .map(|task| task.join().expect("no thread panics"))
+        .collect()
 }
 
 impl<'a> Load<'a> {
     pub fn new(arguments: &'a Arguments, directory: &Path, relay_address: SocketAddr) -> Self {
         let (clock, shard_count) = (Clock::default(), 1 + u32::from(arguments.relay));
-        let relay = Address::new(&relay_address.ip().to_string(), relay_address.port()).expect("the address is valid");
+        let relay = Address::new(&relay_address.ip().to_string(), relay_address.port())
+            .expect("the address is valid");
         let create_bench = |(shard_index, name): (u32, &str)| {
             let bench = BenchArguments {
                 rate: Some(arguments.rate.into()),
@@ -62,15 +66,33 @@ impl<'a> Load<'a> {
             control.clock = clock;
             (bench, control)
         };
-        let benches = (0..shard_count).zip(["direct", "relayed"]).map(create_bench).collect();
-        let traders = fix::iter_sessions().filter(|_| arguments.fix_rate > 0).map(Trader::new).collect();
-        Self { arguments, clock, benches, traders, fix_history: directory.join("fix.khist") }
+        let benches = (0..shard_count)
+            .zip(["direct", "relayed"])
+            .map(create_bench)
+            .collect();
+        let traders = fix::iter_sessions()
+            .filter(|_| arguments.fix_rate > 0)
+            .map(Trader::new)
+            .collect();
+        Self {
+            arguments,
+            clock,
+            benches,
+            traders,
+            fix_history: directory.join("fix.khist"),
+        }
     }
 
     /// Starts the generated load, and waits until its preload has ended or failed.
-    pub fn start_benches<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>) -> Vec<Task<'scope, Report>> {
-        let tasks: Vec<_> =
-            self.benches.iter().map(|(bench, control)| scope.spawn(|| run_bench(bench, control))).collect();
+    pub fn start_benches<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+    ) -> Vec<Task<'scope, Report>> {
+        let tasks: Vec<_> = self
+            .benches
+            .iter()
+            .map(|(bench, control)| scope.spawn(|| run_bench(bench, control)))
+            .collect();
         for (task, (_, control)) in tasks.iter().zip(&self.benches) {
             while control.start_ns.get().is_none() && !task.is_finished() {
                 thread::sleep(POLL_INTERVAL);
@@ -99,8 +121,13 @@ impl<'a> Load<'a> {
     /// Returns the Unix time at which the first schedule ends, or 0 if a preload has failed or the load was stopped.
     fn get_end_ns(&self) -> u64 {
         let get_end_ns = |(_, control): &(_, Control)| {
-            let start_ns = control.start_ns.get().filter(|_| !control.is_stopped.load(Relaxed));
-            start_ns.map_or(0, |start_ns| start_ns + self.arguments.seconds * 1_000_000_000)
+            let start_ns = control
+                .start_ns
+                .get()
+                .filter(|_| !control.is_stopped.load(Relaxed));
+            start_ns.map_or(0, |start_ns| {
+                start_ns + self.arguments.seconds * 1_000_000_000
+            })
         };
         self.benches.iter().map(get_end_ns).min().unwrap_or(0)
     }
@@ -111,14 +138,32 @@ impl<'a> Load<'a> {
 
     /// Returns the completions of each generated load and then, if `includes_fix`, the reports of each FIX session.
     pub fn count_answers(&self, includes_fix: bool) -> Vec<u64> {
-        let count_reports = |trader: &Trader| trader.record.lock().expect("no thread panics").count_reports() as u64;
-        let report_counts = self.traders.iter().filter(|_| includes_fix).map(count_reports);
-        self.benches.iter().map(|(_, control)| control.completed_count.load(Relaxed)).chain(report_counts).collect()
+        let count_reports = |trader: &Trader| {
+            trader
+                .record
+                .lock()
+                .expect("no thread panics")
+                .count_reports() as u64
+        };
+        let report_counts = self
+            .traders
+            .iter()
+            .filter(|_| includes_fix)
+            .map(count_reports);
+        self.benches
+            .iter()
+            .map(|(_, control)| control.completed_count.load(Relaxed))
+            .chain(report_counts)
+            .collect()
     }
 
     pub fn stop_clients(&self) {
-        self.benches.iter().for_each(|(_, control)| control.is_stopped.store(true, Relaxed));
-        self.traders.iter().for_each(|trader| trader.is_stopped.store(true, Relaxed));
+        self.benches
+            .iter()
+            .for_each(|(_, control)| control.is_stopped.store(true, Relaxed));
+        self.traders
+            .iter()
+            .for_each(|trader| trader.is_stopped.store(true, Relaxed));
     }
 
     /// Waits until the FIX records equal the final order, writes them as a history, and returns their request count.
@@ -129,14 +174,31 @@ impl<'a> Load<'a> {
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         let rows = loop {
             verifier.replay_ahead(|_| Ok(()))?;
-            let log = verifier.get_client_log().expect("the run logs the gateway's client");
-            let check_trader =
-                |trader: &Trader| fix::check_record(&trader.record.lock().expect("no thread panics"), log);
-            let is_stopped = self.traders.iter().any(|trader| trader.is_stopped.load(Relaxed));
-            match self.traders.iter().map(check_trader).collect::<anyhow::Result<Vec<Vec<Row>>>>() {
+            let log = verifier
+                .get_client_log()
+                .expect("the run logs the gateway's client");
+            let check_trader = |trader: &Trader| {
+                fix::check_record(&trader.record.lock().expect("no thread panics"), log)
+            };
+            let is_stopped = self
+                .traders
+                .iter()
+                .any(|trader| trader.is_stopped.load(Relaxed));
+            match self
+                .traders
+                .iter()
+                .map(check_trader)
+                .collect::<anyhow::Result<Vec<Vec<Row>>>>()
+            {
                 // The last requests and reports may still be on their way.
-                Err(_) if !is_stopped && Instant::now() < deadline => thread::sleep(25 * POLL_INTERVAL),
-                result => break result.context("a FIX record differs from the final order")?.concat(),
+                Err(_) if !is_stopped && Instant::now() < deadline => {
+                    thread::sleep(25 * POLL_INTERVAL)
+                }
+                result => {
+                    break result
+                        .context("a FIX record differs from the final order")?
+                        .concat();
+                }
             }
         };
         ensure!(!rows.is_empty(), "the FIX sessions sent no request");
@@ -149,6 +211,10 @@ impl<'a> Load<'a> {
 
     pub fn list_histories(&self) -> Vec<PathBuf> {
         let fix_history = self.traders.first().map(|_| self.fix_history.clone());
-        self.benches.iter().filter_map(|(bench, _)| bench.history.clone()).chain(fix_history).collect()
+        self.benches
+            .iter()
+            .filter_map(|(bench, _)| bench.history.clone())
+            .chain(fix_history)
+            .collect()
     }
 }

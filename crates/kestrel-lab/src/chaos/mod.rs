@@ -105,15 +105,37 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
 /// Makes one run, with `program` as the `kestrel-lab` binary.
 pub fn run_chaos(program: &Path, arguments: &Arguments) -> anyhow::Result<Outcome> {
     let replica_count = arguments.replicas;
-    let base_port = arguments.base_port.map_or_else(|| find_free_ports(replica_count as u16 + 2), Ok)?;
+    let base_port = arguments
+        .base_port
+        .map_or_else(|| find_free_ports(replica_count as u16 + 2), Ok)?;
     let client_count = CLIENT_COUNT + 1;
-    let mut options = DevelopmentOptions { replica_count, client_count, base_port, ..DevelopmentOptions::default() };
+    let mut options = DevelopmentOptions {
+        replica_count,
+        client_count,
+        base_port,
+        ..DevelopmentOptions::default()
+    };
     options.limits.checkpoint_interval_us = arguments.checkpoint_seconds * 1_000_000;
-    let mut cluster = LocalCluster::start(program, &arguments.work_directory, options, (0..replica_count).collect())?;
-    let addresses = [0, 1].map(|offset| (Ipv4Addr::LOCALHOST, base_port + replica_count as u16 + offset).into());
+    let mut cluster = LocalCluster::start(
+        program,
+        &arguments.work_directory,
+        options,
+        (0..replica_count).collect(),
+    )?;
+    let addresses = [0, 1].map(|offset| {
+        (
+            Ipv4Addr::LOCALHOST,
+            base_port + replica_count as u16 + offset,
+        )
+            .into()
+    });
     run_on_cluster(program, arguments, &mut cluster, addresses).with_context(|| {
         cluster.keep_directory();
-        format!("seed {} failed; its logs and histories are in {}", arguments.seed, cluster.get_path().display())
+        format!(
+            "seed {} failed; its logs and histories are in {}",
+            arguments.seed,
+            cluster.get_path().display()
+        )
     })
 }
 
@@ -126,9 +148,12 @@ fn run_on_cluster(
     let directory = &ClusterDirectory::new(cluster.get_path());
     let root = directory.get_root();
     fix::write_gateway_config(root, GATEWAY_CLIENT)?;
-    let start_service = |is_used: bool, name, address| is_used.then(|| Service::start(program, name, root, address));
+    let start_service = |is_used: bool, name, address| {
+        is_used.then(|| Service::start(program, name, root, address))
+    };
     let mut relay = start_service(arguments.relay, "relay", relay_address).transpose()?;
-    let mut gateway = start_service(arguments.fix_rate > 0, "gateway", gateway_address).transpose()?;
+    let mut gateway =
+        start_service(arguments.fix_rate > 0, "gateway", gateway_address).transpose()?;
     let (load, disk_lock) = (&Load::new(arguments, root, relay_address), &Mutex::new(()));
     let mut verifier = Verifier::new(directory)?;
     verifier.start_client_log(GATEWAY_CLIENT);
@@ -136,29 +161,59 @@ fn run_on_cluster(
     thread::scope(|scope| {
         let benches = load.start_benches(scope);
         let traders = load.start_traders(scope, gateway_address);
-        let result = run_with_monitors(arguments, directory, &mut verifier, load, disk_lock, || {
-            let (relay, gateway, coverage) = (relay.as_mut(), gateway.as_mut(), Coverage::default());
-            let injector = Injector { cluster, relay, gateway, load, disk_lock, start: Instant::now(), coverage };
-            let coverage = injector.inject_faults(Planner::new(arguments)).inspect_err(|_| load.stop_clients());
-            outcome.reports = join_tasks(benches)?;
-            (outcome.coverage, load_end) = (coverage?, Instant::now());
-            Ok(())
-        });
-        let result = result.and_then(|prune_count| Ok((prune_count, load.check_traders(&mut verifier)?)));
+        let result =
+            run_with_monitors(arguments, directory, &mut verifier, load, disk_lock, || {
+                let (relay, gateway, coverage) =
+                    (relay.as_mut(), gateway.as_mut(), Coverage::default());
+                let injector = Injector {
+                    cluster,
+                    relay,
+                    gateway,
+                    load,
+                    disk_lock,
+                    start: Instant::now(),
+                    coverage,
+                };
+                let coverage = injector
+                    .inject_faults(Planner::new(arguments))
+                    .inspect_err(|_| load.stop_clients());
+                outcome.reports = join_tasks(benches)?;
+                (outcome.coverage, load_end) = (coverage?, Instant::now());
+                Ok(())
+            });
+        let result =
+            result.and_then(|prune_count| Ok((prune_count, load.check_traders(&mut verifier)?)));
         load.stop_clients();
         (outcome.prune_count, outcome.fix_request_count) = join_tasks(traders).and(result)?;
         anyhow::Ok(())
     })?;
     cluster.check_processes()?;
-    relay.iter_mut().chain(&mut gateway).try_for_each(Service::kill_process)?;
-    outcome.relayed_frame_count = relay.as_ref().map_or(Ok(0), Service::count_relayed_frames)?;
-    let verify_arguments = VerifyArguments { quiet: true, ..VerifyArguments::new(root, load.list_histories()) };
+    relay
+        .iter_mut()
+        .chain(&mut gateway)
+        .try_for_each(Service::kill_process)?;
+    outcome.relayed_frame_count = relay
+        .as_ref()
+        .map_or(Ok(0), Service::count_relayed_frames)?;
+    let verify_arguments = VerifyArguments {
+        quiet: true,
+        ..VerifyArguments::new(root, load.list_histories())
+    };
     outcome.replay_time = load_end.elapsed();
     outcome.verdict = verifier.check_histories(&verify_arguments)?;
     outcome.verification_time = load_end.elapsed();
-    ensure!(outcome.verdict.is_valid(), "verification failed:\n{outcome}");
-    ensure!(outcome.verdict.unanswered_count == 0, "requests were not answered after the faults ended:\n{outcome}");
-    ensure!(!arguments.relay || outcome.relayed_frame_count > 0, "no client used the relay");
+    ensure!(
+        outcome.verdict.is_valid(),
+        "verification failed:\n{outcome}"
+    );
+    ensure!(
+        outcome.verdict.unanswered_count == 0,
+        "requests were not answered after the faults ended:\n{outcome}"
+    );
+    ensure!(
+        !arguments.relay || outcome.relayed_frame_count > 0,
+        "no client used the relay"
+    );
     Ok(outcome)
 }
 
@@ -175,10 +230,18 @@ fn run_with_monitors(
     // A prune takes effect only if no checkpoint has become stable since the batches were read, so each gets several attempts.
     let prune_interval = Duration::from_secs(arguments.checkpoint_seconds) / 3;
     thread::scope(|scope| {
-        let ((usage_sender, usage_stop), (prune_sender, prune_stop)) = (mpsc::channel(), mpsc::channel());
-        let printer = scope.spawn(move || monitor::print_usage(directory, usage_interval, &usage_stop));
+        let ((usage_sender, usage_stop), (prune_sender, prune_stop)) =
+            (mpsc::channel(), mpsc::channel());
+        let printer =
+            scope.spawn(move || monitor::print_usage(directory, usage_interval, &usage_stop));
         let prune = move || {
-            let result = monitor::prune_archives(verifier, directory, disk_lock, prune_interval, &prune_stop);
+            let result = monitor::prune_archives(
+                verifier,
+                directory,
+                disk_lock,
+                prune_interval,
+                &prune_stop,
+            );
             result.inspect_err(|_| load.stop_clients())
         };
         let pruner = Vec::from_iter(arguments.prune.then(|| scope.spawn(prune)));
@@ -192,17 +255,36 @@ fn run_with_monitors(
 impl fmt::Display for Outcome {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for (name, report) in ["direct", "through the relay"].iter().zip(&self.reports) {
-            writeln!(formatter, "{name}:\n  {}", report.to_string().replace('\n', "\n  "))?;
+            writeln!(
+                formatter,
+                "{name}:\n  {}",
+                report.to_string().replace('\n', "\n  ")
+            )?;
         }
-        let Self { relayed_frame_count, fix_request_count, prune_count, coverage, verification_time, .. } = self;
-        let Coverage { round_count, lying_primary_count, tolerated_count, .. } = coverage;
+        let Self {
+            relayed_frame_count,
+            fix_request_count,
+            prune_count,
+            coverage,
+            verification_time,
+            ..
+        } = self;
+        let Coverage {
+            round_count,
+            lying_primary_count,
+            tolerated_count,
+            ..
+        } = coverage;
         writeln!(
             formatter,
             "relay: {relayed_frame_count} frames to clients; FIX: {fix_request_count} requests; {prune_count} prunes\n\
              rounds: {round_count}, {lying_primary_count} with a lying primary; faults: {:?}\n\
              served during {tolerated_count} rounds, after at most {:.1?}; recovered after at most {:.1?}\n\
              after the load: replayed in {:.1?}, verified in {verification_time:.1?}",
-            coverage.fault_counts, coverage.service_delay_max, coverage.recovery_delay_max, self.replay_time
+            coverage.fault_counts,
+            coverage.service_delay_max,
+            coverage.recovery_delay_max,
+            self.replay_time
         )?;
         self.verdict.fmt(formatter)
     }

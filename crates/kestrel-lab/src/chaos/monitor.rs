@@ -36,9 +36,15 @@ pub(super) fn prune_archives(
             let report = open_store(directory, &cluster, replica).prune(sequence);
             report.with_context(|| format!("cannot prune running replica {replica}"))
         };
-        let replicas = cluster.iter_replicas().filter(|replica| directory.get_data_directory(*replica).exists());
+        let replicas = cluster
+            .iter_replicas()
+            .filter(|replica| directory.get_data_directory(*replica).exists());
         let reports = thread::scope(|scope| {
-            join_tasks(replicas.map(|replica| scope.spawn(move || prune_replica(replica))).collect())
+            join_tasks(
+                replicas
+                    .map(|replica| scope.spawn(move || prune_replica(replica)))
+                    .collect(),
+            )
         })?;
         prune_count += reports.iter().flatten().count();
         Ok(())
@@ -52,18 +58,32 @@ pub(super) fn prune_archives(
 }
 
 /// Prints the resident memory and the disk use of each replica, every `interval`.
-pub(super) fn print_usage(directory: &ClusterDirectory, interval: Duration, stop: &Receiver<()>) -> anyhow::Result<()> {
+pub(super) fn print_usage(
+    directory: &ClusterDirectory,
+    interval: Duration,
+    stop: &Receiver<()>,
+) -> anyhow::Result<()> {
     let (cluster, start) = (directory.load_config()?.cluster, Instant::now());
     while wait_for_tick(stop, interval) {
         let (mut memory, mut disk, mut archive) = (String::new(), String::new(), String::new());
         for replica in cluster.iter_replicas() {
-            let process_id = fs::read_to_string(directory.get_pid_path(replica)).unwrap_or_default();
+            let process_id =
+                fs::read_to_string(directory.get_pid_path(replica)).unwrap_or_default();
             let data_directory = directory.get_data_directory(replica);
-            memory += &format!(" {}", read_resident_mib(process_id.trim()).unwrap_or("-".into()));
+            memory += &format!(
+                " {}",
+                read_resident_mib(process_id.trim()).unwrap_or("-".into())
+            );
             disk += &format!(" {}", measure_disk_bytes(&data_directory) >> 20);
-            archive += &format!(" {}", measure_disk_bytes(&data_directory.join("archive")) >> 20);
+            archive += &format!(
+                " {}",
+                measure_disk_bytes(&data_directory.join("archive")) >> 20
+            );
         }
-        let (seconds, own_memory) = (start.elapsed().as_secs_f64(), read_resident_mib("self").unwrap_or_default());
+        let (seconds, own_memory) = (
+            start.elapsed().as_secs_f64(),
+            read_resident_mib("self").unwrap_or_default(),
+        );
         eprintln!(
             "{seconds:7.1} s: MiB: memory{memory}; disk{disk}; of it archive{archive}; this process {own_memory}"
         );
@@ -73,14 +93,19 @@ pub(super) fn print_usage(directory: &ClusterDirectory, interval: Duration, stop
 
 fn read_resident_mib(process_id: &str) -> Option<String> {
     let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next())?;
+    let kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:")?.split_whitespace().next())?;
     Some((kib.parse::<u64>().ok()? >> 10).to_string())
 }
 
 /// Files that disappear during the walk count as empty.
 fn measure_disk_bytes(path: &Path) -> u64 {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| measure_disk_bytes(&entry.path())).sum(),
+        Ok(entries) => entries
+            .flatten()
+            .map(|entry| measure_disk_bytes(&entry.path()))
+            .sum(),
         Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.blocks() * 512),
     }
 }

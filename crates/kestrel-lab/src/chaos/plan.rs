@@ -14,8 +14,12 @@ use super::Arguments;
 use crate::liars::Misbehaviour;
 
 /// These sign votes or reports that the liar's own disk lacks, so a peer can fence the liar.
-const FENCING_MISBEHAVIOURS: [Misbehaviour; 4] =
-    [Misbehaviour::DoubleVote, Misbehaviour::FalseReport, Misbehaviour::Flood, Misbehaviour::SplitNewView];
+const FENCING_MISBEHAVIOURS: [Misbehaviour; 4] = [
+    Misbehaviour::DoubleVote,
+    Misbehaviour::FalseReport,
+    Misbehaviour::Flood,
+    Misbehaviour::SplitNewView,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum Fault {
@@ -75,26 +79,45 @@ pub(super) struct Planner {
 
 impl Planner {
     pub fn new(arguments: &Arguments) -> Self {
-        let (mut random, replica_count) = (SmallRng::seed_from_u64(arguments.seed), arguments.replicas);
-        let mut faulty = rand::seq::index::sample(&mut random, replica_count, (replica_count - 1) / 3 + 1).into_vec();
+        let (mut random, replica_count) =
+            (SmallRng::seed_from_u64(arguments.seed), arguments.replicas);
+        let mut faulty =
+            rand::seq::index::sample(&mut random, replica_count, (replica_count - 1) / 3 + 1)
+                .into_vec();
         let intact = faulty.pop().expect("f + 1 is positive");
-        let faults = if arguments.faults.is_empty() { Fault::value_variants() } else { &arguments.faults };
+        let faults = if arguments.faults.is_empty() {
+            Fault::value_variants()
+        } else {
+            &arguments.faults
+        };
         let has_target = |fault: &Fault| match fault {
             Fault::KillRelay => arguments.relay,
             Fault::KillGateway => arguments.fix_rate > 0,
             _ => true,
         };
         let faults = faults.iter().copied().filter(has_target).collect();
-        let (step_count_max, healthy_duration_max) =
-            (arguments.overlap.into(), Duration::from_secs(arguments.healthy_seconds));
-        Self { random, faults, step_count_max, healthy_duration_max, replica_count, faulty, intact }
+        let (step_count_max, healthy_duration_max) = (
+            arguments.overlap.into(),
+            Duration::from_secs(arguments.healthy_seconds),
+        );
+        Self {
+            random,
+            faults,
+            step_count_max,
+            healthy_duration_max,
+            replica_count,
+            faulty,
+            intact,
+        }
     }
 
     pub fn draw_round(&mut self) -> Round {
         let fault_limit = self.faulty.len();
         let (mut fenced, mut steps) = (Vec::new(), Vec::new());
         for _ in 0..self.random.gen_range(1..=self.step_count_max) {
-            let Some(&fault) = self.faults.choose(&mut self.random) else { break };
+            let Some(&fault) = self.faults.choose(&mut self.random) else {
+                break;
+            };
             let step = self.draw_step(fault);
             if matches!(fault, Fault::WipeDisk | Fault::RollBackDisk) {
                 if fenced.len() == fault_limit || fenced.contains(&step.victims[0]) {
@@ -110,8 +133,15 @@ impl Planner {
             let may_be_fenced = fenced.len() < fault_limit || fenced.contains(&index);
             let mut choices = Misbehaviour::value_variants().to_vec();
             choices.retain(|choice| may_be_fenced || !FENCING_MISBEHAVIOURS.contains(choice));
-            let misbehaviours: Vec<_> = choices.choose_multiple(&mut self.random, 2).copied().collect();
-            if misbehaviours.iter().any(|it| FENCING_MISBEHAVIOURS.contains(it)) && !fenced.contains(&index) {
+            let misbehaviours: Vec<_> = choices
+                .choose_multiple(&mut self.random, 2)
+                .copied()
+                .collect();
+            if misbehaviours
+                .iter()
+                .any(|it| FENCING_MISBEHAVIOURS.contains(it))
+                && !fenced.contains(&index)
+            {
                 fenced.push(index);
             }
             liars.push((index, misbehaviours));
@@ -130,7 +160,9 @@ impl Planner {
     fn draw_step(&mut self, fault: Fault) -> Step {
         let (random, fault_limit) = (&mut self.random, self.faulty.len());
         let mut victims: Vec<usize> = match fault {
-            Fault::WipeDisk => (0..self.replica_count).filter(|index| *index != self.intact).collect(),
+            Fault::WipeDisk => (0..self.replica_count)
+                .filter(|index| *index != self.intact)
+                .collect(),
             Fault::RollBackDisk => self.faulty.clone(),
             _ => (0..self.replica_count).collect(),
         };
@@ -148,7 +180,8 @@ impl Planner {
         Step {
             fault,
             victims,
-            targets_primary: !matches!(fault, Fault::WipeDisk | Fault::RollBackDisk) && random.r#gen(),
+            targets_primary: !matches!(fault, Fault::WipeDisk | Fault::RollBackDisk)
+                && random.r#gen(),
             delay: Duration::from_millis(random.gen_range(5..300)),
             duration: Duration::from_millis(random.gen_range(0..duration_max_ms)),
         }
@@ -166,19 +199,46 @@ mod tests {
     #[test]
     fn rounds_overlap_faults_with_f_liars_and_stay_within_the_fault_model() {
         for (replicas, fault_limit) in [("4", 1), ("7", 2)] {
-            let words = ["chaos", "--seed", "1", "--relay", "--fix-rate", "1", "--replicas", replicas];
+            let words = [
+                "chaos",
+                "--seed",
+                "1",
+                "--relay",
+                "--fix-rate",
+                "1",
+                "--replicas",
+                replicas,
+            ];
             let mut planner = Planner::new(&Arguments::parse_from(words));
             let (mut ever_faulty, mut overlapped) = (BTreeSet::new(), BTreeSet::new());
             for round in (0..2000).map(|_| planner.draw_round()) {
-                let iter_victims =
-                    |fault| round.steps.iter().filter(move |step| step.fault == fault).map(|step| step.victims[0]);
-                ever_faulty.extend(round.liars.iter().map(|liar| liar.0).chain(iter_victims(Fault::RollBackDisk)));
-                let fencing_liars =
-                    round.liars.iter().filter(|liar| liar.1.iter().any(|it| FENCING_MISBEHAVIOURS.contains(it)));
-                let lost_disks = iter_victims(Fault::WipeDisk).chain(iter_victims(Fault::RollBackDisk));
-                let fenced: BTreeSet<_> = lost_disks.chain(fencing_liars.map(|liar| liar.0)).collect();
+                let iter_victims = |fault| {
+                    round
+                        .steps
+                        .iter()
+                        .filter(move |step| step.fault == fault)
+                        .map(|step| step.victims[0])
+                };
+                ever_faulty.extend(
+                    round
+                        .liars
+                        .iter()
+                        .map(|liar| liar.0)
+                        .chain(iter_victims(Fault::RollBackDisk)),
+                );
+                let fencing_liars = round
+                    .liars
+                    .iter()
+                    .filter(|liar| liar.1.iter().any(|it| FENCING_MISBEHAVIOURS.contains(it)));
+                let lost_disks =
+                    iter_victims(Fault::WipeDisk).chain(iter_victims(Fault::RollBackDisk));
+                let fenced: BTreeSet<_> =
+                    lost_disks.chain(fencing_liars.map(|liar| liar.0)).collect();
                 assert!(fenced.len() <= fault_limit, "{round:?}");
-                if round.liars.len() == fault_limit && round.has_lying_primary && round.steps.len() > 1 {
+                if round.liars.len() == fault_limit
+                    && round.has_lying_primary
+                    && round.steps.len() > 1
+                {
                     overlapped.extend(round.steps.iter().map(|step| step.fault));
                 }
             }

@@ -30,7 +30,11 @@ pub struct Arguments {
 
 /// Installs the log, and ends the process with its standard input, so that it never outlives its parent.
 fn prepare_process(arguments: &Arguments) -> anyhow::Result<(ClusterDirectory, ClusterConfig)> {
-    tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(false).with_target(false).init();
+    tracing_subscriber::fmt()
+        .with_writer(io::stderr)
+        .with_ansi(false)
+        .with_target(false)
+        .init();
     thread::spawn(|| {
         io::copy(&mut io::stdin(), &mut io::sink()).ok();
         process::exit(0);
@@ -43,11 +47,18 @@ fn prepare_process(arguments: &Arguments) -> anyhow::Result<(ClusterDirectory, C
 pub fn run_relay(arguments: &Arguments) -> anyhow::Result<()> {
     let (_, config) = prepare_process(arguments)?;
     let (replica_addresses, listen_address) = (config.replica_addresses, arguments.listen_address);
-    let mut relay = Relay::bind(RelayOptions { cluster: config.cluster, replica_addresses, listen_address })?;
+    let mut relay = Relay::bind(RelayOptions {
+        cluster: config.cluster,
+        replica_addresses,
+        listen_address,
+    })?;
     loop {
         let initial_count = relay.get_statistics().frames_to_clients;
         relay.run(STATISTICS_INTERVAL)?;
-        tracing::info!("{FRAME_COUNT_PREFIX}{}", relay.get_statistics().frames_to_clients - initial_count);
+        tracing::info!(
+            "{FRAME_COUNT_PREFIX}{}",
+            relay.get_statistics().frames_to_clients - initial_count
+        );
     }
 }
 
@@ -72,12 +83,26 @@ pub(super) struct Service {
 
 impl Service {
     /// Runs the subcommand `name` of `program` for the cluster in `directory`.
-    pub fn start(program: &Path, name: &'static str, directory: &Path, address: SocketAddr) -> anyhow::Result<Self> {
+    pub fn start(
+        program: &Path,
+        name: &'static str,
+        directory: &Path,
+        address: SocketAddr,
+    ) -> anyhow::Result<Self> {
         let log_path = directory.join(format!("{name}.log"));
         let mut command = Command::new(program);
-        command.args([name, "--listen-address", &address.to_string(), "--dir"]).arg(directory);
-        command.stdin(Stdio::piped()).stderr(File::create(&log_path)?);
-        let mut service = Self { name, command, log_path, child: None };
+        command
+            .args([name, "--listen-address", &address.to_string(), "--dir"])
+            .arg(directory);
+        command
+            .stdin(Stdio::piped())
+            .stderr(File::create(&log_path)?);
+        let mut service = Self {
+            name,
+            command,
+            log_path,
+            child: None,
+        };
         service.restore_process()?;
         Ok(service)
     }
@@ -87,7 +112,11 @@ impl Service {
         let name = self.name;
         let child = match &mut self.child {
             Some(child) => child,
-            absent => absent.insert(self.command.spawn().with_context(|| format!("cannot run the {name}"))?),
+            absent => absent.insert(
+                self.command
+                    .spawn()
+                    .with_context(|| format!("cannot run the {name}"))?,
+            ),
         };
         let status = child.try_wait()?;
         ensure!(status.is_none(), "the {name} stopped by itself: {status:?}");
@@ -103,7 +132,10 @@ impl Service {
     /// Returns how many frames a relay has sent to clients, over all its processes.
     pub fn count_relayed_frames(&self) -> anyhow::Result<u64> {
         let log = fs::read_to_string(&self.log_path)?;
-        Ok(log.lines().filter_map(|line| line.split_once(FRAME_COUNT_PREFIX)?.1.parse::<u64>().ok()).sum())
+        Ok(log
+            .lines()
+            .filter_map(|line| line.split_once(FRAME_COUNT_PREFIX)?.1.parse::<u64>().ok())
+            .sum())
     }
 }
 

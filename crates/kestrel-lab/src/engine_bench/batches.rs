@@ -24,8 +24,14 @@ const FIRST_TIMESTAMP: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// Returns a cluster whose keys are placeholders, because an engine verifies no signature.
 pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
-    let create_key = |byte| PublicKey { signing: [byte; 32], exchange: [byte; 32] };
-    let create_member = |index| Member { replica_key: create_key(index), firm_key: create_key(index) };
+    let create_key = |byte| PublicKey {
+        signing: [byte; 32],
+        exchange: [byte; 32],
+    };
+    let create_member = |index| Member {
+        replica_key: create_key(index),
+        firm_key: create_key(index),
+    };
     let create_client = |index: u32| GenesisClient {
         id: ClientId(index),
         firm: ReplicaId(index as u16 % u16::from(REPLICA_COUNT)),
@@ -55,16 +61,33 @@ pub struct BatchSource {
 }
 
 impl BatchSource {
-    pub fn new(cluster: &Cluster, workload: Workload, seed: u64, session_count: u32, resting_order_count: u64) -> Self {
-        let options =
-            GeneratorOptions::new(workload, seed, (CLIENT_COUNT, session_count), resting_order_count, u64::MAX, &[]);
+    pub fn new(
+        cluster: &Cluster,
+        workload: Workload,
+        seed: u64,
+        session_count: u32,
+        resting_order_count: u64,
+    ) -> Self {
+        let options = GeneratorOptions::new(
+            workload,
+            seed,
+            (CLIENT_COUNT, session_count),
+            resting_order_count,
+            u64::MAX,
+            &[],
+        );
         let create_generator = |client_index| {
             let mut generator = Generator::new(&options, client_index, 1e6);
-            generator.list_sessions().into_iter().for_each(|session| generator.set_epoch(session, 1));
+            generator
+                .list_sessions()
+                .into_iter()
+                .for_each(|session| generator.set_epoch(session, 1));
             generator
         };
         Self {
-            generators: (0..CLIENT_COUNT.min(session_count)).map(create_generator).collect(),
+            generators: (0..CLIENT_COUNT.min(session_count))
+                .map(create_generator)
+                .collect(),
             next_client_index: 0,
             point: cluster.get_genesis_point(),
             timestamp: FIRST_TIMESTAMP,
@@ -76,7 +99,8 @@ impl BatchSource {
 
     /// Returns the next batch that opens sessions or preloads the book.
     pub fn take_setup_batch(&mut self) -> Option<Batch> {
-        let sessions = (self.opened_count..self.sessions.len() as u32).take(SETUP_BATCH_REQUEST_COUNT);
+        let sessions =
+            (self.opened_count..self.sessions.len() as u32).take(SETUP_BATCH_REQUEST_COUNT);
         let mut bodies = vec![Vec::new(); CLIENT_COUNT as usize];
         for session in sessions {
             self.opened_count += 1;
@@ -85,7 +109,10 @@ impl BatchSource {
         if bodies.iter().any(|body| !body.is_empty()) {
             return Some(self.create_batch(bodies));
         }
-        let has_preload = self.generators.iter().any(|generator| generator.count_preload() > 0);
+        let has_preload = self
+            .generators
+            .iter()
+            .any(|generator| generator.count_preload() > 0);
         has_preload.then(|| self.take_batch(SETUP_BATCH_REQUEST_COUNT, Generator::take_preload))
     }
 
@@ -95,20 +122,33 @@ impl BatchSource {
         self.take_batch(request_count, Generator::take_timed)
     }
 
-    fn take_batch(&mut self, request_count: usize, take: fn(&mut Generator) -> Option<ScheduledRequest>) -> Batch {
+    fn take_batch(
+        &mut self,
+        request_count: usize,
+        take: fn(&mut Generator) -> Option<ScheduledRequest>,
+    ) -> Batch {
         if self.in_flight.len() == ACKNOWLEDGEMENT_LAG_BATCHES {
             for (session, number) in self.in_flight.pop_front().unwrap_or_default() {
                 self.sessions[session as usize].1 = number;
             }
         }
-        let (mut bodies, mut numbers) = (vec![Vec::new(); CLIENT_COUNT as usize], Vec::with_capacity(request_count));
+        let (mut bodies, mut numbers) = (
+            vec![Vec::new(); CLIENT_COUNT as usize],
+            Vec::with_capacity(request_count),
+        );
         for _ in 0..request_count {
             self.next_client_index = (self.next_client_index + 1) % self.generators.len();
-            let Some(request) = take(&mut self.generators[self.next_client_index]) else { continue };
+            let Some(request) = take(&mut self.generators[self.next_client_index]) else {
+                continue;
+            };
             let number = &mut self.sessions[request.session as usize].0;
             *number = number.next();
             numbers.push((request.session, *number));
-            self.encode_request(request.session, Action::Execute(&codec::encode(&request.operation)), &mut bodies);
+            self.encode_request(
+                request.session,
+                Action::Execute(&codec::encode(&request.operation)),
+                &mut bodies,
+            );
         }
         self.in_flight.push_back(numbers);
         self.create_batch(bodies)
@@ -129,12 +169,24 @@ impl BatchSource {
 
     fn create_batch(&mut self, bodies: Vec<Vec<u8>>) -> Batch {
         let create_envelope = |(client, body): (u32, Vec<u8>)| {
-            let header = EnvelopeHeader { client: ClientId(client), nonce: 0, needs_receipt: false };
+            let header = EnvelopeHeader {
+                client: ClientId(client),
+                nonce: 0,
+                needs_receipt: false,
+            };
             Envelope::from((header, body.into_boxed_slice().into(), Signature([0; 64])))
         };
-        let envelopes = (0..).zip(bodies).filter(|(_, body)| !body.is_empty()).map(create_envelope).collect();
-        let batch =
-            Batch::from(BatchContent { parent: self.point, timestamp: self.timestamp, started_view: None, envelopes });
+        let envelopes = (0..)
+            .zip(bodies)
+            .filter(|(_, body)| !body.is_empty())
+            .map(create_envelope)
+            .collect();
+        let batch = Batch::from(BatchContent {
+            parent: self.point,
+            timestamp: self.timestamp,
+            started_view: None,
+            envelopes,
+        });
         self.point = batch.get_point();
         batch
     }

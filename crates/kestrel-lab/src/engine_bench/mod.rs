@@ -63,22 +63,45 @@ pub fn run_command(arguments: EngineBenchArguments) -> anyhow::Result<()> {
         return measure_engine(&arguments, &mut NoEvents);
     }
     let directory = tempfile::tempdir()?;
-    let (disk, cluster) = (Arc::new(RealDisk::new(directory.path())), create_cluster(Limits::default()));
-    let (_, mut recorder) = StreamService::start(disk, &cluster, StreamOptions::default(), |_, _| ())?;
+    let (disk, cluster) = (
+        Arc::new(RealDisk::new(directory.path())),
+        create_cluster(Limits::default()),
+    );
+    let (_, mut recorder) =
+        StreamService::start(disk, &cluster, StreamOptions::default(), |_, _| ())?;
     measure_engine(&arguments, &mut recorder)
 }
 
 /// Executes `batch`, and commits the batch [`COMMIT_LAG_BATCHES`] before it.
-pub fn execute_and_commit(engine: &mut Engine<Book>, batch: &Batch, events: &mut impl EventSink) -> bool {
+pub fn execute_and_commit(
+    engine: &mut Engine<Book>,
+    batch: &Batch,
+    events: &mut impl EventSink,
+) -> bool {
     let is_checkpoint = std::hint::black_box(engine.execute(batch, events)).is_checkpoint;
-    engine.commit(Sequence(batch.get_sequence().0.saturating_sub(COMMIT_LAG_BATCHES)));
+    engine.commit(Sequence(
+        batch.get_sequence().0.saturating_sub(COMMIT_LAG_BATCHES),
+    ));
     is_checkpoint
 }
 
-fn measure_engine(arguments: &EngineBenchArguments, events: &mut impl EventSink) -> anyhow::Result<()> {
-    let EngineBenchArguments { workload, seed, sessions, resting_orders, .. } = *arguments;
+fn measure_engine(
+    arguments: &EngineBenchArguments,
+    events: &mut impl EventSink,
+) -> anyhow::Result<()> {
+    let EngineBenchArguments {
+        workload,
+        seed,
+        sessions,
+        resting_orders,
+        ..
+    } = *arguments;
     let cluster = create_cluster(Limits::default());
-    let mode = if arguments.role == Role::Speculative { Mode::Speculative } else { Mode::Final };
+    let mode = if arguments.role == Role::Speculative {
+        Mode::Speculative
+    } else {
+        Mode::Final
+    };
     let mut engine = Engine::<Book>::create(cluster.clone(), mode)?;
     let mut source = BatchSource::new(&cluster, workload, seed, sessions, resting_orders);
     while let Some(batch) = source.take_setup_batch() {
@@ -87,8 +110,12 @@ fn measure_engine(arguments: &EngineBenchArguments, events: &mut impl EventSink)
     let batch_request_count = arguments.batch_requests as usize;
     let mut durations = Vec::new();
     while durations.len() * batch_request_count < arguments.requests as usize {
-        let take_batch = |_| source.take_timed_batch(batch_request_count, batch_request_count as u64);
-        for batch in (0..GROUP_REQUEST_COUNT / batch_request_count).map(take_batch).collect::<Vec<_>>() {
+        let take_batch =
+            |_| source.take_timed_batch(batch_request_count, batch_request_count as u64);
+        for batch in (0..GROUP_REQUEST_COUNT / batch_request_count)
+            .map(take_batch)
+            .collect::<Vec<_>>()
+        {
             std::thread::sleep(Duration::from_micros(arguments.sleep_us));
             let start_time = Instant::now();
             execute_and_commit(&mut engine, &batch, events);
@@ -96,11 +123,16 @@ fn measure_engine(arguments: &EngineBenchArguments, events: &mut impl EventSink)
         }
     }
     let request_count = (durations.len() * batch_request_count) as u64;
-    let (executed_count, expected_count) = (engine.get_next_position().0, resting_orders + request_count);
-    ensure!(executed_count == expected_count, "{executed_count} of {expected_count} requests executed");
+    let (executed_count, expected_count) =
+        (engine.get_next_position().0, resting_orders + request_count);
+    ensure!(
+        executed_count == expected_count,
+        "{executed_count} of {expected_count} requests executed"
+    );
     durations.sort_unstable();
-    let get_quantile_us =
-        |quantile: f64| durations[((durations.len() - 1) as f64 * quantile) as usize].as_micros() as u64;
+    let get_quantile_us = |quantile: f64| {
+        durations[((durations.len() - 1) as f64 * quantile) as usize].as_micros() as u64
+    };
     let report = serde_json::json!({
         "request_count": request_count,
         "ns_per_request": durations.iter().sum::<Duration>().as_nanos() as u64 / request_count,
@@ -112,14 +144,21 @@ fn measure_engine(arguments: &EngineBenchArguments, events: &mut impl EventSink)
 }
 
 /// Times the writing of a snapshot and its restoration, and checks that the restored engine writes the same bytes.
-fn measure_snapshot(engine: &Engine<Book>, cluster: Arc<Cluster>) -> anyhow::Result<serde_json::Value> {
-    let (mut snapshot, mut restored_snapshot, start_time) = (Vec::new(), Vec::new(), Instant::now());
+fn measure_snapshot(
+    engine: &Engine<Book>,
+    cluster: Arc<Cluster>,
+) -> anyhow::Result<serde_json::Value> {
+    let (mut snapshot, mut restored_snapshot, start_time) =
+        (Vec::new(), Vec::new(), Instant::now());
     engine.write_snapshot(&mut snapshot);
     let write_duration = start_time.elapsed();
     let restored = Engine::<Book>::restore(cluster, &snapshot, Mode::Final)?;
     let restore_duration = start_time.elapsed() - write_duration;
     restored.write_snapshot(&mut restored_snapshot);
-    ensure!(restored_snapshot == snapshot, "the restored engine writes a different snapshot");
+    ensure!(
+        restored_snapshot == snapshot,
+        "the restored engine writes a different snapshot"
+    );
     let (write_ms, restore_ms) = (write_duration.as_millis(), restore_duration.as_millis());
     Ok(serde_json::json!({"bytes": snapshot.len(), "write_ms": write_ms, "restore_ms": restore_ms}))
 }

@@ -49,7 +49,9 @@ pub fn write_row(row: &Row, output: &mut impl Write) -> io::Result<()> {
     for number in [row.session.into(), row.client_order_id, row.sent_ns] {
         write_field(digits.format(number), b",")?;
     }
-    let Status::Completed(completion) = row.status else { return write_field(",,,,,", b"\n") };
+    let Status::Completed(completion) = row.status else {
+        return write_field(",,,,,", b"\n");
+    };
     write_field(digits.format(completion.completed_ns), b",")?;
     write_field(PATH_NAMES[usize::from(completion.is_fast)], b",")?;
     write_field(digits.format(completion.position), b",")?;
@@ -67,9 +69,17 @@ pub fn read_rows(
     let describe_refused = || format!("cannot read {}", refused_path.display());
     let mut refused_table = match File::open(refused_path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        file => Some(open_table(BufReader::new(file.with_context(describe_refused)?)).with_context(describe_refused)?),
+        file => Some(
+            open_table(BufReader::new(file.with_context(describe_refused)?))
+                .with_context(describe_refused)?,
+        ),
     };
-    let mut read_refused = || refused_table.as_mut().map_or(Ok(None), read_row).with_context(describe_refused);
+    let mut read_refused = || {
+        refused_table
+            .as_mut()
+            .map_or(Ok(None), read_row)
+            .with_context(describe_refused)
+    };
     let mut next_refused = read_refused()?;
     let mut table = open_table(input)?;
     while let Some(mut row) = read_row(&mut table)? {
@@ -90,7 +100,8 @@ fn read_row(table: &mut TableReader<impl BufRead>) -> anyhow::Result<Option<Row>
     if !table.read_row()? {
         return Ok(None);
     }
-    let status = if (COMPLETED_NS..=OPEN_QUANTITY).all(|column| table.get_field(column).is_empty()) {
+    let status = if (COMPLETED_NS..=OPEN_QUANTITY).all(|column| table.get_field(column).is_empty())
+    {
         Status::Unanswered
     } else {
         Status::Completed(Completion {
@@ -102,6 +113,14 @@ fn read_row(table: &mut TableReader<impl BufRead>) -> anyhow::Result<Option<Row>
             open_quantity: table.parse_required(OPEN_QUANTITY)?,
         })
     };
-    let (session, client_order_id) = (table.parse_required(SESSION)?, table.parse_required(CLIENT_ORDER_ID)?);
-    Ok(Some(Row { session, client_order_id, sent_ns: table.parse_required(SENT_NS)?, status }))
+    let (session, client_order_id) = (
+        table.parse_required(SESSION)?,
+        table.parse_required(CLIENT_ORDER_ID)?,
+    );
+    Ok(Some(Row {
+        session,
+        client_order_id,
+        sent_ns: table.parse_required(SENT_NS)?,
+        status,
+    }))
 }

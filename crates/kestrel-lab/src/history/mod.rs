@@ -51,7 +51,10 @@ pub struct Completion {
 }
 
 /// Passes each row of the history at `path` to `handle_row`. The content, not the name, determines the format.
-pub fn read_history(path: &Path, mut handle_row: impl FnMut(Row) -> anyhow::Result<()>) -> anyhow::Result<()> {
+pub fn read_history(
+    path: &Path,
+    mut handle_row: impl FnMut(Row) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let mut read_file = || {
         let mut input = BufReader::with_capacity(1 << 20, File::open(path)?);
         if input.fill_buf()?.starts_with(compact::MAGIC) {

@@ -35,20 +35,33 @@ pub struct HistoryRecorder {
 impl HistoryWriter {
     /// Creates or truncates the file at `path`.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
-        let output = Output::create(path).with_context(|| format!("cannot create history {}", path.display()))?;
+        let output = Output::create(path)
+            .with_context(|| format!("cannot create history {}", path.display()))?;
         let (sender, receiver) = mpsc::sync_channel(QUEUED_BLOCKS_MAX);
-        let thread = thread::Builder::new().name("history".into()).spawn(move || collect_blocks(&receiver, output))?;
-        Ok(Self { sender, thread, path: path.to_owned() })
+        let thread = thread::Builder::new()
+            .name("history".into())
+            .spawn(move || collect_blocks(&receiver, output))?;
+        Ok(Self {
+            sender,
+            thread,
+            path: path.to_owned(),
+        })
     }
 
     pub fn create_recorder(&self) -> HistoryRecorder {
-        HistoryRecorder { sender: self.sender.clone(), rows: Vec::new() }
+        HistoryRecorder {
+            sender: self.sender.clone(),
+            rows: Vec::new(),
+        }
     }
 
     /// Waits until every recorder has been dropped, and writes the file.
     pub fn finish(self) -> anyhow::Result<()> {
         drop(self.sender);
-        let result = self.thread.join().expect("the history thread does not panic");
+        let result = self
+            .thread
+            .join()
+            .expect("the history thread does not panic");
         result.with_context(|| format!("cannot write history {}", self.path.display()))
     }
 }
@@ -63,7 +76,9 @@ impl HistoryRecorder {
 
     fn send_rows(&mut self, replacement: Vec<Row>) {
         // Sending fails only after a write error, which `HistoryWriter::finish` reports.
-        let _ = self.sender.send(std::mem::replace(&mut self.rows, replacement));
+        let _ = self
+            .sender
+            .send(std::mem::replace(&mut self.rows, replacement));
     }
 }
 
@@ -88,7 +103,9 @@ fn collect_blocks(receiver: &Receiver<Vec<Row>>, mut output: Output) -> anyhow::
             retained.push(block);
         }
     }
-    retained.iter().try_for_each(|block| output.write_block(block))?;
+    retained
+        .iter()
+        .try_for_each(|block| output.write_block(block))?;
     output.file.flush()?;
     Ok(output.refused_file.as_mut().map_or(Ok(()), Write::flush)?)
 }
@@ -103,7 +120,9 @@ struct Output {
 
 impl Output {
     fn create(path: &Path) -> io::Result<Self> {
-        let is_compact = path.extension().is_some_and(|extension| extension == COMPACT_EXTENSION);
+        let is_compact = path
+            .extension()
+            .is_some_and(|extension| extension == COMPACT_EXTENSION);
         let mut file = BufWriter::with_capacity(1 << 20, File::create(path)?);
         if is_compact {
             file.write_all(&[compact::MAGIC, &[compact::VERSION]].concat())?;
@@ -115,7 +134,12 @@ impl Output {
         if refused_path.exists() {
             std::fs::remove_file(&refused_path)?;
         }
-        Ok(Self { file, is_compact, refused_path, refused_file: None })
+        Ok(Self {
+            file,
+            is_compact,
+            refused_path,
+            refused_file: None,
+        })
     }
 
     fn write_block(&mut self, mut block: &[u8]) -> anyhow::Result<()> {
@@ -132,8 +156,14 @@ impl Output {
 
     fn get_refused_file(&mut self) -> io::Result<&mut BufWriter<File>> {
         if self.refused_file.is_none() {
-            csv_format::write_header(self.refused_file.insert(BufWriter::new(File::create(&self.refused_path)?)))?;
+            csv_format::write_header(
+                self.refused_file
+                    .insert(BufWriter::new(File::create(&self.refused_path)?)),
+            )?;
         }
-        Ok(self.refused_file.as_mut().expect("the file was just created"))
+        Ok(self
+            .refused_file
+            .as_mut()
+            .expect("the file was just created"))
     }
 }

@@ -13,7 +13,9 @@ pub(super) struct SignatureCorrupter {
 
 impl SignatureCorrupter {
     pub fn new(context: &mut LiarContext) -> Self {
-        Self { peer_probability: [0.0, 0.1, 1.0][context.random.gen_range(0..3)] }
+        Self {
+            peer_probability: [0.0, 0.1, 1.0][context.random.gen_range(0..3)],
+        }
     }
 }
 
@@ -21,16 +23,22 @@ impl Liar for SignatureCorrupter {
     fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
         let signature = match &mut message {
             Outbound::Client(_, ToClient::Reply { vote, .. }) => Some(&mut vote.signature),
-            Outbound::Client(_, ToClient::ReceiptPart { local_commit, .. }) => Some(&mut local_commit.signature),
-            Outbound::Peer(_, message) if context.random.gen_bool(self.peer_probability) => match message {
-                PeerMessage::OrderRequest { order, .. } | PeerMessage::OrderHeader(order) => Some(&mut order.signature),
-                PeerMessage::Vote(vote) => Some(&mut vote.signature),
-                PeerMessage::LocalCommit(local_commit) => Some(&mut local_commit.signature),
-                PeerMessage::Timeout { timeout, .. } => Some(&mut timeout.signature),
-                PeerMessage::ViewChange(view_change) => Some(&mut view_change.signature),
-                PeerMessage::CheckpointVote(vote) => Some(&mut vote.signature),
-                _ => None,
-            },
+            Outbound::Client(_, ToClient::ReceiptPart { local_commit, .. }) => {
+                Some(&mut local_commit.signature)
+            }
+            Outbound::Peer(_, message) if context.random.gen_bool(self.peer_probability) => {
+                match message {
+                    PeerMessage::OrderRequest { order, .. } | PeerMessage::OrderHeader(order) => {
+                        Some(&mut order.signature)
+                    }
+                    PeerMessage::Vote(vote) => Some(&mut vote.signature),
+                    PeerMessage::LocalCommit(local_commit) => Some(&mut local_commit.signature),
+                    PeerMessage::Timeout { timeout, .. } => Some(&mut timeout.signature),
+                    PeerMessage::ViewChange(view_change) => Some(&mut view_change.signature),
+                    PeerMessage::CheckpointVote(vote) => Some(&mut vote.signature),
+                    _ => None,
+                }
+            }
             _ => None,
         };
         if let Some(signature) = signature {

@@ -31,18 +31,34 @@ pub(super) struct Censor {
 
 impl Censor {
     pub fn create_dropping(victim: Victim) -> Self {
-        Self { victim, delay: None }
+        Self {
+            victim,
+            delay: None,
+        }
     }
 
     pub fn create_delaying(victim: Victim) -> Self {
-        Self { victim, delay: Some(SELECTIVE_DELAY) }
+        Self {
+            victim,
+            delay: Some(SELECTIVE_DELAY),
+        }
     }
 
     fn contains_victim(&self, context: &LiarContext, envelope: &Envelope) -> bool {
-        let is_first_client = context.cluster.genesis.clients.first().is_some_and(|it| it.id == envelope.get_client());
+        let is_first_client = context
+            .cluster
+            .genesis
+            .clients
+            .first()
+            .is_some_and(|it| it.id == envelope.get_client());
         match self.victim {
             Victim::Client => is_first_client,
-            Victim::Session => is_first_client && envelope.iter_requests().any(|it| it.session == SessionId(0)),
+            Victim::Session => {
+                is_first_client
+                    && envelope
+                        .iter_requests()
+                        .any(|it| it.session == SessionId(0))
+            }
             Victim::Cancels => envelope.iter_requests().any(is_cancel),
         }
     }
@@ -53,9 +69,14 @@ fn is_cancel(request: Request<'_>) -> bool {
 }
 
 impl Liar for Censor {
-    fn filter_inbound(&mut self, context: &mut LiarContext, message: Inbound<'_>) -> Option<Duration> {
+    fn filter_inbound(
+        &mut self,
+        context: &mut LiarContext,
+        message: Inbound<'_>,
+    ) -> Option<Duration> {
         match message {
-            Inbound::Submission(submission) | Inbound::Peer(_, PeerMessage::Forward(submission))
+            Inbound::Submission(submission)
+            | Inbound::Peer(_, PeerMessage::Forward(submission))
                 if self.contains_victim(context, &submission.envelope) =>
             {
                 self.delay

@@ -17,20 +17,39 @@ pub(super) struct DoubleVoter {
 }
 
 impl Liar for DoubleVoter {
-    fn filter_inbound(&mut self, context: &mut LiarContext, message: Inbound<'_>) -> Option<Duration> {
+    fn filter_inbound(
+        &mut self,
+        context: &mut LiarContext,
+        message: Inbound<'_>,
+    ) -> Option<Duration> {
         match message {
             Inbound::Peer(sender, PeerMessage::Vote(vote)) => {
                 let answered_rank = self.answered_ranks.entry(sender).or_default();
                 if vote.body.0.get_rank() > *answered_rank {
                     *answered_rank = vote.body.0.get_rank();
                     context.send_to_peer(sender, PeerMessage::Vote(context.sign(vote.body)));
-                    context.send_to_peer(sender, PeerMessage::LocalCommit(context.sign(LocalCommit(vote.body.0))));
+                    context.send_to_peer(
+                        sender,
+                        PeerMessage::LocalCommit(context.sign(LocalCommit(vote.body.0))),
+                    );
                 }
             }
             // The answer has no `previous`, and so is not answered again.
-            Inbound::Peer(sender, PeerMessage::Timeout { timeout, previous: Some(_) }) => {
+            Inbound::Peer(
+                sender,
+                PeerMessage::Timeout {
+                    timeout,
+                    previous: Some(_),
+                },
+            ) => {
                 let timeout = context.sign(Timeout(timeout.body.0));
-                context.send_to_peer(sender, PeerMessage::Timeout { timeout, previous: None });
+                context.send_to_peer(
+                    sender,
+                    PeerMessage::Timeout {
+                        timeout,
+                        previous: None,
+                    },
+                );
             }
             _ => {}
         }

@@ -14,13 +14,17 @@ pub(super) struct Equivocator {
 
 impl Equivocator {
     pub fn new(fork_count: usize) -> Self {
-        Self { forks: (0..fork_count).map(|_| Fork::default()).collect() }
+        Self {
+            forks: (0..fork_count).map(|_| Fork::default()).collect(),
+        }
     }
 }
 
 impl Liar for Equivocator {
     fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
-        let Outbound::Peer(recipient, message) = message else { return context.send_message(message) };
+        let Outbound::Peer(recipient, message) = message else {
+            return context.send_message(message);
+        };
         let fork_index = recipient.to_index() % self.forks.len();
         let fork = &mut self.forks[fork_index];
         // The liar's own vote would expose the real chain.
@@ -29,7 +33,8 @@ impl Liar for Equivocator {
         }
         let message = fork.rewrite_order(context, message, |context, content| {
             if fork_index > 0 && !content.envelopes.is_empty() {
-                content.timestamp = Timestamp(content.timestamp.0.saturating_add(fork_index as u64));
+                content.timestamp =
+                    Timestamp(content.timestamp.0.saturating_add(fork_index as u64));
                 content.envelopes.reverse();
                 content.envelopes.retain(|_| context.random.gen_ratio(7, 8));
             }

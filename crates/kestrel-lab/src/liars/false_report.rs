@@ -25,13 +25,35 @@ impl Liar for FalseReporter {
         self.old_reports.truncate(OLD_REPORT_COUNT_MAX);
         let window = context.cluster.get_limits().speculation_window as usize;
         match context.random.gen_range(0..6) {
-            0 => report = self.old_reports[context.random.gen_range(0..self.old_reports.len())].clone(),
-            1 => report = Report { certificate: Certificate::from_genesis(&context.cluster), batch_digests: vec![] },
+            0 => {
+                report =
+                    self.old_reports[context.random.gen_range(0..self.old_reports.len())].clone()
+            }
+            1 => {
+                report = Report {
+                    certificate: Certificate::from_genesis(&context.cluster),
+                    batch_digests: vec![],
+                }
+            }
             2 => report.batch_digests.clear(),
-            3 => report.batch_digests.resize(window, context.generate_digest()),
-            4 => report.batch_digests.resize(window + 1, context.generate_digest()),
-            _ => report.certificate.body.0.point = report.certificate.body.0.point.extend(&context.generate_digest()),
+            3 => report
+                .batch_digests
+                .resize(window, context.generate_digest()),
+            4 => report
+                .batch_digests
+                .resize(window + 1, context.generate_digest()),
+            _ => {
+                report.certificate.body.0.point = report
+                    .certificate
+                    .body
+                    .0
+                    .point
+                    .extend(&context.generate_digest())
+            }
         }
-        context.send_to_peer(recipient, PeerMessage::ViewChange(Box::new(context.sign(ViewChange { view, report }))));
+        context.send_to_peer(
+            recipient,
+            PeerMessage::ViewChange(Box::new(context.sign(ViewChange { view, report }))),
+        );
     }
 }

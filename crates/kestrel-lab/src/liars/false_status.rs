@@ -11,7 +11,14 @@ use super::{Liar, LiarContext, Outbound};
 pub(super) struct FalseStatus;
 
 fn distort_number(context: &mut LiarContext, real: u64) -> u64 {
-    [real, real, 0, real.saturating_add(1), real.saturating_add(1000), u64::MAX][context.random.gen_range(0..6)]
+    [
+        real,
+        real,
+        0,
+        real.saturating_add(1),
+        real.saturating_add(1000),
+        u64::MAX,
+    ][context.random.gen_range(0..6)]
 }
 
 impl Liar for FalseStatus {
@@ -19,18 +26,39 @@ impl Liar for FalseStatus {
         match &mut message {
             Outbound::Peer(_, PeerMessage::Heartbeat(heartbeat)) => {
                 let Rank { view, sequence } = &mut heartbeat.certificate_rank;
-                let numbers = [&mut heartbeat.view.0, &mut view.0, &mut sequence.0, &mut heartbeat.sent_us];
-                let sequences = [&mut heartbeat.final_sequence.0, &mut heartbeat.stable_sequence.0];
-                for number in numbers.into_iter().chain(sequences).chain(&mut heartbeat.echo_us) {
+                let numbers = [
+                    &mut heartbeat.view.0,
+                    &mut view.0,
+                    &mut sequence.0,
+                    &mut heartbeat.sent_us,
+                ];
+                let sequences = [
+                    &mut heartbeat.final_sequence.0,
+                    &mut heartbeat.stable_sequence.0,
+                ];
+                for number in numbers
+                    .into_iter()
+                    .chain(sequences)
+                    .chain(&mut heartbeat.echo_us)
+                {
                     *number = distort_number(context, *number);
                 }
             }
-            Outbound::Peer(_, PeerMessage::StartupAnswer(answer)) => match &mut answer.signed_by_asker.vote {
-                // A vote that the asker never signed must not fence it.
-                Some(vote) if context.random.r#gen() => vote.body.0.point.sequence = Sequence(u64::MAX),
-                _ => (answer.progress, answer.signed_by_asker) = (Progress::default(), LatestMessages::default()),
-            },
-            Outbound::Client(_, ToClient::View(view)) => *view = View(distort_number(context, view.0)),
+            Outbound::Peer(_, PeerMessage::StartupAnswer(answer)) => {
+                match &mut answer.signed_by_asker.vote {
+                    // A vote that the asker never signed must not fence it.
+                    Some(vote) if context.random.r#gen() => {
+                        vote.body.0.point.sequence = Sequence(u64::MAX)
+                    }
+                    _ => {
+                        (answer.progress, answer.signed_by_asker) =
+                            (Progress::default(), LatestMessages::default())
+                    }
+                }
+            }
+            Outbound::Client(_, ToClient::View(view)) => {
+                *view = View(distort_number(context, view.0))
+            }
             _ => {}
         }
         context.send_message(message);

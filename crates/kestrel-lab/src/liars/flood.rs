@@ -19,18 +19,48 @@ pub(super) struct Flooder;
 
 fn generate_message(context: &mut LiarContext, view: View) -> PeerMessage {
     let sequence = Sequence(u64::MAX >> [0, 1, 32, 56, 58, 60, 63][context.random.gen_range(0..7)]);
-    let point = HistoryPoint { sequence, digest: context.generate_digest() };
-    let statement = Statement { view, point, results_digest: point.digest };
+    let point = HistoryPoint {
+        sequence,
+        digest: context.generate_digest(),
+    };
+    let statement = Statement {
+        view,
+        point,
+        results_digest: point.digest,
+    };
     match context.random.gen_range(0..10) {
         0 => PeerMessage::Vote(context.sign(Vote(statement))),
         1 => PeerMessage::LocalCommit(context.sign(LocalCommit(statement))),
-        2 => PeerMessage::OrderHeader(context.sign(Order { view, parent: point, batch_digest: point.digest })),
-        3 => PeerMessage::Timeout { timeout: context.sign(Timeout(view)), previous: None },
-        4 => PeerMessage::CheckpointVote(context.sign(CheckpointVote { point, manifest_digest: point.digest })),
-        5 => PeerMessage::Fetch { final_sequence: sequence, target: Some(point), prefers_log: false },
-        6 => PeerMessage::Fetch { final_sequence: Sequence(0), target: None, prefers_log: context.random.r#gen() },
-        7 => PeerMessage::ChunkRequest { sequence, index: sequence.0 as u32 },
-        8 => PeerMessage::BackfillRequest { first_sequence: sequence },
+        2 => PeerMessage::OrderHeader(context.sign(Order {
+            view,
+            parent: point,
+            batch_digest: point.digest,
+        })),
+        3 => PeerMessage::Timeout {
+            timeout: context.sign(Timeout(view)),
+            previous: None,
+        },
+        4 => PeerMessage::CheckpointVote(context.sign(CheckpointVote {
+            point,
+            manifest_digest: point.digest,
+        })),
+        5 => PeerMessage::Fetch {
+            final_sequence: sequence,
+            target: Some(point),
+            prefers_log: false,
+        },
+        6 => PeerMessage::Fetch {
+            final_sequence: Sequence(0),
+            target: None,
+            prefers_log: context.random.r#gen(),
+        },
+        7 => PeerMessage::ChunkRequest {
+            sequence,
+            index: sequence.0 as u32,
+        },
+        8 => PeerMessage::BackfillRequest {
+            first_sequence: sequence,
+        },
         _ => PeerMessage::StartupQuery { nonce: QUERY_NONCE },
     }
 }
@@ -38,8 +68,7 @@ fn generate_message(context: &mut LiarContext, view: View) -> PeerMessage {
 impl Liar for Flooder {
     /// Drops the answers to its own startup queries. They show its useless votes, which would fence its replica.
     fn filter_inbound(&mut self, _: &mut LiarContext, message: Inbound<'_>) -> Option<Duration> {
-        let is_own_answer =
-            matches!(message, Inbound::Peer(_, PeerMessage::StartupAnswer(it)) if it.nonce == QUERY_NONCE);
+        let is_own_answer = matches!(message, Inbound::Peer(_, PeerMessage::StartupAnswer(it)) if it.nonce == QUERY_NONCE);
         (!is_own_answer).then_some(Duration::ZERO)
     }
 

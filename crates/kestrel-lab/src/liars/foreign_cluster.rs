@@ -15,26 +15,45 @@ pub(super) struct ForeignSigner {
 
 impl ForeignSigner {
     pub fn new(context: &LiarContext) -> Self {
-        let Cluster { genesis, verifier, .. } = &*context.cluster;
-        let genesis = Genesis { name: format!("not {}", genesis.name), ..genesis.clone() };
-        Self { foreign_cluster: Cluster::new(genesis, Arc::clone(verifier)).expect("only the name differs") }
+        let Cluster {
+            genesis, verifier, ..
+        } = &*context.cluster;
+        let genesis = Genesis {
+            name: format!("not {}", genesis.name),
+            ..genesis.clone()
+        };
+        Self {
+            foreign_cluster: Cluster::new(genesis, Arc::clone(verifier))
+                .expect("only the name differs"),
+        }
     }
 
     fn replace_signature<T: Signable>(&self, context: &LiarContext, signed: &mut Signed<T>) {
-        signed.signature = context.key.sign(&signed.body.compute_signing_digest(&self.foreign_cluster));
+        signed.signature = context
+            .key
+            .sign(&signed.body.compute_signing_digest(&self.foreign_cluster));
     }
 }
 
 impl Liar for ForeignSigner {
     fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
         match &mut message {
-            Outbound::Client(_, ToClient::Reply { vote, .. }) | Outbound::Peer(_, PeerMessage::Vote(vote)) => {
+            Outbound::Client(_, ToClient::Reply { vote, .. })
+            | Outbound::Peer(_, PeerMessage::Vote(vote)) => {
                 self.replace_signature(context, vote);
             }
-            Outbound::Peer(_, PeerMessage::LocalCommit(local_commit)) => self.replace_signature(context, local_commit),
-            Outbound::Peer(_, PeerMessage::Timeout { timeout, .. }) => self.replace_signature(context, timeout),
-            Outbound::Peer(_, PeerMessage::ViewChange(view_change)) => self.replace_signature(context, view_change),
-            Outbound::Peer(_, PeerMessage::CheckpointVote(vote)) => self.replace_signature(context, vote),
+            Outbound::Peer(_, PeerMessage::LocalCommit(local_commit)) => {
+                self.replace_signature(context, local_commit)
+            }
+            Outbound::Peer(_, PeerMessage::Timeout { timeout, .. }) => {
+                self.replace_signature(context, timeout)
+            }
+            Outbound::Peer(_, PeerMessage::ViewChange(view_change)) => {
+                self.replace_signature(context, view_change)
+            }
+            Outbound::Peer(_, PeerMessage::CheckpointVote(vote)) => {
+                self.replace_signature(context, vote)
+            }
             _ => {}
         }
         context.send_message(message);

@@ -31,7 +31,11 @@ pub(super) struct Forger {
 
 impl Forger {
     pub fn new(forgery: Forgery) -> Self {
-        Self { forgery, fork: Fork::default(), old_envelopes: VecDeque::new() }
+        Self {
+            forgery,
+            fork: Fork::default(),
+            old_envelopes: VecDeque::new(),
+        }
     }
 }
 
@@ -39,39 +43,81 @@ impl Forger {
 fn alter_requests(envelope: &Envelope, is_renumbered: bool) -> Vec<u8> {
     let mut body = Vec::new();
     for request in envelope.iter_requests() {
-        let mut operation = if let Action::Execute(operation) = request.action { operation.to_vec() } else { vec![0] };
-        operation.iter_mut().rev().take(1).for_each(|byte| *byte ^= 1);
-        let number = if is_renumbered { request.number.next() } else { request.number };
-        codec::encode_into(&Request { number, action: Action::Execute(&operation), ..request }, &mut body);
+        let mut operation = if let Action::Execute(operation) = request.action {
+            operation.to_vec()
+        } else {
+            vec![0]
+        };
+        operation
+            .iter_mut()
+            .rev()
+            .take(1)
+            .for_each(|byte| *byte ^= 1);
+        let number = if is_renumbered {
+            request.number.next()
+        } else {
+            request.number
+        };
+        codec::encode_into(
+            &Request {
+                number,
+                action: Action::Execute(&operation),
+                ..request
+            },
+            &mut body,
+        );
     }
     body
 }
 
-fn edit_batch(forgery: Forgery, old: &mut VecDeque<Envelope>, context: &mut LiarContext, content: &mut BatchContent) {
-    let Some(victim) = content.envelopes.first().cloned() else { return };
+fn edit_batch(
+    forgery: Forgery,
+    old: &mut VecDeque<Envelope>,
+    context: &mut LiarContext,
+    content: &mut BatchContent,
+) {
+    let Some(victim) = content.envelopes.first().cloned() else {
+        return;
+    };
     let header = *victim.get_header();
     match forgery {
         Forgery::Forge => {
             let body = alter_requests(&victim, true).into();
-            content.envelopes.push(Envelope::sign(header, body, &context.cluster, &*context.key));
+            content.envelopes.push(Envelope::sign(
+                header,
+                body,
+                &context.cluster,
+                &*context.key,
+            ));
         }
         Forgery::Alter => {
-            content.envelopes[0] = (header, alter_requests(&victim, false).into(), *victim.get_signature()).into();
+            content.envelopes[0] = (
+                header,
+                alter_requests(&victim, false).into(),
+                *victim.get_signature(),
+            )
+                .into();
         }
         Forgery::Replay => {
             old.push_front(victim);
             old.truncate(OLD_ENVELOPE_COUNT_MAX);
-            content.envelopes.push(old[context.random.gen_range(0..old.len())].clone());
+            content
+                .envelopes
+                .push(old[context.random.gen_range(0..old.len())].clone());
         }
     }
 }
 
 impl Liar for Forger {
     fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
-        let Outbound::Peer(recipient, message) = message else { return context.send_message(message) };
-        let message = self.fork.rewrite_order(context, message, |context, content| {
-            edit_batch(self.forgery, &mut self.old_envelopes, context, content);
-        });
+        let Outbound::Peer(recipient, message) = message else {
+            return context.send_message(message);
+        };
+        let message = self
+            .fork
+            .rewrite_order(context, message, |context, content| {
+                edit_batch(self.forgery, &mut self.old_envelopes, context, content);
+            });
         context.send_to_peer(recipient, message);
     }
 }

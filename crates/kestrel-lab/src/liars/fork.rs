@@ -29,26 +29,50 @@ impl Fork {
         edit: impl FnOnce(&mut LiarContext, &mut BatchContent),
     ) -> PeerMessage {
         match message {
-            PeerMessage::OrderRequest { order, batch: real, macs } => {
+            PeerMessage::OrderRequest {
+                order,
+                batch: real,
+                macs,
+            } => {
                 if !self.substitutes.contains_key(&real.get_point()) {
                     let mut content = BatchContent::clone(&real);
-                    content.parent = self.substitutes.get(&real.parent).map_or(real.parent, |it| it.get_point());
+                    content.parent = self
+                        .substitutes
+                        .get(&real.parent)
+                        .map_or(real.parent, |it| it.get_point());
                     edit(context, &mut content);
-                    self.substitutes.insert(real.get_point(), Arc::new(content.into()));
+                    self.substitutes
+                        .insert(real.get_point(), Arc::new(content.into()));
                 }
                 let batch = Arc::clone(&self.substitutes[&real.get_point()]);
                 if self.substitutes.len() > SUBSTITUTE_COUNT_MAX {
                     self.substitutes.pop_first();
                 }
                 let find_mac = |envelope| -> Option<Mac> {
-                    macs.get(real.envelopes.iter().position(|it| it == envelope).unwrap_or(0)).copied()
+                    macs.get(
+                        real.envelopes
+                            .iter()
+                            .position(|it| it == envelope)
+                            .unwrap_or(0),
+                    )
+                    .copied()
                 };
-                let macs = batch.envelopes.iter().map(|envelope| find_mac(envelope).unwrap_or_default()).collect();
-                PeerMessage::OrderRequest { order: context.sign(create_order(order.body, &batch)), batch, macs }
+                let macs = batch
+                    .envelopes
+                    .iter()
+                    .map(|envelope| find_mac(envelope).unwrap_or_default())
+                    .collect();
+                PeerMessage::OrderRequest {
+                    order: context.sign(create_order(order.body, &batch)),
+                    batch,
+                    macs,
+                }
             }
             PeerMessage::OrderHeader(order) if order.signer == context.id => {
                 let substitute = self.substitutes.get(&order.body.compute_point());
-                PeerMessage::OrderHeader(substitute.map_or(order, |it| context.sign(create_order(order.body, it))))
+                PeerMessage::OrderHeader(
+                    substitute.map_or(order, |it| context.sign(create_order(order.body, it))),
+                )
             }
             other => other,
         }
@@ -56,10 +80,16 @@ impl Fork {
 
     /// Returns whether `point` is a real history that differs on this chain.
     pub fn replaces_point(&self, point: &HistoryPoint) -> bool {
-        self.substitutes.get(point).is_some_and(|substitute| substitute.get_point() != *point)
+        self.substitutes
+            .get(point)
+            .is_some_and(|substitute| substitute.get_point() != *point)
     }
 }
 
 fn create_order(real: Order, substitute: &Batch) -> Order {
-    Order { view: real.view, parent: substitute.parent, batch_digest: substitute.get_digest() }
+    Order {
+        view: real.view,
+        parent: substitute.parent,
+        batch_digest: substitute.get_digest(),
+    }
 }

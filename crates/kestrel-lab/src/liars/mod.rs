@@ -65,7 +65,13 @@ pub struct LiarContext {
 }
 
 impl LiarContext {
-    pub fn new(cluster: Arc<Cluster>, id: ReplicaId, key: Arc<dyn Signer>, timing: Timing, seed: u64) -> Self {
+    pub fn new(
+        cluster: Arc<Cluster>,
+        id: ReplicaId,
+        key: Arc<dyn Signer>,
+        timing: Timing,
+        seed: u64,
+    ) -> Self {
         Self {
             cluster,
             id,
@@ -107,7 +113,11 @@ impl LiarContext {
 /// One misbehaviour. The default methods are honest.
 pub trait Liar: Send {
     /// Returns the delay before the replica gets `message`, or `None` to drop it.
-    fn filter_inbound(&mut self, _context: &mut LiarContext, _message: Inbound<'_>) -> Option<Duration> {
+    fn filter_inbound(
+        &mut self,
+        _context: &mut LiarContext,
+        _message: Inbound<'_>,
+    ) -> Option<Duration> {
         Some(Duration::ZERO)
     }
 
@@ -118,7 +128,18 @@ pub trait Liar: Send {
 }
 
 /// Names each misbehaviour. The seed of the [`LiarContext`] decides its victims and details.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    clap::ValueEnum,
+    serde::Serialize,
+    serde::Deserialize,
+)]
 pub enum Misbehaviour {
     /// As primary, order different batches at two groups of backups.
     Equivocation,
@@ -183,8 +204,12 @@ impl Misbehaviour {
     fn create_liar(self, context: &mut LiarContext) -> Box<dyn Liar> {
         match self {
             Self::Equivocation => Box::new(equivocation::Equivocator::new(2)),
-            Self::ForkEveryBackup => Box::new(equivocation::Equivocator::new(context.cluster.get_replica_count())),
-            Self::SkippedBackup => Box::new(skipped_backup::BackupSkipper { victim: context.choose_peer() }),
+            Self::ForkEveryBackup => Box::new(equivocation::Equivocator::new(
+                context.cluster.get_replica_count(),
+            )),
+            Self::SkippedBackup => Box::new(skipped_backup::BackupSkipper {
+                victim: context.choose_peer(),
+            }),
             Self::Censorship => Box::new(Censor::create_dropping(Victim::Client)),
             Self::SelectiveDelay => Box::new(Censor::create_delaying(Victim::Client)),
             Self::SessionCensorship => Box::new(Censor::create_dropping(Victim::Session)),
@@ -220,14 +245,20 @@ pub struct LyingReplica {
 
 impl LyingReplica {
     pub fn new(mut context: LiarContext, misbehaviours: &[Misbehaviour]) -> Self {
-        let liars = misbehaviours.iter().map(|misbehaviour| misbehaviour.create_liar(&mut context)).collect();
+        let liars = misbehaviours
+            .iter()
+            .map(|misbehaviour| misbehaviour.create_liar(&mut context))
+            .collect();
         Self { context, liars }
     }
 
     /// Returns the delay before the replica gets `message`, or `None` to drop it. Call [`Self::take_outbound`] next.
     pub fn filter_inbound(&mut self, now: Now, message: Inbound<'_>) -> Option<Duration> {
         self.context.now = now;
-        self.liars.iter_mut().map(|liar| liar.filter_inbound(&mut self.context, message)).sum()
+        self.liars
+            .iter_mut()
+            .map(|liar| liar.filter_inbound(&mut self.context, message))
+            .sum()
     }
 
     /// Filters a message that the replica has released to another party. Call [`Self::take_outbound`] next.
@@ -238,7 +269,9 @@ impl LyingReplica {
             for (delay, message) in std::mem::take(&mut self.context.outbox) {
                 let first_index = self.context.outbox.len();
                 liar.filter_outbound(&mut self.context, message);
-                self.context.outbox[first_index..].iter_mut().for_each(|(total, _)| *total += delay);
+                self.context.outbox[first_index..]
+                    .iter_mut()
+                    .for_each(|(total, _)| *total += delay);
             }
         }
         self.context.outbox.splice(..0, earlier);
@@ -253,7 +286,9 @@ impl LyingReplica {
 /// Returns the recipient and the sender's view if `message` is a heartbeat, which liars use as their timer.
 fn match_heartbeat(message: &Outbound) -> Option<(ReplicaId, View)> {
     match message {
-        Outbound::Peer(recipient, PeerMessage::Heartbeat(heartbeat)) => Some((*recipient, heartbeat.view)),
+        Outbound::Peer(recipient, PeerMessage::Heartbeat(heartbeat)) => {
+            Some((*recipient, heartbeat.view))
+        }
         _ => None,
     }
 }

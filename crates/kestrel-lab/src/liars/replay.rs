@@ -22,11 +22,16 @@ impl Replayer {
         use PeerMessage::{Heartbeat, LocalCommit, OrderRequest, Vote};
         let is_frequent = matches!(
             message,
-            Outbound::Client(..) | Outbound::Peer(_, Heartbeat(_) | Vote(_) | LocalCommit(_) | OrderRequest { .. })
+            Outbound::Client(..)
+                | Outbound::Peer(
+                    _,
+                    Heartbeat(_) | Vote(_) | LocalCommit(_) | OrderRequest { .. }
+                )
         );
         if !is_frequent || context.random.gen_ratio(1, FREQUENT_SAMPLE_PERIOD) {
             if self.old_messages.len() == OLD_MESSAGE_COUNT_MAX {
-                self.old_messages.swap_remove(context.random.gen_range(0..OLD_MESSAGE_COUNT_MAX));
+                self.old_messages
+                    .swap_remove(context.random.gen_range(0..OLD_MESSAGE_COUNT_MAX));
             }
             self.old_messages.push(message);
         }
@@ -34,7 +39,11 @@ impl Replayer {
 }
 
 impl Liar for Replayer {
-    fn filter_inbound(&mut self, context: &mut LiarContext, message: Inbound<'_>) -> Option<Duration> {
+    fn filter_inbound(
+        &mut self,
+        context: &mut LiarContext,
+        message: Inbound<'_>,
+    ) -> Option<Duration> {
         if let Inbound::Peer(sender, message) = message {
             self.remember_message(context, Outbound::Peer(sender, message.clone()));
         }

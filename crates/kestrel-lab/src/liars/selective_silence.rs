@@ -17,7 +17,10 @@ impl SelectiveSilence {
             1 => (0x5555_5555, u32::MAX),
             _ => context.random.r#gen(),
         };
-        Self { client_mask, replica_mask }
+        Self {
+            client_mask,
+            replica_mask,
+        }
     }
 }
 

@@ -9,8 +9,19 @@ use super::{Inbound, Liar, LiarContext};
 pub(super) struct SlowPrimary;
 
 impl Liar for SlowPrimary {
-    fn filter_inbound(&mut self, context: &mut LiarContext, message: Inbound<'_>) -> Option<Duration> {
-        let is_envelope = matches!(message, Inbound::Submission(_) | Inbound::Peer(_, PeerMessage::Forward(_)));
-        Some(if is_envelope { context.timing.progress_timeout * 9 / 10 } else { Duration::ZERO })
+    fn filter_inbound(
+        &mut self,
+        context: &mut LiarContext,
+        message: Inbound<'_>,
+    ) -> Option<Duration> {
+        let is_envelope = matches!(
+            message,
+            Inbound::Submission(_) | Inbound::Peer(_, PeerMessage::Forward(_))
+        );
+        Some(if is_envelope {
+            context.timing.progress_timeout * 9 / 10
+        } else {
+            Duration::ZERO
+        })
     }
 }

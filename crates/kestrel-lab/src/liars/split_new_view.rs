@@ -31,17 +31,29 @@ impl Liar for NewViewSplitter {
             return context.send_message(message);
         };
         let view = real.timeout_certificate.body.0.next();
-        let known = self.view_changes.values().chain(&real.view_changes).filter(|it| it.body.view == view);
+        let known = self
+            .view_changes
+            .values()
+            .chain(&real.view_changes)
+            .filter(|it| it.body.view == view);
         let mut candidates: BTreeMap<_, _> = known.map(|it| (it.signer, it.clone())).collect();
         let report = match candidates.values().choose(&mut context.random) {
             Some(copied) if context.random.r#gen() => copied.body.report.clone(),
-            _ => Report { certificate: Certificate::from_genesis(&context.cluster), batch_digests: Vec::new() },
+            _ => Report {
+                certificate: Certificate::from_genesis(&context.cluster),
+                batch_digests: Vec::new(),
+            },
         };
         candidates.insert(context.id, context.sign(ViewChange { view, report }));
         let quorum_size = context.cluster.get_quorum_size();
-        let mut view_changes = candidates.into_values().choose_multiple(&mut context.random, quorum_size);
+        let mut view_changes = candidates
+            .into_values()
+            .choose_multiple(&mut context.random, quorum_size);
         view_changes.sort_by_key(|view_change| view_change.signer);
-        let new_view = NewView { timeout_certificate: real.timeout_certificate.clone(), view_changes };
+        let new_view = NewView {
+            timeout_certificate: real.timeout_certificate.clone(),
+            view_changes,
+        };
         context.send_to_peer(recipient, PeerMessage::NewView(Arc::new(new_view)));
     }
 }

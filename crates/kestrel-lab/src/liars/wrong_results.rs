@@ -16,7 +16,10 @@ const WRONG_DIGEST: Digest = Digest([0xee; 32]);
 pub(super) struct ResultCorrupter;
 
 fn corrupt_statement(statement: Statement) -> Statement {
-    Statement { results_digest: WRONG_DIGEST, ..statement }
+    Statement {
+        results_digest: WRONG_DIGEST,
+        ..statement
+    }
 }
 
 impl Liar for ResultCorrupter {
@@ -30,13 +33,23 @@ impl Liar for ResultCorrupter {
                     *vote = context.sign(Vote(corrupt_statement(vote.body.0)));
                 }
             }
-            Outbound::Client(_, ToClient::LocalCommit(rank)) => *rank = Rank { sequence: Sequence(u64::MAX), ..*rank },
-            Outbound::Peer(_, PeerMessage::Vote(vote)) => *vote = context.sign(Vote(corrupt_statement(vote.body.0))),
+            Outbound::Client(_, ToClient::LocalCommit(rank)) => {
+                *rank = Rank {
+                    sequence: Sequence(u64::MAX),
+                    ..*rank
+                }
+            }
+            Outbound::Peer(_, PeerMessage::Vote(vote)) => {
+                *vote = context.sign(Vote(corrupt_statement(vote.body.0)))
+            }
             Outbound::Peer(_, PeerMessage::LocalCommit(local_commit)) => {
                 *local_commit = context.sign(LocalCommit(corrupt_statement(local_commit.body.0)));
             }
             Outbound::Peer(_, PeerMessage::CheckpointVote(vote)) => {
-                *vote = context.sign(CheckpointVote { manifest_digest: WRONG_DIGEST, ..vote.body });
+                *vote = context.sign(CheckpointVote {
+                    manifest_digest: WRONG_DIGEST,
+                    ..vote.body
+                });
             }
             _ => {}
         }

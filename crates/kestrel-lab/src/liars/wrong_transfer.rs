@@ -11,17 +11,28 @@ use super::{Liar, LiarContext, Outbound};
 pub(super) struct TransferCorrupter;
 
 fn corrupt_batch(batch: &mut Arc<Batch>) {
-    *batch = Arc::new(BatchContent { timestamp: batch.timestamp.next(), ..BatchContent::clone(batch) }.into());
+    *batch = Arc::new(
+        BatchContent {
+            timestamp: batch.timestamp.next(),
+            ..BatchContent::clone(batch)
+        }
+        .into(),
+    );
 }
 
 fn corrupt_runs(context: &mut LiarContext, runs: &mut [Arc<FinalRun>]) {
-    let Some(run) = runs.last_mut().map(Arc::make_mut) else { return };
+    let Some(run) = runs.last_mut().map(Arc::make_mut) else {
+        return;
+    };
     match context.random.gen_range(0..5) {
         0 => run.batches.iter_mut().take(1).for_each(corrupt_batch),
         // The run is still one chain, and only the signatures of the proof are wrong.
         1 => {
             run.batches.iter_mut().rev().take(1).for_each(corrupt_batch);
-            run.proof.body.0.point = run.batches.last().map_or(run.proof.body.0.point, |last| last.get_point());
+            run.proof.body.0.point = run
+                .batches
+                .last()
+                .map_or(run.proof.body.0.point, |last| last.get_point());
         }
         2 => drop(run.batches.drain(..run.batches.len().min(1))),
         3 => run.proof.signatures.truncate(1),
@@ -31,9 +42,15 @@ fn corrupt_runs(context: &mut LiarContext, runs: &mut [Arc<FinalRun>]) {
 
 impl Liar for TransferCorrupter {
     fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
-        let Outbound::Peer(recipient, mut message) = message else { return context.send_message(message) };
+        let Outbound::Peer(recipient, mut message) = message else {
+            return context.send_message(message);
+        };
         match &mut message {
-            PeerMessage::Chunk { .. } | PeerMessage::History(_) if context.random.gen_ratio(1, 3) => return,
+            PeerMessage::Chunk { .. } | PeerMessage::History(_)
+                if context.random.gen_ratio(1, 3) =>
+            {
+                return;
+            }
             PeerMessage::Chunk { data, .. } => {
                 let length = [0, data.len(), data.len() + 1][context.random.gen_range(0..3)];
                 *data = vec![0xee; length].into();

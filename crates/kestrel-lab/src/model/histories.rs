@@ -48,9 +48,17 @@ pub struct Histories {
 
 impl Histories {
     pub fn new() -> Self {
-        let genesis = HistoryPoint { sequence: Sequence(0), digest: Digest::default() };
+        let genesis = HistoryPoint {
+            sequence: Sequence(0),
+            digest: Digest::default(),
+        };
         let ids = HashMap::from_iter([(genesis, GENESIS)]);
-        Self { entries: vec![Vec::new()], points: vec![genesis], ids, children: HashMap::default() }
+        Self {
+            entries: vec![Vec::new()],
+            points: vec![genesis],
+            ids,
+            children: HashMap::default(),
+        }
     }
 
     pub fn get_entries(&self, id: HistoryId) -> &[Entry] {
@@ -66,20 +74,30 @@ impl Histories {
     }
 
     pub fn count_values(&self, id: HistoryId) -> usize {
-        self.get_entries(id).iter().filter(|entry| matches!(entry, Entry::Value(_))).count()
+        self.get_entries(id)
+            .iter()
+            .filter(|entry| matches!(entry, Entry::Value(_)))
+            .count()
     }
 
     pub fn is_prefix(&self, prefix: HistoryId, history: HistoryId) -> bool {
-        self.get_entries(history).starts_with(self.get_entries(prefix))
+        self.get_entries(history)
+            .starts_with(self.get_entries(prefix))
     }
 
     pub fn extend(&mut self, parent: HistoryId, entry: Entry) -> HistoryId {
         if let Some(id) = self.children.get(&(parent, entry)) {
             return *id;
         }
-        let id = HistoryId(self.points.len().try_into().expect("the bounds allow fewer than 65,536 histories"));
+        let id = HistoryId(
+            self.points
+                .len()
+                .try_into()
+                .expect("the bounds allow fewer than 65,536 histories"),
+        );
         let point = self.get_point(parent).extend(&entry.to_digest());
-        self.entries.push([self.get_entries(parent), &[entry]].concat());
+        self.entries
+            .push([self.get_entries(parent), &[entry]].concat());
         self.points.push(point);
         self.ids.insert(point, id);
         self.children.insert((parent, entry), id);
@@ -87,14 +105,27 @@ impl Histories {
     }
 
     pub fn to_certificate(&self, certified: Certified) -> Certificate {
-        let (view, point) = (View(certified.view.into()), self.get_point(certified.history));
-        Certificate { body: Vote(Statement { view, point, results_digest: Digest::default() }), signatures: Vec::new() }
+        let (view, point) = (
+            View(certified.view.into()),
+            self.get_point(certified.history),
+        );
+        Certificate {
+            body: Vote(Statement {
+                view,
+                point,
+                results_digest: Digest::default(),
+            }),
+            signatures: Vec::new(),
+        }
     }
 
     pub fn to_report(&self, chain: Chain) -> Report {
         let voted = &self.get_entries(chain.tip)[self.get_entries(chain.certified.history).len()..];
         let batch_digests = voted.iter().map(|entry| entry.to_digest()).collect();
-        Report { certificate: self.to_certificate(chain.certified), batch_digests }
+        Report {
+            certificate: self.to_certificate(chain.certified),
+            batch_digests,
+        }
     }
 
     /// Writes values as letters and view starts as digits.
@@ -103,6 +134,12 @@ impl Histories {
             Entry::Value(letter) => char::from(letter),
             Entry::ViewStart(view) => char::from(b'0' + view),
         };
-        format!("[{}]", self.get_entries(id).iter().map(to_character).collect::<String>())
+        format!(
+            "[{}]",
+            self.get_entries(id)
+                .iter()
+                .map(to_character)
+                .collect::<String>()
+        )
     }
 }

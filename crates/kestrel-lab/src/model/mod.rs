@@ -26,10 +26,21 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { views, slots, lost_disk } = arguments;
-    let describe = |violation: Violation| anyhow!("the model has a violation:\n{}", violation.steps.join("\n"));
-    let bounds = view_change::Bounds { view_count: views, slot_count: slots, may_lose_disk: lost_disk };
-    let state_count = explore(&mut view_change::ViewChangeModel::new(bounds, None)).map_err(describe)?;
+    let Arguments {
+        views,
+        slots,
+        lost_disk,
+    } = arguments;
+    let describe = |violation: Violation| {
+        anyhow!("the model has a violation:\n{}", violation.steps.join("\n"))
+    };
+    let bounds = view_change::Bounds {
+        view_count: views,
+        slot_count: slots,
+        may_lose_disk: lost_disk,
+    };
+    let state_count =
+        explore(&mut view_change::ViewChangeModel::new(bounds, None)).map_err(describe)?;
     println!("view change: no violation in {state_count} states");
     let state_count = explore(&mut rejoin::RejoinModel::new(1, views)).map_err(describe)?;
     println!("rejoin bound: no violation in {state_count} states");
@@ -60,16 +71,20 @@ fn explore<M: Model>(model: &mut M) -> Result<usize, Violation> {
     let mut index = 0;
     while let Some(state) = states.get(index).cloned() {
         if !model.is_safe(&state) {
-            let path = std::iter::successors(Some(&state), |child| parent_indexes[*child].map(|it: usize| &states[it]));
+            let path = std::iter::successors(Some(&state), |child| {
+                parent_indexes[*child].map(|it: usize| &states[it])
+            });
             let mut steps: Vec<_> = path.map(|step| model.describe_state(step)).collect();
             steps.reverse();
             return Err(Violation { steps });
         }
         for successor in model.list_successors(&state) {
-            parent_indexes.entry(successor).or_insert_with_key(|successor| {
-                states.push(successor.clone());
-                Some(index)
-            });
+            parent_indexes
+                .entry(successor)
+                .or_insert_with_key(|successor| {
+                    states.push(successor.clone());
+                    Some(index)
+                });
         }
         index += 1;
     }

@@ -22,7 +22,12 @@ pub struct RejoinModel {
 
 impl RejoinModel {
     pub fn new(fault_limit: usize, view_count: u8) -> Self {
-        Self { fault_limit, view_count, rejoin_view_distance: REJOIN_VIEW_DISTANCE, may_time_out_next_view: false }
+        Self {
+            fault_limit,
+            view_count,
+            rejoin_view_distance: REJOIN_VIEW_DISTANCE,
+            may_time_out_next_view: false,
+        }
     }
 }
 
@@ -35,15 +40,26 @@ impl Model for RejoinModel {
     }
 
     fn list_successors(&mut self, state: &Self::State) -> Vec<Self::State> {
-        let has_certificate =
-            |view: &u8| state.iter().filter(|it| it.timed_out_views >> view & 1 == 1).count() > self.fault_limit;
+        let has_certificate = |view: &u8| {
+            state
+                .iter()
+                .filter(|it| it.timed_out_views >> view & 1 == 1)
+                .count()
+                > self.fault_limit
+        };
         let mut successors = Vec::new();
         for (index, replica) in state.iter().enumerate() {
             let timeouts = (replica.view..=replica.view + u8::from(self.may_time_out_next_view))
-                .map(|view| ReplicaState { timed_out_views: replica.timed_out_views | 1 << view, ..*replica });
+                .map(|view| ReplicaState {
+                    timed_out_views: replica.timed_out_views | 1 << view,
+                    ..*replica
+                });
             let entries = (replica.view..self.view_count - 1)
                 .filter(has_certificate)
-                .map(|view| ReplicaState { view: view + 1, ..*replica });
+                .map(|view| ReplicaState {
+                    view: view + 1,
+                    ..*replica
+                });
             for step in timeouts.chain(entries) {
                 let mut next = state.clone();
                 next[index] = step;
@@ -57,7 +73,10 @@ impl Model for RejoinModel {
     /// In the worst case the replica in the highest view loses its disk now, and its `2f + 1` answers come from the
     /// liars and the `f + 1` correct replicas in the lowest views.
     fn is_safe(&self, state: &Self::State) -> bool {
-        let (proven_view, lost_view) = (state[self.fault_limit].view, state[2 * self.fault_limit].view);
+        let (proven_view, lost_view) = (
+            state[self.fault_limit].view,
+            state[2 * self.fault_limit].view,
+        );
         u64::from(lost_view) < u64::from(proven_view) + self.rejoin_view_distance
     }
 

@@ -2,8 +2,16 @@ use super::explore;
 use super::rejoin::RejoinModel;
 use super::view_change::{Bounds, Flaw, ViewChangeModel};
 
-const BOUNDS: Bounds = Bounds { view_count: 3, slot_count: 2, may_lose_disk: false };
-const LOST_DISK_BOUNDS: Bounds = Bounds { view_count: 3, slot_count: 1, may_lose_disk: true };
+const BOUNDS: Bounds = Bounds {
+    view_count: 3,
+    slot_count: 2,
+    may_lose_disk: false,
+};
+const LOST_DISK_BOUNDS: Bounds = Bounds {
+    view_count: 3,
+    slot_count: 1,
+    may_lose_disk: true,
+};
 
 #[test]
 fn completed_histories_never_conflict() {
@@ -24,7 +32,10 @@ fn each_flawed_view_change_rule_has_a_counterexample() {
         (Flaw::TruncateOnCertificate, BOUNDS),
         (Flaw::RejoinWithoutFence, LOST_DISK_BOUNDS),
     ] {
-        assert!(explore(&mut ViewChangeModel::new(bounds, Some(flaw))).is_err(), "{flaw:?} was not caught");
+        assert!(
+            explore(&mut ViewChangeModel::new(bounds, Some(flaw))).is_err(),
+            "{flaw:?} was not caught"
+        );
     }
 }
 

@@ -19,7 +19,13 @@ use super::histories::{Certified, Chain, Entry, GENESIS, Histories, HistoryId, V
 const CORRECT_COUNT: usize = 3;
 /// Correct replicas in a quorum that includes the liar.
 const CORRECT_QUORUM_SIZE: usize = 2;
-const GENESIS_CHAIN: Chain = Chain { certified: Certified { view: 0, history: GENESIS }, tip: GENESIS };
+const GENESIS_CHAIN: Chain = Chain {
+    certified: Certified {
+        view: 0,
+        history: GENESIS,
+    },
+    tip: GENESIS,
+};
 
 #[derive(Clone, Copy)]
 pub struct Bounds {
@@ -52,7 +58,13 @@ struct ReplicaState {
 
 impl ReplicaState {
     fn new(chain: Chain, fenced_in: Option<u8>) -> Self {
-        Self { chain, fenced_in, confirmed: None, votes: BTreeSet::new(), local_commit: None }
+        Self {
+            chain,
+            fenced_in,
+            confirmed: None,
+            votes: BTreeSet::new(),
+            local_commit: None,
+        }
     }
 }
 
@@ -79,12 +91,21 @@ pub struct ViewChangeModel {
 
 impl ViewChangeModel {
     pub fn new(bounds: Bounds, flaw: Option<Flaw>) -> Self {
-        Self { bounds, flaw, histories: Histories::new(), selections: HashMap::default() }
+        Self {
+            bounds,
+            flaw,
+            histories: Histories::new(),
+            selections: HashMap::default(),
+        }
     }
 
     fn list_children(&mut self, history: HistoryId) -> Vec<HistoryId> {
         let has_room = self.histories.count_values(history) < self.bounds.slot_count.into();
-        VALUES.iter().filter(|_| has_room).map(|value| self.histories.extend(history, *value)).collect()
+        VALUES
+            .iter()
+            .filter(|_| has_room)
+            .map(|value| self.histories.extend(history, *value))
+            .collect()
     }
 
     /// Returns the states that `replica` can reach in one step.
@@ -102,17 +123,27 @@ impl ViewChangeModel {
                 steps.push(next);
             }
         } else if replica.confirmed.is_none() && replica.fenced_in.is_none() {
-            steps.push(ReplicaState { confirmed: Some(state.start_history), ..replica.clone() });
+            steps.push(ReplicaState {
+                confirmed: Some(state.start_history),
+                ..replica.clone()
+            });
         }
-        for certified in state.certificates.iter().filter(|certified| certified.view == state.view) {
+        for certified in state
+            .certificates
+            .iter()
+            .filter(|certified| certified.view == state.view)
+        {
             let (held, histories) = (replica.chain, &self.histories);
-            let is_higher =
-                held.certified != *certified && histories.is_prefix(held.certified.history, certified.history);
-            let is_on_chain =
-                histories.is_prefix(certified.history, held.tip) || histories.is_prefix(held.tip, certified.history);
+            let is_higher = held.certified != *certified
+                && histories.is_prefix(held.certified.history, certified.history);
+            let is_on_chain = histories.is_prefix(certified.history, held.tip)
+                || histories.is_prefix(held.tip, certified.history);
             if !is_active || (is_higher && is_on_chain) {
-                let mut next =
-                    ReplicaState { fenced_in: None, local_commit: Some(certified.history), ..replica.clone() };
+                let mut next = ReplicaState {
+                    fenced_in: None,
+                    local_commit: Some(certified.history),
+                    ..replica.clone()
+                };
                 next.chain = self.apply_certificate(held, *certified);
                 next.votes.insert(certified.history);
                 steps.push(next);
@@ -123,37 +154,70 @@ impl ViewChangeModel {
 
     fn apply_certificate(&self, chain: Chain, certified: Certified) -> Chain {
         if self.flaw == Some(Flaw::TruncateOnCertificate) {
-            return Chain { certified, tip: certified.history };
+            return Chain {
+                certified,
+                tip: certified.history,
+            };
         }
-        let (report, tip) = (self.histories.to_report(chain), self.histories.get_point(chain.tip));
-        let mut durable = DurableState { timeout_certificate: None, report, tip, confirmed: None, is_fenced: false };
-        durable.apply(&Record::Certificate(self.histories.to_certificate(certified)));
-        let applied = Chain { certified, tip: self.histories.get_id(&durable.tip) };
-        assert_eq!(durable.report, self.histories.to_report(applied), "the report describes the voted chain");
+        let (report, tip) = (
+            self.histories.to_report(chain),
+            self.histories.get_point(chain.tip),
+        );
+        let mut durable = DurableState {
+            timeout_certificate: None,
+            report,
+            tip,
+            confirmed: None,
+            is_fenced: false,
+        };
+        durable.apply(&Record::Certificate(
+            self.histories.to_certificate(certified),
+        ));
+        let applied = Chain {
+            certified,
+            tip: self.histories.get_id(&durable.tip),
+        };
+        assert_eq!(
+            durable.report,
+            self.histories.to_report(applied),
+            "the report describes the voted chain"
+        );
         applied
     }
 
     /// Adds the certificates and the completions that the messages of the current view allow.
     fn derive_consequences(&self, state: &mut State) {
-        let candidates: BTreeSet<_> =
-            state.replicas.iter().flat_map(|it| it.votes.iter().chain(&it.confirmed)).copied().collect();
+        let candidates: BTreeSet<_> = state
+            .replicas
+            .iter()
+            .flat_map(|it| it.votes.iter().chain(&it.confirmed))
+            .copied()
+            .collect();
         for history in candidates {
-            let count =
-                |predicate: &dyn Fn(&ReplicaState) -> bool| state.replicas.iter().filter(|it| predicate(it)).count();
-            let vote_count = count(&|it| it.votes.contains(&history) || it.confirmed == Some(history));
+            let count = |predicate: &dyn Fn(&ReplicaState) -> bool| {
+                state.replicas.iter().filter(|it| predicate(it)).count()
+            };
+            let vote_count =
+                count(&|it| it.votes.contains(&history) || it.confirmed == Some(history));
             let reply_count = if self.flaw == Some(Flaw::AnswerBeforeCertificate) {
                 vote_count
             } else {
                 count(&|it| it.votes.contains(&history))
             };
-            let commit_count =
-                count(&|it| it.local_commit.is_some_and(|covering| self.histories.is_prefix(history, covering)));
+            let commit_count = count(&|it| {
+                it.local_commit
+                    .is_some_and(|covering| self.histories.is_prefix(history, covering))
+            });
             if vote_count >= CORRECT_QUORUM_SIZE {
-                state.certificates.insert(Certified { view: state.view, history });
+                state.certificates.insert(Certified {
+                    view: state.view,
+                    history,
+                });
             }
             let is_completed = reply_count == CORRECT_COUNT
                 || commit_count >= CORRECT_QUORUM_SIZE
-                || (self.flaw == Some(Flaw::CompleteOnCertificate) && reply_count >= CORRECT_QUORUM_SIZE);
+                || (self.flaw == Some(Flaw::CompleteOnCertificate)
+                    && reply_count >= CORRECT_QUORUM_SIZE);
             if is_completed && self.histories.is_prefix(state.completed, history) {
                 state.completed = history;
             } else if is_completed && !self.histories.is_prefix(history, state.completed) {
@@ -166,11 +230,27 @@ impl ViewChangeModel {
     /// Returns one state for each start history that a valid `NewView` can give.
     fn enter_next_view(&mut self, state: &State) -> Vec<State> {
         let view = state.view + 1;
-        let reports: Vec<_> = state.replicas.iter().filter(|it| it.fenced_in.is_none()).map(|it| it.chain).collect();
-        let mut lies: Vec<_> = state.certificates.iter().map(|it| Chain { certified: *it, tip: it.history }).collect();
+        let reports: Vec<_> = state
+            .replicas
+            .iter()
+            .filter(|it| it.fenced_in.is_none())
+            .map(|it| it.chain)
+            .collect();
+        let mut lies: Vec<_> = state
+            .certificates
+            .iter()
+            .map(|it| Chain {
+                certified: *it,
+                tip: it.history,
+            })
+            .collect();
         let mut index = 0;
         while let Some(&lie) = lies.get(index) {
-            lies.extend(self.list_children(lie.tip).into_iter().map(|tip| Chain { tip, ..lie }));
+            lies.extend(
+                self.list_children(lie.tip)
+                    .into_iter()
+                    .map(|tip| Chain { tip, ..lie }),
+            );
             index += 1;
         }
         let mut quorums = Vec::from_iter(<[Chain; 3]>::try_from(&reports[..]));
@@ -179,16 +259,38 @@ impl ViewChangeModel {
                 quorums.extend(lies.iter().map(|lie| [*first, *second, *lie]));
             }
         }
-        let start_histories: BTreeSet<_> =
-            quorums.into_iter().map(|quorum| self.select_start_history(quorum, view)).collect();
-        let mut replicas = state.replicas.clone().map(|it| ReplicaState::new(it.chain, it.fenced_in));
+        let start_histories: BTreeSet<_> = quorums
+            .into_iter()
+            .map(|quorum| self.select_start_history(quorum, view))
+            .collect();
+        let mut replicas = state
+            .replicas
+            .clone()
+            .map(|it| ReplicaState::new(it.chain, it.fenced_in));
         replicas.sort();
         // A certificate of a lower view than every correct report's counts for as little as the genesis certificate.
-        let lowest_view = reports.iter().map(|report| report.certified.view).min().filter(|_| self.flaw.is_none());
+        let lowest_view = reports
+            .iter()
+            .map(|report| report.certified.view)
+            .min()
+            .filter(|_| self.flaw.is_none());
         let mut certificates = state.certificates.clone();
-        certificates.retain(|it| it.history == GENESIS || lowest_view.is_none_or(|lowest| it.view >= lowest));
-        let next = State { view, replicas, certificates, ..state.clone() };
-        start_histories.into_iter().map(|start_history| State { start_history, ..next.clone() }).collect()
+        certificates.retain(|it| {
+            it.history == GENESIS || lowest_view.is_none_or(|lowest| it.view >= lowest)
+        });
+        let next = State {
+            view,
+            replicas,
+            certificates,
+            ..state.clone()
+        };
+        start_histories
+            .into_iter()
+            .map(|start_history| State {
+                start_history,
+                ..next.clone()
+            })
+            .collect()
     }
 
     fn select_start_history(&mut self, quorum: [Chain; 3], view: u8) -> HistoryId {
@@ -196,9 +298,13 @@ impl ViewChangeModel {
         let base = *self.selections.entry(quorum).or_insert_with(|| {
             let mut reports = quorum.map(|chain| histories.to_report(chain)).to_vec();
             if self.flaw == Some(Flaw::RankByLength) {
-                let longest =
-                    reports.iter().map(|it| it.certificate.body.0).max_by_key(|it| (it.point.sequence, it.view));
-                reports.retain(|it| longest.is_some_and(|longest| longest.view == it.certificate.body.0.view));
+                let longest = reports
+                    .iter()
+                    .map(|it| it.certificate.body.0)
+                    .max_by_key(|it| (it.point.sequence, it.view));
+                reports.retain(|it| {
+                    longest.is_some_and(|longest| longest.view == it.certificate.body.0.view)
+                });
             }
             histories.get_id(&select_start_base(&reports.iter().collect::<Vec<_>>(), 1))
         });
@@ -223,19 +329,32 @@ impl Model for ViewChangeModel {
 
     fn list_successors(&mut self, state: &State) -> Vec<State> {
         let mut successors = Vec::new();
-        let mut push_successor = |model: &Self, index: usize, replica: ReplicaState, has_lost_disk: bool| {
-            let mut next = State { has_lost_disk, ..state.clone() };
-            next.replicas[index] = replica;
-            model.derive_consequences(&mut next);
-            successors.push(next);
-        };
+        let mut push_successor =
+            |model: &Self, index: usize, replica: ReplicaState, has_lost_disk: bool| {
+                let mut next = State {
+                    has_lost_disk,
+                    ..state.clone()
+                };
+                next.replicas[index] = replica;
+                model.derive_consequences(&mut next);
+                successors.push(next);
+            };
         for (index, replica) in state.replicas.iter().enumerate() {
             for step in self.list_replica_steps(state, replica) {
                 push_successor(self, index, step, state.has_lost_disk);
             }
             if self.bounds.may_lose_disk && !state.has_lost_disk {
                 let fenced_in = (self.flaw != Some(Flaw::RejoinWithoutFence)).then_some(state.view);
-                push_successor(self, index, ReplicaState { chain: GENESIS_CHAIN, fenced_in, ..replica.clone() }, true);
+                push_successor(
+                    self,
+                    index,
+                    ReplicaState {
+                        chain: GENESIS_CHAIN,
+                        fenced_in,
+                        ..replica.clone()
+                    },
+                    true,
+                );
             }
         }
         if state.view + 1 < self.bounds.view_count {
@@ -252,12 +371,24 @@ impl Model for ViewChangeModel {
     fn describe_state(&self, state: &State) -> String {
         let describe_replica = |replica: &ReplicaState| {
             let Chain { certified, tip } = replica.chain;
-            let (certified_history, tip) = (self.histories.describe(certified.history), self.histories.describe(tip));
-            let confirmed =
-                replica.confirmed.map_or(String::new(), |it| format!(" confirmed {}", self.histories.describe(it)));
-            format!("certificate {certified_history} of view {}, tip {tip}{confirmed}", certified.view)
+            let (certified_history, tip) = (
+                self.histories.describe(certified.history),
+                self.histories.describe(tip),
+            );
+            let confirmed = replica.confirmed.map_or(String::new(), |it| {
+                format!(" confirmed {}", self.histories.describe(it))
+            });
+            format!(
+                "certificate {certified_history} of view {}, tip {tip}{confirmed}",
+                certified.view
+            )
         };
         let replicas: Vec<_> = state.replicas.iter().map(describe_replica).collect();
-        format!("view {}, completed {}: {}", state.view, self.histories.describe(state.completed), replicas.join("; "))
+        format!(
+            "view {}, completed {}: {}",
+            state.view,
+            self.histories.describe(state.completed),
+            replicas.join("; ")
+        )
     }
 }

@@ -1,13 +1,16 @@
 //! New orders and replaces: validation in the order of [`RejectReason`], then matching by price and time.
 
 use kestrel_book::{
-    CancelReason, ClientLimits, EventKind, Execution, FOK_SCAN_ORDERS_MAX, Liquidity, NewOrder, OperationResult,
-    OrderResult, Price, Quantity, RejectReason, Replacement, SelfTradePrevention, Side, TimeInForce, Trade,
+    CancelReason, ClientLimits, EventKind, Execution, FOK_SCAN_ORDERS_MAX, Liquidity, NewOrder,
+    OperationResult, OrderResult, Price, Quantity, RejectReason, Replacement, SelfTradePrevention,
+    Side, TimeInForce, Trade,
 };
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::state_machine::{Audience, Context};
 
-use super::{EventHandler, Level, Order, OrderKey, ReferenceBook, emit_cancellation, get_level_rank, require};
+use super::{
+    EventHandler, Level, Order, OrderKey, ReferenceBook, emit_cancellation, get_level_rank, require,
+};
 
 impl ReferenceBook {
     pub(super) fn enter_order(
@@ -25,7 +28,11 @@ impl ReferenceBook {
             key: OrderKey::new(context, new.client_order_id),
             symbol: new.symbol,
             side: new.side,
-            price: new.price.unwrap_or(if new.side == Side::Buy { Price::MAX } else { Price(0) }),
+            price: new.price.unwrap_or(if new.side == Side::Buy {
+                Price::MAX
+            } else {
+                Price(0)
+            }),
             open_quantity: new.quantity.0,
             cumulative_quantity: 0,
             is_post_only: new.is_post_only,
@@ -35,9 +42,18 @@ impl ReferenceBook {
         };
         self.check_admission(&order)?;
         if may_rest {
-            let order_count = self.accounts.get(&context.client).map_or(0, |account| account.order_count);
-            require(order_count < self.get_limits(context.client).open_orders_max, RejectReason::OpenOrderLimit)?;
-            require(self.order_count < self.configuration.orders_max, RejectReason::BookFull)?;
+            let order_count = self
+                .accounts
+                .get(&context.client)
+                .map_or(0, |account| account.order_count);
+            require(
+                order_count < self.get_limits(context.client).open_orders_max,
+                RejectReason::OpenOrderLimit,
+            )?;
+            require(
+                self.order_count < self.configuration.orders_max,
+                RejectReason::BookFull,
+            )?;
             self.check_symbol_capacity(order.symbol)?;
         }
         self.check_post_only(&order)?;
@@ -57,14 +73,30 @@ impl ReferenceBook {
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
         let original_key = OrderKey::new(context, replacement.original_client_order_id);
-        let original = self.find_order(original_key).ok_or(RejectReason::UnknownOrder)?;
+        let original = self
+            .find_order(original_key)
+            .ok_or(RejectReason::UnknownOrder)?;
         require(replacement.price.0 > 0, RejectReason::InvalidPrice)?;
-        let included_quantity = if replacement.includes_fills { original.cumulative_quantity } else { 0 };
+        let included_quantity = if replacement.includes_fills {
+            original.cumulative_quantity
+        } else {
+            0
+        };
         let open_quantity = replacement.quantity.0.saturating_sub(included_quantity);
-        let has_valid_total = open_quantity.checked_add(original.cumulative_quantity).is_some();
-        require(open_quantity > 0 && has_valid_total, RejectReason::InvalidQuantity)?;
+        let has_valid_total = open_quantity
+            .checked_add(original.cumulative_quantity)
+            .is_some();
+        require(
+            open_quantity > 0 && has_valid_total,
+            RejectReason::InvalidQuantity,
+        )?;
         let key = OrderKey::new(context, replacement.client_order_id);
-        let mut order = Order { key, price: replacement.price, open_quantity, ..original };
+        let mut order = Order {
+            key,
+            price: replacement.price,
+            open_quantity,
+            ..original
+        };
         self.check_admission(&order)?;
         self.check_post_only(&order)?;
 
@@ -77,30 +109,60 @@ impl ReferenceBook {
     }
 
     fn get_limits(&self, client: ClientId) -> ClientLimits {
-        self.accounts.get(&client).and_then(|account| account.limits).unwrap_or(self.configuration.default_limits)
+        self.accounts
+            .get(&client)
+            .and_then(|account| account.limits)
+            .unwrap_or(self.configuration.default_limits)
     }
 
     fn check_admission(&self, order: &Order) -> Result<(), RejectReason> {
-        require(self.find_order(order.key).is_none(), RejectReason::DuplicateClientOrderId)?;
-        require(!self.find_market(order.symbol)?.is_some_and(|market| market.is_halted), RejectReason::SymbolHalted)?;
+        require(
+            self.find_order(order.key).is_none(),
+            RejectReason::DuplicateClientOrderId,
+        )?;
+        require(
+            !self
+                .find_market(order.symbol)?
+                .is_some_and(|market| market.is_halted),
+            RejectReason::SymbolHalted,
+        )?;
         let quantity_max = self.get_limits(order.key.client).order_quantity_max;
-        require(order.open_quantity <= quantity_max.0, RejectReason::OrderQuantityLimit)
+        require(
+            order.open_quantity <= quantity_max.0,
+            RejectReason::OrderQuantityLimit,
+        )
     }
 
     fn check_post_only(&self, order: &Order) -> Result<(), RejectReason> {
-        require(!order.is_post_only || self.find_maker(order).is_none(), RejectReason::WouldTrade)
+        require(
+            !order.is_post_only || self.find_maker(order).is_none(),
+            RejectReason::WouldTrade,
+        )
     }
 
     /// Iterates over the opposite levels within the price of `taker`, best first.
     fn iter_crossed_levels(&self, taker: &Order) -> impl Iterator<Item = &Level> {
         let side = taker.side.get_opposite();
         let rank_max = get_level_rank(side, taker.price.0);
-        let levels = self.markets.get(&taker.symbol).into_iter().flat_map(move |market| &market.sides[side as usize]);
-        levels.take_while(move |(rank, _)| **rank <= rank_max).map(|(_, level)| level)
+        let levels = self
+            .markets
+            .get(&taker.symbol)
+            .into_iter()
+            .flat_map(move |market| &market.sides[side as usize]);
+        levels
+            .take_while(move |(rank, _)| **rank <= rank_max)
+            .map(|(_, level)| level)
     }
 
     fn find_maker(&self, taker: &Order) -> Option<Order> {
-        self.find_order(*self.iter_crossed_levels(taker).next()?.queue.values().next()?)
+        self.find_order(
+            *self
+                .iter_crossed_levels(taker)
+                .next()?
+                .queue
+                .values()
+                .next()?,
+        )
     }
 
     fn can_fill_completely(&self, taker: &Order) -> Result<bool, RejectReason> {
@@ -113,7 +175,11 @@ impl ReferenceBook {
             return Ok(is_covered);
         }
         let mut unfilled_quantity = taker.open_quantity;
-        for (index, key) in self.iter_crossed_levels(taker).flat_map(|level| level.queue.values()).enumerate() {
+        for (index, key) in self
+            .iter_crossed_levels(taker)
+            .flat_map(|level| level.queue.values())
+            .enumerate()
+        {
             require(index < FOK_SCAN_ORDERS_MAX, RejectReason::FokScanLimit)?;
             if !key.has_same_session(&taker.key) {
                 let maker = self.find_order(*key).expect("a queued order is resting");
@@ -140,12 +206,19 @@ impl ReferenceBook {
         let mut previous_maker: Option<Order> = None;
         while let Some(mut maker) = self.find_maker(&taker).filter(|_| taker.open_quantity > 0) {
             let is_own_order = maker.key.has_same_session(&taker.key);
-            let prevention = if is_own_order { taker.self_trade_prevention } else { SelfTradePrevention::Off };
+            let prevention = if is_own_order {
+                taker.self_trade_prevention
+            } else {
+                SelfTradePrevention::Off
+            };
             if prevention == SelfTradePrevention::CancelIncoming {
                 may_rest = false;
                 break;
             }
-            if let Some(previous) = previous_maker.replace(maker).filter(|previous| previous.price != maker.price) {
+            if let Some(previous) = previous_maker
+                .replace(maker)
+                .filter(|previous| previous.price != maker.price)
+            {
                 self.emit_depth(&previous, emit);
             }
             self.remove_order(maker.key);
@@ -176,7 +249,12 @@ impl ReferenceBook {
 }
 
 /// Trades the smaller of the two open quantities at the price of `maker`.
-fn fill_orders(context: &Context, taker: &mut Order, maker: &mut Order, emit: &mut impl EventHandler) {
+fn fill_orders(
+    context: &Context,
+    taker: &mut Order,
+    maker: &mut Order,
+    emit: &mut impl EventHandler,
+) {
     let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
     let trade = Trade {
         timestamp: context.timestamp,
@@ -200,7 +278,10 @@ fn fill_orders(context: &Context, taker: &mut Order, maker: &mut Order, emit: &m
             leaves_quantity: Quantity(order.open_quantity),
             cumulative_quantity: Quantity(order.cumulative_quantity),
         };
-        emit(Audience::Client(order.key.client), EventKind::Execution(execution));
+        emit(
+            Audience::Client(order.key.client),
+            EventKind::Execution(execution),
+        );
     }
     emit(Audience::Public, EventKind::Trade(trade));
 }

@@ -12,9 +12,9 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use kestrel_book::{
-    BookConfiguration, CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel, DepthUpdate, EventKind,
-    MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, OrderResult, Price, Quantity, RejectReason,
-    SelfTradePrevention, Side, Symbol,
+    BookConfiguration, CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel,
+    DepthUpdate, EventKind, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, OrderResult, Price,
+    Quantity, RejectReason, SelfTradePrevention, Side, Symbol,
 };
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, SessionId};
@@ -34,7 +34,11 @@ struct OrderKey {
 
 impl OrderKey {
     fn new(context: &Context, id: ClientOrderId) -> Self {
-        Self { client: context.client, session: context.session, id }
+        Self {
+            client: context.client,
+            session: context.session,
+            id,
+        }
     }
 
     fn has_same_session(&self, other: &Self) -> bool {
@@ -66,7 +70,11 @@ struct Level {
 
 impl Level {
     fn to_depth_level(&self, price: Price) -> DepthLevel {
-        DepthLevel { price, quantity: self.quantity, order_count: self.queue.len() as u32 }
+        DepthLevel {
+            price,
+            quantity: self.quantity,
+            order_count: self.queue.len() as u32,
+        }
     }
 }
 
@@ -79,7 +87,11 @@ struct Market {
 
 /// Maps a price to a key that ascends from the best price of `side`. The function is its own inverse.
 fn get_level_rank(side: Side, price: u64) -> u64 {
-    if side == Side::Buy { u64::MAX - price } else { price }
+    if side == Side::Buy {
+        u64::MAX - price
+    } else {
+        price
+    }
 }
 
 #[derive(Clone, Default)]
@@ -107,8 +119,18 @@ pub struct ReferenceBook {
 
 impl ReferenceBook {
     pub fn new(configuration: BookConfiguration) -> Self {
-        let markets = configuration.symbols.iter().map(|symbol| (*symbol, Market::default())).collect();
-        Self { configuration, markets, accounts: HashMap::default(), order_count: 0, last_number: 0 }
+        let markets = configuration
+            .symbols
+            .iter()
+            .map(|symbol| (*symbol, Market::default()))
+            .collect();
+        Self {
+            configuration,
+            markets,
+            accounts: HashMap::default(),
+            order_count: 0,
+            last_number: 0,
+        }
     }
 
     /// Returns the number of resting orders.
@@ -147,14 +169,23 @@ impl ReferenceBook {
         let result = match *operation {
             _ if !is_authorized => Err(RejectReason::NotAuthorized),
             Operation::New(order) => self.enter_order(context, &order, emit),
-            Operation::Cancel { original_client_order_id: id, .. } => self.cancel_order(context, id, emit),
+            Operation::Cancel {
+                original_client_order_id: id,
+                ..
+            } => self.cancel_order(context, id, emit),
             Operation::Replace(replacement) => self.replace_order(context, &replacement, emit),
-            Operation::MassCancel { symbol, side, start } => self.cancel_matching(context, symbol, side, start, emit),
+            Operation::MassCancel {
+                symbol,
+                side,
+                start,
+            } => self.cancel_matching(context, symbol, side, start, emit),
             Operation::GetOrder(id) => self.read_order(context, id),
             Operation::ListOrders { start } => self.list_orders(context, start),
-            Operation::GetDepth { symbol, bids_below, asks_above } => {
-                self.read_depth(context, symbol, bids_below, asks_above)
-            }
+            Operation::GetDepth {
+                symbol,
+                bids_below,
+                asks_above,
+            } => self.read_depth(context, symbol, bids_below, asks_above),
             Operation::SetClientLimits(limits) => {
                 self.accounts.entry(context.client).or_default().limits = Some(limits);
                 Ok(OperationResult::Applied)
@@ -173,7 +204,9 @@ impl ReferenceBook {
         id: ClientOrderId,
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
-        let order = self.remove_order(OrderKey::new(context, id)).ok_or(RejectReason::UnknownOrder)?;
+        let order = self
+            .remove_order(OrderKey::new(context, id))
+            .ok_or(RejectReason::UnknownOrder)?;
         self.emit_depth(&order, emit);
         Ok(OperationResult::Accepted(OrderResult {
             canceled_quantity: Quantity(order.open_quantity),
@@ -191,12 +224,23 @@ impl ReferenceBook {
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
         let (mut orders, next) = self.get_page(context, start, MASS_CANCEL_ORDERS_MAX)?;
-        orders.retain(|order| symbol.is_none_or(|it| it == order.symbol) && side.is_none_or(|it| it == order.side));
+        orders.retain(|order| {
+            symbol.is_none_or(|it| it == order.symbol) && side.is_none_or(|it| it == order.side)
+        });
         Ok(self.cancel_orders(context, &orders, next, CancelReason::MassCancel, emit))
     }
 
-    fn cancel_client_orders(&mut self, context: &Context, emit: &mut impl EventHandler) -> OperationResult {
-        let sessions: BTreeMap<_, _> = self.accounts.get(&context.client).iter().flat_map(|it| &it.sessions).collect();
+    fn cancel_client_orders(
+        &mut self,
+        context: &Context,
+        emit: &mut impl EventHandler,
+    ) -> OperationResult {
+        let sessions: BTreeMap<_, _> = self
+            .accounts
+            .get(&context.client)
+            .iter()
+            .flat_map(|it| &it.sessions)
+            .collect();
         let mut orders = sessions.values().flat_map(|session| session.iter_orders(0));
         let page: Vec<Order> = orders.by_ref().take(MASS_CANCEL_ORDERS_MAX).collect();
         let next = orders.next().map(|order| order.key.id);
@@ -217,7 +261,10 @@ impl ReferenceBook {
             emit_cancellation(context, order, reason, emit);
             self.emit_depth(order, emit);
         }
-        OperationResult::MassCanceled { canceled_count: orders.len() as u32, next }
+        OperationResult::MassCanceled {
+            canceled_count: orders.len() as u32,
+            next,
+        }
     }
 
     /// Lists `symbol` if `is_halted` is `None`, and otherwise halts or resumes it.
@@ -233,20 +280,32 @@ impl ReferenceBook {
         self.check_symbol_capacity(symbol)?;
         let market = self.markets.entry(symbol).or_default();
         market.is_halted = is_halted.unwrap_or(market.is_halted);
-        emit(Audience::Public, EventKind::SymbolStatus { symbol, is_halted: market.is_halted });
+        emit(
+            Audience::Public,
+            EventKind::SymbolStatus {
+                symbol,
+                is_halted: market.is_halted,
+            },
+        );
         Ok(OperationResult::Applied)
     }
 
     /// Returns `None` for a symbol that is accepted but not listed yet.
     fn find_market(&self, symbol: Symbol) -> Result<Option<&Market>, RejectReason> {
         let market = self.markets.get(&symbol);
-        require(market.is_some() || self.configuration.accepts_any_symbol, RejectReason::UnknownSymbol)?;
+        require(
+            market.is_some() || self.configuration.accepts_any_symbol,
+            RejectReason::UnknownSymbol,
+        )?;
         Ok(market)
     }
 
     fn check_symbol_capacity(&self, symbol: Symbol) -> Result<(), RejectReason> {
         let has_capacity = self.markets.len() < self.configuration.symbols_max as usize;
-        require(has_capacity || self.markets.contains_key(&symbol), RejectReason::TooManySymbols)
+        require(
+            has_capacity || self.markets.contains_key(&symbol),
+            RejectReason::TooManySymbols,
+        )
     }
 
     fn find_session(&self, client: ClientId, session: SessionId) -> Option<&Session> {
@@ -254,7 +313,10 @@ impl ReferenceBook {
     }
 
     fn find_order(&self, key: OrderKey) -> Option<Order> {
-        self.find_session(key.client, key.session)?.orders.get(&key.id).copied()
+        self.find_session(key.client, key.session)?
+            .orders
+            .get(&key.id)
+            .copied()
     }
 
     fn allocate_number(&mut self) -> u64 {
@@ -264,13 +326,17 @@ impl ReferenceBook {
 
     fn insert_order(&mut self, order: Order) {
         let levels = &mut self.markets.entry(order.symbol).or_default().sides[order.side as usize];
-        let level = levels.entry(get_level_rank(order.side, order.price.0)).or_default();
+        let level = levels
+            .entry(get_level_rank(order.side, order.price.0))
+            .or_default();
         level.queue.insert(order.priority_number, order.key);
         level.quantity += u128::from(order.open_quantity);
         let account = self.accounts.entry(order.key.client).or_default();
         let session = account.sessions.entry(order.key.session).or_default();
         session.orders.insert(order.key.id, order);
-        session.ids_by_entry.insert(order.entry_number, order.key.id);
+        session
+            .ids_by_entry
+            .insert(order.entry_number, order.key.id);
         account.order_count += 1;
         self.order_count += 1;
     }
@@ -282,8 +348,14 @@ impl ReferenceBook {
         session.ids_by_entry.remove(&order.entry_number);
         account.order_count -= 1;
         self.order_count -= 1;
-        let market = self.markets.get_mut(&order.symbol).expect("a resting order has a market");
-        let (levels, rank) = (&mut market.sides[order.side as usize], get_level_rank(order.side, order.price.0));
+        let market = self
+            .markets
+            .get_mut(&order.symbol)
+            .expect("a resting order has a market");
+        let (levels, rank) = (
+            &mut market.sides[order.side as usize],
+            get_level_rank(order.side, order.price.0),
+        );
         let level = levels.get_mut(&rank).expect("a resting order has a level");
         level.queue.remove(&order.priority_number);
         level.quantity -= u128::from(order.open_quantity);
@@ -295,10 +367,22 @@ impl ReferenceBook {
 
     /// Emits the current totals of the level at the price of `order`.
     fn emit_depth(&self, order: &Order, emit: &mut impl EventHandler) {
-        let &Order { symbol, side, price, .. } = order;
+        let &Order {
+            symbol,
+            side,
+            price,
+            ..
+        } = order;
         let level = self.markets[&symbol].sides[side as usize].get(&get_level_rank(side, price.0));
         let level = level.unwrap_or(&Level::default()).to_depth_level(price);
-        emit(Audience::PublicState, EventKind::Depth(DepthUpdate { symbol, side, level }));
+        emit(
+            Audience::PublicState,
+            EventKind::Depth(DepthUpdate {
+                symbol,
+                side,
+                level,
+            }),
+        );
     }
 }
 
@@ -306,7 +390,12 @@ fn require(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
     if condition { Ok(()) } else { Err(reason) }
 }
 
-fn emit_cancellation(context: &Context, order: &Order, reason: CancelReason, emit: &mut impl EventHandler) {
+fn emit_cancellation(
+    context: &Context,
+    order: &Order,
+    reason: CancelReason,
+    emit: &mut impl EventHandler,
+) {
     let cancellation = Cancellation {
         timestamp: context.timestamp,
         session: order.key.session,
@@ -318,5 +407,8 @@ fn emit_cancellation(context: &Context, order: &Order, reason: CancelReason, emi
         cumulative_quantity: Quantity(order.cumulative_quantity),
         reason,
     };
-    emit(Audience::Client(order.key.client), EventKind::Cancellation(cancellation));
+    emit(
+        Audience::Client(order.key.client),
+        EventKind::Cancellation(cancellation),
+    );
 }

@@ -1,8 +1,8 @@
 //! The operations that only read.
 
 use kestrel_book::{
-    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult, Price, Quantity,
-    RejectReason, RestingOrder, Side, Symbol,
+    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult, Price,
+    Quantity, RejectReason, RestingOrder, Side, Symbol,
 };
 use kestrel_protocol::state_machine::Context;
 
@@ -11,7 +11,9 @@ use super::{Market, Order, OrderKey, ReferenceBook, Session, get_level_rank};
 impl Session {
     /// Iterates over the orders from `entry_number` on, oldest first.
     pub(super) fn iter_orders(&self, entry_number: u64) -> impl Iterator<Item = Order> {
-        self.ids_by_entry.range(entry_number..).map(|(_, id)| self.orders[id])
+        self.ids_by_entry
+            .range(entry_number..)
+            .map(|(_, id)| self.orders[id])
     }
 }
 
@@ -37,17 +39,29 @@ impl ReferenceBook {
         page_size: usize,
     ) -> Result<(Vec<Order>, Option<ClientOrderId>), RejectReason> {
         let entry_number = match start {
-            Some(id) => self.find_order(OrderKey::new(context, id)).ok_or(RejectReason::UnknownOrder)?.entry_number,
+            Some(id) => {
+                self.find_order(OrderKey::new(context, id))
+                    .ok_or(RejectReason::UnknownOrder)?
+                    .entry_number
+            }
             None => 0,
         };
         let session = self.find_session(context.client, context.session);
-        let mut orders = session.into_iter().flat_map(|session| session.iter_orders(entry_number));
+        let mut orders = session
+            .into_iter()
+            .flat_map(|session| session.iter_orders(entry_number));
         let page = orders.by_ref().take(page_size).collect();
         Ok((page, orders.next().map(|order| order.key.id)))
     }
 
-    pub(super) fn read_order(&self, context: &Context, id: ClientOrderId) -> Result<OperationResult, RejectReason> {
-        let order = self.find_order(OrderKey::new(context, id)).ok_or(RejectReason::UnknownOrder)?;
+    pub(super) fn read_order(
+        &self,
+        context: &Context,
+        id: ClientOrderId,
+    ) -> Result<OperationResult, RejectReason> {
+        let order = self
+            .find_order(OrderKey::new(context, id))
+            .ok_or(RejectReason::UnknownOrder)?;
         Ok(OperationResult::Order(order.to_resting_order()))
     }
 
@@ -57,7 +71,10 @@ impl ReferenceBook {
         start: Option<ClientOrderId>,
     ) -> Result<OperationResult, RejectReason> {
         let (orders, next) = self.get_page(context, start, ORDER_PAGE_SIZE)?;
-        Ok(OperationResult::Orders { orders: orders.into_iter().map(Order::to_resting_order).collect(), next })
+        Ok(OperationResult::Orders {
+            orders: orders.into_iter().map(Order::to_resting_order).collect(),
+            next,
+        })
     }
 
     pub(super) fn read_depth(
@@ -72,7 +89,14 @@ impl ReferenceBook {
         let (bids, has_more_bids) = read_levels(market, Side::Buy, bids_below);
         let (asks, has_more_asks) = read_levels(market, Side::Sell, asks_above);
         let is_halted = market.is_halted;
-        let depth = Depth { position: context.position, is_halted, bids, asks, has_more_bids, has_more_asks };
+        let depth = Depth {
+            position: context.position,
+            is_halted,
+            bids,
+            asks,
+            has_more_bids,
+            has_more_asks,
+        };
         Ok(OperationResult::Depth(Box::new(depth)))
     }
 }

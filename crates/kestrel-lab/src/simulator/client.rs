@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::client::{
-    Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Completion, Event, Path, ReplicaSet,
-    RequestOptions,
+    Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Completion, Event, Path,
+    ReplicaSet, RequestOptions,
 };
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
@@ -58,7 +58,8 @@ impl ClientEnvironment for ClientEffects<'_> {
     }
 
     fn handle_event(&mut self, event: Event<'_>) {
-        self.context.write_trace(format_args!("client {}: {event:?}", self.id));
+        self.context
+            .write_trace(format_args!("client {}: {event:?}", self.id));
         if let Event::Opened { session, epoch, .. } = event {
             self.epochs.insert(session, epoch);
         }
@@ -72,50 +73,118 @@ impl ClientEffects<'_> {
     fn record_event(&mut self, event: Event<'_>) -> CheckResult {
         let client = self.id;
         match event {
-            Event::Opened { session, epoch, next_number } => {
-                self.context.history.openings.push((RequestKey { client, session, number: next_number }, epoch));
+            Event::Opened {
+                session,
+                epoch,
+                next_number,
+            } => {
+                self.context.history.openings.push((
+                    RequestKey {
+                        client,
+                        session,
+                        number: next_number,
+                    },
+                    epoch,
+                ));
             }
-            Event::Recovered { session, number, outcome } => {
-                let recovered =
-                    FinalOutcome::from_outcome(&outcome).map(|it| (RequestKey { client, session, number }, it));
-                require!(recovered.is_some(), CorrectResults, "client {client} recovered {outcome:?}");
+            Event::Recovered {
+                session,
+                number,
+                outcome,
+            } => {
+                let recovered = FinalOutcome::from_outcome(&outcome).map(|it| {
+                    (
+                        RequestKey {
+                            client,
+                            session,
+                            number,
+                        },
+                        it,
+                    )
+                });
+                require!(
+                    recovered.is_some(),
+                    CorrectResults,
+                    "client {client} recovered {outcome:?}"
+                );
                 self.context.history.recovered.extend(recovered);
                 self.context.coverage.increment(Counter::RecoveredResult);
             }
             Event::Completed(completion) => self.record_completion(completion)?,
-            other => require!(matches!(other, Event::Stream { .. }), CorrectResults, "client {client} got {other:?}"),
+            other => require!(
+                matches!(other, Event::Stream { .. }),
+                CorrectResults,
+                "client {client} got {other:?}"
+            ),
         }
         Ok(())
     }
 
     fn record_completion(&mut self, completion: Completion<'_>) -> CheckResult {
         let (tick, path) = (self.context.take_tick(), completion.path);
-        let Context { history, coverage, cluster, .. } = self.context;
+        let Context {
+            history,
+            coverage,
+            cluster,
+            ..
+        } = self.context;
         let request = &mut history.requests[completion.token as usize];
-        require!(request.completion.is_none(), AtMostOnce, "{request:?} completed again: {completion:?}");
+        require!(
+            request.completion.is_none(),
+            AtMostOnce,
+            "{request:?} completed again: {completion:?}"
+        );
         let outcome = FinalOutcome::from_outcome(&completion.outcome);
-        require!(outcome.is_some(), CorrectResults, "{request:?} completed without a final outcome: {completion:?}");
+        require!(
+            outcome.is_some(),
+            CorrectResults,
+            "{request:?} completed without a final outcome: {completion:?}"
+        );
         if let Some(receipt) = &completion.receipt {
-            let is_valid = receipt.verify(cluster).is_ok_and(|verified| verified.outcome == completion.outcome);
-            require!(is_valid, CorrectResults, "the receipt of {request:?} does not prove its outcome");
+            let is_valid = receipt
+                .verify(cluster)
+                .is_ok_and(|verified| verified.outcome == completion.outcome);
+            require!(
+                is_valid,
+                CorrectResults,
+                "the receipt of {request:?} does not prove its outcome"
+            );
         }
         let conditions = [
             (path == Path::Fast, Counter::CompletedOnFastPath),
             (path == Path::Commit, Counter::CompletedOnCommitPath),
             (completion.receipt.is_some(), Counter::CompletedWithReceipt),
-            (outcome == Some(FinalOutcome::Expired), Counter::CompletedAsExpired),
-            (outcome == Some(FinalOutcome::Voided), Counter::CompletedAsVoided),
+            (
+                outcome == Some(FinalOutcome::Expired),
+                Counter::CompletedAsExpired,
+            ),
+            (
+                outcome == Some(FinalOutcome::Voided),
+                Counter::CompletedAsVoided,
+            ),
             (self.id == LATE_CLIENT, Counter::LateClientCompleted),
         ];
-        conditions.into_iter().filter(|(is_met, _)| *is_met).for_each(|(_, counter)| coverage.increment(counter));
-        request.completion = outcome.map(|outcome| ObservedCompletion { tick, outcome, path });
+        conditions
+            .into_iter()
+            .filter(|(is_met, _)| *is_met)
+            .for_each(|(_, counter)| coverage.increment(counter));
+        request.completion = outcome.map(|outcome| ObservedCompletion {
+            tick,
+            outcome,
+            path,
+        });
         Ok(())
     }
 }
 
 impl ClientMachine {
     /// Starts a new process, which opens or resumes every session.
-    pub fn new(index: usize, id: ClientId, misbehaviour: Option<ClientMisbehaviour>, context: &mut Context) -> Self {
+    pub fn new(
+        index: usize,
+        id: ClientId,
+        misbehaviour: Option<ClientMisbehaviour>,
+        context: &mut Context,
+    ) -> Self {
         let mut client = Client::new(ClientOptions {
             cluster: Arc::clone(&context.cluster),
             id,
@@ -126,8 +195,14 @@ impl ClientMachine {
         for session in 0..context.configuration.sessions_per_client {
             client.open_session(SessionId(session as u32), Acknowledgement::OnDelivery);
         }
-        let mut machine =
-            Self { index, id, client, misbehaviour, epochs: BTreeMap::new(), poll_timer: Timer::default() };
+        let mut machine = Self {
+            index,
+            id,
+            client,
+            misbehaviour,
+            epochs: BTreeMap::new(),
+            poll_timer: Timer::default(),
+        };
         machine.request_poll(Duration::ZERO, context);
         machine
     }
@@ -146,14 +221,36 @@ impl ClientMachine {
     ) -> Option<RequestIndex> {
         if self.id == REGISTERING_FIRM {
             let key = create_client_key(LATE_CLIENT).get_public_key();
-            operation = codec::encode(&AdminOperation::RegisterClient { client: LATE_CLIENT, key });
+            operation = codec::encode(&AdminOperation::RegisterClient {
+                client: LATE_CLIENT,
+                key,
+            });
             options.is_administrative = true;
         }
         let (epoch, index) = (*self.epochs.get(&session)?, context.history.requests.len());
-        let number =
-            self.client.submit(session, Command { operation: &operation, token: index as u64, options }).ok()?;
-        let (key, submitted_tick) = (RequestKey { client: self.id, session, number }, context.take_tick());
-        context.write_trace(format_args!("client {}: submit {key:?} {options:?}", self.id));
+        let number = self
+            .client
+            .submit(
+                session,
+                Command {
+                    operation: &operation,
+                    token: index as u64,
+                    options,
+                },
+            )
+            .ok()?;
+        let (key, submitted_tick) = (
+            RequestKey {
+                client: self.id,
+                session,
+                number,
+            },
+            context.take_tick(),
+        );
+        context.write_trace(format_args!(
+            "client {}: submit {key:?} {options:?}",
+            self.id
+        ));
         let expiry = options.expiry;
         context.history.requests.push(SubmittedRequest {
             key,
@@ -184,13 +281,17 @@ impl ClientMachine {
     }
 
     pub fn handle_packet(&mut self, packet: Packet, context: &mut Context) -> CheckResult {
-        let (Endpoint::Node(index), Payload::ToClient(message, mac)) = (packet.source, packet.payload) else {
+        let (Endpoint::Node(index), Payload::ToClient(message, mac)) =
+            (packet.source, packet.payload)
+        else {
             return Ok(());
         };
         let replica = context.get_replica_id(index);
         self.request_poll(Duration::ZERO, context);
         // Only a script can produce an invalid MAC, and the client then ignores the message.
-        self.call_client(context, |client, now, effects| _ = client.handle_message(now, replica, message, mac, effects))
+        self.call_client(context, |client, now, effects| {
+            _ = client.handle_message(now, replica, message, mac, effects)
+        })
     }
 
     fn call_client(
@@ -200,17 +301,34 @@ impl ClientMachine {
     ) -> CheckResult {
         let (id, is_correct, now) = (self.id, self.misbehaviour.is_none(), context.now);
         let epochs = &mut self.epochs;
-        let mut effects = ClientEffects { id, is_correct, epochs, context, messages: Vec::new(), result: Ok(()) };
+        let mut effects = ClientEffects {
+            id,
+            is_correct,
+            epochs,
+            context,
+            messages: Vec::new(),
+            result: Ok(()),
+        };
         call(&mut self.client, now, &mut effects);
-        let ClientEffects { messages, result, .. } = effects;
+        let ClientEffects {
+            messages, result, ..
+        } = effects;
         for (recipients, message) in messages {
             let messages = match self.misbehaviour {
                 Some(misbehaviour) => corrupt_message(misbehaviour, message, &self.client, context),
                 None => vec![message],
             };
-            for (message, replica) in messages.iter().flat_map(|it| recipients.iter().map(move |id| (it, id))) {
+            for (message, replica) in messages
+                .iter()
+                .flat_map(|it| recipients.iter().map(move |id| (it, id)))
+            {
                 let payload = Payload::ToReplica(message.clone());
-                context.send_to_replica(Endpoint::Client(self.index), replica, payload, Duration::ZERO);
+                context.send_to_replica(
+                    Endpoint::Client(self.index),
+                    replica,
+                    payload,
+                    Duration::ZERO,
+                );
             }
         }
         result

@@ -64,9 +64,13 @@ pub fn choose_replica_count(seed: u64) -> usize {
 
 /// Returns the run's report, and a description of its failure.
 fn run_one_seed(seed: u64, arguments: &Arguments) -> (RunReport, Option<String>) {
-    let replica_count = arguments.replica_count.unwrap_or(choose_replica_count(seed));
+    let replica_count = arguments
+        .replica_count
+        .unwrap_or(choose_replica_count(seed));
     CURRENT_RUN.set(Some((seed, replica_count)));
-    let report = run_seed(seed, replica_count, |configuration| configuration.is_traced = arguments.is_traced);
+    let report = run_seed(seed, replica_count, |configuration| {
+        configuration.is_traced = arguments.is_traced
+    });
     let is_repeated = (seed / 2).is_multiple_of(REPETITION_PERIOD);
     let failure = match &report.result {
         Err(violation) => Some(violation.to_string()),
@@ -75,7 +79,11 @@ fn run_one_seed(seed: u64, arguments: &Arguments) -> (RunReport, Option<String>)
         }
         Ok(()) => None,
     };
-    (report, failure.map(|failure| format!("FAILED --seed {seed} --replicas {replica_count}: {failure}")))
+    (
+        report,
+        failure
+            .map(|failure| format!("FAILED --seed {seed} --replicas {replica_count}: {failure}")),
+    )
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -87,19 +95,28 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         default_hook(information);
     }));
     let (seed_count, started_at) = (arguments.seed_count.get(), Instant::now());
-    let thread_count = arguments.thread_count.map_or_else(std::thread::available_parallelism, Ok)?.get();
+    let thread_count = arguments
+        .thread_count
+        .map_or_else(std::thread::available_parallelism, Ok)?
+        .get();
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left")?;
     let progress = ProgressBar::new(seed_count).with_style(style);
-    let (next_offset, is_stopped, mut totals) = (AtomicU64::new(0), AtomicBool::new(false), Totals::default());
+    let (next_offset, is_stopped, mut totals) =
+        (AtomicU64::new(0), AtomicBool::new(false), Totals::default());
     std::thread::scope(|scope| {
         let (sender, receiver) = mpsc::sync_channel(thread_count);
         for sender in std::iter::repeat_n(sender, thread_count.min(seed_count as usize)) {
             let (arguments, next_offset, is_stopped) = (&arguments, &next_offset, &is_stopped);
             let offsets = std::iter::repeat_with(|| next_offset.fetch_add(1, Ordering::Relaxed));
-            let mut offsets =
-                offsets.take_while(move |offset| *offset < seed_count && !is_stopped.load(Ordering::Relaxed));
+            let mut offsets = offsets.take_while(move |offset| {
+                *offset < seed_count && !is_stopped.load(Ordering::Relaxed)
+            });
             scope.spawn(move || {
-                offsets.all(|it| sender.send(run_one_seed(arguments.seed.wrapping_add(it), arguments)).is_ok())
+                offsets.all(|it| {
+                    sender
+                        .send(run_one_seed(arguments.seed.wrapping_add(it), arguments))
+                        .is_ok()
+                })
             });
         }
         for (report, failure) in receiver {
@@ -108,14 +125,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             if let Some(failure) = failure {
                 progress.suspend(|| println!("{failure}"));
                 totals.failure_count += 1;
-                is_stopped.store(totals.failure_count >= arguments.failure_count_max.get(), Ordering::Relaxed);
+                is_stopped.store(
+                    totals.failure_count >= arguments.failure_count_max.get(),
+                    Ordering::Relaxed,
+                );
             }
         }
     });
     progress.finish_and_clear();
     totals.print_summary(arguments.prints_coverage, started_at.elapsed());
-    let Totals { failure_count, run_count, .. } = totals;
-    ensure!(failure_count == 0, "{failure_count} of {run_count} seeds failed; add --trace to one to see its events");
+    let Totals {
+        failure_count,
+        run_count,
+        ..
+    } = totals;
+    ensure!(
+        failure_count == 0,
+        "{failure_count} of {run_count} seeds failed; add --trace to one to see its events"
+    );
     Ok(())
 }
 

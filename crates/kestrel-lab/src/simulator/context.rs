@@ -56,7 +56,8 @@ impl EventQueue {
         });
         self.actions[index] = Some(action);
         self.pushed_count += 1;
-        self.heap.push(Reverse((time.as_micros() as u64, self.pushed_count, index)));
+        self.heap
+            .push(Reverse((time.as_micros() as u64, self.pushed_count, index)));
     }
 
     /// Removes the first event, unless it is after `deadline`.
@@ -81,7 +82,9 @@ impl Timer {
     /// Returns the time for which the caller must queue an event, unless an earlier one is live.
     pub fn arm(&mut self, deadline: Duration) -> Option<Duration> {
         let deadline = Duration::from_micros(deadline.as_nanos().div_ceil(1000) as u64);
-        self.0.is_none_or(|armed| deadline < armed).then(|| *self.0.insert(deadline))
+        self.0
+            .is_none_or(|armed| deadline < armed)
+            .then(|| *self.0.insert(deadline))
     }
 
     pub fn fire(&mut self, now: Duration) -> bool {
@@ -116,15 +119,26 @@ fn create_cluster(configuration: &Configuration) -> Cluster {
         replica_key: create_replica_key(replica).get_public_key(),
         firm_key: create_client_key(ClientId::from_firm(replica)).get_public_key(),
     };
-    let create_client = |id| GenesisClient { id, firm: ReplicaId(0), key: create_client_key(id).get_public_key() };
+    let create_client = |id| GenesisClient {
+        id,
+        firm: ReplicaId(0),
+        key: create_client_key(id).get_public_key(),
+    };
     let genesis = Genesis {
         name: "simulated".to_owned(),
-        members: (0..configuration.replica_count as u16).map(ReplicaId).map(create_member).collect(),
-        clients: (0..configuration.client_count as u32).map(ClientId).map(create_client).collect(),
+        members: (0..configuration.replica_count as u16)
+            .map(ReplicaId)
+            .map(create_member)
+            .collect(),
+        clients: (0..configuration.client_count as u32)
+            .map(ClientId)
+            .map(create_client)
+            .collect(),
         limits: configuration.limits,
         application: BookConfiguration::default().encode(),
     };
-    Cluster::new(genesis, Arc::new(SimulatedVerifier)).expect("the configuration defines a valid cluster")
+    Cluster::new(genesis, Arc::new(SimulatedVerifier))
+        .expect("the configuration defines a valid cluster")
 }
 
 impl Context {
@@ -146,7 +160,9 @@ impl Context {
 
     /// Returns the reading of a wall clock that is `offset_us` ahead.
     pub fn get_wall_time(&self, offset_us: i64) -> Timestamp {
-        Timestamp((START_TIMESTAMP_US + self.now.as_micros() as u64).saturating_add_signed(offset_us))
+        Timestamp(
+            (START_TIMESTAMP_US + self.now.as_micros() as u64).saturating_add_signed(offset_us),
+        )
     }
 
     /// Returns a number that is higher than all earlier ones.
@@ -158,16 +174,43 @@ impl Context {
     /// Returns the replica that runs on a node.
     pub fn get_replica_id(&self, node_index: usize) -> ReplicaId {
         let twin_index = node_index.checked_sub(self.configuration.replica_count);
-        twin_index.map_or(ReplicaId(node_index as u16), |index| self.configuration.twins[index])
+        twin_index.map_or(ReplicaId(node_index as u16), |index| {
+            self.configuration.twins[index]
+        })
     }
 
     /// Sends `payload` to each node that runs `replica`.
-    pub fn send_to_replica(&mut self, source: Endpoint, replica: ReplicaId, payload: Payload, delay: Duration) {
-        if let Some(twin_index) = self.configuration.twins.iter().position(|twin| *twin == replica) {
+    pub fn send_to_replica(
+        &mut self,
+        source: Endpoint,
+        replica: ReplicaId,
+        payload: Payload,
+        delay: Duration,
+    ) {
+        if let Some(twin_index) = self
+            .configuration
+            .twins
+            .iter()
+            .position(|twin| *twin == replica)
+        {
             let target = Endpoint::Node(self.configuration.replica_count + twin_index);
-            self.send_packet(Packet { source, target, payload: payload.clone() }, delay);
+            self.send_packet(
+                Packet {
+                    source,
+                    target,
+                    payload: payload.clone(),
+                },
+                delay,
+            );
         }
-        self.send_packet(Packet { source, target: Endpoint::Node(replica.to_index()), payload }, delay);
+        self.send_packet(
+            Packet {
+                source,
+                target: Endpoint::Node(replica.to_index()),
+                payload,
+            },
+            delay,
+        );
     }
 
     pub fn send_packet(&mut self, packet: Packet, delay: Duration) {

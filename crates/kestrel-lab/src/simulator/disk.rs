@@ -90,7 +90,9 @@ impl SimulatedDisk {
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+        self.0
+            .lock()
+            .unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 
     /// Returns the number of writes, syncs, creations, renames and removals so far.
@@ -133,7 +135,9 @@ impl SimulatedDisk {
     pub fn lose_power(&self) {
         self.kill_process();
         let State { image, random, .. } = &mut *self.lock_state();
-        let probability = *SURVIVAL_PROBABILITIES.choose(random).expect("the array is not empty");
+        let probability = *SURVIVAL_PROBABILITIES
+            .choose(random)
+            .expect("the array is not empty");
         for change in std::mem::take(&mut image.unsynced_entries) {
             if random.gen_bool(probability) {
                 apply_entry_change(&mut image.durable_entries, &change);
@@ -148,7 +152,11 @@ impl SimulatedDisk {
         }
         (image.cached_entries, image.durable_entries) = (entries.clone(), entries);
         for (index, inode) in image.inodes.iter_mut().enumerate() {
-            if image.durable_entries.values().any(|entry| *entry == Entry::File { inode: index }) {
+            if image
+                .durable_entries
+                .values()
+                .any(|entry| *entry == Entry::File { inode: index })
+            {
                 inode.write_back_partially(random);
                 inode.cached.clone_from(&inode.durable);
             } else {
@@ -175,7 +183,10 @@ impl SimulatedDisk {
     /// Returns the path and the contents of every file, in path order.
     pub fn read_files(&self) -> Vec<(String, Vec<u8>)> {
         let image = &self.lock_state().image;
-        image.iter_files().map(|(path, inode)| (path.clone(), image.inodes[inode].cached.clone())).collect()
+        image
+            .iter_files()
+            .map(|(path, inode)| (path.clone(), image.inodes[inode].cached.clone()))
+            .collect()
     }
 
     /// Flips the bit with index `bit_index` of the file at `path`, in the page cache and on the device.
@@ -183,17 +194,26 @@ impl SimulatedDisk {
         let image = &mut self.lock_state().image;
         let index = image.find_inode(path)?;
         let inode = &mut image.inodes[index];
-        for byte in [&mut inode.cached, &mut inode.durable].into_iter().filter_map(|data| data.get_mut(bit_index / 8)) {
+        for byte in [&mut inode.cached, &mut inode.durable]
+            .into_iter()
+            .filter_map(|data| data.get_mut(bit_index / 8))
+        {
             *byte ^= 1 << (bit_index % 8);
         }
         Ok(())
     }
 
-    fn change_entries(&self, plan: impl FnOnce(&mut DiskImage) -> io::Result<EntryChange>) -> io::Result<()> {
+    fn change_entries(
+        &self,
+        plan: impl FnOnce(&mut DiskImage) -> io::Result<EntryChange>,
+    ) -> io::Result<()> {
         let mut state = self.lock_state();
         state.begin_operation()?;
         let change = plan(&mut state.image)?;
-        if change.iter().any(|(path, _)| !is_directory(&state.image.cached_entries, get_parent(path))) {
+        if change
+            .iter()
+            .any(|(path, _)| !is_directory(&state.image.cached_entries, get_parent(path)))
+        {
             return Err(ErrorKind::NotFound.into());
         }
         apply_entry_change(&mut state.image.cached_entries, &change);
@@ -204,7 +224,11 @@ impl SimulatedDisk {
 
 impl State {
     fn check_power(&self) -> io::Result<()> {
-        if self.is_halted { Err(io::Error::other("simulated crash")) } else { Ok(()) }
+        if self.is_halted {
+            Err(io::Error::other("simulated crash"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Counts an operation. If a halt strikes, the caller still changes the page cache before `check_power`.
@@ -217,20 +241,26 @@ impl State {
 
     fn take_failure(&mut self, expected: DiskFailure) -> bool {
         let count = self.operation_count;
-        self.scheduled_failure.take_if(|(failure, due_count)| *failure == expected && *due_count < count).is_some()
+        self.scheduled_failure
+            .take_if(|(failure, due_count)| *failure == expected && *due_count < count)
+            .is_some()
     }
 }
 
 impl DiskImage {
     fn iter_files(&self) -> impl Iterator<Item = (&String, usize)> {
-        self.cached_entries.iter().filter_map(|(path, entry)| match entry {
-            Entry::File { inode } => Some((path, *inode)),
-            Entry::Directory => None,
-        })
+        self.cached_entries
+            .iter()
+            .filter_map(|(path, entry)| match entry {
+                Entry::File { inode } => Some((path, *inode)),
+                Entry::Directory => None,
+            })
     }
 
     fn get_used_bytes(&self) -> u64 {
-        self.iter_files().map(|(_, inode)| self.inodes[inode].cached.len() as u64).sum()
+        self.iter_files()
+            .map(|(_, inode)| self.inodes[inode].cached.len() as u64)
+            .sum()
     }
 
     fn find_inode(&self, path: &str) -> io::Result<usize> {
@@ -262,7 +292,9 @@ impl Inode {
 
     /// Writes back a random subset of the unsynced blocks, and forgets the rest.
     fn write_back_partially(&mut self, random: &mut SmallRng) {
-        let probability = *SURVIVAL_PROBABILITIES.choose(random).expect("the array is not empty");
+        let probability = *SURVIVAL_PROBABILITIES
+            .choose(random)
+            .expect("the array is not empty");
         let tear_bytes = *TEAR_BYTES.choose(random).expect("the array is not empty");
         for change in self.unsynced.drain(..) {
             match change {
@@ -275,7 +307,9 @@ impl Inode {
                     }
                     let mut start = 0;
                     while start < data.len() {
-                        let end = data.len().min(start + tear_bytes - (offset + start) % tear_bytes);
+                        let end = data
+                            .len()
+                            .min(start + tear_bytes - (offset + start) % tear_bytes);
                         if random.gen_bool(probability) {
                             write_bytes(&mut self.durable, offset + start, &data[start..end]);
                         }
@@ -327,7 +361,10 @@ impl Disk for SimulatedDisk {
         if std::mem::replace(&mut state.is_locked, true) {
             return Err(ErrorKind::WouldBlock.into());
         }
-        Ok(Box::new(LockGuard { disk: self.clone(), generation: state.generation }))
+        Ok(Box::new(LockGuard {
+            disk: self.clone(),
+            generation: state.generation,
+        }))
     }
 
     fn open_file(&self, path: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
@@ -338,19 +375,32 @@ impl Disk for SimulatedDisk {
                     return Ok(Vec::new());
                 }
                 image.inodes.push(Inode::default());
-                Ok(vec![(path.to_owned(), Some(Entry::File { inode: image.inodes.len() - 1 }))])
+                Ok(vec![(
+                    path.to_owned(),
+                    Some(Entry::File {
+                        inode: image.inodes.len() - 1,
+                    }),
+                )])
             })?;
         }
         let state = self.lock_state();
         state.check_power()?;
         let inode = state.image.find_inode(path)?;
-        Ok(Box::new(SimulatedFile { disk: self.clone(), generation: state.generation, inode, mode }))
+        Ok(Box::new(SimulatedFile {
+            disk: self.clone(),
+            generation: state.generation,
+            inode,
+            mode,
+        }))
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
         self.change_entries(|image| {
             let is_new = !is_directory(&image.cached_entries, path);
-            Ok(is_new.then(|| (path.to_owned(), Some(Entry::Directory))).into_iter().collect())
+            Ok(is_new
+                .then(|| (path.to_owned(), Some(Entry::Directory)))
+                .into_iter()
+                .collect())
         })
     }
 
@@ -359,8 +409,13 @@ impl Disk for SimulatedDisk {
         if !is_directory(&image.cached_entries, path) {
             return Err(ErrorKind::NotFound.into());
         }
-        let children = image.cached_entries.keys().filter(|child| get_parent(child) == path);
-        let mut names: Vec<_> = children.map(|child| child[path.len()..].trim_start_matches('/').to_owned()).collect();
+        let children = image
+            .cached_entries
+            .keys()
+            .filter(|child| get_parent(child) == path);
+        let mut names: Vec<_> = children
+            .map(|child| child[path.len()..].trim_start_matches('/').to_owned())
+            .collect();
         names.shuffle(random);
         Ok(names)
     }
@@ -373,7 +428,8 @@ impl Disk for SimulatedDisk {
         if !is_directory(&image.cached_entries, path) {
             return Err(ErrorKind::NotFound.into());
         }
-        let is_covered = |change: &mut EntryChange| change.iter().all(|(child, _)| get_parent(child) == path);
+        let is_covered =
+            |change: &mut EntryChange| change.iter().all(|(child, _)| get_parent(child) == path);
         for change in image.unsynced_entries.extract_if(.., is_covered) {
             apply_entry_change(&mut image.durable_entries, &change);
         }
@@ -381,20 +437,33 @@ impl Disk for SimulatedDisk {
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        assert_eq!(get_parent(source), get_parent(target), "a rename stays within one directory");
+        assert_eq!(
+            get_parent(source),
+            get_parent(target),
+            "a rename stays within one directory"
+        );
         self.change_entries(|image| {
             let inode = image.find_inode(source)?;
-            Ok(vec![(source.to_owned(), None), (target.to_owned(), Some(Entry::File { inode }))])
+            Ok(vec![
+                (source.to_owned(), None),
+                (target.to_owned(), Some(Entry::File { inode })),
+            ])
         })
     }
 
     fn remove_file(&self, path: &str) -> io::Result<()> {
-        self.change_entries(|image| image.find_inode(path).map(|_| vec![(path.to_owned(), None)]))
+        self.change_entries(|image| {
+            image
+                .find_inode(path)
+                .map(|_| vec![(path.to_owned(), None)])
+        })
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
         let state = self.lock_state();
-        Ok(state.capacity_bytes.saturating_sub(state.image.get_used_bytes()))
+        Ok(state
+            .capacity_bytes
+            .saturating_sub(state.image.get_used_bytes()))
     }
 }
 
@@ -408,7 +477,11 @@ struct SimulatedFile {
 impl SimulatedFile {
     fn lock_state(&self) -> io::Result<MutexGuard<'_, State>> {
         let state = self.disk.lock_state();
-        if state.generation == self.generation { Ok(state) } else { Err(io::Error::other("handle of a dead process")) }
+        if state.generation == self.generation {
+            Ok(state)
+        } else {
+            Err(io::Error::other("handle of a dead process"))
+        }
     }
 }
 
@@ -419,8 +492,15 @@ impl DiskFile for SimulatedFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.lock_state()?;
-        let remainder = state.image.inodes[self.inode].cached.get(offset as usize..).unwrap_or_default();
-        buffer.copy_from_slice(remainder.get(..buffer.len()).ok_or(ErrorKind::UnexpectedEof)?);
+        let remainder = state.image.inodes[self.inode]
+            .cached
+            .get(offset as usize..)
+            .unwrap_or_default();
+        buffer.copy_from_slice(
+            remainder
+                .get(..buffer.len())
+                .ok_or(ErrorKind::UnexpectedEof)?,
+        );
         Ok(())
     }
 
@@ -433,14 +513,23 @@ impl DiskFile for SimulatedFile {
         let (offset, length) = (offset as usize, state.image.inodes[self.inode].cached.len());
         let mut written_bytes = data.len();
         if offset + data.len() > length {
-            let free_bytes = state.capacity_bytes.saturating_sub(state.image.get_used_bytes()) as usize;
+            let free_bytes = state
+                .capacity_bytes
+                .saturating_sub(state.image.get_used_bytes()) as usize;
             written_bytes = written_bytes.min((length + free_bytes).saturating_sub(offset));
         }
         if written_bytes > 0 {
-            state.image.inodes[self.inode].apply_change(Change::Write { offset, data: data[..written_bytes].to_vec() });
+            state.image.inodes[self.inode].apply_change(Change::Write {
+                offset,
+                data: data[..written_bytes].to_vec(),
+            });
         }
         state.check_power()?;
-        if written_bytes < data.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if written_bytes < data.len() {
+            Err(ErrorKind::StorageFull.into())
+        } else {
+            Ok(())
+        }
     }
 
     fn sync(&mut self) -> io::Result<()> {

@@ -66,7 +66,10 @@ fn sync_after_a_failed_sync_does_not_write_its_pages() {
 fn halt_and_full_disk_fail_operations() {
     let (disk, mut file) = create_synced_file(0);
     disk.set_capacity(1030);
-    assert_eq!(file.write_at(1024, &[2; 10]).unwrap_err().kind(), ErrorKind::StorageFull);
+    assert_eq!(
+        file.write_at(1024, &[2; 10]).unwrap_err().kind(),
+        ErrorKind::StorageFull
+    );
     assert_eq!(file.get_length().unwrap(), 1030);
     disk.schedule_failure(DiskFailure::Halt, 1);
     assert!(file.write_at(0, &[4]).is_ok());

@@ -91,7 +91,11 @@ impl FaultInjector {
     pub fn new(mut random: SmallRng) -> Self {
         let share = choose_value(&mut random, &[0.15, 0.3, 0.6]);
         Self {
-            enabled_faults: Fault::value_variants().iter().copied().filter(|_| random.gen_bool(share)).collect(),
+            enabled_faults: Fault::value_variants()
+                .iter()
+                .copied()
+                .filter(|_| random.gen_bool(share))
+                .collect(),
             mean_interval: Duration::from_millis(choose_value(&mut random, &[10, 30, 100])),
             duration_max: Duration::from_millis(choose_value(&mut random, &[20, 100, 300, 600])),
             may_exceed_fault_limit: random.gen_ratio(1, 8),
@@ -105,8 +109,13 @@ impl FaultInjector {
     pub fn run_faults(&mut self, world: &mut World, duration: Duration) -> CheckResult {
         let end = world.get_time() + duration;
         while world.get_time() < end {
-            let fault_time = world.get_time() + generate_delay(&mut self.random, 2 * self.mean_interval);
-            while let Some(entry) = self.repairs.first_entry().filter(|entry| entry.key().0 <= fault_time) {
+            let fault_time =
+                world.get_time() + generate_delay(&mut self.random, 2 * self.mean_interval);
+            while let Some(entry) = self
+                .repairs
+                .first_entry()
+                .filter(|entry| entry.key().0 <= fault_time)
+            {
                 let ((time, _), repair) = entry.remove_entry();
                 world.run_for(time.saturating_sub(world.get_time()))?;
                 apply_repair(world, repair)?;
@@ -121,7 +130,11 @@ impl FaultInjector {
             }
             // This covers the nodes that have stopped on their own, after a disk failure.
             for node in (0..world.get_node_count()).filter(|node| !world.is_running(*node)) {
-                if !self.repairs.values().any(|repair| matches!(repair, Repair::Start(it) if *it == node)) {
+                if !self
+                    .repairs
+                    .values()
+                    .any(|repair| matches!(repair, Repair::Start(it) if *it == node))
+                {
                     self.schedule_repair(world, Repair::Start(node));
                 }
             }
@@ -130,30 +143,51 @@ impl FaultInjector {
     }
 
     fn wait_for_trigger(&mut self, world: &mut World) -> CheckResult {
-        let triggers = [Counter::EnteredView, Counter::Activated, Counter::StateTransferStarted, Counter::RolledBack];
+        let triggers = [
+            Counter::EnteredView,
+            Counter::Activated,
+            Counter::StateTransferStarted,
+            Counter::RolledBack,
+        ];
         let trigger = choose_value(&mut self.random, &triggers);
         let count = world.get_count(trigger);
         world.run_until(TRIGGER_TIMEOUT, |world| world.get_count(trigger) > count)?;
         let configuration = &world.context.configuration;
-        world.run_for(generate_delay(&mut self.random, 2 * (configuration.network_delay + configuration.sync_delay)))
+        world.run_for(generate_delay(
+            &mut self.random,
+            2 * (configuration.network_delay + configuration.sync_delay),
+        ))
     }
 
     fn schedule_repair(&mut self, world: &World, repair: Repair) {
         self.repair_count += 1;
         let duration_max = self.duration_max / choose_value(&mut self.random, &[1, 1, 8]);
-        self.repairs
-            .insert((world.get_time() + generate_delay(&mut self.random, duration_max), self.repair_count), repair);
+        self.repairs.insert(
+            (
+                world.get_time() + generate_delay(&mut self.random, duration_max),
+                self.repair_count,
+            ),
+            repair,
+        );
     }
 
     fn inject_fault(&mut self, world: &mut World, fault: Fault) -> CheckResult {
         let is_primary_hit = self.random.gen_ratio(1, 3);
-        let node = if is_primary_hit { world.get_primary() } else { self.random.gen_range(0..world.get_node_count()) };
-        let crash = choose_value(&mut self.random, &[Crash::Kill, Crash::PowerLoss, Crash::PowerLoss]);
+        let node = if is_primary_hit {
+            world.get_primary()
+        } else {
+            self.random.gen_range(0..world.get_node_count())
+        };
+        let crash = choose_value(
+            &mut self.random,
+            &[Crash::Kill, Crash::PowerLoss, Crash::PowerLoss],
+        );
         match fault {
             Fault::Crash => world.crash_node(node, crash)?,
             Fault::MassCrash => {
                 let share = choose_value(&mut self.random, &[0.5, 1.0]);
-                let mut victims = (0..world.get_node_count()).filter(|_| self.random.gen_bool(share));
+                let mut victims =
+                    (0..world.get_node_count()).filter(|_| self.random.gen_bool(share));
                 victims.try_for_each(|node| world.crash_node(node, crash))?;
             }
             Fault::CrashInDiskOperation => {
@@ -168,16 +202,23 @@ impl FaultInjector {
             }
             Fault::ClockJump => {
                 let limit_us = 3 * world.context.configuration.limits.clock_skew_max_us as i64;
-                self.schedule_repair(world, Repair::Clock(node, world.nodes[node].machine.clock_offset_us % 1000));
+                self.schedule_repair(
+                    world,
+                    Repair::Clock(node, world.nodes[node].machine.clock_offset_us % 1000),
+                );
                 world.set_clock_offset(node, self.random.gen_range(-limit_us..limit_us));
             }
-            Fault::ClientRestart => world.restart_client(self.random.gen_range(0..world.clients.len()))?,
+            Fault::ClientRestart => {
+                world.restart_client(self.random.gen_range(0..world.clients.len()))?
+            }
             Fault::SyncError => world.schedule_sync_error(node, self.random.gen_range(0..10)),
             Fault::FullDisk => {
                 world.fill_disk(node, choose_value(&mut self.random, &[0, 100, 20_000]));
                 self.schedule_repair(world, Repair::Disk(node));
             }
-            Fault::WipedDisk | Fault::OldDisk | Fault::FlippedBit => return self.damage_disk(world, fault),
+            Fault::WipedDisk | Fault::OldDisk | Fault::FlippedBit => {
+                return self.damage_disk(world, fault);
+            }
             _ => self.disturb_links(world, fault, Endpoint::Node(node)),
         }
         world.context.coverage.increment(Counter::Fault(fault));
@@ -187,18 +228,24 @@ impl FaultInjector {
     fn disturb_links(&mut self, world: &mut World, fault: Fault, victim: Endpoint) {
         let (random, endpoints) = (&mut self.random, world.list_endpoints());
         let share = choose_value(random, &[0.3, 0.5, 0.8]);
-        let side: Vec<_> = endpoints.iter().copied().filter(|_| random.gen_bool(share)).collect();
+        let side: Vec<_> = endpoints
+            .iter()
+            .copied()
+            .filter(|_| random.gen_bool(share))
+            .collect();
         let client = Endpoint::Client(random.gen_range(0..world.clients.len()));
         let is_affected = |(source, target): &(Endpoint, Endpoint)| match fault {
             Fault::Partition => side.contains(source) != side.contains(target),
             Fault::OneWayPartition => !side.contains(source) && side.contains(target),
             Fault::IsolatedNode => [*source, *target].contains(&victim),
-            Fault::PartialClient => {
-                [(source, target), (target, source)].iter().any(|it| *it.0 == client && side.contains(it.1))
-            }
+            Fault::PartialClient => [(source, target), (target, source)]
+                .iter()
+                .any(|it| *it.0 == client && side.contains(it.1)),
             _ => side.contains(target),
         };
-        let pairs = endpoints.iter().flat_map(|source| endpoints.iter().map(|target| (*source, *target)));
+        let pairs = endpoints
+            .iter()
+            .flat_map(|source| endpoints.iter().map(|target| (*source, *target)));
         let links: Vec<_> = pairs.filter(is_affected).collect();
         let faults = match fault {
             Fault::NoisyLinks => LinkFaults {
@@ -208,16 +255,25 @@ impl FaultInjector {
                 jitter: Duration::from_millis(choose_value(random, &[0, 2, 20, 300])),
                 ..LinkFaults::default()
             },
-            Fault::BlockedMessageKind => {
-                LinkFaults { blocked_kind: BLOCKABLE_KINDS.choose(random).copied(), ..LinkFaults::default() }
-            }
+            Fault::BlockedMessageKind => LinkFaults {
+                blocked_kind: BLOCKABLE_KINDS.choose(random).copied(),
+                ..LinkFaults::default()
+            },
             _ => {
                 let is_severed = fault != Fault::OneWayPartition && random.gen_ratio(1, 3);
-                LinkFaults { is_blocked: true, is_severed, ..LinkFaults::default() }
+                LinkFaults {
+                    is_blocked: true,
+                    is_severed,
+                    ..LinkFaults::default()
+                }
             }
         };
-        world.context.write_trace(format_args!("fault: {faults:?}, side {side:?}, victim {victim:?}, {client:?}"));
-        links.iter().for_each(|(source, target)| *world.get_link_faults(*source, *target) = faults);
+        world.context.write_trace(format_args!(
+            "fault: {faults:?}, side {side:?}, victim {victim:?}, {client:?}"
+        ));
+        links
+            .iter()
+            .for_each(|(source, target)| *world.get_link_faults(*source, *target) = faults);
         self.schedule_repair(world, Repair::Links(links));
     }
 
@@ -228,19 +284,29 @@ impl FaultInjector {
             let counts_faulty = fault != Fault::WipedDisk || !self.may_exceed_fault_limit;
             let count_with = |is_counted: &dyn Fn(&super::node::Machine) -> bool| {
                 let machines = world.nodes.iter().map(|it| &it.machine);
-                let ids = machines.filter(|it| it.index == *node || is_counted(it)).map(|it| it.id);
+                let ids = machines
+                    .filter(|it| it.index == *node || is_counted(it))
+                    .map(|it| it.id);
                 std::collections::BTreeSet::from_iter(ids).len()
             };
-            let lost_count =
-                count_with(&|it| it.is_wiped || it.is_disk_damaged || (counts_faulty && it.is_faulty(&world.context)));
+            let lost_count = count_with(&|it| {
+                it.is_wiped || it.is_disk_damaged || (counts_faulty && it.is_faulty(&world.context))
+            });
             lost_count <= world.context.cluster.get_fault_limit()
         };
-        let Some(node) = (0..world.get_node_count()).filter(is_allowed).choose(&mut self.random) else { return Ok(()) };
+        let Some(node) = (0..world.get_node_count())
+            .filter(is_allowed)
+            .choose(&mut self.random)
+        else {
+            return Ok(());
+        };
         match fault {
             Fault::WipedDisk => world.wipe_disk(node)?,
             Fault::OldDisk => {
                 let Some(image) = self.old_images.remove(&node) else {
-                    self.old_images.extend((0..world.get_node_count()).map(|it| (it, world.get_disk(it).copy_image())));
+                    self.old_images.extend(
+                        (0..world.get_node_count()).map(|it| (it, world.get_disk(it).copy_image())),
+                    );
                     return Ok(());
                 };
                 world.roll_back_disk(node, image)?;
@@ -248,9 +314,15 @@ impl FaultInjector {
             _ => {
                 let files = world.get_disk(node).read_files();
                 let bytes = files.iter().flat_map(|(path, contents)| {
-                    contents.iter().enumerate().filter(|(_, byte)| **byte != 0).map(move |(offset, _)| (path, offset))
+                    contents
+                        .iter()
+                        .enumerate()
+                        .filter(|(_, byte)| **byte != 0)
+                        .map(move |(offset, _)| (path, offset))
                 });
-                let Some((path, offset)) = bytes.choose(&mut self.random) else { return Ok(()) };
+                let Some((path, offset)) = bytes.choose(&mut self.random) else {
+                    return Ok(());
+                };
                 world.flip_bit(node, path, 8 * offset + self.random.gen_range(0..8));
                 if self.random.gen_ratio(3, 4) {
                     world.crash_node(node, Crash::Kill)?;
@@ -265,9 +337,9 @@ impl FaultInjector {
 fn apply_repair(world: &mut World, repair: Repair) -> CheckResult {
     match repair {
         Repair::Links(links) => {
-            links
-                .into_iter()
-                .for_each(|(source, target)| *world.get_link_faults(source, target) = LinkFaults::default());
+            links.into_iter().for_each(|(source, target)| {
+                *world.get_link_faults(source, target) = LinkFaults::default()
+            });
         }
         Repair::Start(node) => world.start_node(node)?,
         Repair::Resume(node) => world.resume_node(node)?,

@@ -41,7 +41,10 @@ impl World {
         let skew_max_us = self.context.configuration.limits.clock_skew_max_us as i64;
         for node in 0..self.nodes.len() {
             self.repair_disk(node);
-            self.set_clock_offset(node, self.nodes[node].machine.clock_offset_us % (skew_max_us / 4));
+            self.set_clock_offset(
+                node,
+                self.nodes[node].machine.clock_offset_us % (skew_max_us / 4),
+            );
             self.resume_node(node)?;
             self.start_node(node)?;
         }
@@ -62,32 +65,57 @@ impl World {
     /// Returns the requests that the longest binding history executes, and counts its other outcomes.
     pub fn replay_history(&mut self) -> Vec<ExecutedRequest> {
         let context = &mut self.context;
-        replay_batches(&context.cluster, context.agreement.iter_binding_batches(), &mut context.coverage)
+        replay_batches(
+            &context.cluster,
+            context.agreement.iter_binding_batches(),
+            &mut context.coverage,
+        )
     }
 
     /// Requires the progress of [`Self::heal_and_check`], without repairing anything.
     pub fn check_progress(&mut self) -> CheckResult {
-        let correct_clients = self.clients.iter().filter(|machine| machine.misbehaviour.is_none());
+        let correct_clients = self
+            .clients
+            .iter()
+            .filter(|machine| machine.misbehaviour.is_none());
         let mut goals = Goals {
-            sessions: correct_clients.flat_map(|it| self.iter_sessions().map(|session| (it.index, session))).collect(),
+            sessions: correct_clients
+                .flat_map(|it| self.iter_sessions().map(|session| (it.index, session)))
+                .collect(),
             requests: Vec::new(),
             final_sequence: None,
             nodes: (0..self.nodes.len()).collect(),
         };
         let (deadline, mut stall_duration) = (self.get_time() + PROGRESS_TIMEOUT, Duration::ZERO);
         while !self.update_goals(&mut goals) {
-            let exceeds_limit = self.count_unavailable_replicas() > self.context.cluster.get_fault_limit();
-            stall_duration = if exceeds_limit { stall_duration + GOAL_CHECK_INTERVAL } else { Duration::ZERO };
+            let exceeds_limit =
+                self.count_unavailable_replicas() > self.context.cluster.get_fault_limit();
+            stall_duration = if exceeds_limit {
+                stall_duration + GOAL_CHECK_INTERVAL
+            } else {
+                Duration::ZERO
+            };
             if stall_duration >= PERMITTED_STALL_DURATION {
-                self.context.coverage.increment(Counter::StalledBeyondFaultLimit);
+                self.context
+                    .coverage
+                    .increment(Counter::StalledBeyondFaultLimit);
                 break;
             }
-            let Goals { sessions, requests, nodes, .. } = &goals;
+            let Goals {
+                sessions,
+                requests,
+                nodes,
+                ..
+            } = &goals;
             require!(
                 self.get_time() < deadline,
                 Progress,
                 "unopened sessions {sessions:?}, unfinished requests {:?}, lagging nodes {nodes:?}\n{}",
-                Vec::from_iter(requests.iter().map(|request| self.context.history.requests[request.0].key)),
+                Vec::from_iter(
+                    requests
+                        .iter()
+                        .map(|request| self.context.history.requests[request.0].key)
+                ),
                 self.describe_nodes()
             );
             self.run_for(GOAL_CHECK_INTERVAL)?;
@@ -102,15 +130,20 @@ impl World {
             goals.requests.extend(request);
             request.is_none()
         });
-        goals.requests.retain(|request| self.get_completion(*request).is_none());
+        goals
+            .requests
+            .retain(|request| self.get_completion(*request).is_none());
         if !goals.sessions.is_empty() || !goals.requests.is_empty() {
             return false;
         }
-        let sequence = *goals.final_sequence.get_or_insert(self.context.agreement.get_binding_sequence());
+        let sequence = *goals
+            .final_sequence
+            .get_or_insert(self.context.agreement.get_binding_sequence());
         goals.nodes.retain(|node| {
             let status = self.get_status(*node);
-            let has_caught_up =
-                status.is_some_and(|it| it.state == ReplicaState::Active && it.final_sequence >= sequence);
+            let has_caught_up = status.is_some_and(|it| {
+                it.state == ReplicaState::Active && it.final_sequence >= sequence
+            });
             !has_caught_up && !self.nodes[*node].machine.is_faulty(&self.context)
         });
         goals.nodes.is_empty()
@@ -122,7 +155,11 @@ impl World {
         for machine in self.nodes.iter().map(|node| &node.machine) {
             let is_twin = self.context.configuration.twins.contains(&machine.id);
             let has_old_disk = machine.is_disk_damaged && machine.is_faulty(&self.context);
-            if machine.promises.get_synced_state().is_fenced || machine.liar.is_some() || is_twin || has_old_disk {
+            if machine.promises.get_synced_state().is_fenced
+                || machine.liar.is_some()
+                || is_twin
+                || has_old_disk
+            {
                 unavailable.insert(machine.id);
             }
         }
@@ -133,16 +170,31 @@ impl World {
     /// damage, or while a gap from a state transfer is not filled.
     pub fn check_archive(&mut self, node: usize) -> CheckResult {
         let store = self.nodes[node].create_store(&mut self.context);
-        let runs = store.read_final_runs().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let runs = store
+            .read_final_runs()
+            .and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let machine = &self.nodes[node].machine;
-        let may_fail = machine.is_disk_damaged || machine.is_wiped || machine.has_installed_checkpoint;
-        require!(runs.is_ok() || may_fail, Recovery, "node {node} cannot read its final runs: {:?}", runs.err());
+        let may_fail =
+            machine.is_disk_damaged || machine.is_wiped || machine.has_installed_checkpoint;
+        require!(
+            runs.is_ok() || may_fail,
+            Recovery,
+            "node {node} cannot read its final runs: {:?}",
+            runs.err()
+        );
         let mut binding_batches = self.context.agreement.iter_binding_batches();
         for batch in runs.iter().flatten().flat_map(|run| &run.batches) {
-            require!(binding_batches.next() == Some(batch), Agreement, "node {node} archived {:?}", batch.get_point());
+            require!(
+                binding_batches.next() == Some(batch),
+                Agreement,
+                "node {node} archived {:?}",
+                batch.get_point()
+            );
         }
         if runs.is_ok() && machine.has_installed_checkpoint {
-            self.context.coverage.increment(Counter::ReadBackfilledArchive);
+            self.context
+                .coverage
+                .increment(Counter::ReadBackfilledArchive);
         }
         Ok(())
     }

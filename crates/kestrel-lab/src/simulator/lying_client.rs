@@ -40,7 +40,11 @@ fn replace_operations(envelope: &Envelope, context: &mut Context) -> Vec<u8> {
     let mut body = Vec::new();
     for request in envelope.iter_requests() {
         let operation = generate_operation(&mut context.random);
-        let action = if let Action::Execute(_) = request.action { Action::Execute(&operation) } else { request.action };
+        let action = if let Action::Execute(_) = request.action {
+            Action::Execute(&operation)
+        } else {
+            request.action
+        };
         codec::encode_into(&Request { action, ..request }, &mut body);
     }
     body
@@ -50,15 +54,28 @@ fn replace_operations(envelope: &Envelope, context: &mut Context) -> Vec<u8> {
 fn exceed_window(envelope: &Envelope, context: &Context) -> Vec<u8> {
     let mut body = Vec::new();
     for request in envelope.iter_requests().take(1) {
-        for number in (1..=u64::from(context.configuration.limits.session_window) + 1).map(RequestNumber) {
-            codec::encode_into(&Request { number, acknowledged_through: RequestNumber(0), ..request }, &mut body);
+        for number in
+            (1..=u64::from(context.configuration.limits.session_window) + 1).map(RequestNumber)
+        {
+            codec::encode_into(
+                &Request {
+                    number,
+                    acknowledged_through: RequestNumber(0),
+                    ..request
+                },
+                &mut body,
+            );
         }
     }
     body
 }
 
 fn attach_macs(envelope: Envelope, client: &Client, context: &Context) -> Submission {
-    let macs = context.cluster.iter_replicas().map(|id| envelope.compute_mac(client.get_mac_key(id))).collect();
+    let macs = context
+        .cluster
+        .iter_replicas()
+        .map(|id| envelope.compute_mac(client.get_mac_key(id)))
+        .collect();
     Submission::new(envelope, macs)
 }
 
@@ -69,21 +86,38 @@ pub(super) fn corrupt_message(
     client: &Client,
     context: &mut Context,
 ) -> Vec<ToReplica> {
-    let ToReplica::Submit { view, submission } = &message else { return vec![message] };
+    let ToReplica::Submit { view, submission } = &message else {
+        return vec![message];
+    };
     let (view, real) = (*view, &submission.envelope);
     let header = *real.get_header();
     let create_submit = |header, body: Vec<u8>, context: &Context| {
-        let envelope = Envelope::sign(header, body.into(), &context.cluster, &create_client_key(client.get_id()));
-        ToReplica::Submit { view, submission: attach_macs(envelope, client, context) }
+        let envelope = Envelope::sign(
+            header,
+            body.into(),
+            &context.cluster,
+            &create_client_key(client.get_id()),
+        );
+        ToReplica::Submit {
+            view,
+            submission: attach_macs(envelope, client, context),
+        }
     };
     let lie = match misbehaviour {
-        ClientMisbehaviour::NoAcknowledgements if real.iter_requests().any(|it| it.number.0 > 0) => {
+        ClientMisbehaviour::NoAcknowledgements
+            if real.iter_requests().any(|it| it.number.0 > 0) =>
+        {
             return vec![create_submit(header, exceed_window(real, context), context)];
         }
         ClientMisbehaviour::Flood if context.random.gen_ratio(1, 16) => {
             let nonces = 0..FLOOD_ENVELOPE_COUNT as u64;
-            let create_filler =
-                |nonce| create_submit(EnvelopeHeader { nonce, ..header }, vec![0xff; FLOOD_BODY_BYTES], context);
+            let create_filler = |nonce| {
+                create_submit(
+                    EnvelopeHeader { nonce, ..header },
+                    vec![0xff; FLOOD_BODY_BYTES],
+                    context,
+                )
+            };
             return nonces.map(create_filler).chain([message]).collect();
         }
         ClientMisbehaviour::NoAcknowledgements | ClientMisbehaviour::Flood => return vec![message],
@@ -91,27 +125,64 @@ pub(super) fn corrupt_message(
             let mut signature = *real.get_signature();
             signature.0[0] ^= 1;
             let envelope = Envelope::from((header, real.get_body().clone(), signature));
-            ToReplica::Submit { view, submission: attach_macs(envelope, client, context) }
+            ToReplica::Submit {
+                view,
+                submission: attach_macs(envelope, client, context),
+            }
         }
         ClientMisbehaviour::BadMacs => {
-            let macs = submission.macs.iter().map(|mac| if context.random.r#gen() { *mac } else { Mac::default() });
-            ToReplica::Submit { view, submission: Submission::new(real.clone(), macs.collect()) }
+            let macs = submission.macs.iter().map(|mac| {
+                if context.random.r#gen() {
+                    *mac
+                } else {
+                    Mac::default()
+                }
+            });
+            ToReplica::Submit {
+                view,
+                submission: Submission::new(real.clone(), macs.collect()),
+            }
         }
         ClientMisbehaviour::ForgedCertificate => {
             let mut point = context.cluster.get_genesis_point();
-            point.sequence = Sequence(context.agreement.get_binding_sequence().0 + context.random.gen_range(0..4));
-            let body = Vote(Statement { view, point, results_digest: real.get_digest() });
-            let signers = context.cluster.iter_replicas().take(context.cluster.get_quorum_size());
-            let signatures = signers.map(|signer| (signer, *real.get_signature())).collect();
-            ToReplica::Certificate { client: client.get_id(), certificate: Certificate { body, signatures } }
+            point.sequence = Sequence(
+                context.agreement.get_binding_sequence().0 + context.random.gen_range(0..4),
+            );
+            let body = Vote(Statement {
+                view,
+                point,
+                results_digest: real.get_digest(),
+            });
+            let signers = context
+                .cluster
+                .iter_replicas()
+                .take(context.cluster.get_quorum_size());
+            let signatures = signers
+                .map(|signer| (signer, *real.get_signature()))
+                .collect();
+            ToReplica::Certificate {
+                client: client.get_id(),
+                certificate: Certificate { body, signatures },
+            }
         }
-        ClientMisbehaviour::TwoOperations => create_submit(header, replace_operations(real, context), context),
+        ClientMisbehaviour::TwoOperations => {
+            create_submit(header, replace_operations(real, context), context)
+        }
         ClientMisbehaviour::ForeignSession => {
             let body = replace_operations(real, context);
-            create_submit(EnvelopeHeader { client: ClientId(0), ..header }, body, context)
+            create_submit(
+                EnvelopeHeader {
+                    client: ClientId(0),
+                    ..header
+                },
+                body,
+                context,
+            )
         }
         ClientMisbehaviour::MalformedBody => {
-            let body = (0..context.random.gen_range(0..40)).map(|_| context.random.gen_range(0..4)).collect();
+            let body = (0..context.random.gen_range(0..40))
+                .map(|_| context.random.gen_range(0..4))
+                .collect();
             create_submit(header, body, context)
         }
     };

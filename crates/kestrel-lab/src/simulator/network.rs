@@ -46,19 +46,27 @@ impl Payload {
     pub fn get_kind(&self) -> MessageKind {
         use PeerMessage as Peer;
         match self {
-            Self::Peer(Peer::OrderRequest { .. } | Peer::OrderHeader(_) | Peer::Equivocation(_)) => MessageKind::Order,
+            Self::Peer(
+                Peer::OrderRequest { .. } | Peer::OrderHeader(_) | Peer::Equivocation(_),
+            ) => MessageKind::Order,
             Self::Peer(Peer::Vote(_)) => MessageKind::Vote,
-            Self::Peer(Peer::LocalCommit(_)) | Self::ToClient(ToClient::LocalCommit(_), _) => MessageKind::LocalCommit,
+            Self::Peer(Peer::LocalCommit(_)) | Self::ToClient(ToClient::LocalCommit(_), _) => {
+                MessageKind::LocalCommit
+            }
             Self::Peer(Peer::Timeout { .. } | Peer::TimeoutCertificate(_)) => MessageKind::Timeout,
             Self::Peer(Peer::ViewChange(_)) => MessageKind::ViewChange,
             Self::Peer(Peer::NewView(_)) => MessageKind::NewView,
             Self::Peer(Peer::Heartbeat(_)) => MessageKind::Heartbeat,
             Self::Peer(Peer::Fetch { .. }) => MessageKind::Fetch,
             Self::Peer(Peer::History(_)) => MessageKind::History,
-            Self::Peer(Peer::CheckpointVote(_) | Peer::CheckpointOffer(_)) => MessageKind::Checkpoint,
+            Self::Peer(Peer::CheckpointVote(_) | Peer::CheckpointOffer(_)) => {
+                MessageKind::Checkpoint
+            }
             Self::Peer(Peer::ChunkRequest { .. } | Peer::Chunk { .. }) => MessageKind::Chunk,
             Self::Peer(Peer::StartupQuery { .. } | Peer::StartupAnswer(_)) => MessageKind::Startup,
-            Self::Peer(Peer::Forward(_)) | Self::ToReplica(ToReplica::Submit { .. }) => MessageKind::Submission,
+            Self::Peer(Peer::Forward(_)) | Self::ToReplica(ToReplica::Submit { .. }) => {
+                MessageKind::Submission
+            }
             Self::ToClient(ToClient::Reply { .. }, _) => MessageKind::Reply,
             _ => MessageKind::Other,
         }
@@ -110,7 +118,12 @@ pub(super) fn generate_delay(random: &mut SmallRng, limit: Duration) -> Duration
 impl Network {
     pub fn new(node_count: usize, client_count: usize, base_delay: Duration) -> Self {
         let endpoint_count = node_count + client_count;
-        Self { node_count, endpoint_count, base_delay, links: vec![Link::default(); endpoint_count * endpoint_count] }
+        Self {
+            node_count,
+            endpoint_count,
+            base_delay,
+            links: vec![Link::default(); endpoint_count * endpoint_count],
+        }
     }
 
     pub fn get_link(&mut self, source: Endpoint, target: Endpoint) -> &mut Link {
@@ -122,7 +135,9 @@ impl Network {
     }
 
     pub fn clear_faults(&mut self) {
-        self.links.iter_mut().for_each(|link| link.faults = LinkFaults::default());
+        self.links
+            .iter_mut()
+            .for_each(|link| link.faults = LinkFaults::default());
     }
 
     /// Returns when `packet` arrives and when its duplicate does, or `None` if it is lost.
@@ -136,8 +151,14 @@ impl Network {
         let link = self.get_link(packet.source, packet.target);
         let faults = link.faults;
         let mut draw = |probability: f64| probability > 0.0 && random.gen_bool(probability);
-        let is_kind_blocked = faults.blocked_kind.is_some_and(|kind| kind == packet.payload.get_kind());
-        if !link.is_connected || faults.is_blocked || is_kind_blocked || draw(faults.loss_probability) {
+        let is_kind_blocked = faults
+            .blocked_kind
+            .is_some_and(|kind| kind == packet.payload.get_kind());
+        if !link.is_connected
+            || faults.is_blocked
+            || is_kind_blocked
+            || draw(faults.loss_probability)
+        {
             return None;
         }
         let is_duplicated = draw(faults.duplication_probability);

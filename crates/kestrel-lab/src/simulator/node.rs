@@ -116,18 +116,30 @@ impl Node {
             is_transferring: false,
             has_installed_checkpoint: false,
         };
-        let node = Self { machine, process: None };
-        node.create_store(context).initialize().expect("an empty disk can be initialized");
+        let node = Self {
+            machine,
+            process: None,
+        };
+        node.create_store(context)
+            .initialize()
+            .expect("an empty disk can be initialized");
         node
     }
 
     pub fn create_store(&self, context: &mut Context) -> Store {
         let options = StorageOptions::create_small(context.random.r#gen());
-        Store::new(Arc::new(self.machine.disk.clone()), Arc::clone(&context.cluster), self.machine.id, options)
+        Store::new(
+            Arc::new(self.machine.disk.clone()),
+            Arc::clone(&context.cluster),
+            self.machine.id,
+            options,
+        )
     }
 
     pub fn get_status(&self) -> Option<ReplicaStatus> {
-        self.process.as_ref().map(|process| process.parts.replica.get_status())
+        self.process
+            .as_ref()
+            .map(|process| process.parts.replica.get_status())
     }
 
     pub fn start_process(&mut self, context: &mut Context) -> CheckResult {
@@ -157,9 +169,15 @@ impl Node {
         };
         let parts = store.open(options, &mut NoEvents)?;
         let (state, status) = (parts.log.get_state(), parts.replica.get_status());
-        context.write_trace(format_args!("node {}: recovered {:?} {status:?}", machine.index, parts.report));
+        context.write_trace(format_args!(
+            "node {}: recovered {:?} {status:?}",
+            machine.index, parts.report
+        ));
         let was_fenced = machine.promises.get_synced_state().is_fenced;
-        machine.is_stale = match machine.promises.record_recovery(state, status.final_sequence) {
+        machine.is_stale = match machine
+            .promises
+            .record_recovery(state, status.final_sequence)
+        {
             Err(_) if machine.is_disk_damaged => true,
             result => result.map(|()| false)?,
         };
@@ -173,11 +191,24 @@ impl Node {
     pub fn crash_process(&mut self, crash: Crash, context: &mut Context) {
         context.write_trace(format_args!("node {}: {crash:?}", self.machine.index));
         let conditions = [
-            (self.machine.promises.has_unsynced_records(), Counter::CrashWithUnsyncedRecords),
-            (self.get_status().is_some_and(|it| it.state == ReplicaState::ChangingView), Counter::CrashInViewChange),
-            (std::mem::take(&mut self.machine.is_transferring), Counter::CrashInStateTransfer),
+            (
+                self.machine.promises.has_unsynced_records(),
+                Counter::CrashWithUnsyncedRecords,
+            ),
+            (
+                self.get_status()
+                    .is_some_and(|it| it.state == ReplicaState::ChangingView),
+                Counter::CrashInViewChange,
+            ),
+            (
+                std::mem::take(&mut self.machine.is_transferring),
+                Counter::CrashInStateTransfer,
+            ),
         ];
-        for (_, counter) in conditions.into_iter().filter(|(is_met, _)| *is_met && self.process.is_some()) {
+        for (_, counter) in conditions
+            .into_iter()
+            .filter(|(is_met, _)| *is_met && self.process.is_some())
+        {
             context.coverage.increment(counter);
         }
         match crash {
@@ -188,14 +219,22 @@ impl Node {
     }
 
     pub fn handle_input(&mut self, input: NodeInput, context: &mut Context) -> CheckResult {
-        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(process) = &mut self.process else {
+            return Ok(());
+        };
         if let Some(paused_input) = &mut process.paused_input {
-            if paused_input.len() < PAUSED_INPUT_COUNT_MAX || !matches!(input, NodeInput::Packet(_)) {
+            if paused_input.len() < PAUSED_INPUT_COUNT_MAX || !matches!(input, NodeInput::Packet(_))
+            {
                 paused_input.push_back(input);
             }
             return Ok(());
         }
-        let result = Driver { machine: &mut self.machine, process, context }.handle_input(input);
+        let result = Driver {
+            machine: &mut self.machine,
+            process,
+            context,
+        }
+        .handle_input(input);
         self.handle_result(result, context)
     }
 
@@ -204,13 +243,20 @@ impl Node {
         match result {
             Ok(()) => {}
             Err(Stop::Violation(Violation { property, message })) => {
-                return Err(Violation { property, message: format!("node {index}: {message}") });
+                return Err(Violation {
+                    property,
+                    message: format!("node {index}: {message}"),
+                });
             }
             Err(Stop::Storage(_)) if self.machine.disk.is_halted() => {
                 self.crash_process(self.machine.halt_crash, context)
             }
             Err(Stop::Storage(error)) => {
-                require!(self.machine.expects_disk_error, NoCrash, "node {index} stopped on a healthy disk: {error}");
+                require!(
+                    self.machine.expects_disk_error,
+                    NoCrash,
+                    "node {index} stopped on a healthy disk: {error}"
+                );
                 context.write_trace(format_args!("node {index}: {error}"));
                 context.coverage.increment(Counter::StoppedOnDiskError);
                 self.crash_process(Crash::Kill, context);

@@ -44,7 +44,8 @@ impl Environment for Effects {
     }
 
     fn send_to_replicas(&mut self, recipient: Recipient, message: Gated<PeerMessage>) {
-        self.gate.push(message.map(|message| Message::ToReplicas(recipient, message)));
+        self.gate
+            .push(message.map(|message| Message::ToReplicas(recipient, message)));
     }
 
     fn send_to_clients(&mut self, messages: Gated<Vec<(ClientId, ToClient)>>) {

@@ -51,23 +51,44 @@ impl World {
     pub fn start(configuration: Configuration) -> Result<Self, Violation> {
         let mut world = Self::new(configuration);
         world.start_all_nodes()?;
-        world.wait_until("every replica is active and every session is open", |world| {
-            world.are_sessions_open() && (0..world.get_node_count()).all(|node| world.is_active(node))
-        })?;
+        world.wait_until(
+            "every replica is active and every session is open",
+            |world| {
+                world.are_sessions_open()
+                    && (0..world.get_node_count()).all(|node| world.is_active(node))
+            },
+        )?;
         world.run_for(Duration::from_millis(10))?;
         Ok(world)
     }
 
     /// Runs until `condition` holds, and fails with `description` if it does not in time.
-    pub fn wait_until(&mut self, description: &str, condition: impl FnMut(&Self) -> bool) -> CheckResult {
+    pub fn wait_until(
+        &mut self,
+        description: &str,
+        condition: impl FnMut(&Self) -> bool,
+    ) -> CheckResult {
         let is_met = self.run_until(WAIT_TIMEOUT, condition)?;
-        require!(is_met, Progress, "timed out waiting until {description}\n{}", self.describe_nodes());
+        require!(
+            is_met,
+            Progress,
+            "timed out waiting until {description}\n{}",
+            self.describe_nodes()
+        );
         Ok(())
     }
 
-    pub fn wait_for_completion(&mut self, request: RequestIndex) -> Result<ObservedCompletion, Violation> {
-        self.wait_until("the request completes", |world| world.get_completion(request).is_some())?;
-        Ok(self.get_completion(request).expect("the request has completed").clone())
+    pub fn wait_for_completion(
+        &mut self,
+        request: RequestIndex,
+    ) -> Result<ObservedCompletion, Violation> {
+        self.wait_until("the request completes", |world| {
+            world.get_completion(request).is_some()
+        })?;
+        Ok(self
+            .get_completion(request)
+            .expect("the request has completed")
+            .clone())
     }
 }
 
@@ -99,7 +120,8 @@ impl World {
     }
 
     pub fn is_active(&self, node: usize) -> bool {
-        self.get_status(node).is_some_and(|status| status.state == ReplicaState::Active)
+        self.get_status(node)
+            .is_some_and(|status| status.state == ReplicaState::Active)
     }
 
     /// Returns what the node has promised durably, also while it is down.
@@ -109,7 +131,10 @@ impl World {
 
     /// Returns the highest view that a node has entered durably.
     pub fn get_view(&self) -> View {
-        (0..self.nodes.len()).map(|node| self.get_synced_state(node).get_view()).max().unwrap_or_default()
+        (0..self.nodes.len())
+            .map(|node| self.get_synced_state(node).get_view())
+            .max()
+            .unwrap_or_default()
     }
 
     /// Returns the node of the primary of [`Self::get_view`].
@@ -143,8 +168,14 @@ impl World {
 
     /// Returns whether every session of every correct client is open.
     pub fn are_sessions_open(&self) -> bool {
-        let mut correct_clients = self.clients.iter().filter(|machine| machine.misbehaviour.is_none());
-        correct_clients.all(|machine| self.iter_sessions().all(|session| machine.is_session_open(session)))
+        let mut correct_clients = self
+            .clients
+            .iter()
+            .filter(|machine| machine.misbehaviour.is_none());
+        correct_clients.all(|machine| {
+            self.iter_sessions()
+                .all(|session| machine.is_session_open(session))
+        })
     }
 
     pub(super) fn iter_sessions(&self) -> impl Iterator<Item = SessionId> + use<> {
@@ -154,10 +185,17 @@ impl World {
     /// Returns one line of status for each node.
     pub fn describe_nodes(&self) -> String {
         let describe_node = |node: usize| {
-            let role = if self.nodes[node].machine.is_faulty(&self.context) { "faulty" } else { "correct" };
+            let role = if self.nodes[node].machine.is_faulty(&self.context) {
+                "faulty"
+            } else {
+                "correct"
+            };
             format!("  node {node} ({role}): {:?}", self.get_status(node))
         };
-        (0..self.nodes.len()).map(describe_node).collect::<Vec<_>>().join("\n")
+        (0..self.nodes.len())
+            .map(describe_node)
+            .collect::<Vec<_>>()
+            .join("\n")
     }
 }
 
@@ -165,7 +203,8 @@ impl World {
 impl World {
     /// Submits a random operation in session 0 of `client`, which must be open.
     pub fn submit_request(&mut self, client: usize) -> RequestIndex {
-        self.submit_in_session(client, SessionId(0), RequestOptions::default()).expect("session 0 is open")
+        self.submit_in_session(client, SessionId(0), RequestOptions::default())
+            .expect("session 0 is open")
     }
 
     /// Submits a random operation. Returns `None` if the session is not open.
@@ -183,22 +222,32 @@ impl World {
     pub fn set_load(&mut self, interval: Option<Duration>) {
         self.load_interval = interval;
         if !std::mem::replace(&mut self.is_load_scheduled, true) {
-            self.context.queue.push(self.context.now, Action::SubmitLoad);
+            self.context
+                .queue
+                .push(self.context.now, Action::SubmitLoad);
         }
     }
 
     /// Replaces the client's process with one that resumes its sessions.
     pub fn restart_client(&mut self, client: usize) -> CheckResult {
-        (0..self.nodes.len()).try_for_each(|node| self.set_connected(node, Endpoint::Client(client), false))?;
-        let ClientMachine { id, misbehaviour, .. } = self.clients[client];
+        (0..self.nodes.len())
+            .try_for_each(|node| self.set_connected(node, Endpoint::Client(client), false))?;
+        let ClientMachine {
+            id, misbehaviour, ..
+        } = self.clients[client];
         self.clients[client] = ClientMachine::new(client, id, misbehaviour, &mut self.context);
         Ok(())
     }
 
     /// Makes the client lie from now on. Its requests are no longer checked, and need not complete.
     pub fn make_client_lie(&mut self, client: usize, misbehaviour: ClientMisbehaviour) {
-        self.context.coverage.increment(Counter::LyingClient(misbehaviour));
-        self.context.history.lying_clients.push(self.clients[client].id);
+        self.context
+            .coverage
+            .increment(Counter::LyingClient(misbehaviour));
+        self.context
+            .history
+            .lying_clients
+            .push(self.clients[client].id);
         self.clients[client].misbehaviour = Some(misbehaviour);
     }
 }
@@ -220,29 +269,38 @@ impl World {
     /// The peers learn of a kill at once, and of a power loss at the next update of the links.
     pub fn crash_node(&mut self, node: usize, crash: Crash) -> CheckResult {
         self.nodes[node].crash_process(crash, &mut self.context);
-        if crash == Crash::Kill { self.disconnect_node(node) } else { Ok(()) }
+        if crash == Crash::Kill {
+            self.disconnect_node(node)
+        } else {
+            Ok(())
+        }
     }
 
     fn disconnect_node(&mut self, node: usize) -> CheckResult {
-        self.list_endpoints().into_iter().try_for_each(|other| self.set_connected(node, other, false))
+        self.list_endpoints()
+            .into_iter()
+            .try_for_each(|other| self.set_connected(node, other, false))
     }
 
     /// Crashes the node inside a disk operation, after `success_count` more have succeeded.
     pub fn schedule_crash(&mut self, node: usize, crash: Crash, success_count: u64) {
         self.nodes[node].machine.halt_crash = crash;
-        self.get_disk(node).schedule_failure(DiskFailure::Halt, success_count);
+        self.get_disk(node)
+            .schedule_failure(DiskFailure::Halt, success_count);
     }
 
     /// Fails the node's first file sync after `success_count` more disk operations.
     pub fn schedule_sync_error(&mut self, node: usize, success_count: u64) {
         self.nodes[node].machine.expects_disk_error = true;
-        self.get_disk(node).schedule_failure(DiskFailure::SyncError, success_count);
+        self.get_disk(node)
+            .schedule_failure(DiskFailure::SyncError, success_count);
     }
 
     /// Leaves the node's disk `free_bytes` of free space.
     pub fn fill_disk(&mut self, node: usize, free_bytes: u64) {
         self.nodes[node].machine.expects_disk_error = true;
-        self.get_disk(node).set_capacity(self.get_disk(node).get_used_bytes() + free_bytes);
+        self.get_disk(node)
+            .set_capacity(self.get_disk(node).get_used_bytes() + free_bytes);
     }
 
     /// Cancels scheduled disk failures, and frees the disk's space.
@@ -271,9 +329,14 @@ impl World {
 
     /// Flips one bit of an existing file, whether or not the node is running.
     pub fn flip_bit(&mut self, node: usize, path: &str, bit_index: usize) {
-        self.context.write_trace(format_args!("node {node}: flip byte {} of {path}", bit_index / 8));
+        self.context.write_trace(format_args!(
+            "node {node}: flip byte {} of {path}",
+            bit_index / 8
+        ));
         self.nodes[node].machine.is_disk_damaged = true;
-        self.get_disk(node).flip_bit(path, bit_index).expect("the file exists");
+        self.get_disk(node)
+            .flip_bit(path, bit_index)
+            .expect("the file exists");
     }
 
     /// Stops the node's process without closing its links.
@@ -284,8 +347,14 @@ impl World {
     }
 
     pub fn resume_node(&mut self, node: usize) -> CheckResult {
-        let inputs = self.nodes[node].process.as_mut().and_then(|process| process.paused_input.take());
-        inputs.into_iter().flatten().try_for_each(|input| self.nodes[node].handle_input(input, &mut self.context))
+        let inputs = self.nodes[node]
+            .process
+            .as_mut()
+            .and_then(|process| process.paused_input.take());
+        inputs
+            .into_iter()
+            .flatten()
+            .try_for_each(|input| self.nodes[node].handle_input(input, &mut self.context))
     }
 
     pub fn set_clock_offset(&mut self, node: usize, offset_us: i64) {
@@ -301,7 +370,11 @@ impl World {
 
     /// Drops, without notice, everything between `side` and the other endpoints.
     pub fn partition_network(&mut self, side: &[Endpoint]) {
-        for other in self.list_endpoints().into_iter().filter(|other| !side.contains(other)) {
+        for other in self
+            .list_endpoints()
+            .into_iter()
+            .filter(|other| !side.contains(other))
+        {
             for member in side {
                 self.get_link_faults(*member, other).is_blocked = true;
                 self.get_link_faults(other, *member).is_blocked = true;
@@ -338,16 +411,29 @@ impl World {
 impl World {
     /// Exempts the node's replica from the checks on correct replicas, and assumes that it signs anything.
     pub fn mark_faulty(&mut self, node: usize) {
-        self.context.agreement.mark_faulty(self.nodes[node].machine.id);
+        self.context
+            .agreement
+            .mark_faulty(self.nodes[node].machine.id);
     }
 
     pub fn make_node_lie(&mut self, node: usize, misbehaviours: &[Misbehaviour]) {
         self.mark_faulty(node);
         let (context, machine) = (&mut self.context, &mut self.nodes[node].machine);
         context.write_trace(format_args!("node {node}: lies with {misbehaviours:?}"));
-        misbehaviours.iter().for_each(|misbehaviour| context.coverage.increment(Counter::Liar(*misbehaviour)));
-        let (cluster, key) = (Arc::clone(&context.cluster), Arc::new(create_replica_key(machine.id)));
-        let liar = LiarContext::new(cluster, machine.id, key, context.configuration.timing, context.random.r#gen());
+        misbehaviours
+            .iter()
+            .for_each(|misbehaviour| context.coverage.increment(Counter::Liar(*misbehaviour)));
+        let (cluster, key) = (
+            Arc::clone(&context.cluster),
+            Arc::new(create_replica_key(machine.id)),
+        );
+        let liar = LiarContext::new(
+            cluster,
+            machine.id,
+            key,
+            context.configuration.timing,
+            context.random.r#gen(),
+        );
         machine.liar = Some(LyingReplica::new(liar, misbehaviours));
     }
 
@@ -373,7 +459,10 @@ impl World {
     }
 
     fn get_faulty_id(&self, node: usize) -> ReplicaId {
-        assert!(self.nodes[node].machine.is_faulty(&self.context), "node {node} is not marked as faulty");
+        assert!(
+            self.nodes[node].machine.is_faulty(&self.context),
+            "node {node} is not marked as faulty"
+        );
         self.nodes[node].machine.id
     }
 }

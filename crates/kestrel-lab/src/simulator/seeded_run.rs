@@ -36,25 +36,54 @@ pub struct RunReport {
 }
 
 /// Runs `seed` with `replica_count` replicas. `adjust` may change the configuration that the seed has drawn.
-pub fn run_seed(seed: u64, replica_count: usize, adjust: impl FnOnce(&mut Configuration)) -> RunReport {
-    let mut random = SmallRng::seed_from_u64(seed.wrapping_mul(32).wrapping_add(replica_count as u64));
+pub fn run_seed(
+    seed: u64,
+    replica_count: usize,
+    adjust: impl FnOnce(&mut Configuration),
+) -> RunReport {
+    let mut random =
+        SmallRng::seed_from_u64(seed.wrapping_mul(32).wrapping_add(replica_count as u64));
     let mut configuration = Configuration::generate(random.r#gen(), replica_count, &mut random);
-    let faulty_count = if random.gen_ratio(2, 5) { 0 } else { random.gen_range(1..=(replica_count - 1) / 3) };
+    let faulty_count = if random.gen_ratio(2, 5) {
+        0
+    } else {
+        random.gen_range(1..=(replica_count - 1) / 3)
+    };
     let faulty_nodes = (0..replica_count).choose_multiple(&mut random, faulty_count);
-    let (twins, liars): (Vec<_>, Vec<_>) = faulty_nodes.into_iter().partition(|_| random.gen_ratio(1, 5));
-    configuration.twins = twins.into_iter().map(|node| ReplicaId(node as u16)).collect();
+    let (twins, liars): (Vec<_>, Vec<_>) = faulty_nodes
+        .into_iter()
+        .partition(|_| random.gen_ratio(1, 5));
+    configuration.twins = twins
+        .into_iter()
+        .map(|node| ReplicaId(node as u16))
+        .collect();
     adjust(&mut configuration);
     let mut world = World::new(configuration);
-    world.context.write_trace(format_args!("{:?}", world.context.configuration));
-    let result = catch_unwind(AssertUnwindSafe(|| run_phases(&mut world, &liars, random))).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(Violation { property: Property::NoCrash, message: format!("panic: {}", text.unwrap_or_default()) })
-    });
+    world
+        .context
+        .write_trace(format_args!("{:?}", world.context.configuration));
+    let result = catch_unwind(AssertUnwindSafe(|| run_phases(&mut world, &liars, random)))
+        .unwrap_or_else(|panic| {
+            let text = panic
+                .downcast_ref::<String>()
+                .map(String::as_str)
+                .or(panic.downcast_ref::<&str>().copied());
+            Err(Violation {
+                property: Property::NoCrash,
+                message: format!("panic: {}", text.unwrap_or_default()),
+            })
+        });
     RunReport {
         result,
         trace_digest: world.compute_trace_digest(),
         simulated_time: world.get_time(),
-        completed_request_count: world.context.history.requests.iter().filter(|it| it.completion.is_some()).count(),
+        completed_request_count: world
+            .context
+            .history
+            .requests
+            .iter()
+            .filter(|it| it.completion.is_some())
+            .count(),
         coverage: world.context.coverage,
     }
 }
@@ -62,11 +91,15 @@ pub fn run_seed(seed: u64, replica_count: usize, adjust: impl FnOnce(&mut Config
 fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> CheckResult {
     for node in liars {
         let misbehaviour_count = random.gen_range(1..=3);
-        let misbehaviours = Misbehaviour::value_variants().choose_multiple(&mut random, misbehaviour_count);
+        let misbehaviours =
+            Misbehaviour::value_variants().choose_multiple(&mut random, misbehaviour_count);
         world.make_node_lie(*node, &Vec::from_iter(misbehaviours.copied()));
     }
     if world.context.configuration.client_count > 1 && random.gen_ratio(1, 3) {
-        world.make_client_lie(1, choose_value(&mut random, ClientMisbehaviour::value_variants()));
+        world.make_client_lie(
+            1,
+            choose_value(&mut random, ClientMisbehaviour::value_variants()),
+        );
     }
     let skew_us = choose_value(&mut random, &[1, 1000, 20_000]);
     for node in &mut world.nodes {
@@ -81,10 +114,17 @@ fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> Check
         separate_twins(world, &mut random);
         injector.run_faults(world, duration / STAGE_COUNT)?;
     }
-    let has_lost_disk = world.nodes.iter().any(|node| node.machine.is_wiped || node.machine.is_disk_damaged);
+    let has_lost_disk = world
+        .nodes
+        .iter()
+        .any(|node| node.machine.is_wiped || node.machine.is_disk_damaged);
     let machines = world.nodes.iter().map(|node| &node.machine);
-    let lost_count = machines.filter(|it| it.is_wiped || it.is_disk_damaged || it.is_faulty(&world.context)).count();
-    if (has_lost_disk && lost_count > world.context.cluster.get_fault_limit()) || random.gen_ratio(1, 3) {
+    let lost_count = machines
+        .filter(|it| it.is_wiped || it.is_disk_damaged || it.is_faulty(&world.context))
+        .count();
+    if (has_lost_disk && lost_count > world.context.cluster.get_fault_limit())
+        || random.gen_ratio(1, 3)
+    {
         liars.iter().for_each(|node| world.stop_lying(*node));
     } else if !liars.is_empty() {
         world.context.coverage.increment(Counter::HealedWithLiars);
@@ -94,9 +134,20 @@ fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> Check
 
 /// Lets each endpoint reach only one node of each pair of twins.
 fn separate_twins(world: &mut World, random: &mut SmallRng) {
-    for (twin_index, twin) in world.context.configuration.twins.clone().into_iter().enumerate() {
+    for (twin_index, twin) in world
+        .context
+        .configuration
+        .twins
+        .clone()
+        .into_iter()
+        .enumerate()
+    {
         world.context.coverage.increment(Counter::Twins);
-        let hosts = [twin.to_index(), world.context.configuration.replica_count + twin_index].map(Endpoint::Node);
+        let hosts = [
+            twin.to_index(),
+            world.context.configuration.replica_count + twin_index,
+        ]
+        .map(Endpoint::Node);
         for other in world.list_endpoints() {
             let is_first_severed: bool = random.r#gen();
             world.get_link_faults(hosts[0], other).is_severed = is_first_severed;

@@ -11,7 +11,10 @@ impl SimulatedKey {
     pub fn new(index: u64) -> Self {
         let mut bytes = [0x5a; 32];
         bytes[..8].copy_from_slice(&index.to_le_bytes());
-        Self(PublicKey { signing: bytes, exchange: bytes })
+        Self(PublicKey {
+            signing: bytes,
+            exchange: bytes,
+        })
     }
 }
 
@@ -32,7 +35,9 @@ impl Signer for SimulatedKey {
     }
 
     fn derive_shared_secret(&self, other: &PublicKey) -> Option<[u8; 32]> {
-        Some(std::array::from_fn(|index| self.0.exchange[index] ^ other.exchange[index]))
+        Some(std::array::from_fn(|index| {
+            self.0.exchange[index] ^ other.exchange[index]
+        }))
     }
 }
 
@@ -41,6 +46,8 @@ pub struct SimulatedVerifier;
 
 impl Verifier for SimulatedVerifier {
     fn verify_all(&self, checks: &[SignatureCheck<'_>]) -> bool {
-        checks.iter().all(|check| *check.signature == compute_signature(check.key, &check.digest))
+        checks
+            .iter()
+            .all(|check| *check.signature == compute_signature(check.key, &check.digest))
     }
 }

@@ -26,9 +26,20 @@ impl Display for Brief<'_, Statement> {
 
 impl Display for Brief<'_, Batch> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let digests: Vec<_> = self.0.envelopes.iter().map(|envelope| envelope.get_digest()).collect();
+        let digests: Vec<_> = self
+            .0
+            .envelopes
+            .iter()
+            .map(|envelope| envelope.get_digest())
+            .collect();
         let (point, parent) = (self.0.get_point(), self.0.parent);
-        write!(formatter, "{} after {} {digests:?} {:?}", Brief(&point), Brief(&parent), self.0.started_view)
+        write!(
+            formatter,
+            "{} after {} {digests:?} {:?}",
+            Brief(&point),
+            Brief(&parent),
+            self.0.started_view
+        )
     }
 }
 
@@ -36,7 +47,9 @@ impl Display for Brief<'_, Record> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         match self.0 {
             Record::Batch(batch) => write!(formatter, "Batch {}", Brief(&**batch)),
-            Record::Certificate(certificate) => write!(formatter, "Certificate {}", Brief(&certificate.body.0)),
+            Record::Certificate(certificate) => {
+                write!(formatter, "Certificate {}", Brief(&certificate.body.0))
+            }
             Record::Committed(proof) => write!(formatter, "Committed {}", Brief(&proof.body.0)),
             Record::View(certificate) => write!(formatter, "View {}", certificate.body.0.next()),
             Record::Confirmed(statement) => write!(formatter, "Confirmed {}", Brief(statement)),
@@ -49,17 +62,44 @@ impl Display for Brief<'_, PeerMessage> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         match self.0 {
             PeerMessage::OrderRequest { order, batch, .. } => {
-                write!(formatter, "OrderRequest v{} {}", order.body.view, Brief(&**batch))
+                write!(
+                    formatter,
+                    "OrderRequest v{} {}",
+                    order.body.view,
+                    Brief(&**batch)
+                )
             }
             PeerMessage::Vote(vote) => write!(formatter, "Vote {}", Brief(&vote.body.0)),
-            PeerMessage::LocalCommit(commit) => write!(formatter, "LocalCommit {}", Brief(&commit.body.0)),
-            PeerMessage::Timeout { timeout, .. } => write!(formatter, "Timeout v{}", timeout.body.0),
-            PeerMessage::Forward(submission) => write!(formatter, "Forward {:?}", submission.envelope.get_digest()),
+            PeerMessage::LocalCommit(commit) => {
+                write!(formatter, "LocalCommit {}", Brief(&commit.body.0))
+            }
+            PeerMessage::Timeout { timeout, .. } => {
+                write!(formatter, "Timeout v{}", timeout.body.0)
+            }
+            PeerMessage::Forward(submission) => {
+                write!(formatter, "Forward {:?}", submission.envelope.get_digest())
+            }
             PeerMessage::History(history) => {
-                let runs: Vec<_> = history.runs.iter().map(|run| run.get_last_sequence().0).collect();
-                let batches: Vec<_> = history.batches.iter().map(|it| Brief(&it.get_point()).to_string()).collect();
-                let certificate = history.progress.certificate.as_ref().map(|it| Brief(&it.body.0).to_string());
-                let proof = history.progress.commit_proof.as_ref().map(|it| Brief(&it.body.0).to_string());
+                let runs: Vec<_> = history
+                    .runs
+                    .iter()
+                    .map(|run| run.get_last_sequence().0)
+                    .collect();
+                let batches: Vec<_> = history
+                    .batches
+                    .iter()
+                    .map(|it| Brief(&it.get_point()).to_string())
+                    .collect();
+                let certificate = history
+                    .progress
+                    .certificate
+                    .as_ref()
+                    .map(|it| Brief(&it.body.0).to_string());
+                let proof = history
+                    .progress
+                    .commit_proof
+                    .as_ref()
+                    .map(|it| Brief(&it.body.0).to_string());
                 write!(
                     formatter,
                     "History runs {runs:?} batches {batches:?} certificate {certificate:?} proof {proof:?}"
@@ -77,8 +117,15 @@ impl Display for Brief<'_, Packet> {
             Payload::Peer(message) => Brief(message).fmt(formatter),
             Payload::ToReplica(ToReplica::Submit { view, submission }) => {
                 let envelope = &submission.envelope;
-                let requests: Vec<_> = envelope.iter_requests().map(|it| (it.session.0, it.number.0)).collect();
-                write!(formatter, "Submit v{view} {:?} {requests:?}", envelope.get_digest())
+                let requests: Vec<_> = envelope
+                    .iter_requests()
+                    .map(|it| (it.session.0, it.number.0))
+                    .collect();
+                write!(
+                    formatter,
+                    "Submit v{view} {:?} {requests:?}",
+                    envelope.get_digest()
+                )
             }
             Payload::ToClient(ToClient::Reply { vote, body }, _) => {
                 let outcomes: Vec<_> = body.iter_envelopes().collect();

@@ -45,16 +45,32 @@ impl World {
     /// Initializes every disk and starts every client. The nodes are stopped.
     pub fn new(configuration: Configuration) -> Self {
         let node_count = configuration.replica_count + configuration.twins.len();
-        let late_clients = configuration.has_late_client.then_some([REGISTERING_FIRM, LATE_CLIENT]);
-        let client_ids = (0..configuration.client_count as u32).map(ClientId).chain(late_clients.into_iter().flatten());
+        let late_clients = configuration
+            .has_late_client
+            .then_some([REGISTERING_FIRM, LATE_CLIENT]);
+        let client_ids = (0..configuration.client_count as u32)
+            .map(ClientId)
+            .chain(late_clients.into_iter().flatten());
         let mut context = Context::new(configuration);
-        context.configuration.twins.iter().for_each(|twin| context.agreement.mark_faulty(*twin));
+        context
+            .configuration
+            .twins
+            .iter()
+            .for_each(|twin| context.agreement.mark_faulty(*twin));
         context.queue.push(Duration::ZERO, Action::UpdateLinks);
-        let clients: Vec<_> =
-            client_ids.enumerate().map(|(index, id)| ClientMachine::new(index, id, None, &mut context)).collect();
+        let clients: Vec<_> = client_ids
+            .enumerate()
+            .map(|(index, id)| ClientMachine::new(index, id, None, &mut context))
+            .collect();
         Self {
-            network: Network::new(node_count, clients.len(), context.configuration.network_delay),
-            nodes: (0..node_count).map(|index| Node::new(index, &mut context)).collect(),
+            network: Network::new(
+                node_count,
+                clients.len(),
+                context.configuration.network_delay,
+            ),
+            nodes: (0..node_count)
+                .map(|index| Node::new(index, &mut context))
+                .collect(),
             interceptor: None,
             held_packets: Vec::new(),
             load_interval: None,
@@ -68,7 +84,12 @@ impl World {
     /// Returns a digest of the time and the endpoints of every delivery, and of the binding history.
     pub fn compute_trace_digest(&self) -> u64 {
         let mut hasher = self.trace_hasher.clone();
-        self.context.agreement.iter_binding_batches().last().map(|batch| batch.get_point()).hash(&mut hasher);
+        self.context
+            .agreement
+            .iter_binding_batches()
+            .last()
+            .map(|batch| batch.get_point())
+            .hash(&mut hasher);
         self.context.queue.get_pushed_count().hash(&mut hasher);
         hasher.finish()
     }
@@ -102,16 +123,20 @@ impl World {
         match action {
             Action::Send(packet) => self.context.outbox.push(packet),
             Action::Deliver(packet) => return self.deliver_packet(packet),
-            Action::Node { index, process_number, input }
-                if self.nodes[index].machine.process_number == process_number =>
-            {
+            Action::Node {
+                index,
+                process_number,
+                input,
+            } if self.nodes[index].machine.process_number == process_number => {
                 return self.nodes[index].handle_input(input, &mut self.context);
             }
             Action::Node { .. } => {}
             Action::PollClient(index) => return self.clients[index].poll_client(&mut self.context),
             Action::SubmitLoad => self.submit_load(),
             Action::UpdateLinks => {
-                self.context.queue.push(self.context.now + LINK_UPDATE_INTERVAL, Action::UpdateLinks);
+                self.context
+                    .queue
+                    .push(self.context.now + LINK_UPDATE_INTERVAL, Action::UpdateLinks);
                 return self.update_links();
             }
         }
@@ -122,12 +147,24 @@ impl World {
         let mut outbox = std::mem::take(&mut self.context.outbox);
         for mut packet in outbox.drain(..) {
             if let Payload::Peer(message) = &mut packet.payload
-                && self.context.queue.get_pushed_count().is_multiple_of(ENCODING_PERIOD)
+                && self
+                    .context
+                    .queue
+                    .get_pushed_count()
+                    .is_multiple_of(ENCODING_PERIOD)
             {
                 let decoded = codec::decode(&codec::encode(message));
-                require!(decoded.as_ref() == Ok(&*message), NoCrash, "{message:?} decodes to {decoded:?}");
+                require!(
+                    decoded.as_ref() == Ok(&*message),
+                    NoCrash,
+                    "{message:?} decodes to {decoded:?}"
+                );
             }
-            match self.interceptor.as_mut().map_or(Verdict::Deliver, |interceptor| interceptor(&mut packet)) {
+            match self
+                .interceptor
+                .as_mut()
+                .map_or(Verdict::Deliver, |interceptor| interceptor(&mut packet))
+            {
                 Verdict::Deliver => self.transmit_packet(packet),
                 Verdict::Hold => self.held_packets.push(packet),
                 Verdict::Drop => {}
@@ -138,8 +175,12 @@ impl World {
     }
 
     pub(super) fn transmit_packet(&mut self, packet: Packet) {
-        let Context { now, random, queue, .. } = &mut self.context;
-        if let Some((arrival, duplicate_arrival)) = self.network.plan_arrivals(*now, &packet, random) {
+        let Context {
+            now, random, queue, ..
+        } = &mut self.context;
+        if let Some((arrival, duplicate_arrival)) =
+            self.network.plan_arrivals(*now, &packet, random)
+        {
             if let Some(duplicate_arrival) = duplicate_arrival {
                 queue.push(duplicate_arrival, Action::Deliver(packet.clone()));
             }
@@ -149,20 +190,30 @@ impl World {
 
     /// A delayed packet can reach a later process than the one that it was sent to.
     fn deliver_packet(&mut self, packet: Packet) -> CheckResult {
-        if !self.network.get_link(packet.source, packet.target).is_connected {
+        if !self
+            .network
+            .get_link(packet.source, packet.target)
+            .is_connected
+        {
             return Ok(());
         }
         self.context.write_trace(format_args!("{}", Brief(&packet)));
         let (Endpoint::Node(source) | Endpoint::Client(source)) = packet.source;
-        self.trace_hasher.write_u64((self.context.now.as_micros() as u64) << 8 | source as u64);
+        self.trace_hasher
+            .write_u64((self.context.now.as_micros() as u64) << 8 | source as u64);
         match packet.target {
-            Endpoint::Node(index) => self.nodes[index].handle_input(NodeInput::Packet(packet), &mut self.context),
+            Endpoint::Node(index) => {
+                self.nodes[index].handle_input(NodeInput::Packet(packet), &mut self.context)
+            }
             Endpoint::Client(index) => self.clients[index].handle_packet(packet, &mut self.context),
         }
     }
 
     pub(super) fn list_endpoints(&self) -> Vec<Endpoint> {
-        (0..self.nodes.len()).map(Endpoint::Node).chain((0..self.clients.len()).map(Endpoint::Client)).collect()
+        (0..self.nodes.len())
+            .map(Endpoint::Node)
+            .chain((0..self.clients.len()).map(Endpoint::Client))
+            .collect()
     }
 
     /// Connects each pair of running endpoints whose link is not severed, and disconnects the others.
@@ -179,33 +230,63 @@ impl World {
 
     fn can_connect(&mut self, index: usize, other: Endpoint) -> bool {
         let forward = *self.network.get_link(Endpoint::Node(index), other);
-        let is_severed =
-            forward.faults.is_severed || self.network.get_link(other, Endpoint::Node(index)).faults.is_severed;
+        let is_severed = forward.faults.is_severed
+            || self
+                .network
+                .get_link(other, Endpoint::Node(index))
+                .faults
+                .is_severed;
         let node = &self.nodes[index];
-        let Some(process) = node.process.as_ref().filter(|_| !is_severed) else { return false };
+        let Some(process) = node.process.as_ref().filter(|_| !is_severed) else {
+            return false;
+        };
         match other {
             Endpoint::Node(peer) => {
                 self.nodes[peer].process.is_some() && self.nodes[peer].machine.id != node.machine.id
             }
             Endpoint::Client(client) => {
-                forward.is_connected || process.directory.get_keys(self.clients[client].id).is_some()
+                forward.is_connected
+                    || process
+                        .directory
+                        .get_keys(self.clients[client].id)
+                        .is_some()
             }
         }
     }
 
     /// Changes the link between node `index` and `other`, and notifies both ends.
-    pub(super) fn set_connected(&mut self, index: usize, other: Endpoint, is_connected: bool) -> CheckResult {
-        if self.network.get_link(Endpoint::Node(index), other).is_connected == is_connected {
+    pub(super) fn set_connected(
+        &mut self,
+        index: usize,
+        other: Endpoint,
+        is_connected: bool,
+    ) -> CheckResult {
+        if self
+            .network
+            .get_link(Endpoint::Node(index), other)
+            .is_connected
+            == is_connected
+        {
             return Ok(());
         }
-        self.context.write_trace(format_args!("Node({index}) <-> {other:?}: connected: {is_connected}"));
-        self.network.get_link(Endpoint::Node(index), other).is_connected = is_connected;
-        self.network.get_link(other, Endpoint::Node(index)).is_connected = is_connected;
+        self.context.write_trace(format_args!(
+            "Node({index}) <-> {other:?}: connected: {is_connected}"
+        ));
+        self.network
+            .get_link(Endpoint::Node(index), other)
+            .is_connected = is_connected;
+        self.network
+            .get_link(other, Endpoint::Node(index))
+            .is_connected = is_connected;
         self.notify_endpoint(other, index)?;
         match other {
             Endpoint::Node(peer) => self.notify_endpoint(Endpoint::Node(index), peer),
             Endpoint::Client(client) => {
-                let input = NodeInput::ClientLink { client: self.clients[client].id, index: client, is_connected };
+                let input = NodeInput::ClientLink {
+                    client: self.clients[client].id,
+                    index: client,
+                    is_connected,
+                };
                 self.nodes[index].handle_input(input, &mut self.context)
             }
         }
@@ -215,14 +296,20 @@ impl World {
     fn notify_endpoint(&mut self, endpoint: Endpoint, index: usize) -> CheckResult {
         let peer = self.nodes[index].machine.id;
         let mut hosts = self.nodes.iter().filter(|node| node.machine.id == peer);
-        let is_connected =
-            hosts.any(|node| self.network.get_link(endpoint, Endpoint::Node(node.machine.index)).is_connected);
+        let is_connected = hosts.any(|node| {
+            self.network
+                .get_link(endpoint, Endpoint::Node(node.machine.index))
+                .is_connected
+        });
         match endpoint {
-            Endpoint::Node(index) => {
-                self.nodes[index].handle_input(NodeInput::PeerLink { peer, is_connected }, &mut self.context)
-            }
+            Endpoint::Node(index) => self.nodes[index].handle_input(
+                NodeInput::PeerLink { peer, is_connected },
+                &mut self.context,
+            ),
             Endpoint::Client(index) => {
-                self.clients[index].client.handle_link_change(self.context.now, peer, is_connected);
+                self.clients[index]
+                    .client
+                    .handle_link_change(self.context.now, peer, is_connected);
                 self.clients[index].request_poll(Duration::ZERO, &mut self.context);
                 Ok(())
             }
@@ -233,17 +320,29 @@ impl World {
     fn submit_load(&mut self) {
         let context = &mut self.context;
         self.is_load_scheduled = self.load_interval.is_some();
-        let Some(interval) = self.load_interval else { return };
+        let Some(interval) = self.load_interval else {
+            return;
+        };
         let request_count = if context.random.gen_ratio(1, 8) { 4 } else { 1 };
-        context.queue.push(context.now + generate_delay(&mut context.random, 2 * interval), Action::SubmitLoad);
+        context.queue.push(
+            context.now + generate_delay(&mut context.random, 2 * interval),
+            Action::SubmitLoad,
+        );
         for _ in 0..request_count {
             let index = context.random.gen_range(0..self.clients.len());
             let machine = &mut self.clients[index];
             if machine.client.get_backlog() >= BACKLOG_MAX {
                 continue;
             }
-            let session = SessionId(context.random.gen_range(0..context.configuration.sessions_per_client as u32));
-            let lifetime_us = context.random.gen_ratio(1, 10).then(|| context.random.gen_range(0..EXPIRY_US_MAX));
+            let session = SessionId(
+                context
+                    .random
+                    .gen_range(0..context.configuration.sessions_per_client as u32),
+            );
+            let lifetime_us = context
+                .random
+                .gen_ratio(1, 10)
+                .then(|| context.random.gen_range(0..EXPIRY_US_MAX));
             let options = RequestOptions {
                 expiry: lifetime_us.map(|lifetime_us| context.get_wall_time(lifetime_us)),
                 needs_receipt: context.random.gen_ratio(1, 16),
@@ -253,7 +352,9 @@ impl World {
             let request = machine.submit_operation(session, operation, options, context);
             // One of the latest requests, which may be unsent, in flight or complete.
             if let Some(request) = request.filter(|_| context.random.gen_ratio(1, 12)) {
-                let key = context.history.requests[request.0.saturating_sub(context.random.gen_range(0..4))].key;
+                let key = context.history.requests
+                    [request.0.saturating_sub(context.random.gen_range(0..4))]
+                .key;
                 if key.client == machine.id {
                     machine.client.void(key.session, key.number);
                 }

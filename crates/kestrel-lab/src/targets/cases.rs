@@ -88,7 +88,12 @@ impl Case {
     /// Returns the figures that a run's line holds. Three percentiles are in every line.
     pub fn list_figures(&self) -> Vec<Figure> {
         let mut figures = vec![P50, P99, P999];
-        for figure in self.clauses.iter().map(|(figure, _)| *figure).chain([LOAD_SCALE]) {
+        for figure in self
+            .clauses
+            .iter()
+            .map(|(figure, _)| *figure)
+            .chain([LOAD_SCALE])
+        {
             if !figures.contains(&figure) {
                 figures.push(figure);
             }
@@ -114,7 +119,11 @@ const T1: Clauses = &[
     (MEMORY, Limit::Absolute(1024.0)),
 ];
 /// Seven views are one rotation cycle.
-const T2: Clauses = &[(P99, Limit::Healthy(1.5)), NO_MISSES, (VIEWS, Limit::Absolute(7.0))];
+const T2: Clauses = &[
+    (P99, Limit::Healthy(1.5)),
+    NO_MISSES,
+    (VIEWS, Limit::Absolute(7.0)),
+];
 const T3: Clauses = &[
     (OFFERED_RATE, Limit::Absolute(1000.0)),
     (P99, Limit::Absolute(LATENCY_MAX_MS)),
@@ -129,11 +138,25 @@ const T3_DEAD: Clauses = &[
     NO_MISSES,
     (SECONDS, Limit::Absolute(60.0)),
 ];
-const T4_SIGNALLED: Clauses = &[(GAP, Limit::Absolute(50.0)), (DRAIN_TIME, Limit::Absolute(250.0)), NO_MISSES];
-const T4_SILENT: Clauses = &[(GAP, Limit::Absolute(250.0)), (DRAIN_TIME, Limit::Absolute(250.0)), NO_MISSES];
-const T5: Clauses = &[(REPLACEMENT_TIME, Limit::Absolute(1000.0)), (SUSPICIONS, Limit::Absolute(1.0))];
+const T4_SIGNALLED: Clauses = &[
+    (GAP, Limit::Absolute(50.0)),
+    (DRAIN_TIME, Limit::Absolute(250.0)),
+    NO_MISSES,
+];
+const T4_SILENT: Clauses = &[
+    (GAP, Limit::Absolute(250.0)),
+    (DRAIN_TIME, Limit::Absolute(250.0)),
+    NO_MISSES,
+];
+const T5: Clauses = &[
+    (REPLACEMENT_TIME, Limit::Absolute(1000.0)),
+    (SUSPICIONS, Limit::Absolute(1.0)),
+];
 /// 256 batches are the default speculation window.
-const T6: Clauses = &[(MESSAGE_SIZE, Limit::Absolute(128.0)), (ROLLBACK_DEPTH, Limit::Absolute(256.0))];
+const T6: Clauses = &[
+    (MESSAGE_SIZE, Limit::Absolute(128.0)),
+    (ROLLBACK_DEPTH, Limit::Absolute(256.0)),
+];
 const T7: Clauses = &[
     (TRANSMISSIONS, Limit::Absolute(2.0)),
     (MEMORY_GROWTH, Limit::Absolute(GROWTH_MAX)),
@@ -142,11 +165,17 @@ const T7: Clauses = &[
     (MISSES, Limit::None),
 ];
 const T8: Clauses = &[NO_MISSES, (DRAIN_TIME, Limit::Absolute(50.0))];
-const T9_OVERLOAD: Clauses =
-    &[(COMPLETED_RATE, Limit::Highest(0.8)), (REFUSAL_LATENCY, Limit::Absolute(LATENCY_MAX_MS))];
+const T9_OVERLOAD: Clauses = &[
+    (COMPLETED_RATE, Limit::Highest(0.8)),
+    (REFUSAL_LATENCY, Limit::Absolute(LATENCY_MAX_MS)),
+];
 const T9_FLOOD: Clauses = &[(P99, Limit::Healthy(2.0)), (COMPLETED_RATE, Limit::None)];
 const T10_RESTART: Clauses = &[(GAP, Limit::Absolute(5000.0)), (MISSES, Limit::None)];
-const T10_REJOIN: Clauses = &[(VOTING_TIME, Limit::Absolute(30.0)), (P99, Limit::Healthy(1.5)), NO_MISSES];
+const T10_REJOIN: Clauses = &[
+    (VOTING_TIME, Limit::Absolute(30.0)),
+    (P99, Limit::Healthy(1.5)),
+    NO_MISSES,
+];
 const T11: Clauses = &[
     (CORES, Limit::Absolute(1.5)),
     (MEMORY, Limit::Absolute(1024.0)),
@@ -155,12 +184,34 @@ const T11: Clauses = &[
     (DISK, Limit::None),
     (SECONDS, Limit::Absolute(1800.0)),
 ];
-const T12: Clauses = &[(P99, Limit::Healthy(1.5)), (MEMORY, Limit::Healthy(10.0)), NO_MISSES, (SECONDS, Limit::None)];
-const CURVE: Clauses = &[(OFFERED_RATE, Limit::None), (MISSES, Limit::None), (GENERATOR_LAG, Limit::None)];
+const T12: Clauses = &[
+    (P99, Limit::Healthy(1.5)),
+    (MEMORY, Limit::Healthy(10.0)),
+    NO_MISSES,
+    (SECONDS, Limit::None),
+];
+const CURVE: Clauses = &[
+    (OFFERED_RATE, Limit::None),
+    (MISSES, Limit::None),
+    (GENERATOR_LAG, Limit::None),
+];
 
-const fn create_case(name: &'static str, scenario: Scenario, seconds: f64, clauses: Clauses) -> Case {
+const fn create_case(
+    name: &'static str,
+    scenario: Scenario,
+    seconds: f64,
+    clauses: Clauses,
+) -> Case {
     let (workload, rate) = (Workload::Reference, Rate::Fixed(REFERENCE_RATE));
-    Case { name, scenario, workload, rate, seconds, state_factor: 1.0, clauses }
+    Case {
+        name,
+        scenario,
+        workload,
+        rate,
+        seconds,
+        state_factor: 1.0,
+        clauses,
+    }
 }
 
 const fn create_floor(name: &'static str, send_interval_us: u32) -> Case {
@@ -169,7 +220,12 @@ const fn create_floor(name: &'static str, send_interval_us: u32) -> Case {
 
 /// Each correct replica leads for 8 s, so the duration is one rotation cycle.
 const fn create_t2(name: &'static str, fault: ReplicaFault, count: usize) -> Case {
-    create_case(name, Scenario::FaultyBackups(fault, count), 8.0 * (7 - count) as f64, T2)
+    create_case(
+        name,
+        Scenario::FaultyBackups(fault, count),
+        8.0 * (7 - count) as f64,
+        T2,
+    )
 }
 
 const fn create_failure(name: &'static str, fault: ReplicaFault, clauses: Clauses) -> Case {
@@ -194,7 +250,9 @@ pub const CASES: &[Case] = &[
     create_floor("floor-50", 50),
     create_floor("floor-200", 200),
     create_case("T1", Scenario::Healthy, 60.0, T1),
-    create_healthy("T1-single", 9.0).with_workload(Workload::Single).with_rate(Rate::Fixed(100.0)),
+    create_healthy("T1-single", 9.0)
+        .with_workload(Workload::Single)
+        .with_rate(Rate::Fixed(100.0)),
     create_healthy("T1-deep-queue", 9.0).with_workload(Workload::DeepQueue),
     create_healthy("T1-sweeps", 9.0).with_workload(Workload::Sweeps),
     create_t2("T2-dead-1", ReplicaFault::Dead, 1),
@@ -208,7 +266,11 @@ pub const CASES: &[Case] = &[
     create_case("T3", Scenario::Healthy, 60.0, T3).with_rate(Rate::Highest(1.0)),
     create_case("T3-dead-2", TWO_DEAD, 60.0, T3_DEAD).with_rate(Rate::Highest(0.8)),
     create_failure("T4-killed", ReplicaFault::Dead, T4_SIGNALLED),
-    create_failure("T4-equivocating", ReplicaFault::Lying(Misbehaviour::Equivocation), T4_SIGNALLED),
+    create_failure(
+        "T4-equivocating",
+        ReplicaFault::Lying(Misbehaviour::Equivocation),
+        T4_SIGNALLED,
+    ),
     create_failure("T4-paused", ReplicaFault::Paused, T4_SILENT),
     create_failure("T4-cut-off", ReplicaFault::CutOff, T4_SILENT),
     create_t5("T5-censor-client", Misbehaviour::Censorship),
@@ -223,14 +285,23 @@ pub const CASES: &[Case] = &[
     create_failure("T6-highest", FORKING, T6).with_rate(Rate::Highest(1.0)),
     create_case("T7", Scenario::NoQuorum, 3.0, T7),
     // The last burst ends at 10 s.
-    create_healthy("T8", 10.5).with_workload(Workload::Bursts).with_clauses(T8),
-    create_healthy("T9-overload", 9.0).with_rate(Rate::Highest(2.0)).with_clauses(T9_OVERLOAD),
-    create_healthy("T9-flood", 9.0).with_workload(Workload::Flood).with_clauses(T9_FLOOD),
+    create_healthy("T8", 10.5)
+        .with_workload(Workload::Bursts)
+        .with_clauses(T8),
+    create_healthy("T9-overload", 9.0)
+        .with_rate(Rate::Highest(2.0))
+        .with_clauses(T9_OVERLOAD),
+    create_healthy("T9-flood", 9.0)
+        .with_workload(Workload::Flood)
+        .with_clauses(T9_FLOOD),
     // Shortly before the first checkpoint, when the log to replay is longest.
     create_case("T10-restart", Scenario::RestartAll, 20.0, T10_RESTART),
     create_case("T10-rejoin", Scenario::Rejoin, 1.0, T10_REJOIN),
     create_case("T11", Scenario::Healthy, 1800.0, T11),
-    Case { state_factor: 10.0, ..create_case("T12", Scenario::Healthy, 60.0, T12) },
+    Case {
+        state_factor: 10.0,
+        ..create_case("T12", Scenario::Healthy, 60.0, T12)
+    },
     create_healthy("curve", 9.0).with_clauses(CURVE),
 ];
 

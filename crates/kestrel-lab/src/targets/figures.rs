@@ -12,11 +12,19 @@ pub struct Figure {
 
 impl Figure {
     const fn new(key: &'static str, label: &'static str, unit: &'static str) -> Self {
-        Self { key, label, unit, is_lower_worse: false }
+        Self {
+            key,
+            label,
+            unit,
+            is_lower_worse: false,
+        }
     }
 
     const fn invert_order(self) -> Self {
-        Self { is_lower_worse: true, ..self }
+        Self {
+            is_lower_worse: true,
+            ..self
+        }
     }
 }
 
@@ -53,7 +61,10 @@ pub const DISK_GROWTH: Figure = Figure::new("disk", "disk growth", "%");
 
 /// Formats `value` with three significant digits, or as an integer from 100, without trailing zeros.
 pub fn format_value(value: f64) -> String {
-    let decimal_count = [100.0, 10.0, 1.0].iter().filter(|bound| value.abs() < **bound).count();
+    let decimal_count = [100.0, 10.0, 1.0]
+        .iter()
+        .filter(|bound| value.abs() < **bound)
+        .count();
     let factor = 10f64.powi(decimal_count as i32);
     ((value * factor).round() / factor + 0.0).to_string()
 }
@@ -65,6 +76,9 @@ mod tests {
     #[test]
     fn values_keep_three_significant_digits() {
         let values = [0.0, -0.0001, 0.4567, 1.234, 12.34, 123.4, 12345.6, 7.0];
-        assert_eq!(values.map(format_value), ["0", "0", "0.457", "1.23", "12.3", "123", "12346", "7"]);
+        assert_eq!(
+            values.map(format_value),
+            ["0", "0", "0.457", "1.23", "12.3", "123", "12346", "7"]
+        );
     }
 }

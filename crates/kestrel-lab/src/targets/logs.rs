@@ -26,7 +26,10 @@ const PREFIXES: [(EventKind, &str); 6] = [
     (EventKind::Activated, "event=Activated(View("),
     (EventKind::Suspected, "event=Suspected { view: View("),
     (EventKind::RolledBack, "event=RolledBack { batch_count: "),
-    (EventKind::CheckpointStable, "event=CheckpointStable(Sequence("),
+    (
+        EventKind::CheckpointStable,
+        "event=CheckpointStable(Sequence(",
+    ),
     (EventKind::Rejoined, "event=Rejoined(View("),
     (EventKind::ViewChangeMessage, "view_change_bytes="),
 ];
@@ -47,7 +50,11 @@ impl EventLog {
         let mut events = Vec::new();
         for index in 0..cluster.get_replica_count() {
             let bytes = fs::read(cluster.get_log_path(index))?;
-            events.extend(String::from_utf8_lossy(&bytes).lines().filter_map(|line| parse_event(line, index)));
+            events.extend(
+                String::from_utf8_lossy(&bytes)
+                    .lines()
+                    .filter_map(|line| parse_event(line, index)),
+            );
         }
         events.sort_by_key(|event| event.unix_ns);
         Ok(Self(events))
@@ -59,17 +66,32 @@ impl EventLog {
 
     /// Returns the first activation of the highest view that was active at `unix_ns`.
     pub fn find_view(&self, unix_ns: u64) -> Option<Event> {
-        let activations = self.iter_events(EventKind::Activated).filter(|event| event.unix_ns <= unix_ns);
-        activations.min_by_key(|event| std::cmp::Reverse(event.value)).copied()
+        let activations = self
+            .iter_events(EventKind::Activated)
+            .filter(|event| event.unix_ns <= unix_ns);
+        activations
+            .min_by_key(|event| std::cmp::Reverse(event.value))
+            .copied()
     }
 }
 
 fn parse_event(line: &str, replica_index: usize) -> Option<Event> {
-    let (kind, rest) = PREFIXES.iter().find_map(|(kind, prefix)| Some((*kind, line.split_once(prefix)?.1)))?;
-    let value = rest.split(|character: char| !character.is_ascii_digit()).next()?.parse().ok()?;
+    let (kind, rest) = PREFIXES
+        .iter()
+        .find_map(|(kind, prefix)| Some((*kind, line.split_once(prefix)?.1)))?;
+    let value = rest
+        .split(|character: char| !character.is_ascii_digit())
+        .next()?
+        .parse()
+        .ok()?;
     let time = humantime::parse_rfc3339(line.split(' ').next()?).ok()?;
     let unix_ns = time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_nanos() as u64;
-    Some(Event { unix_ns, replica_index, kind, value })
+    Some(Event {
+        unix_ns,
+        replica_index,
+        kind,
+        value,
+    })
 }
 
 #[cfg(test)]
@@ -83,14 +105,28 @@ mod tests {
     fn each_logged_protocol_event_is_recognized() {
         let events = [
             ReplicaEvent::Activated(View(12)),
-            ReplicaEvent::Suspected { view: View(12), reason: Suspicion::Delay },
+            ReplicaEvent::Suspected {
+                view: View(12),
+                reason: Suspicion::Delay,
+            },
             ReplicaEvent::RolledBack { batch_count: 12 },
             ReplicaEvent::CheckpointStable(Sequence(12)),
             ReplicaEvent::Rejoined(View(12)),
         ];
         for (event, (kind, _)) in events.iter().zip(PREFIXES) {
-            let parsed = parse_event(&format!("1970-01-01T00:00:01.000002Z  INFO event={event:?}"), 3);
-            assert_eq!(parsed, Some(Event { unix_ns: 1_000_002_000, replica_index: 3, kind, value: 12 }));
+            let parsed = parse_event(
+                &format!("1970-01-01T00:00:01.000002Z  INFO event={event:?}"),
+                3,
+            );
+            assert_eq!(
+                parsed,
+                Some(Event {
+                    unix_ns: 1_000_002_000,
+                    replica_index: 3,
+                    kind,
+                    value: 12
+                })
+            );
         }
     }
 }

@@ -86,34 +86,63 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     }
     let plans = plan::create_plans(arguments)?;
     let seed = arguments.seed.unwrap_or_else(rand::random);
-    let minutes =
-        (plans.iter().map(Plan::estimate_duration).sum::<Duration>() * arguments.repeats).as_secs_f64() / 60.0;
+    let minutes = (plans.iter().map(Plan::estimate_duration).sum::<Duration>() * arguments.repeats)
+        .as_secs_f64()
+        / 60.0;
     if arguments.dry_run {
-        plans.iter().for_each(|plan| println!("{:>5} s  {}", plan.estimate_duration().as_secs(), plan.name));
+        plans.iter().for_each(|plan| {
+            println!("{:>5} s  {}", plan.estimate_duration().as_secs(), plan.name)
+        });
     }
     if !arguments.quiet {
-        eprintln!("{} cases x {} repeats from seed {seed}: about {minutes:.1} minutes", plans.len(), arguments.repeats);
+        eprintln!(
+            "{} cases x {} repeats from seed {seed}: about {minutes:.1} minutes",
+            plans.len(),
+            arguments.repeats
+        );
     }
     if arguments.dry_run {
         return Ok(());
     }
-    let runs_path = arguments.output_directory.as_ref().map(|directory| directory.join("runs.txt"));
+    let runs_path = arguments
+        .output_directory
+        .as_ref()
+        .map(|directory| directory.join("runs.txt"));
     let mut runs_file = runs_path.as_deref().map(open_for_append).transpose()?;
     let is_interrupted = crate::interrupt::register_signals()?;
     let mut records = Vec::new();
     for seed in (u64::from(seed)..).take(arguments.repeats as usize) {
         for plan in &plans {
             let record = run_plan(plan, seed, arguments, &is_interrupted);
-            ensure!(!is_interrupted.load(Relaxed), "interrupted during {}", plan.name);
+            ensure!(
+                !is_interrupted.load(Relaxed),
+                "interrupted during {}",
+                plan.name
+            );
             println!("{record}");
-            runs_file.as_mut().map(|file| writeln!(file, "{record}")).transpose().context("cannot write runs.txt")?;
+            runs_file
+                .as_mut()
+                .map(|file| writeln!(file, "{record}"))
+                .transpose()
+                .context("cannot write runs.txt")?;
             // The table uses the rounded figures, so that a later merge gives the same one.
             records.extend(parse_records(&record.to_string())?);
         }
     }
-    let failed_names: Vec<_> = records.iter().filter(|it| it.error.is_some()).map(|it| it.name.clone()).collect();
-    write_results(&runs_path.map_or(Ok(records), |path| read_records(&[path]))?, arguments)?;
-    ensure!(failed_names.is_empty(), "these runs failed: {}", failed_names.join(", "));
+    let failed_names: Vec<_> = records
+        .iter()
+        .filter(|it| it.error.is_some())
+        .map(|it| it.name.clone())
+        .collect();
+    write_results(
+        &runs_path.map_or(Ok(records), |path| read_records(&[path]))?,
+        arguments,
+    )?;
+    ensure!(
+        failed_names.is_empty(),
+        "these runs failed: {}",
+        failed_names.join(", ")
+    );
     Ok(())
 }
 
@@ -128,7 +157,11 @@ fn read_records(paths: &[PathBuf]) -> anyhow::Result<Vec<Record>> {
     for path in paths {
         let read_file = || parse_records(&fs::read_to_string(path)?);
         let found = read_file().with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(!found.is_empty(), "{} holds no line of a run, such as \"T1 p50=1.2 p99=2.5\"", path.display());
+        ensure!(
+            !found.is_empty(),
+            "{} holds no line of a run, such as \"T1 p50=1.2 p99=2.5\"",
+            path.display()
+        );
         records.extend(found);
     }
     Ok(records)
@@ -140,7 +173,9 @@ fn write_results(records: &[Record], arguments: &Arguments) -> anyhow::Result<()
     if !arguments.quiet {
         print!("\n{table}");
     }
-    let Some(directory) = &arguments.output_directory else { return Ok(()) };
+    let Some(directory) = &arguments.output_directory else {
+        return Ok(());
+    };
     let write_files = || {
         fs::create_dir_all(directory)?;
         fs::write(directory.join("table.md"), table)?;
@@ -153,16 +188,25 @@ fn write_results(records: &[Record], arguments: &Arguments) -> anyhow::Result<()
 /// Returns the record of one run, which holds the error if it failed.
 fn run_plan(plan: &Plan, seed: u64, arguments: &Arguments, is_interrupted: &AtomicBool) -> Record {
     let start_time = Instant::now();
-    let result = flush_file_system(&arguments.work_directory).and_then(|()| match plan.case.scenario {
-        Scenario::Floor(send_interval_us) => run_floor(plan, send_interval_us, arguments),
-        _ => run_cluster(plan, seed, arguments, is_interrupted),
-    });
+    let result =
+        flush_file_system(&arguments.work_directory).and_then(|()| match plan.case.scenario {
+            Scenario::Floor(send_interval_us) => run_floor(plan, send_interval_us, arguments),
+            _ => run_cluster(plan, seed, arguments, is_interrupted),
+        });
     if !arguments.quiet {
-        let outcome = result.as_ref().map_or_else(|error| format!("FAILED: {error:#}"), |_| "done".into());
-        eprintln!("[{}, seed {seed}, {:.1?}] {outcome}", plan.name, start_time.elapsed());
+        let outcome = result
+            .as_ref()
+            .map_or_else(|error| format!("FAILED: {error:#}"), |_| "done".into());
+        eprintln!(
+            "[{}, seed {seed}, {:.1?}] {outcome}",
+            plan.name,
+            start_time.elapsed()
+        );
     }
-    let mut record = result
-        .unwrap_or_else(|error| Record { error: Some(format!("{error:#}")), ..Record::new(plan.case, &plan.name) });
+    let mut record = result.unwrap_or_else(|error| Record {
+        error: Some(format!("{error:#}")),
+        ..Record::new(plan.case, &plan.name)
+    });
     if plan.load_scale != 1.0 {
         record.set_value(figures::LOAD_SCALE, plan.load_scale);
     }
@@ -171,35 +215,63 @@ fn run_plan(plan: &Plan, seed: u64, arguments: &Arguments, is_interrupted: &Atom
 
 /// Keeps the writes and deletions of one run from delaying the syncs of the next.
 fn flush_file_system(directory: &Path) -> anyhow::Result<()> {
-    let file =
-        File::open(directory).with_context(|| format!("cannot open --work-directory {}", directory.display()))?;
+    let file = File::open(directory)
+        .with_context(|| format!("cannot open --work-directory {}", directory.display()))?;
     // SAFETY: the call takes only a descriptor, which `file` keeps open.
-    ensure!(unsafe { libc::syncfs(file.as_raw_fd()) } == 0, "syncfs failed: {}", io::Error::last_os_error());
+    ensure!(
+        unsafe { libc::syncfs(file.as_raw_fd()) } == 0,
+        "syncfs failed: {}",
+        io::Error::last_os_error()
+    );
     Ok(())
 }
 
 fn run_floor(plan: &Plan, send_interval_us: u32, arguments: &Arguments) -> anyhow::Result<Record> {
     let program = arguments.floor.as_ref().context("--floor is not given")?;
     let mut command = Command::new(program);
-    command.arg("local").arg(&arguments.work_directory).args([plan.rate, plan.seconds].map(|value| value.to_string()));
-    let output = command.env("SEND_INTERVAL_US", send_interval_us.to_string()).output();
+    command
+        .arg("local")
+        .arg(&arguments.work_directory)
+        .args([plan.rate, plan.seconds].map(|value| value.to_string()));
+    let output = command
+        .env("SEND_INTERVAL_US", send_interval_us.to_string())
+        .output();
     let output = output.with_context(|| format!("cannot run {}", program.display()))?;
-    ensure!(output.status.success(), "the floor failed: {}", String::from_utf8_lossy(&output.stderr));
-    let report: serde_json::Value = serde_json::from_slice(&output.stdout).context("the floor printed no JSON")?;
-    let latency_us = serde_json::from_value(report["all_replies_us"].clone()).context("invalid all_replies_us")?;
+    ensure!(
+        output.status.success(),
+        "the floor failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    let report: serde_json::Value =
+        serde_json::from_slice(&output.stdout).context("the floor printed no JSON")?;
+    let latency_us = serde_json::from_value(report["all_replies_us"].clone())
+        .context("invalid all_replies_us")?;
     let mut record = Record::new(plan.case, &plan.name);
     analysis::record_latency(&mut record, latency_us);
     Ok(record)
 }
 
-fn run_cluster(plan: &Plan, seed: u64, arguments: &Arguments, is_interrupted: &AtomicBool) -> anyhow::Result<Record> {
-    let options =
-        DevelopmentOptions { base_port: arguments.base_port.unwrap_or(DEFAULT_BASE_PORT), ..Default::default() };
+fn run_cluster(
+    plan: &Plan,
+    seed: u64,
+    arguments: &Arguments,
+    is_interrupted: &AtomicBool,
+) -> anyhow::Result<Record> {
+    let options = DevelopmentOptions {
+        base_port: arguments.base_port.unwrap_or(DEFAULT_BASE_PORT),
+        ..Default::default()
+    };
     let filtered = scenario::list_filtered_replicas(plan.case.scenario);
-    let mut cluster = LocalCluster::start(&env::current_exe()?, &arguments.work_directory, options, filtered)?;
+    let mut cluster = LocalCluster::start(
+        &env::current_exe()?,
+        &arguments.work_directory,
+        options,
+        filtered,
+    )?;
     let mut measure_cluster = || {
         scenario::prepare_cluster(&mut cluster, plan.case.scenario)?;
-        let (mut observation, start_time, mut end_time) = (Default::default(), Instant::now(), Instant::now());
+        let (mut observation, start_time, mut end_time) =
+            (Default::default(), Instant::now(), Instant::now());
         let mut preload_duration = Duration::ZERO;
         let report = cluster.run_verified_load(plan.create_bench(seed), |cluster, control| {
             preload_duration = start_time.elapsed();
@@ -208,7 +280,11 @@ fn run_cluster(plan: &Plan, seed: u64, arguments: &Arguments, is_interrupted: &A
             Ok(())
         })?;
         if !arguments.quiet {
-            eprintln!("[{}] preload {preload_duration:.1?}, verification {:.1?}", plan.name, end_time.elapsed());
+            eprintln!(
+                "[{}] preload {preload_duration:.1?}, verification {:.1?}",
+                plan.name,
+                end_time.elapsed()
+            );
         }
         analysis::analyze_run(plan, &cluster, &report, &observation)
     };

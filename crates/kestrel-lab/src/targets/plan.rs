@@ -31,7 +31,12 @@ pub struct Plan {
 }
 
 impl Plan {
-    fn new(case: &'static Case, rate: Option<f64>, seconds: Option<f64>, arguments: &Arguments) -> Self {
+    fn new(
+        case: &'static Case,
+        rate: Option<f64>,
+        seconds: Option<f64>,
+        arguments: &Arguments,
+    ) -> Self {
         let (rate, is_in_name) = match (rate, case.rate) {
             (Some(rate), _) => (rate, true),
             (None, Rate::Highest(factor)) => (factor * arguments.highest_rate, true),
@@ -40,8 +45,16 @@ impl Plan {
         let load_scale = arguments.load_scale;
         Self {
             case,
-            name: if is_in_name { format!("{}@{}k", case.name, rate.round() / 1000.0) } else { case.name.into() },
-            rate: if case.workload == Workload::Single { rate } else { rate * load_scale },
+            name: if is_in_name {
+                format!("{}@{}k", case.name, rate.round() / 1000.0)
+            } else {
+                case.name.into()
+            },
+            rate: if case.workload == Workload::Single {
+                rate
+            } else {
+                rate * load_scale
+            },
             seconds: seconds.unwrap_or(case.seconds.min(arguments.seconds_max.unwrap_or(f64::MAX))),
             load_scale,
         }
@@ -58,14 +71,20 @@ impl Plan {
 
     pub fn create_bench(&self, seed: u64) -> BenchArguments {
         let defaults = BenchArguments::new(".");
-        let session_count = (REFERENCE_SESSION_COUNT * self.case.state_factor * self.load_scale).max(16.0) as u32;
+        let session_count =
+            (REFERENCE_SESSION_COUNT * self.case.state_factor * self.load_scale).max(16.0) as u32;
         BenchArguments {
             workload: self.case.workload,
             rate: Some(self.rate),
             flood_rate: defaults.flood_rate * self.load_scale,
             sessions: (self.case.workload != Workload::Single).then_some(session_count),
             resting_orders: self.count_resting_orders() as u64,
-            seconds: self.seconds + if self.is_open_ended() { OPEN_ENDED_SECONDS } else { 0.0 },
+            seconds: self.seconds
+                + if self.is_open_ended() {
+                    OPEN_ENDED_SECONDS
+                } else {
+                    0.0
+                },
             // A timeline has at most a million entries.
             timeline_ms: (self.seconds / 900.0).ceil() as u64,
             seed,
@@ -85,42 +104,74 @@ impl Plan {
         let order_count = self.count_resting_orders();
         let verification_seconds = (order_count + self.rate * load_seconds) / VERIFIED_PER_SECOND;
         Duration::from_secs_f64(
-            SETUP_SECONDS + order_count / PRELOADED_PER_SECOND + load_seconds + verification_seconds,
+            SETUP_SECONDS
+                + order_count / PRELOADED_PER_SECOND
+                + load_seconds
+                + verification_seconds,
         )
     }
 }
 
 /// Parses a positive number, in which a final `k` means thousands.
 pub fn parse_amount(text: &str) -> Result<f64, String> {
-    let (digits, factor) = text.strip_suffix('k').map_or((text, 1.0), |digits| (digits, 1000.0));
-    let amount = digits.parse().ok().map(|value: f64| value * factor).filter(|value| *value > 0.0 && *value <= 1e8);
-    amount.ok_or_else(|| format!("expected a number above 0 and up to 1e8, such as 2.5 or 800k; found {text:?}"))
+    let (digits, factor) = text
+        .strip_suffix('k')
+        .map_or((text, 1.0), |digits| (digits, 1000.0));
+    let amount = digits
+        .parse()
+        .ok()
+        .map(|value: f64| value * factor)
+        .filter(|value| *value > 0.0 && *value <= 1e8);
+    amount.ok_or_else(|| {
+        format!("expected a number above 0 and up to 1e8, such as 2.5 or 800k; found {text:?}")
+    })
 }
 
 /// Splits `text` at `separator` into what precedes it and the number that follows it.
 fn split_amount(text: &str, separator: char) -> anyhow::Result<(&str, Option<f64>)> {
-    let Some((rest, amount)) = text.split_once(separator) else { return Ok((text, None)) };
-    Ok((rest, Some(parse_amount(amount).map_err(anyhow::Error::msg)?)))
+    let Some((rest, amount)) = text.split_once(separator) else {
+        return Ok((text, None));
+    };
+    Ok((
+        rest,
+        Some(parse_amount(amount).map_err(anyhow::Error::msg)?),
+    ))
 }
 
 /// Returns the case with `name` or, without one, the cases whose name continues it after a hyphen.
 fn select_cases(name: &str) -> anyhow::Result<Vec<&'static Case>> {
-    let (name, get_name) = (name.to_ascii_lowercase(), |case: &Case| case.name.to_ascii_lowercase());
+    let (name, get_name) = (name.to_ascii_lowercase(), |case: &Case| {
+        case.name.to_ascii_lowercase()
+    });
     let mut cases: Vec<_> = CASES.iter().filter(|case| get_name(case) == name).collect();
     if cases.is_empty() {
-        cases.extend(CASES.iter().filter(|case| get_name(case).starts_with(&format!("{name}-"))));
+        cases.extend(
+            CASES
+                .iter()
+                .filter(|case| get_name(case).starts_with(&format!("{name}-"))),
+        );
     }
     let known_names: Vec<_> = CASES.iter().map(|case| case.name).collect();
-    ensure!(!cases.is_empty(), "unknown case; expected one of {}", known_names.join(", "));
+    ensure!(
+        !cases.is_empty(),
+        "unknown case; expected one of {}",
+        known_names.join(", ")
+    );
     Ok(cases)
 }
 
 /// Returns the plans of one repeat, in the order of the selectors. Without selectors, it plans every case.
 pub fn create_plans(arguments: &Arguments) -> anyhow::Result<Vec<Plan>> {
-    let is_runnable = |case: &Case| arguments.floor.is_some() || !matches!(case.scenario, Scenario::Floor(_));
+    let is_runnable =
+        |case: &Case| arguments.floor.is_some() || !matches!(case.scenario, Scenario::Floor(_));
     let mut selectors = arguments.selectors.clone();
     if selectors.is_empty() {
-        selectors.extend(CASES.iter().filter(|case| is_runnable(case)).map(|case| case.name.to_owned()));
+        selectors.extend(
+            CASES
+                .iter()
+                .filter(|case| is_runnable(case))
+                .map(|case| case.name.to_owned()),
+        );
     }
     let mut plans = Vec::new();
     let mut add_plans = |selector: &str| {
@@ -137,7 +188,9 @@ pub fn create_plans(arguments: &Arguments) -> anyhow::Result<Vec<Plan>> {
         }
         Ok(())
     };
-    selectors.iter().try_for_each(|selector| add_plans(selector).with_context(|| format!("cannot run {selector}")))?;
+    selectors.iter().try_for_each(|selector| {
+        add_plans(selector).with_context(|| format!("cannot run {selector}"))
+    })?;
     Ok(plans)
 }
 
@@ -149,21 +202,41 @@ mod tests {
 
     fn describe_plans(line: &str) -> anyhow::Result<Vec<String>> {
         let plans = create_plans(&Arguments::parse_from(line.split(' ')))?;
-        Ok(plans.iter().map(|plan| format!("{} {} {}", plan.name, plan.rate, plan.seconds)).collect())
+        Ok(plans
+            .iter()
+            .map(|plan| format!("{} {} {}", plan.name, plan.rate, plan.seconds))
+            .collect())
     }
 
     #[test]
     fn selectors_and_options_set_rates_and_durations() {
-        let plans = describe_plans("targets t2-dead T3-dead T3@1200k:45 --load-scale 0.1 --seconds-max 42").unwrap();
-        let expected = ["T2-dead-1 15000 42", "T2-dead-2 15000 40", "T3-dead-2@800k 80000 42", "T3@1200k 120000 45"];
+        let plans =
+            describe_plans("targets t2-dead T3-dead T3@1200k:45 --load-scale 0.1 --seconds-max 42")
+                .unwrap();
+        let expected = [
+            "T2-dead-1 15000 42",
+            "T2-dead-2 15000 40",
+            "T3-dead-2@800k 80000 42",
+            "T3@1200k 120000 45",
+        ];
         assert_eq!(plans, expected);
     }
 
     #[test]
     fn invalid_selector_is_named_with_its_cause() {
-        for (selector, cause) in [("T99", "unknown case"), ("T3@x", "found \"x\""), ("floor", "needs --floor")] {
-            let message = format!("{:#}", describe_plans(&format!("targets {selector}")).unwrap_err());
-            assert!(message.contains(selector) && message.contains(cause), "{message}");
+        for (selector, cause) in [
+            ("T99", "unknown case"),
+            ("T3@x", "found \"x\""),
+            ("floor", "needs --floor"),
+        ] {
+            let message = format!(
+                "{:#}",
+                describe_plans(&format!("targets {selector}")).unwrap_err()
+            );
+            assert!(
+                message.contains(selector) && message.contains(cause),
+                "{message}"
+            );
         }
     }
 }

@@ -27,11 +27,20 @@ pub struct Record {
 
 impl Record {
     pub fn new(case: &'static Case, name: &str) -> Self {
-        Self { case, name: name.to_owned(), values: Vec::new(), trace_ms: Vec::new(), error: None }
+        Self {
+            case,
+            name: name.to_owned(),
+            values: Vec::new(),
+            trace_ms: Vec::new(),
+            error: None,
+        }
     }
 
     pub fn get_value(&self, figure: Figure) -> Option<f64> {
-        self.values.iter().find(|(other, _)| *other == figure).map(|(_, value)| *value)
+        self.values
+            .iter()
+            .find(|(other, _)| *other == figure)
+            .map(|(_, value)| *value)
     }
 
     /// Replaces any earlier value of `figure`.
@@ -42,34 +51,60 @@ impl Record {
 
     /// Returns `None` if the first word of `line` is not a run's name, so that other output can surround the lines.
     pub fn parse_line(line: &str) -> anyhow::Result<Option<Self>> {
-        let (fields, error) = line.split_once(" error=").map_or((line, None), |(fields, error)| (fields, Some(error)));
+        let (fields, error) = line
+            .split_once(" error=")
+            .map_or((line, None), |(fields, error)| (fields, Some(error)));
         let mut fields = fields.split_whitespace();
         let name = fields.next().unwrap_or_default();
-        let Some(case) = name.split('@').next().and_then(find_case) else { return Ok(None) };
-        let mut record = Self { error: error.map(str::to_owned), ..Self::new(case, name) };
+        let Some(case) = name.split('@').next().and_then(find_case) else {
+            return Ok(None);
+        };
+        let mut record = Self {
+            error: error.map(str::to_owned),
+            ..Self::new(case, name)
+        };
         for field in fields {
-            let (key, value) = field.split_once('=').with_context(|| format!("expected KEY=VALUE; found {field:?}"))?;
+            let (key, value) = field
+                .split_once('=')
+                .with_context(|| format!("expected KEY=VALUE; found {field:?}"))?;
             if key == "trace" {
-                record.trace_ms = value.chars().map(decode_latency).collect::<Option<_>>().context("invalid trace")?;
+                record.trace_ms = value
+                    .chars()
+                    .map(decode_latency)
+                    .collect::<Option<_>>()
+                    .context("invalid trace")?;
                 continue;
             }
-            let figure = case.list_figures().into_iter().find(|figure| figure.key == key);
+            let figure = case
+                .list_figures()
+                .into_iter()
+                .find(|figure| figure.key == key);
             let figure = figure.with_context(|| format!("{name} has no figure {key:?}"))?;
             let value = value.parse().ok().filter(|value: &f64| !value.is_nan());
-            record.set_value(figure, value.with_context(|| format!("{field:?} holds no number"))?);
+            record.set_value(
+                figure,
+                value.with_context(|| format!("{field:?} holds no number"))?,
+            );
         }
-        ensure!(error.is_some() || !record.values.is_empty(), "{name} has no figures");
+        ensure!(
+            error.is_some() || !record.values.is_empty(),
+            "{name} has no figures"
+        );
         Ok(Some(record))
     }
 }
 
 fn encode_latency(latency_ms: f64) -> char {
-    let index = ((latency_ms / TRACE_LATENCY_MIN_MS).log2() * TRACE_STEPS_PER_DOUBLING).round() as usize;
+    let index =
+        ((latency_ms / TRACE_LATENCY_MIN_MS).log2() * TRACE_STEPS_PER_DOUBLING).round() as usize;
     TRACE_ALPHABET.as_bytes()[index.min(TRACE_ALPHABET.len() - 1)].into()
 }
 
 fn decode_latency(character: char) -> Option<f64> {
-    Some(TRACE_LATENCY_MIN_MS * (TRACE_ALPHABET.find(character)? as f64 / TRACE_STEPS_PER_DOUBLING).exp2())
+    Some(
+        TRACE_LATENCY_MIN_MS
+            * (TRACE_ALPHABET.find(character)? as f64 / TRACE_STEPS_PER_DOUBLING).exp2(),
+    )
 }
 
 impl fmt::Display for Record {
@@ -81,10 +116,18 @@ impl fmt::Display for Record {
             }
         }
         if !self.trace_ms.is_empty() {
-            write!(formatter, " trace={}", String::from_iter(self.trace_ms.iter().copied().map(encode_latency)))?;
+            write!(
+                formatter,
+                " trace={}",
+                String::from_iter(self.trace_ms.iter().copied().map(encode_latency))
+            )?;
         }
         match &self.error {
-            Some(error) => write!(formatter, " error={:.ERROR_LENGTH_MAX$}", error.replace('\n', " ")),
+            Some(error) => write!(
+                formatter,
+                " error={:.ERROR_LENGTH_MAX$}",
+                error.replace('\n', " ")
+            ),
             None => Ok(()),
         }
     }
@@ -92,7 +135,11 @@ impl fmt::Display for Record {
 
 /// Returns the runs in `text`.
 pub fn parse_records(text: &str) -> anyhow::Result<Vec<Record>> {
-    let parse_line = |(index, line)| Record::parse_line(line).with_context(|| format!("line {index}")).transpose();
+    let parse_line = |(index, line)| {
+        Record::parse_line(line)
+            .with_context(|| format!("line {index}"))
+            .transpose()
+    };
     (1..).zip(text.lines()).filter_map(parse_line).collect()
 }
 
@@ -102,16 +149,35 @@ mod tests {
 
     #[test]
     fn lines_survive_a_round_trip_among_other_output() {
-        let lines = ["T4-killed p50=1.25 gap=31.5 miss=0 trace=08Az", "T3@1000k error=verification failed: a=b"];
-        let records = parse_records(&format!("9=3 gap=1\n{}\n\n| T1 | 3 |\n{}\r\n", lines[0], lines[1])).unwrap();
-        assert_eq!(records.iter().map(Record::to_string).collect::<Vec<_>>(), lines);
+        let lines = [
+            "T4-killed p50=1.25 gap=31.5 miss=0 trace=08Az",
+            "T3@1000k error=verification failed: a=b",
+        ];
+        let records = parse_records(&format!(
+            "9=3 gap=1\n{}\n\n| T1 | 3 |\n{}\r\n",
+            lines[0], lines[1]
+        ))
+        .unwrap();
+        assert_eq!(
+            records.iter().map(Record::to_string).collect::<Vec<_>>(),
+            lines
+        );
         assert_eq!(records[0].trace_ms[..2], [0.25, 1.0]);
     }
 
     #[test]
     fn damaged_line_is_reported_with_its_number() {
-        for line in ["T1 p50", "T1 p50=fast", "T1 gap=3", "T4-killed trace=!", "T1"] {
-            assert_eq!(parse_records(&format!("\n{line}")).unwrap_err().to_string(), "line 2");
+        for line in [
+            "T1 p50",
+            "T1 p50=fast",
+            "T1 gap=3",
+            "T4-killed trace=!",
+            "T1",
+        ] {
+            assert_eq!(
+                parse_records(&format!("\n{line}")).unwrap_err().to_string(),
+                "line 2"
+            );
         }
     }
 }

@@ -56,23 +56,41 @@ fn list_faulty_backups(count: usize) -> Vec<usize> {
     (REPLICA_COUNT - count..REPLICA_COUNT).collect()
 }
 
-fn inject_fault(cluster: &mut LocalCluster, index: usize, fault: ReplicaFault) -> anyhow::Result<()> {
+fn inject_fault(
+    cluster: &mut LocalCluster,
+    index: usize,
+    fault: ReplicaFault,
+) -> anyhow::Result<()> {
     match fault {
         ReplicaFault::Dead => cluster.kill_replicas(&[index])?,
         ReplicaFault::Paused => cluster.set_paused(index, true),
-        ReplicaFault::Slow => cluster.set_faults(index, &Faults { delay: SLOW_REPLICA_DELAY, ..Faults::default() })?,
+        ReplicaFault::Slow => cluster.set_faults(
+            index,
+            &Faults {
+                delay: SLOW_REPLICA_DELAY,
+                ..Faults::default()
+            },
+        )?,
         ReplicaFault::CutOff => cluster.partition_network(&[index], false)?,
-        ReplicaFault::Lying(misbehaviour) => {
-            cluster.set_faults(index, &Faults { misbehaviours: vec![misbehaviour], ..Faults::default() })?
-        }
+        ReplicaFault::Lying(misbehaviour) => cluster.set_faults(
+            index,
+            &Faults {
+                misbehaviours: vec![misbehaviour],
+                ..Faults::default()
+            },
+        )?,
     }
     Ok(())
 }
 
 /// Injects the faults that last for the whole run.
 pub fn prepare_cluster(cluster: &mut LocalCluster, scenario: Scenario) -> anyhow::Result<()> {
-    let Scenario::FaultyBackups(fault, count) = scenario else { return Ok(()) };
-    list_faulty_backups(count).into_iter().try_for_each(|index| inject_fault(cluster, index, fault))
+    let Scenario::FaultyBackups(fault, count) = scenario else {
+        return Ok(());
+    };
+    list_faulty_backups(count)
+        .into_iter()
+        .try_for_each(|index| inject_fault(cluster, index, fault))
 }
 
 /// Runs the part of the scenario that begins with the timed load.
@@ -82,9 +100,19 @@ pub fn run_scenario(
     plan: &Plan,
     is_interrupted: &AtomicBool,
 ) -> anyhow::Result<Observation> {
-    let start_ns = *control.start_ns.get().context("the timed load has not begun")?;
-    let mut runner =
-        Runner { cluster, control, is_interrupted, observation: Observation { start_ns, ..Observation::default() } };
+    let start_ns = *control
+        .start_ns
+        .get()
+        .context("the timed load has not begun")?;
+    let mut runner = Runner {
+        cluster,
+        control,
+        is_interrupted,
+        observation: Observation {
+            start_ns,
+            ..Observation::default()
+        },
+    };
     runner.wait_until_time(start_ns + to_nanoseconds(plan.seconds))?;
     match plan.case.scenario {
         Scenario::Floor(_) | Scenario::Healthy => {}
@@ -95,7 +123,11 @@ pub fn run_scenario(
         Scenario::RestartAll => runner.restart_replicas()?,
         Scenario::Rejoin => runner.rejoin_replica()?,
     }
-    let end_ns = if plan.is_open_ended() { runner.get_unix_ns() } else { start_ns + to_nanoseconds(plan.seconds) };
+    let end_ns = if plan.is_open_ended() {
+        runner.get_unix_ns()
+    } else {
+        start_ns + to_nanoseconds(plan.seconds)
+    };
     runner.observation.end_ns = *control.end_ns.get_or_init(|| end_ns);
     runner.record_usage()?;
     Ok(runner.observation)
@@ -118,15 +150,24 @@ impl Runner<'_> {
     }
 
     fn record_usage(&mut self) -> anyhow::Result<()> {
-        self.observation.samples.push(Usage::read(self.cluster, self.get_unix_ns())?);
+        self.observation
+            .samples
+            .push(Usage::read(self.cluster, self.get_unix_ns())?);
         Ok(())
     }
 
     /// Samples the replicas' usage meanwhile.
     fn wait_until_time(&mut self, unix_ns: u64) -> anyhow::Result<()> {
         while let Some(remaining_ns) = unix_ns.checked_sub(self.get_unix_ns()) {
-            ensure!(!self.control.should_stop() && !self.is_interrupted.load(Relaxed), "the load has stopped");
-            let sampled_ns = self.observation.samples.last().map_or(0, |sample| sample.unix_ns);
+            ensure!(
+                !self.control.should_stop() && !self.is_interrupted.load(Relaxed),
+                "the load has stopped"
+            );
+            let sampled_ns = self
+                .observation
+                .samples
+                .last()
+                .map_or(0, |sample| sample.unix_ns);
             if self.get_unix_ns() >= sampled_ns + SAMPLE_INTERVAL_NS {
                 self.record_usage()?;
             } else {
@@ -152,7 +193,10 @@ impl Runner<'_> {
             if let Some(value) = find_value(&events, self.get_unix_ns()) {
                 return Ok(value);
             }
-            ensure!(self.get_unix_ns() < deadline_ns, "timed out after {WAIT_TIMEOUT:?} waiting for {description}");
+            ensure!(
+                self.get_unix_ns() < deadline_ns,
+                "timed out after {WAIT_TIMEOUT:?} waiting for {description}"
+            );
             self.wait_for_seconds(POLL_INTERVAL.as_secs_f64())?;
         }
     }
@@ -161,7 +205,9 @@ impl Runner<'_> {
     fn complete_rotation_cycle(&mut self) -> anyhow::Result<()> {
         let start_ns = self.observation.start_ns;
         self.wait_for_value("a rotation cycle", |events, now_ns| {
-            (events.find_view(now_ns)?.value >= events.find_view(start_ns)?.value + REPLICA_COUNT as u64).then_some(())
+            (events.find_view(now_ns)?.value
+                >= events.find_view(start_ns)?.value + REPLICA_COUNT as u64)
+                .then_some(())
         })
     }
 
@@ -169,7 +215,9 @@ impl Runner<'_> {
     fn begin_fault(&mut self) -> anyhow::Result<usize> {
         self.record_usage()?;
         let view = self.wait_for_value("the middle of a term", |events, now_ns| {
-            events.find_view(now_ns).filter(|activation| TERM_AGE_NS.contains(&(now_ns - activation.unix_ns)))
+            events
+                .find_view(now_ns)
+                .filter(|activation| TERM_AGE_NS.contains(&(now_ns - activation.unix_ns)))
         })?;
         (self.observation.fault_view, self.observation.fault_ns) = (view.value, self.get_unix_ns());
         Ok(view.value as usize % REPLICA_COUNT)
@@ -179,14 +227,25 @@ impl Runner<'_> {
     fn fail_primary(&mut self, fault: ReplicaFault) -> anyhow::Result<()> {
         let primary = self.begin_fault()?;
         inject_fault(self.cluster, primary, fault)?;
-        let (view, quorum_size) = (self.observation.fault_view, REPLICA_COUNT - REPLICA_COUNT / 3);
+        let (view, quorum_size) = (
+            self.observation.fault_view,
+            REPLICA_COUNT - REPLICA_COUNT / 3,
+        );
         self.observation.recovery_ns = self.wait_for_value("another primary", |events, _| {
-            let is_successor = |event: &&Event| event.value > view && event.value as usize % REPLICA_COUNT != primary;
+            let is_successor = |event: &&Event| {
+                event.value > view && event.value as usize % REPLICA_COUNT != primary
+            };
             let find_activation = |index| {
-                events.iter_events(EventKind::Activated).filter(is_successor).find(|it| it.replica_index == index)
+                events
+                    .iter_events(EventKind::Activated)
+                    .filter(is_successor)
+                    .find(|it| it.replica_index == index)
             };
             let others = (0..REPLICA_COUNT).filter(|index| *index != primary);
-            let mut times: Vec<u64> = others.filter_map(find_activation).map(|event| event.unix_ns).collect();
+            let mut times: Vec<u64> = others
+                .filter_map(find_activation)
+                .map(|event| event.unix_ns)
+                .collect();
             times.sort_unstable();
             times.get(quorum_size - 1).copied()
         })?;
@@ -196,7 +255,10 @@ impl Runner<'_> {
     /// The primary keeps running, so that it receives the retries.
     fn suspend_quorum(&mut self) -> anyhow::Result<()> {
         let primary = self.begin_fault()?;
-        (1..=3).for_each(|offset| self.cluster.set_paused((primary + offset) % REPLICA_COUNT, true));
+        (1..=3).for_each(|offset| {
+            self.cluster
+                .set_paused((primary + offset) % REPLICA_COUNT, true)
+        });
         self.wait_for_seconds(OUTAGE_SECONDS)?;
         self.record_usage()?;
         self.observation.recovery_ns = self.get_unix_ns();
@@ -206,11 +268,15 @@ impl Runner<'_> {
 
     fn restart_replicas(&mut self) -> anyhow::Result<()> {
         self.observation.fault_ns = self.get_unix_ns();
-        self.cluster.kill_replicas(&Vec::from_iter(0..REPLICA_COUNT))?;
+        self.cluster
+            .kill_replicas(&Vec::from_iter(0..REPLICA_COUNT))?;
         let restart_ns = self.get_unix_ns();
         self.cluster.heal()?;
         self.wait_for_value("an active replica", |events, _| {
-            events.iter_events(EventKind::Activated).any(|event| event.unix_ns > restart_ns).then_some(())
+            events
+                .iter_events(EventKind::Activated)
+                .any(|event| event.unix_ns > restart_ns)
+                .then_some(())
         })?;
         let completed_count = self.control.completed_count.load(Relaxed);
         let control = self.control;
@@ -222,7 +288,10 @@ impl Runner<'_> {
 
     fn rejoin_replica(&mut self) -> anyhow::Result<()> {
         self.wait_for_value("a checkpoint", |events, _| {
-            events.iter_events(EventKind::CheckpointStable).next().copied()
+            events
+                .iter_events(EventKind::CheckpointStable)
+                .next()
+                .copied()
         })?;
         let index = (self.begin_fault()? + 1) % REPLICA_COUNT;
         self.cluster.wipe_disk(index)?;

@@ -35,12 +35,19 @@ enum Verdict {
 impl Group<'_> {
     /// Returns `None` unless every run has `figure`.
     pub fn summarize_figure(&self, figure: Figure) -> Option<Summary> {
-        let mut values: Vec<f64> = self.runs.iter().map(|run| run.get_value(figure)).collect::<Option<_>>()?;
+        let mut values: Vec<f64> = self
+            .runs
+            .iter()
+            .map(|run| run.get_value(figure))
+            .collect::<Option<_>>()?;
         values.sort_by(f64::total_cmp);
         if figure.is_lower_worse {
             values.reverse();
         }
-        Some(Summary { worst: *values.last()?, median: values[values.len() / 2] })
+        Some(Summary {
+            worst: *values.last()?,
+            median: values[values.len() / 2],
+        })
     }
 
     pub fn get_median(&self, figure: Figure) -> Option<f64> {
@@ -51,23 +58,42 @@ impl Group<'_> {
         match self.summarize_figure(figure) {
             None => "none".into(),
             Some(Summary { median, worst }) if median == worst => format_value(median),
-            Some(Summary { median, worst }) => format!("{} ({})", format_value(median), format_value(worst)),
+            Some(Summary { median, worst }) => {
+                format!("{} ({})", format_value(median), format_value(worst))
+            }
         }
     }
 }
 
 /// Returns the groups in the order of the cases, and then of the rates.
 pub fn group_records(records: &[Record]) -> Vec<Group<'_>> {
-    let mut names: Vec<_> = records.iter().map(|record| (record.case, record.name.as_str())).collect();
+    let mut names: Vec<_> = records
+        .iter()
+        .map(|record| (record.case, record.name.as_str()))
+        .collect();
     names.sort_by_key(|(case, name)| {
-        let rate = name.split_once('@').and_then(|(_, rate)| parse_amount(rate).ok()).unwrap_or(0.0);
-        (CASES.iter().position(|other| other.name == case.name), rate as u64, *name)
+        let rate = name
+            .split_once('@')
+            .and_then(|(_, rate)| parse_amount(rate).ok())
+            .unwrap_or(0.0);
+        (
+            CASES.iter().position(|other| other.name == case.name),
+            rate as u64,
+            *name,
+        )
     });
     names.dedup_by_key(|(_, name)| *name);
     let create_group = |(case, name)| {
-        let (runs, failed): (Vec<_>, Vec<_>) =
-            records.iter().filter(|record| record.name == name).partition(|record| record.error.is_none());
-        Group { case, name, runs, failed_count: failed.len() }
+        let (runs, failed): (Vec<_>, Vec<_>) = records
+            .iter()
+            .filter(|record| record.name == name)
+            .partition(|record| record.error.is_none());
+        Group {
+            case,
+            name,
+            runs,
+            failed_count: failed.len(),
+        }
     };
     names.into_iter().map(create_group).collect()
 }
@@ -75,36 +101,71 @@ pub fn group_records(records: &[Record]) -> Vec<Group<'_>> {
 /// Returns the highest rate that T3 held at the median. If it held none, the lowest that it tried is an upper bound.
 fn find_highest_rate(groups: &[Group]) -> Option<f64> {
     let attempts = groups.iter().filter(|group| group.case.name == "T3");
-    let held = attempts.clone().filter(|group| group.get_median(P99).is_some_and(|p99| p99 <= LATENCY_MAX_MS));
+    let held = attempts.clone().filter(|group| {
+        group
+            .get_median(P99)
+            .is_some_and(|p99| p99 <= LATENCY_MAX_MS)
+    });
     let get_rate = |group: &Group| group.get_median(OFFERED_RATE);
-    held.filter_map(get_rate).reduce(f64::max).or_else(|| attempts.filter_map(get_rate).reduce(f64::min))
+    held.filter_map(get_rate)
+        .reduce(f64::max)
+        .or_else(|| attempts.filter_map(get_rate).reduce(f64::min))
 }
 
 /// Returns the value of `limit`, if its baseline was measured, and the text that explains it.
 fn resolve_limit(limit: Limit, figure: Figure, groups: &[Group]) -> (Option<f64>, String) {
     let find_lowest = |is_baseline: fn(&Group) -> bool| {
-        groups.iter().filter(|group| is_baseline(group)).filter_map(|group| group.get_median(figure)).reduce(f64::min)
+        groups
+            .iter()
+            .filter(|group| is_baseline(group))
+            .filter_map(|group| group.get_median(figure))
+            .reduce(f64::min)
     };
     let (factor, baseline, name) = match limit {
         Limit::None => return (None, String::new()),
         Limit::Absolute(value) => return (Some(value), format_value(value)),
-        Limit::Floor(factor) => (factor, find_lowest(|it| matches!(it.case.scenario, Scenario::Floor(_))), "floor"),
+        Limit::Floor(factor) => (
+            factor,
+            find_lowest(|it| matches!(it.case.scenario, Scenario::Floor(_))),
+            "floor",
+        ),
         Limit::Healthy(factor) => (factor, find_lowest(|it| it.name == "T1"), "T1"),
         Limit::Highest(factor) => (factor, find_highest_rate(groups), "T3"),
     };
     // The product is rounded like the figures, so that 0.8 x T3 equals the rate that was offered for it.
     let text = baseline.map(|baseline| format_value(factor * baseline));
-    let prefix = text.as_ref().map_or(String::new(), |text| format!("{text} = "));
-    (text.and_then(|text| text.parse().ok()), format!("{prefix}{factor} x {name}"))
+    let prefix = text
+        .as_ref()
+        .map_or(String::new(), |text| format!("{text} = "));
+    (
+        text.and_then(|text| text.parse().ok()),
+        format!("{prefix}{factor} x {name}"),
+    )
 }
 
-fn judge_clause(group: &Group, figure: Figure, limit: Limit, groups: &[Group]) -> (Option<Verdict>, String) {
-    let text = format!("{} {}{}", figure.label, group.format_figure(figure), figure.unit);
+fn judge_clause(
+    group: &Group,
+    figure: Figure,
+    limit: Limit,
+    groups: &[Group],
+) -> (Option<Verdict>, String) {
+    let text = format!(
+        "{} {}{}",
+        figure.label,
+        group.format_figure(figure),
+        figure.unit
+    );
     if limit == Limit::None {
         return (None, text);
     }
     let (bound, bound_text) = resolve_limit(limit, figure, groups);
-    let is_within = |value: f64, bound: f64| if figure.is_lower_worse { value >= bound } else { value <= bound };
+    let is_within = |value: f64, bound: f64| {
+        if figure.is_lower_worse {
+            value >= bound
+        } else {
+            value <= bound
+        }
+    };
     let verdict = match group.summarize_figure(figure).zip(bound) {
         None => Verdict::Unknown,
         Some((summary, bound)) if is_within(summary.worst, bound) => Verdict::Met,
@@ -117,13 +178,17 @@ fn judge_clause(group: &Group, figure: Figure, limit: Limit, groups: &[Group]) -
         Verdict::Met | Verdict::Unknown => "",
     };
     let relation = if figure.is_lower_worse { '≥' } else { '≤' };
-    (Some(verdict), format!("{emphasis}{text}{emphasis} [{relation} {bound_text}]"))
+    (
+        Some(verdict),
+        format!("{emphasis}{text}{emphasis} [{relation} {bound_text}]"),
+    )
 }
 
 fn format_row(group: &Group, groups: &[Group]) -> String {
     let clauses = group.case.clauses.iter().filter(|_| !group.runs.is_empty());
-    let (verdicts, texts): (Vec<_>, Vec<_>) =
-        clauses.map(|(figure, limit)| judge_clause(group, *figure, *limit, groups)).unzip();
+    let (verdicts, texts): (Vec<_>, Vec<_>) = clauses
+        .map(|(figure, limit)| judge_clause(group, *figure, *limit, groups))
+        .unzip();
     let mut verdict = match verdicts.into_iter().flatten().max() {
         _ if group.failed_count > 0 => format!("**failed runs: {}**", group.failed_count),
         None => String::new(),
@@ -135,13 +200,24 @@ fn format_row(group: &Group, groups: &[Group]) -> String {
     if let Some(scale) = group.runs.iter().find_map(|run| run.get_value(LOAD_SCALE)) {
         write!(verdict, " at {scale} x the load").expect("writing to a String cannot fail");
     }
-    let latencies = [P50, P99, P999].map(|figure| group.format_figure(figure)).join(" | ");
-    format!("| {} | {} | {latencies} | {} | {} |\n", group.name, group.runs.len(), texts.join("; "), verdict.trim())
+    let latencies = [P50, P99, P999]
+        .map(|figure| group.format_figure(figure))
+        .join(" | ");
+    format!(
+        "| {} | {} | {latencies} | {} | {} |\n",
+        group.name,
+        group.runs.len(),
+        texts.join("; "),
+        verdict.trim()
+    )
 }
 
 /// Returns a Markdown table with one row per group.
 pub fn format_table(groups: &[Group]) -> String {
-    let rows: String = groups.iter().map(|group| format_row(group, groups)).collect();
+    let rows: String = groups
+        .iter()
+        .map(|group| format_row(group, groups))
+        .collect();
     format!(
         "Each figure is the median, with the worst run in parentheses and the limit in brackets. **Bold** misses its \
          limit at the median, and *italic* only in a worse run.\n\n\
@@ -155,18 +231,32 @@ mod tests {
     use super::*;
 
     fn format_last_row(lines: &str) -> String {
-        format_table(&group_records(&parse_records(lines).unwrap())).lines().last().unwrap().to_owned()
+        format_table(&group_records(&parse_records(lines).unwrap()))
+            .lines()
+            .last()
+            .unwrap()
+            .to_owned()
     }
 
     #[test]
     fn verdict_follows_the_median_and_the_worst_run() {
         let expectations = [
             ([1, 50, 3], "backlog drained after 3 (50) ms [≤ 50] | met |"),
-            ([1, 51, 3], "*backlog drained after 3 (51) ms* [≤ 50] | *met at the median* |"),
-            ([52, 51, 3], "**backlog drained after 51 (52) ms** [≤ 50] | **missed** |"),
+            (
+                [1, 51, 3],
+                "*backlog drained after 3 (51) ms* [≤ 50] | *met at the median* |",
+            ),
+            (
+                [52, 51, 3],
+                "**backlog drained after 51 (52) ms** [≤ 50] | **missed** |",
+            ),
         ];
         for (values, expected) in expectations {
-            let row = format_last_row(&values.map(|value| format!("T8 miss=0 drain={value}\n")).concat());
+            let row = format_last_row(
+                &values
+                    .map(|value| format!("T8 miss=0 drain={value}\n"))
+                    .concat(),
+            );
             assert!(row.ends_with(expected), "{row}");
         }
     }
@@ -176,18 +266,27 @@ mod tests {
         let run = "T9-flood p99=5 done=1\n";
         assert!(format_last_row(run).ends_with("| no baseline |"));
         assert!(format_last_row(&format!("{run}T1 p99=2")).contains("**p99 5 ms** [≤ 4 = 2 x T1]"));
-        assert!(format_last_row("T1 p50=1\nfloor-10 p50=2\nfloor-50 p50=0.6").contains("[≤ 0.75 = 1.25 x floor]"));
+        assert!(
+            format_last_row("T1 p50=1\nfloor-10 p50=2\nfloor-50 p50=0.6")
+                .contains("[≤ 0.75 = 1.25 x floor]")
+        );
     }
 
     #[test]
     fn highest_rate_is_the_highest_that_was_held() {
-        let lines = "T3@900k offer=900 p99=9\nT3@1200k offer=1200 p99=11\nT9-overload done=720 refuse=1";
+        let lines =
+            "T3@900k offer=900 p99=9\nT3@1200k offer=1200 p99=11\nT9-overload done=720 refuse=1";
         assert!(format_last_row(lines).contains("completed 720k/s [≥ 720 = 0.8 x T3]"));
     }
 
     #[test]
     fn failed_or_scaled_run_is_never_plainly_met() {
-        assert!(format_last_row("T8 miss=0 drain=1\nT8 error=wrong result").ends_with("| **failed runs: 1** |"));
-        assert!(format_last_row("T8 miss=0 drain=1 scale=0.1").ends_with("| met at 0.1 x the load |"));
+        assert!(
+            format_last_row("T8 miss=0 drain=1\nT8 error=wrong result")
+                .ends_with("| **failed runs: 1** |")
+        );
+        assert!(
+            format_last_row("T8 miss=0 drain=1 scale=0.1").ends_with("| met at 0.1 x the load |")
+        );
     }
 }

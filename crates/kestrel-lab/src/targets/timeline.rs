@@ -16,19 +16,35 @@ const TRACE_LENGTH: usize = 60;
 
 /// Returns the end of the longest run of milliseconds without a completion that ends after `start_ms`.
 pub fn find_gap_end(timeline: &Timeline, start_ms: usize) -> usize {
-    let active: Vec<usize> = (0..timeline.completed.len()).filter(|time| timeline.completed[*time] > 0).collect();
+    let active: Vec<usize> = (0..timeline.completed.len())
+        .filter(|time| timeline.completed[*time] > 0)
+        .collect();
     let gaps = active.windows(2).filter(|pair| pair[1] > start_ms);
-    gaps.rev().max_by_key(|pair| pair[1] - pair[0]).map_or(start_ms, |pair| pair[1])
+    gaps.rev()
+        .max_by_key(|pair| pair[1] - pair[0])
+        .map_or(start_ms, |pair| pair[1])
 }
 
 /// Returns the milliseconds from `start_ms` until every request has completed that was sent before latency became
 /// normal again. If it never does, that includes the last request.
 pub fn measure_drain_time(timeline: &Timeline, start_ms: usize) -> f64 {
-    let latencies_ms: Vec<f64> = timeline.latency_max_us.iter().map(|value| *value as f64 / 1000.0).collect();
-    let is_quiet = |window: &[f64]| window.iter().all(|latency_ms| *latency_ms <= LATENCY_MAX_MS);
-    let quiet_offset = latencies_ms.windows(QUIET_DURATION_MS).skip(start_ms).position(is_quiet);
+    let latencies_ms: Vec<f64> = timeline
+        .latency_max_us
+        .iter()
+        .map(|value| *value as f64 / 1000.0)
+        .collect();
+    let is_quiet = |window: &[f64]| {
+        window
+            .iter()
+            .all(|latency_ms| *latency_ms <= LATENCY_MAX_MS)
+    };
+    let quiet_offset = latencies_ms
+        .windows(QUIET_DURATION_MS)
+        .skip(start_ms)
+        .position(is_quiet);
     let quiet_ms = quiet_offset.map_or(latencies_ms.len(), |offset| start_ms + offset);
-    let completion_times = (1..=quiet_ms).map(|sent_by_ms| sent_by_ms as f64 + latencies_ms[sent_by_ms - 1]);
+    let completion_times =
+        (1..=quiet_ms).map(|sent_by_ms| sent_by_ms as f64 + latencies_ms[sent_by_ms - 1]);
     completion_times.fold(start_ms as f64, f64::max) - start_ms as f64
 }
 
@@ -42,9 +58,16 @@ pub fn measure_recovery_time(timeline: &Timeline, start_ms: usize, rate: f64) ->
 
 /// Returns the highest latency, in milliseconds, of each interval around `fault_ms`.
 pub fn extract_trace(timeline: &Timeline, fault_ms: usize) -> Vec<f64> {
-    let latencies = timeline.latency_max_us.get(fault_ms.saturating_add_signed(TRACE_START_MS as isize)..);
-    let intervals = latencies.unwrap_or_default().chunks(TRACE_INTERVAL_MS).take(TRACE_LENGTH);
-    intervals.map(|interval| interval.iter().copied().max().unwrap_or(0) as f64 / 1000.0).collect()
+    let latencies = timeline
+        .latency_max_us
+        .get(fault_ms.saturating_add_signed(TRACE_START_MS as isize)..);
+    let intervals = latencies
+        .unwrap_or_default()
+        .chunks(TRACE_INTERVAL_MS)
+        .take(TRACE_LENGTH);
+    intervals
+        .map(|interval| interval.iter().copied().max().unwrap_or(0) as f64 / 1000.0)
+        .collect()
 }
 
 #[cfg(test)]
@@ -53,11 +76,21 @@ mod tests {
 
     /// One request per millisecond. Service stops from 200 to 300 ms, and then completes two per millisecond.
     fn create_outage() -> Timeline {
-        let mut timeline = Timeline { interval_ms: 1, completed: vec![0; 1002], latency_max_us: Vec::new() };
+        let mut timeline = Timeline {
+            interval_ms: 1,
+            completed: vec![0; 1002],
+            latency_max_us: Vec::new(),
+        };
         for sent_ms in 0..1000 {
-            let completed_ms = if sent_ms < 200 { sent_ms + 1 } else { (sent_ms + 1).max(200 + sent_ms / 2) };
+            let completed_ms = if sent_ms < 200 {
+                sent_ms + 1
+            } else {
+                (sent_ms + 1).max(200 + sent_ms / 2)
+            };
             timeline.completed[completed_ms] += 1;
-            timeline.latency_max_us.push((completed_ms - sent_ms) as u64 * 1000);
+            timeline
+                .latency_max_us
+                .push((completed_ms - sent_ms) as u64 * 1000);
         }
         timeline
     }
@@ -74,7 +107,11 @@ mod tests {
 
     #[test]
     fn backlog_or_low_rate_that_never_ends_is_not_reported_as_short() {
-        let timeline = Timeline { interval_ms: 1, completed: vec![1; 1000], latency_max_us: vec![20_000; 1000] };
+        let timeline = Timeline {
+            interval_ms: 1,
+            completed: vec![1; 1000],
+            latency_max_us: vec![20_000; 1000],
+        };
         assert_eq!(measure_drain_time(&timeline, 300), 720.0);
         assert_eq!(measure_recovery_time(&timeline, 0, 2000.0), f64::INFINITY);
     }

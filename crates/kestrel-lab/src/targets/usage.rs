@@ -27,22 +27,40 @@ pub struct Usage {
 
 impl Usage {
     pub fn read(cluster: &LocalCluster, unix_ns: u64) -> anyhow::Result<Self> {
-        let mut usage = Self { unix_ns, ..Self::default() };
+        let mut usage = Self {
+            unix_ns,
+            ..Self::default()
+        };
         let process_count = cluster.iter_process_ids().count() as f64;
         for id in cluster.iter_process_ids() {
             let statistics = fs::read_to_string(format!("/proc/{id}/stat"))?;
-            let fields = statistics.rsplit(')').next().unwrap_or_default().split_whitespace();
-            let ticks = fields.skip(11).take(2).map(str::parse::<f64>).sum::<Result<f64, _>>()?;
+            let fields = statistics
+                .rsplit(')')
+                .next()
+                .unwrap_or_default()
+                .split_whitespace();
+            let ticks = fields
+                .skip(11)
+                .take(2)
+                .map(str::parse::<f64>)
+                .sum::<Result<f64, _>>()?;
             usage.processor_seconds += ticks / TICKS_PER_SECOND / process_count;
             let status = fs::read_to_string(format!("/proc/{id}/status"))?;
             let read_mib = |name: &str| {
-                let text = status.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
-                anyhow::Ok(text.context("a replica stopped by itself")?.parse::<f64>()? / 1024.0)
+                let text = status
+                    .lines()
+                    .find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
+                anyhow::Ok(
+                    text.context("a replica stopped by itself")?
+                        .parse::<f64>()?
+                        / 1024.0,
+                )
             };
             usage.resident_mib += read_mib("VmRSS:")? / process_count;
             usage.peak_resident_mib = usage.peak_resident_mib.max(read_mib("VmHWM:")?);
         }
-        let sizes = (0..cluster.get_replica_count()).map(|index| count_bytes(&cluster.get_data_directory(index)));
+        let sizes = (0..cluster.get_replica_count())
+            .map(|index| count_bytes(&cluster.get_data_directory(index)));
         usage.disk_mib = sizes.max().unwrap_or(0) as f64 / f64::from(1 << 20);
         Ok(usage)
     }
@@ -50,7 +68,11 @@ impl Usage {
 
 /// Skips the archive, and the files that the replica removes meanwhile.
 fn count_bytes(directory: &Path) -> u64 {
-    let entries = fs::read_dir(directory).into_iter().flatten().flatten().filter(|it| it.file_name() != "archive");
+    let entries = fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter(|it| it.file_name() != "archive");
     let count_entry = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => count_bytes(&entry.path()),
         metadata => metadata.map_or(0, |metadata| metadata.blocks() * BYTES_PER_BLOCK),
@@ -60,6 +82,11 @@ fn count_bytes(directory: &Path) -> u64 {
 
 /// Returns by how many percent the highest value of `later` exceeds the highest of `earlier`.
 pub fn compute_growth(earlier: &[Usage], later: &[Usage], get_value: fn(&Usage) -> f64) -> f64 {
-    let find_peak = |samples: &[Usage]| samples.iter().map(get_value).fold(f64::MIN_POSITIVE, f64::max);
+    let find_peak = |samples: &[Usage]| {
+        samples
+            .iter()
+            .map(get_value)
+            .fold(f64::MIN_POSITIVE, f64::max)
+    };
     100.0 * (find_peak(later) / find_peak(earlier) - 1.0)
 }

@@ -44,11 +44,15 @@ impl Spool {
     }
 
     /// Passes each execution to `handle_execution`, while another thread decodes the next block.
-    pub fn read_executions(self, mut handle_execution: impl FnMut(&Execution)) -> anyhow::Result<()> {
+    pub fn read_executions(
+        self,
+        mut handle_execution: impl FnMut(&Execution),
+    ) -> anyhow::Result<()> {
         let (file, mut offset) = (self.file.as_ref(), 0);
         let blocks = self.block_lengths.iter().map(move |&length| {
             let mut block = vec![0; length];
-            file.expect("a block was written").read_exact_at(&mut block, offset)?;
+            file.expect("a block was written")
+                .read_exact_at(&mut block, offset)?;
             offset += length as u64;
             decode_executions(&zstd::decode_all(&block[..])?)
         });
@@ -57,7 +61,10 @@ impl Spool {
             let mut blocks = blocks.chain([decode_executions(&self.buffer)]);
             scope.spawn(move || blocks.try_for_each(|block| sender.send(block).ok()));
             for block in receiver {
-                block.context("cannot read a temporary file")?.iter().for_each(&mut handle_execution);
+                block
+                    .context("cannot read a temporary file")?
+                    .iter()
+                    .for_each(&mut handle_execution);
             }
             Ok(())
         })
@@ -75,7 +82,11 @@ fn decode_executions(mut bytes: &[u8]) -> anyhow::Result<Vec<Execution>> {
 impl Verifier {
     /// Keeps the executions and events of `client` in memory. Call it before the first replay.
     pub fn start_client_log(&mut self, client: ClientId) {
-        self.engine.client_log = Some(ClientLog { client, executions: Vec::new(), events: Vec::new() });
+        self.engine.client_log = Some(ClientLog {
+            client,
+            executions: Vec::new(),
+            events: Vec::new(),
+        });
     }
 
     pub fn get_client_log(&self) -> Option<&ClientLog> {
@@ -86,12 +97,23 @@ impl Verifier {
     ///
     /// The batches are first read into memory, and `handle_read` then gets the sequence through which the archives are
     /// no longer needed. So a prune does not wait for the much slower reference book.
-    pub fn replay_ahead(&mut self, handle_read: impl FnOnce(Sequence) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let Self { order, engine, spool } = self;
+    pub fn replay_ahead(
+        &mut self,
+        handle_read: impl FnOnce(Sequence) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let Self {
+            order,
+            engine,
+            spool,
+        } = self;
         order.scan_replicas();
         let mut verdict = Verdict::default();
         order.report_conflicts(&mut verdict);
-        ensure!(verdict.is_valid(), "verification failed: {:?}", verdict.violations);
+        ensure!(
+            verdict.is_valid(),
+            "verification failed: {:?}",
+            verdict.violations
+        );
         let mut spool_result = Ok(());
         let mut execute_batch = |batch: &Batch| {
             engine.execute_batch(batch, &mut |execution| {
@@ -113,7 +135,11 @@ impl Verifier {
         });
         let result = handle_read(order.get_sequence());
         batches.into_iter().for_each(|batch| execute_batch(&batch));
-        result.and(spool_result.context("cannot write a temporary file; set TMPDIR to a directory with free space"))
+        result.and(
+            spool_result.context(
+                "cannot write a temporary file; set TMPDIR to a directory with free space",
+            ),
+        )
     }
 }
 
@@ -130,11 +156,22 @@ mod tests {
         while spool.block_lengths.len() < 2 || spool.buffer.is_empty() {
             let (client, session, epoch) = (ClientId(0), SessionId(0), Epoch(1));
             let result = OperationResult::Applied;
-            spool.add_execution(&Execution { position, client, session, epoch, operation: None, result }).unwrap();
+            spool
+                .add_execution(&Execution {
+                    position,
+                    client,
+                    session,
+                    epoch,
+                    operation: None,
+                    result,
+                })
+                .unwrap();
             position += 1;
         }
         let mut positions = Vec::new();
-        spool.read_executions(|execution| positions.push(execution.position)).unwrap();
+        spool
+            .read_executions(|execution| positions.push(execution.position))
+            .unwrap();
         assert!(positions.into_iter().eq(0..position));
     }
 }

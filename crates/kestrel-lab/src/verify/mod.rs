@@ -68,7 +68,11 @@ pub struct VerifyArguments {
 impl VerifyArguments {
     /// Returns the defaults for `histories` of the cluster in `directory`.
     pub fn new(directory: impl Into<PathBuf>, histories: Vec<PathBuf>) -> Self {
-        Self { directory: directory.into(), histories, ..Self::parse_from(["verify", "--dir", ".", "--history", "."]) }
+        Self {
+            directory: directory.into(),
+            histories,
+            ..Self::parse_from(["verify", "--dir", ".", "--history", "."])
+        }
     }
 }
 
@@ -76,13 +80,20 @@ impl VerifyArguments {
 pub fn run(arguments: &VerifyArguments) -> anyhow::Result<()> {
     let verdict = verify_histories(arguments)?;
     let row_count = verdict.completed_count + verdict.refused_count + verdict.unanswered_count;
-    ensure!(row_count > 0, "the histories hold no request, so nothing was checked; has `bench` finished?");
+    ensure!(
+        row_count > 0,
+        "the histories hold no request, so nothing was checked; has `bench` finished?"
+    );
     if arguments.json {
         println!("{}", serde_json::to_string(&verdict)?)
     } else {
         println!("{verdict}")
     }
-    ensure!(verdict.is_valid(), "verification failed: {}", verdict.summarize_violations());
+    ensure!(
+        verdict.is_valid(),
+        "verification failed: {}",
+        verdict.summarize_violations()
+    );
     Ok(())
 }
 
@@ -92,14 +103,25 @@ pub fn run(arguments: &VerifyArguments) -> anyhow::Result<()> {
 pub fn verify_histories(arguments: &VerifyArguments) -> anyhow::Result<Verdict> {
     let directory = ClusterDirectory::new(&arguments.directory);
     let config = directory.load_config()?;
-    let partition_count = thread::available_parallelism().map_or(1, usize::from).min(PARTITION_COUNT_MAX);
-    let (mut rules, mut book) =
-        (SessionRules::new(&config.cluster), PartitionedBook::new(&config.book, partition_count));
-    let result = check_final_order(FinalOrder::new(&directory, &config.cluster), arguments, move |order, handle| {
-        book.replay_batches(order, &mut rules, handle).map(|()| book.count_orders())
-    });
+    let partition_count = thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(PARTITION_COUNT_MAX);
+    let (mut rules, mut book) = (
+        SessionRules::new(&config.cluster),
+        PartitionedBook::new(&config.book, partition_count),
+    );
+    let result = check_final_order(
+        FinalOrder::new(&directory, &config.cluster),
+        arguments,
+        move |order, handle| {
+            book.replay_batches(order, &mut rules, handle)
+                .map(|()| book.count_orders())
+        },
+    );
     match result {
-        Err(error) if error.is::<NotSeparable>() => Verifier::new(&directory)?.check_histories(arguments),
+        Err(error) if error.is::<NotSeparable>() => {
+            Verifier::new(&directory)?.check_histories(arguments)
+        }
         result => result,
     }
 }
@@ -116,11 +138,19 @@ impl Verifier {
     pub fn new(directory: &ClusterDirectory) -> anyhow::Result<Self> {
         let config = directory.load_config()?;
         let order = FinalOrder::new(directory, &config.cluster);
-        Ok(Self { order, engine: ReferenceEngine::new(&config.cluster, config.book), spool: Spool::default() })
+        Ok(Self {
+            order,
+            engine: ReferenceEngine::new(&config.cluster, config.book),
+            spool: Spool::default(),
+        })
     }
 
     pub fn check_histories(self, arguments: &VerifyArguments) -> anyhow::Result<Verdict> {
-        let Self { order, mut engine, mut spool } = self;
+        let Self {
+            order,
+            mut engine,
+            mut spool,
+        } = self;
         check_final_order(order, arguments, |order, mut handle_execution| {
             std::mem::take(&mut spool).read_executions(&mut handle_execution)?;
             order.replay_batches(|batch| engine.execute_batch(batch, &mut handle_execution))?;
@@ -149,14 +179,18 @@ fn check_final_order(
                 progress.update_state(checker.describe_progress());
             }
         })?;
-        let deadline = *deadline.get_or_insert_with(|| Instant::now() + Duration::from_secs(arguments.wait_seconds));
+        let deadline = *deadline
+            .get_or_insert_with(|| Instant::now() + Duration::from_secs(arguments.wait_seconds));
         if !checker.has_unchecked_rows() || Instant::now() >= deadline {
             break order_count;
         }
         thread::sleep(RESCAN_INTERVAL);
         order.scan_replicas();
     };
-    let mut verdict = Verdict { resting_order_count, ..checker.finish()? };
+    let mut verdict = Verdict {
+        resting_order_count,
+        ..checker.finish()?
+    };
     order.complete_verdict(&mut verdict)?;
     Ok(verdict)
 }

@@ -44,28 +44,47 @@ impl Router {
         // Every partition gives the same result for a malformed operation or an unknown order.
         let (id, partition) = match request.operation {
             None => return Ok(0),
-            Some(Operation::Cancel { original_client_order_id: id, .. }) => {
+            Some(Operation::Cancel {
+                original_client_order_id: id,
+                ..
+            }) => {
                 return Ok(self.orders.remove(&to_key(id)).unwrap_or(0));
             }
             Some(Operation::Replace(replacement)) => {
-                match self.orders.get(&to_key(replacement.original_client_order_id)) {
+                match self
+                    .orders
+                    .get(&to_key(replacement.original_client_order_id))
+                {
                     Some(partition) => (replacement.client_order_id, *partition),
                     None => return Ok(0),
                 }
             }
             Some(Operation::New(order)) => {
                 let next_partition = (self.symbols.len() % self.partition_count) as u8;
-                (order.client_order_id, *self.symbols.entry(order.symbol).or_insert(next_partition))
+                (
+                    order.client_order_id,
+                    *self.symbols.entry(order.symbol).or_insert(next_partition),
+                )
             }
             Some(_) => return Err(NotSeparable),
         };
-        let is_id_elsewhere = self.orders.insert(to_key(id), partition).is_some_and(|other| other != partition);
-        if is_id_elsewhere || self.symbols.len() > self.symbol_capacity { Err(NotSeparable) } else { Ok(partition) }
+        let is_id_elsewhere = self
+            .orders
+            .insert(to_key(id), partition)
+            .is_some_and(|other| other != partition);
+        if is_id_elsewhere || self.symbols.len() > self.symbol_capacity {
+            Err(NotSeparable)
+        } else {
+            Ok(partition)
+        }
     }
 
     fn route_chunk(&mut self, chunk: Chunk) -> Result<RoutedChunk, NotSeparable> {
         let requests = chunk?;
-        let partitions = requests.iter().map(|request| self.route_request(request)).collect::<Result<_, _>>()?;
+        let partitions = requests
+            .iter()
+            .map(|request| self.route_request(request))
+            .collect::<Result<_, _>>()?;
         Ok(Arc::new((requests, partitions)))
     }
 }
@@ -80,7 +99,11 @@ pub(super) struct PartitionedBook {
 /// Freeing millions of orders takes seconds on one thread.
 impl Drop for PartitionedBook {
     fn drop(&mut self) {
-        thread::scope(|scope| self.books.drain(..).for_each(|book| drop(scope.spawn(move || drop(book)))));
+        thread::scope(|scope| {
+            self.books
+                .drain(..)
+                .for_each(|book| drop(scope.spawn(move || drop(book))))
+        });
     }
 }
 
@@ -89,7 +112,8 @@ type PartitionOutput = (Vec<OperationResult>, u32);
 
 impl PartitionedBook {
     pub fn new(configuration: &BookConfiguration, partition_count: usize) -> Self {
-        let symbol_capacity = (configuration.symbols_max as usize).saturating_sub(configuration.symbols.len());
+        let symbol_capacity =
+            (configuration.symbols_max as usize).saturating_sub(configuration.symbols.len());
         Self {
             router: Router {
                 partition_count,
@@ -98,7 +122,10 @@ impl PartitionedBook {
                 orders: HashMap::default(),
             },
             books: vec![ReferenceBook::new(configuration.clone()); partition_count],
-            order_capacity: configuration.orders_max.min(configuration.default_limits.open_orders_max) as usize,
+            order_capacity: configuration
+                .orders_max
+                .min(configuration.default_limits.open_orders_max)
+                as usize,
         }
     }
 
@@ -123,7 +150,10 @@ impl PartitionedBook {
                     Step::Administration(..) => drop(sender.send(Err(NotSeparable))),
                 });
                 if chunk.len() >= CHUNK_LENGTH {
-                    drop(sender.send(Ok(std::mem::replace(&mut chunk, Vec::with_capacity(2 * CHUNK_LENGTH)))));
+                    drop(sender.send(Ok(std::mem::replace(
+                        &mut chunk,
+                        Vec::with_capacity(2 * CHUNK_LENGTH),
+                    ))));
                 }
             });
             drop(sender.send(Ok(chunk)));
@@ -143,7 +173,11 @@ impl PartitionedBook {
         handle_execution: &mut dyn FnMut(&Execution),
     ) -> Result<(), NotSeparable> {
         let mut order_count = self.count_orders() as usize;
-        let Self { router, books, order_capacity } = self;
+        let Self {
+            router,
+            books,
+            order_capacity,
+        } = self;
         thread::scope(|scope| {
             let spawn_partition = |(partition, book)| {
                 let (input_sender, inputs) = mpsc::channel();
@@ -157,7 +191,11 @@ impl PartitionedBook {
             scope.spawn(move || {
                 chunks.try_for_each(|chunk| {
                     let routed = router.route_chunk(chunk);
-                    routed.iter().for_each(|routed| inputs.iter().for_each(|input| drop(input.send(routed.clone()))));
+                    routed.iter().for_each(|routed| {
+                        inputs
+                            .iter()
+                            .for_each(|input| drop(input.send(routed.clone())))
+                    });
                     sender.send(routed).ok()
                 })
             });
@@ -166,11 +204,16 @@ impl PartitionedBook {
                 if order_count + requests.len() > *order_capacity {
                     return Err(NotSeparable);
                 }
-                let outputs = outputs.iter().map(|output| output.recv().expect("a partition answers each chunk"));
-                let (mut results, counts): (Vec<_>, Vec<_>) = outputs.map(|it| (it.0.into_iter(), it.1)).unzip();
+                let outputs = outputs
+                    .iter()
+                    .map(|output| output.recv().expect("a partition answers each chunk"));
+                let (mut results, counts): (Vec<_>, Vec<_>) =
+                    outputs.map(|it| (it.0.into_iter(), it.1)).unzip();
                 order_count = counts.iter().sum::<u32>() as usize;
                 for (request, partition) in requests.iter().zip(partitions) {
-                    let result = results[usize::from(*partition)].next().expect("each request has a result");
+                    let result = results[usize::from(*partition)]
+                        .next()
+                        .expect("each request has a result");
                     handle_execution(&request.to_execution(result));
                 }
             }
@@ -186,8 +229,14 @@ fn run_partition(
     outputs: mpsc::Sender<PartitionOutput>,
 ) {
     for chunk in inputs {
-        let requests = chunk.0.iter().zip(&chunk.1).filter(|(_, other)| **other == partition);
-        let results = requests.map(|(request, _)| request.execute_on(book, &mut |_, _| {})).collect();
+        let requests = chunk
+            .0
+            .iter()
+            .zip(&chunk.1)
+            .filter(|(_, other)| **other == partition);
+        let results = requests
+            .map(|(request, _)| request.execute_on(book, &mut |_, _| {}))
+            .collect();
         drop(outputs.send((results, book.get_order_count())));
     }
 }
@@ -204,13 +253,28 @@ mod tests {
 
     /// Few ids, symbols and prices, so that ids repeat, orders cross and limits are reached.
     fn draw_request(random: &mut SmallRng, position: u64) -> AdmittedRequest {
-        let [client_order_id, original_client_order_id] = [(); 2].map(|()| ClientOrderId(random.gen_range(0..25)));
-        let (price, quantity) = (Price(random.gen_range(0..4)), Quantity(random.gen_range(1..4)));
+        let [client_order_id, original_client_order_id] =
+            [(); 2].map(|()| ClientOrderId(random.gen_range(0..25)));
+        let (price, quantity) = (
+            Price(random.gen_range(0..4)),
+            Quantity(random.gen_range(1..4)),
+        );
         let symbol = ["A", "B", "C"][random.gen_range(0..3)].parse().unwrap();
-        let side = if random.r#gen() { Side::Buy } else { Side::Sell };
+        let side = if random.r#gen() {
+            Side::Buy
+        } else {
+            Side::Sell
+        };
         let operation = match random.gen_range(0..100) {
-            0 => Operation::MassCancel { symbol: None, side: None, start: None },
-            1..25 => Operation::Cancel { client_order_id, original_client_order_id },
+            0 => Operation::MassCancel {
+                symbol: None,
+                side: None,
+                start: None,
+            },
+            1..25 => Operation::Cancel {
+                client_order_id,
+                original_client_order_id,
+            },
             25..50 => {
                 let includes_fills = false;
                 Operation::Replace(Replacement {
@@ -221,7 +285,13 @@ mod tests {
                     includes_fills,
                 })
             }
-            _ => Operation::New(NewOrder::new(client_order_id, symbol, side, Some(price), quantity)),
+            _ => Operation::New(NewOrder::new(
+                client_order_id,
+                symbol,
+                side,
+                Some(price),
+                quantity,
+            )),
         };
         let (client, session) = (ClientId(0), SessionId(random.gen_range(0..2)));
         let context = Context {
@@ -231,7 +301,11 @@ mod tests {
             position: Position(position),
             timestamp: Timestamp(0),
         };
-        AdmittedRequest { context, epoch: Epoch(1), operation: Some(operation) }
+        AdmittedRequest {
+            context,
+            epoch: Epoch(1),
+            operation: Some(operation),
+        }
     }
 
     #[test]
@@ -240,19 +314,38 @@ mod tests {
         for seed in 0..400 {
             let mut random = SmallRng::seed_from_u64(seed);
             let (orders_max, symbols_max) = (random.gen_range(4..40), random.gen_range(2..8));
-            let configuration = BookConfiguration { orders_max, symbols_max, ..BookConfiguration::default() };
-            let requests: Vec<_> = (0..20).map(|position| draw_request(&mut random, position)).collect();
+            let configuration = BookConfiguration {
+                orders_max,
+                symbols_max,
+                ..BookConfiguration::default()
+            };
+            let requests: Vec<_> = (0..20)
+                .map(|position| draw_request(&mut random, position))
+                .collect();
             let (mut single, mut result_count) = (ReferenceBook::new(configuration.clone()), 0);
             let mut partitioned = PartitionedBook::new(&configuration, 3);
-            let result = partitioned.execute_chunks(requests.chunks(2).map(|it| Ok(it.to_vec())), &mut |execution| {
-                assert_eq!(execution.result, requests[result_count].execute_on(&mut single, &mut |_, _| {}), "{seed}");
-                result_count += 1;
-            });
+            let result = partitioned.execute_chunks(
+                requests.chunks(2).map(|it| Ok(it.to_vec())),
+                &mut |execution| {
+                    assert_eq!(
+                        execution.result,
+                        requests[result_count].execute_on(&mut single, &mut |_, _| {}),
+                        "{seed}"
+                    );
+                    result_count += 1;
+                },
+            );
             if result.is_ok() {
-                assert_eq!((result_count, partitioned.count_orders()), (requests.len(), single.get_order_count()));
+                assert_eq!(
+                    (result_count, partitioned.count_orders()),
+                    (requests.len(), single.get_order_count())
+                );
                 complete_count += 1;
             }
         }
-        assert!((40..360).contains(&complete_count), "{complete_count} of the flows were separable");
+        assert!(
+            (40..360).contains(&complete_count),
+            "{complete_count} of the flows were separable"
+        );
     }
 }

@@ -60,25 +60,58 @@ impl Histories {
             (Vec::new(), Vec::new(), Sorter::default(), 0);
         for (file_index, path) in (0..).zip(paths) {
             let (mut position_min, mut position_max) = (u64::MAX, 0);
-            read_history(path, |Row { session, client_order_id, sent_ns, status }| {
-                let Status::Completed(completion) = status else {
-                    let is_refused = status == Status::Refused;
-                    incomplete.push(IncompleteRow { session, client_order_id, file_index, is_refused, sent_ns });
-                    return Ok(());
-                };
-                (position_min, position_max) =
-                    (position_min.min(completion.position), position_max.max(completion.position));
-                completed_count += 1;
-                if completed_count % (1 << 16) == 0 {
-                    progress.update_state(format!("reading the histories: {completed_count} completed requests"));
-                }
-                sorter.add_row(&CompletedRow { file_index, session, client_order_id, sent_ns, completion })
-            })?;
-            let positions = Some(position_min..=position_max).filter(|positions| !positions.is_empty());
-            files.push(HistoryFile { path: path.clone(), positions });
+            read_history(
+                path,
+                |Row {
+                     session,
+                     client_order_id,
+                     sent_ns,
+                     status,
+                 }| {
+                    let Status::Completed(completion) = status else {
+                        let is_refused = status == Status::Refused;
+                        incomplete.push(IncompleteRow {
+                            session,
+                            client_order_id,
+                            file_index,
+                            is_refused,
+                            sent_ns,
+                        });
+                        return Ok(());
+                    };
+                    (position_min, position_max) = (
+                        position_min.min(completion.position),
+                        position_max.max(completion.position),
+                    );
+                    completed_count += 1;
+                    if completed_count % (1 << 16) == 0 {
+                        progress.update_state(format!(
+                            "reading the histories: {completed_count} completed requests"
+                        ));
+                    }
+                    sorter.add_row(&CompletedRow {
+                        file_index,
+                        session,
+                        client_order_id,
+                        sent_ns,
+                        completion,
+                    })
+                },
+            )?;
+            let positions =
+                Some(position_min..=position_max).filter(|positions| !positions.is_empty());
+            files.push(HistoryFile {
+                path: path.clone(),
+                positions,
+            });
         }
         incomplete.sort_unstable();
-        Ok(Self { files, completed: sorter.into_sorted_rows(), completed_count, incomplete })
+        Ok(Self {
+            files,
+            completed: sorter.into_sorted_rows(),
+            completed_count,
+            incomplete,
+        })
     }
 }
 
@@ -100,12 +133,18 @@ struct Sorter {
 
 impl Sorter {
     fn add_row(&mut self, row: &CompletedRow) -> anyhow::Result<()> {
-        let buffer = &mut self.buckets.entry(row.completion.position >> BUCKET_BITS).or_default().buffer;
+        let buffer = &mut self
+            .buckets
+            .entry(row.completion.position >> BUCKET_BITS)
+            .or_default()
+            .buffer;
         let initial_length = buffer.len();
         codec::encode_into(row, buffer);
         self.buffered_bytes += buffer.len() - initial_length;
         if self.buffered_bytes >= BUFFERED_BYTES_MAX {
-            self.spill_buffers().context("cannot write a temporary file; set TMPDIR to a directory with free space")?;
+            self.spill_buffers().context(
+                "cannot write a temporary file; set TMPDIR to a directory with free space",
+            )?;
         }
         Ok(())
     }
@@ -115,7 +154,11 @@ impl Sorter {
             Some(file) => file,
             absent => absent.insert(tempfile::tempfile()?),
         };
-        for bucket in self.buckets.values_mut().filter(|bucket| !bucket.buffer.is_empty()) {
+        for bucket in self
+            .buckets
+            .values_mut()
+            .filter(|bucket| !bucket.buffer.is_empty())
+        {
             let buffer = std::mem::take(&mut bucket.buffer);
             file.write_all(&buffer)?;
             bucket.extents.push((self.file_length, buffer.len()));
@@ -128,9 +171,15 @@ impl Sorter {
     fn into_sorted_rows(self) -> SortedRows {
         let (sender, receiver) = mpsc::sync_channel(1);
         thread::spawn(move || {
-            self.buckets.into_values().try_for_each(|bucket| sender.send(sort_bucket(bucket, self.file.as_ref())).ok())
+            self.buckets
+                .into_values()
+                .try_for_each(|bucket| sender.send(sort_bucket(bucket, self.file.as_ref())).ok())
         });
-        SortedRows { receiver, bucket: Vec::new(), error: None }
+        SortedRows {
+            receiver,
+            bucket: Vec::new(),
+            error: None,
+        }
     }
 }
 
@@ -140,7 +189,8 @@ fn sort_bucket(bucket: Bucket, file: Option<&File>) -> anyhow::Result<Vec<Comple
     for (offset, length) in bucket.extents {
         let start = bytes.len();
         bytes.resize(start + length, 0);
-        file.expect("an extent was written").read_exact_at(&mut bytes[start..], offset)?;
+        file.expect("an extent was written")
+            .read_exact_at(&mut bytes[start..], offset)?;
     }
     let (mut remainder, mut rows) = (&bytes[..], Vec::<CompletedRow>::new());
     while !remainder.is_empty() {
@@ -171,7 +221,8 @@ impl SortedRows {
 
     /// Removes the next row if its position is at most `position`.
     pub fn take_row(&mut self, position: u64) -> Option<CompletedRow> {
-        self.peek_row().filter(|row| row.completion.position <= position)?;
+        self.peek_row()
+            .filter(|row| row.completion.position <= position)?;
         self.bucket.pop()
     }
 }
@@ -183,7 +234,9 @@ mod tests {
     #[test]
     fn spilled_rows_come_back_in_order_of_position() {
         let mut sorter = Sorter::default();
-        let mut positions: Vec<u64> = (0..5000u64).map(|index| index * 7919 % 5003 * 400).collect();
+        let mut positions: Vec<u64> = (0..5000u64)
+            .map(|index| index * 7919 % 5003 * 400)
+            .collect();
         for (index, &position) in positions.iter().enumerate() {
             let completion = Completion {
                 completed_ns: 0,
@@ -194,7 +247,13 @@ mod tests {
                 open_quantity: 0,
             };
             sorter
-                .add_row(&CompletedRow { file_index: 0, session: 0, client_order_id: 0, sent_ns: 0, completion })
+                .add_row(&CompletedRow {
+                    file_index: 0,
+                    session: 0,
+                    client_order_id: 0,
+                    sent_ns: 0,
+                    completion,
+                })
                 .unwrap();
             if index % 1500 == 1 {
                 sorter.spill_buffers().unwrap();
@@ -202,6 +261,10 @@ mod tests {
         }
         let mut rows = sorter.into_sorted_rows();
         positions.sort_unstable();
-        assert!(std::iter::from_fn(|| rows.take_row(u64::MAX)).map(|row| row.completion.position).eq(positions));
+        assert!(
+            std::iter::from_fn(|| rows.take_row(u64::MAX))
+                .map(|row| row.completion.position)
+                .eq(positions)
+        );
     }
 }

@@ -54,22 +54,38 @@ impl ClientSessions {
     /// Applies `request`, and returns whether it consumes its request number.
     fn admit_request(&mut self, request: &Request<'_>, is_revoked: bool, limits: &Limits) -> bool {
         if let Action::Open { .. } = request.action {
-            let current = self.sessions.get(&request.session).map(|session| session.epoch);
-            let has_capacity = current.is_some() || self.sessions.len() < limits.sessions_per_client_max as usize;
-            if !is_revoked && has_capacity && current.unwrap_or_default().0.checked_add(1) == Some(request.epoch.0) {
+            let current = self
+                .sessions
+                .get(&request.session)
+                .map(|session| session.epoch);
+            let has_capacity =
+                current.is_some() || self.sessions.len() < limits.sessions_per_client_max as usize;
+            if !is_revoked
+                && has_capacity
+                && current.unwrap_or_default().0.checked_add(1) == Some(request.epoch.0)
+            {
                 self.sessions.entry(request.session).or_default().epoch = request.epoch;
             }
             return false;
         }
-        let Some(session) = self.sessions.get_mut(&request.session).filter(|it| it.epoch == request.epoch) else {
+        let Some(session) = self
+            .sessions
+            .get_mut(&request.session)
+            .filter(|it| it.epoch == request.epoch)
+        else {
             return false;
         };
-        if (session.acknowledged_number..=session.last_number).contains(&request.acknowledged_through.0) {
-            self.unacknowledged_count -= request.acknowledged_through.0 - session.acknowledged_number;
+        if (session.acknowledged_number..=session.last_number)
+            .contains(&request.acknowledged_through.0)
+        {
+            self.unacknowledged_count -=
+                request.acknowledged_through.0 - session.acknowledged_number;
             session.acknowledged_number = request.acknowledged_through.0;
         }
         let is_numbered = match request.action {
-            Action::Execute(operation) | Action::Administer(operation) => operation.len() <= OPERATION_BYTES_MAX,
+            Action::Execute(operation) | Action::Administer(operation) => {
+                operation.len() <= OPERATION_BYTES_MAX
+            }
             action => action == Action::Void,
         };
         let is_admitted = is_numbered
@@ -93,14 +109,33 @@ pub(super) struct AdmittedRequest {
 }
 
 impl AdmittedRequest {
-    pub fn execute_on(&self, book: &mut ReferenceBook, emit: &mut impl EventHandler) -> OperationResult {
-        let result = self.operation.as_ref().map(|operation| book.execute(&self.context, operation, emit));
+    pub fn execute_on(
+        &self,
+        book: &mut ReferenceBook,
+        emit: &mut impl EventHandler,
+    ) -> OperationResult {
+        let result = self
+            .operation
+            .as_ref()
+            .map(|operation| book.execute(&self.context, operation, emit));
         result.unwrap_or(OperationResult::Rejected(RejectReason::Malformed))
     }
 
     pub fn to_execution(&self, result: OperationResult) -> Execution {
-        let Context { client, session, position, .. } = self.context;
-        Execution { position: position.0, client, session, epoch: self.epoch, operation: self.operation, result }
+        let Context {
+            client,
+            session,
+            position,
+            ..
+        } = self.context;
+        Execution {
+            position: position.0,
+            client,
+            session,
+            epoch: self.epoch,
+            operation: self.operation,
+            result,
+        }
     }
 }
 
@@ -121,35 +156,63 @@ pub(super) struct SessionRules {
 impl SessionRules {
     pub fn new(cluster: &Cluster) -> Self {
         let (limits, registry) = (*cluster.get_limits(), Registry::new(cluster));
-        Self { limits, registry, clients: HashMap::default(), next_position: 0 }
+        Self {
+            limits,
+            registry,
+            clients: HashMap::default(),
+            next_position: 0,
+        }
     }
 
     pub fn admit_batch(&mut self, batch: &Batch, handle_step: &mut impl FnMut(Step<'_>)) {
         for envelope in &batch.envelopes {
             for request in envelope.iter_requests() {
-                if let Some(step) = self.admit_request(envelope.get_client(), &request, batch.timestamp) {
+                if let Some(step) =
+                    self.admit_request(envelope.get_client(), &request, batch.timestamp)
+                {
                     handle_step(step);
                 }
             }
         }
     }
 
-    fn admit_request<'a>(&mut self, client: ClientId, request: &Request<'a>, timestamp: Timestamp) -> Option<Step<'a>> {
+    fn admit_request<'a>(
+        &mut self,
+        client: ClientId,
+        request: &Request<'a>,
+        timestamp: Timestamp,
+    ) -> Option<Step<'a>> {
         let is_revoked = self.registry.find_client(client)?.is_revoked;
-        let is_admitted = self.clients.entry(client).or_default().admit_request(request, is_revoked, &self.limits);
+        let is_admitted = self.clients.entry(client).or_default().admit_request(
+            request,
+            is_revoked,
+            &self.limits,
+        );
         if !is_admitted || request.expiry.is_some_and(|expiry| timestamp > expiry) {
             return None;
         }
         let position = Position(self.next_position);
-        let context = Context { client, session: request.session, authority: Authority::Client, position, timestamp };
+        let context = Context {
+            client,
+            session: request.session,
+            authority: Authority::Client,
+            position,
+            timestamp,
+        };
         match request.action {
             Action::Execute(bytes) => {
                 self.next_position += 1;
                 let operation = codec::decode(bytes).ok();
-                Some(Step::Request(AdmittedRequest { context, epoch: request.epoch, operation }))
+                Some(Step::Request(AdmittedRequest {
+                    context,
+                    epoch: request.epoch,
+                    operation,
+                }))
             }
             Action::Administer(bytes) => {
-                let (context, operation) = self.registry.administer(&context, codec::decode(bytes).ok()?)?;
+                let (context, operation) = self
+                    .registry
+                    .administer(&context, codec::decode(bytes).ok()?)?;
                 Some(Step::Administration(context, operation))
             }
             _ => None,
@@ -166,7 +229,11 @@ pub(super) struct ReferenceEngine {
 
 impl ReferenceEngine {
     pub fn new(cluster: &Cluster, configuration: BookConfiguration) -> Self {
-        Self { rules: SessionRules::new(cluster), book: ReferenceBook::new(configuration), client_log: None }
+        Self {
+            rules: SessionRules::new(cluster),
+            book: ReferenceBook::new(configuration),
+            client_log: None,
+        }
     }
 
     pub fn get_book(&self) -> &ReferenceBook {
@@ -174,21 +241,33 @@ impl ReferenceEngine {
     }
 
     pub fn execute_batch(&mut self, batch: &Batch, handle_execution: &mut impl FnMut(&Execution)) {
-        let Self { rules, book, client_log } = self;
+        let Self {
+            rules,
+            book,
+            client_log,
+        } = self;
         rules.admit_batch(batch, &mut |step| match step {
             Step::Request(request) => {
                 let mut log_event = |audience, event| {
-                    if let Some(log) = client_log.as_mut().filter(|log| audience == Audience::Client(log.client)) {
+                    if let Some(log) = client_log
+                        .as_mut()
+                        .filter(|log| audience == Audience::Client(log.client))
+                    {
                         log.events.push(event);
                     }
                 };
                 let execution = request.to_execution(request.execute_on(book, &mut log_event));
                 handle_execution(&execution);
-                if let Some(log) = client_log.as_mut().filter(|log| log.client == execution.client) {
+                if let Some(log) = client_log
+                    .as_mut()
+                    .filter(|log| log.client == execution.client)
+                {
                     log.executions.push(execution);
                 }
             }
-            Step::Administration(context, operation) => drop(book.execute_encoded(&context, operation, &mut |_, _| {})),
+            Step::Administration(context, operation) => {
+                drop(book.execute_encoded(&context, operation, &mut |_, _| {}))
+            }
         });
     }
 }

@@ -79,8 +79,11 @@ impl Verdict {
 
     /// Returns the count of each kind of violation, on one line.
     pub fn summarize_violations(&self) -> String {
-        let parts: Vec<_> =
-            self.violations.iter().map(|(kind, findings)| format!("{kind}: {}", findings.count)).collect();
+        let parts: Vec<_> = self
+            .violations
+            .iter()
+            .map(|(kind, findings)| format!("{kind}: {}", findings.count))
+            .collect();
         parts.join(", ")
     }
 
@@ -95,11 +98,16 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.warnings.iter().try_for_each(|warning| writeln!(formatter, "warning: {warning}"))?;
+        self.warnings
+            .iter()
+            .try_for_each(|warning| writeln!(formatter, "warning: {warning}"))?;
         writeln!(
             formatter,
             "final order: {} requests in {} batches, compared on {} replicas; {} orders rest",
-            self.executed_count, self.final_sequence, self.compared_replica_count, self.resting_order_count
+            self.executed_count,
+            self.final_sequence,
+            self.compared_replica_count,
+            self.resting_order_count
         )?;
         writeln!(
             formatter,
@@ -112,8 +120,15 @@ impl fmt::Display for Verdict {
         )?;
         for (kind, findings) in &self.violations {
             writeln!(formatter, "VIOLATION {kind}: {}", findings.count)?;
-            findings.examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
+            findings
+                .examples
+                .iter()
+                .try_for_each(|example| writeln!(formatter, "  {example}"))?;
         }
-        formatter.write_str(if self.is_valid() { "PASSED: no violation" } else { "FAILED" })
+        formatter.write_str(if self.is_valid() {
+            "PASSED: no violation"
+        } else {
+            "FAILED"
+        })
     }
 }

@@ -13,7 +13,9 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Replacement, Side, Symbol, TimeInForce};
+use kestrel_book::{
+    ClientOrderId, NewOrder, Operation, Price, Quantity, Replacement, Side, Symbol, TimeInForce,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, WeightedAliasIndex};
@@ -64,13 +66,20 @@ impl GeneratorOptions {
         listed_symbols: &[Symbol],
     ) -> Self {
         let profile = workload.get_profile();
-        let create_symbol = |index| format!("S{index:04}").parse().expect("the name has five ASCII characters");
+        let create_symbol = |index| {
+            format!("S{index:04}")
+                .parse()
+                .expect("the name has five ASCII characters")
+        };
         let symbols: Arc<[Symbol]> = match listed_symbols {
             [] => (0..profile.symbol_count).map(create_symbol).collect(),
             listed => listed[..listed.len().min(profile.symbol_count)].into(),
         };
-        let weights = (1..=symbols.len()).map(|rank| (rank as f64).powf(-profile.zipf_exponent) as f32).collect();
-        let symbol_popularity = Arc::new(WeightedAliasIndex::new(weights).expect("the weights are positive"));
+        let weights = (1..=symbols.len())
+            .map(|rank| (rank as f64).powf(-profile.zipf_exponent) as f32)
+            .collect();
+        let symbol_popularity =
+            Arc::new(WeightedAliasIndex::new(weights).expect("the weights are positive"));
         Self {
             profile,
             seed,
@@ -85,7 +94,9 @@ impl GeneratorOptions {
 
     /// Returns the number of sessions of the client key with `client_index`.
     pub fn count_sessions(&self, client_index: u32) -> u32 {
-        self.session_count.saturating_sub(client_index).div_ceil(self.client_count)
+        self.session_count
+            .saturating_sub(client_index)
+            .div_ceil(self.client_count)
     }
 }
 
@@ -121,14 +132,22 @@ pub struct Generator {
 impl Generator {
     /// `rate` is this key's own, in requests per second. The key must have a session.
     pub fn new(options: &GeneratorOptions, client_index: u32, rate: f64) -> Self {
-        let GeneratorOptions { profile, resting_order_count, .. } = *options;
+        let GeneratorOptions {
+            profile,
+            resting_order_count,
+            ..
+        } = *options;
         let active_client_count = u64::from(options.client_count.min(options.session_count));
-        let preload_count = resting_order_count.saturating_sub(client_index.into()).div_ceil(active_client_count);
+        let preload_count = resting_order_count
+            .saturating_sub(client_index.into())
+            .div_ceil(active_client_count);
         let sweep_share = 2.0 * profile.sweep_fill_count / resting_order_count as f64;
         Self {
             options: options.clone(),
             client_index,
-            random: SmallRng::seed_from_u64(options.seed ^ u64::from(client_index).rotate_right(24)),
+            random: SmallRng::seed_from_u64(
+                options.seed ^ u64::from(client_index).rotate_right(24),
+            ),
             epochs: vec![0; options.count_sessions(client_index) as usize],
             request_count: 0,
             preload_count,
@@ -144,7 +163,11 @@ impl Generator {
     /// Advances the arrival process. Bursts compress a span of base time by `burst_factor`.
     fn draw_time(&mut self) -> u64 {
         let profile = &self.options.profile;
-        let gap = if profile.is_poisson { Exp1.sample(&mut self.random) } else { 1.0 };
+        let gap = if profile.is_poisson {
+            Exp1.sample(&mut self.random)
+        } else {
+            1.0
+        };
         self.base_time_ns += gap * self.mean_gap_ns;
         let calm_ns = (BURST_PERIOD_NS - BURST_DURATION_NS) as f64;
         let base_period_ns = calm_ns + BURST_DURATION_NS as f64 * profile.burst_factor;
@@ -156,24 +179,38 @@ impl Generator {
 
     fn allocate_id(&mut self, session_index: u32) -> ClientOrderId {
         self.request_count += 1;
-        ClientOrderId(u64::from(self.epochs[session_index as usize]).wrapping_mul(IDS_PER_EPOCH) + self.request_count)
+        ClientOrderId(
+            u64::from(self.epochs[session_index as usize]).wrapping_mul(IDS_PER_EPOCH)
+                + self.request_count,
+        )
     }
 
     fn draw_tracked_ticks(&mut self) -> u16 {
         let distance: f64 = Exp1.sample(&mut self.random);
-        DEEP_QUEUE_TICKS + ((distance * TRACKED_TICKS_MEAN) as u16).min(TRACKED_TICKS_MAX - DEEP_QUEUE_TICKS)
+        DEEP_QUEUE_TICKS
+            + ((distance * TRACKED_TICKS_MEAN) as u16).min(TRACKED_TICKS_MAX - DEEP_QUEUE_TICKS)
     }
 
     /// Draws an order of a popular symbol at `ticks`.
     fn draw_order(&mut self, ticks: u16, lots: RangeInclusive<u16>) -> TrackedOrder {
-        let is_busy = self.random.gen_bool(self.options.profile.busy_session_share);
-        let candidate_count = if is_busy { self.epochs.len().min(BUSY_SESSION_COUNT) } else { self.epochs.len() };
+        let is_busy = self
+            .random
+            .gen_bool(self.options.profile.busy_session_share);
+        let candidate_count = if is_busy {
+            self.epochs.len().min(BUSY_SESSION_COUNT)
+        } else {
+            self.epochs.len()
+        };
         let session_index = self.random.gen_range(0..candidate_count as u32);
         TrackedOrder {
             id: self.allocate_id(session_index),
             session_index,
             symbol_index: self.options.symbol_popularity.sample(&mut self.random) as u16,
-            side: if self.random.r#gen() { Side::Buy } else { Side::Sell },
+            side: if self.random.r#gen() {
+                Side::Buy
+            } else {
+                Side::Sell
+            },
             ticks,
             lots: self.random.gen_range(lots),
         }
@@ -181,12 +218,22 @@ impl Generator {
 
     fn to_new_order(&self, order: &TrackedOrder) -> NewOrder {
         let symbol = self.options.symbols[usize::from(order.symbol_index)];
-        NewOrder::new(order.id, symbol, order.side, Some(order.get_price()), order.get_quantity())
+        NewOrder::new(
+            order.id,
+            symbol,
+            order.side,
+            Some(order.get_price()),
+            order.get_quantity(),
+        )
     }
 
     fn to_request(&self, order: &TrackedOrder, operation: Operation) -> ScheduledRequest {
         let session = order.session_index * self.options.client_count + self.client_index;
-        ScheduledRequest { time_ns: 0, session, operation }
+        ScheduledRequest {
+            time_ns: 0,
+            session,
+            operation,
+        }
     }
 
     fn create_maker(&self, order: &TrackedOrder) -> ScheduledRequest {
@@ -214,13 +261,20 @@ impl Generator {
 
     fn create_sweep_order(&mut self) -> ScheduledRequest {
         let ticks = self.random.gen_range(SWEEP_TICKS);
-        let order = TrackedOrder { symbol_index: 0, ..self.draw_order(ticks, 1..=1) };
+        let order = TrackedOrder {
+            symbol_index: 0,
+            ..self.draw_order(ticks, 1..=1)
+        };
         self.create_maker(&order)
     }
 
     /// Returns an `ioc` order that crosses the orders on the side and up to the price of `target`.
     fn to_taker(&self, target: &TrackedOrder) -> NewOrder {
-        NewOrder { side: target.side.get_opposite(), time_in_force: TimeInForce::Ioc, ..self.to_new_order(target) }
+        NewOrder {
+            side: target.side.get_opposite(),
+            time_in_force: TimeInForce::Ioc,
+            ..self.to_new_order(target)
+        }
     }
 
     fn create_taker(&mut self) -> ScheduledRequest {
@@ -236,7 +290,10 @@ impl Generator {
 
     fn create_sweep(&mut self) -> ScheduledRequest {
         let lots = (self.options.profile.sweep_fill_count * SWEEP_QUANTITY_FACTOR) as u16;
-        let target = TrackedOrder { symbol_index: 0, ..self.draw_order(*SWEEP_TICKS.end(), lots..=lots) };
+        let target = TrackedOrder {
+            symbol_index: 0,
+            ..self.draw_order(*SWEEP_TICKS.end(), lots..=lots)
+        };
         self.to_request(&target, Operation::New(self.to_taker(&target)))
     }
 
@@ -247,10 +304,18 @@ impl Generator {
     fn create_cancel(&mut self) -> Option<ScheduledRequest> {
         let order = match self.short_lived.pop_front() {
             Some(order) => order,
-            None => self.draw_long_lived_index().map(|index| self.long_lived.swap_remove(index))?,
+            None => self
+                .draw_long_lived_index()
+                .map(|index| self.long_lived.swap_remove(index))?,
         };
         let client_order_id = self.allocate_id(order.session_index);
-        Some(self.to_request(&order, Operation::Cancel { client_order_id, original_client_order_id: order.id }))
+        Some(self.to_request(
+            &order,
+            Operation::Cancel {
+                client_order_id,
+                original_client_order_id: order.id,
+            },
+        ))
     }
 
     /// Changes the quantity and, in half of the cases, the price. An order in a deep queue stays there.
@@ -258,9 +323,18 @@ impl Generator {
         let index = self.draw_long_lived_index()?;
         let original = self.long_lived[index];
         let is_in_deep_queue = (original.symbol_index, original.ticks) == (0, DEEP_QUEUE_TICKS);
-        let ticks = if is_in_deep_queue || self.random.r#gen() { original.ticks } else { self.draw_tracked_ticks() };
+        let ticks = if is_in_deep_queue || self.random.r#gen() {
+            original.ticks
+        } else {
+            self.draw_tracked_ticks()
+        };
         let id = self.allocate_id(original.session_index);
-        let order = TrackedOrder { id, ticks, lots: self.random.gen_range(MAKER_LOTS), ..original };
+        let order = TrackedOrder {
+            id,
+            ticks,
+            lots: self.random.gen_range(MAKER_LOTS),
+            ..original
+        };
         self.long_lived[index] = order;
         let replacement = Replacement {
             client_order_id: id,
@@ -278,7 +352,11 @@ impl TrackedOrder {
     fn get_price(&self) -> Price {
         let mid_price = (20 + u64::from(self.symbol_index) * 37 % 481) * Price::SCALE;
         let distance = u64::from(self.ticks) * TICK;
-        Price(if self.side == Side::Buy { mid_price - distance } else { mid_price + distance })
+        Price(if self.side == Side::Buy {
+            mid_price - distance
+        } else {
+            mid_price + distance
+        })
     }
 
     fn get_quantity(&self) -> Quantity {
@@ -288,7 +366,9 @@ impl TrackedOrder {
 
 impl RequestSource for Generator {
     fn list_sessions(&self) -> Vec<u32> {
-        (self.client_index..self.options.session_count).step_by(self.options.client_count as usize).collect()
+        (self.client_index..self.options.session_count)
+            .step_by(self.options.client_count as usize)
+            .collect()
     }
 
     fn set_epoch(&mut self, session: u32, epoch: u32) {

@@ -80,16 +80,31 @@ impl Workload {
                 deep_queue_share: 0.0,
                 ..REFERENCE
             },
-            Self::Bursts => Profile { burst_factor: 10.0, ..REFERENCE },
-            Self::DeepQueue => Profile { deep_queue_share: 0.9, quick_cancel_share: 0.1, ..REFERENCE },
-            Self::Sweeps => Profile { sweep_order_share: 0.2, sweep_fill_count: 5000.0, ..REFERENCE },
-            Self::Single => Profile { is_poisson: false, ..REFERENCE },
+            Self::Bursts => Profile {
+                burst_factor: 10.0,
+                ..REFERENCE
+            },
+            Self::DeepQueue => Profile {
+                deep_queue_share: 0.9,
+                quick_cancel_share: 0.1,
+                ..REFERENCE
+            },
+            Self::Sweeps => Profile {
+                sweep_order_share: 0.2,
+                sweep_fill_count: 5000.0,
+                ..REFERENCE
+            },
+            Self::Single => Profile {
+                is_poisson: false,
+                ..REFERENCE
+            },
         }
     }
 }
 
 impl Profile {
     pub fn get_cancel_share(&self) -> f64 {
-        (1.0 - self.replace_share - self.taker_share - self.touch_share - self.sweep_order_share) / 2.0
+        (1.0 - self.replace_share - self.taker_share - self.touch_share - self.sweep_order_share)
+            / 2.0
     }
 }

@@ -6,7 +6,8 @@ use kestrel_lab::simulator::check::agreement::AgreementChecker;
 use kestrel_lab::simulator::check::history::{ClientHistory, ExecutedRequest, FinalOutcome};
 use kestrel_lab::simulator::check::promises::PromiseChecker;
 use kestrel_lab::simulator::{
-    CheckResult, Configuration, Crash, DriverDefect, Endpoint, Property, World, create_replica_key, run_seed,
+    CheckResult, Configuration, Crash, DriverDefect, Endpoint, Property, World, create_replica_key,
+    run_seed,
 };
 use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
 use kestrel_protocol::checkpoint::Manifest;
@@ -22,11 +23,16 @@ use crate::support::*;
 
 #[track_caller]
 fn assert_violation(result: CheckResult, expected: Property) {
-    assert_eq!(result.map_err(|violation| violation.property), Err(expected));
+    assert_eq!(
+        result.map_err(|violation| violation.property),
+        Err(expected)
+    );
 }
 
 /// Checks the history of five sequential requests after `tamper` has changed it.
-fn check_tampered_history(tamper: impl FnOnce(&mut ClientHistory, &mut Vec<ExecutedRequest>)) -> CheckResult {
+fn check_tampered_history(
+    tamper: impl FnOnce(&mut ClientHistory, &mut Vec<ExecutedRequest>),
+) -> CheckResult {
     let mut world = World::start(Configuration::new(4))?;
     complete_requests(&mut world, 5)?;
     let (mut history, mut executed) = (world.get_client_history().clone(), world.replay_history());
@@ -37,22 +43,45 @@ fn check_tampered_history(tamper: impl FnOnce(&mut ClientHistory, &mut Vec<Execu
 #[test]
 fn history_checker_catches_each_broken_promise() {
     assert_eq!(check_tampered_history(|_, _| {}), Ok(()));
-    assert_violation(check_tampered_history(|_, executed| executed.truncate(4)), Property::NothingLost);
+    assert_violation(
+        check_tampered_history(|_, executed| executed.truncate(4)),
+        Property::NothingLost,
+    );
     let repeat_request = |_: &mut _, executed: &mut Vec<ExecutedRequest>| {
-        executed.push(ExecutedRequest { position: Position(5), ..executed[2].clone() });
+        executed.push(ExecutedRequest {
+            position: Position(5),
+            ..executed[2].clone()
+        });
     };
     assert_violation(check_tampered_history(repeat_request), Property::AtMostOnce);
-    assert_violation(check_tampered_history(|_, executed| executed[1].result.push(0)), Property::CorrectResults);
-    assert_violation(check_tampered_history(|_, executed| executed[1].operation.push(0)), Property::NoForgery);
-    let expire_request = |history: &mut ClientHistory, _: &mut _| history.requests[1].expiry = Some(Timestamp(1));
+    assert_violation(
+        check_tampered_history(|_, executed| executed[1].result.push(0)),
+        Property::CorrectResults,
+    );
+    assert_violation(
+        check_tampered_history(|_, executed| executed[1].operation.push(0)),
+        Property::NoForgery,
+    );
+    let expire_request =
+        |history: &mut ClientHistory, _: &mut _| history.requests[1].expiry = Some(Timestamp(1));
     assert_violation(check_tampered_history(expire_request), Property::NoForgery);
-    let submit_late = |history: &mut ClientHistory, _: &mut _| history.requests[1].submitted_tick = u64::MAX - 1;
+    let submit_late =
+        |history: &mut ClientHistory, _: &mut _| history.requests[1].submitted_tick = u64::MAX - 1;
     assert_violation(check_tampered_history(submit_late), Property::RealTimeOrder);
-    for outcome in [FinalOutcome::Voided, FinalOutcome::Executed { position: Position(1), result: vec![9] }] {
+    for outcome in [
+        FinalOutcome::Voided,
+        FinalOutcome::Executed {
+            position: Position(1),
+            result: vec![9],
+        },
+    ] {
         let replace_outcome = |history: &mut ClientHistory, _: &mut _| {
             history.requests[1].completion.as_mut().unwrap().outcome = outcome;
         };
-        assert_violation(check_tampered_history(replace_outcome), Property::CorrectResults);
+        assert_violation(
+            check_tampered_history(replace_outcome),
+            Property::CorrectResults,
+        );
     }
 }
 
@@ -68,11 +97,22 @@ impl Fixture {
     fn new() -> Self {
         let cluster = Arc::clone(World::new(Configuration::new(4)).get_cluster());
         let parent = cluster.get_genesis_point();
-        let create_batch = |timestamp| BatchContent { parent, timestamp, started_view: None, envelopes: Vec::new() };
-        let batches = [1, 2].map(|timestamp| Arc::new(Batch::from(create_batch(Timestamp(timestamp)))));
+        let create_batch = |timestamp| BatchContent {
+            parent,
+            timestamp,
+            started_view: None,
+            envelopes: Vec::new(),
+        };
+        let batches =
+            [1, 2].map(|timestamp| Arc::new(Batch::from(create_batch(Timestamp(timestamp)))));
         let mut tree = AgreementChecker::new(Arc::clone(&cluster));
         batches.iter().for_each(|batch| tree.record_batch(batch));
-        Self { promises: PromiseChecker::new(&cluster), cluster, tree, batches }
+        Self {
+            promises: PromiseChecker::new(&cluster),
+            cluster,
+            tree,
+            batches,
+        }
     }
 
     fn get_point(&self, index: usize) -> HistoryPoint {
@@ -80,11 +120,20 @@ impl Fixture {
     }
 
     fn create_statement(&self, index: usize) -> Statement {
-        Statement { view: View(0), point: self.get_point(index), results_digest: Digest::default() }
+        Statement {
+            view: View(0),
+            point: self.get_point(index),
+            results_digest: Digest::default(),
+        }
     }
 
     fn sign<T: Signable>(&self, body: T) -> Signed<T> {
-        Signed::sign(body, &self.cluster, ReplicaId(0), &create_replica_key(ReplicaId(0)))
+        Signed::sign(
+            body,
+            &self.cluster,
+            ReplicaId(0),
+            &create_replica_key(ReplicaId(0)),
+        )
     }
 
     fn send_message(&mut self, message: PeerMessage) -> CheckResult {
@@ -94,10 +143,25 @@ impl Fixture {
     /// Returns a fixture whose replica has durably voted for the first batch, and has entered view 1.
     fn create_after_vote() -> Self {
         let mut fixture = Self::new();
-        fixture.promises.record_append(&Record::Voted { batch_digest: fixture.batches[0].get_digest() }).unwrap();
-        fixture.promises.record_append(&Record::View(Quorum { body: Timeout(View(0)), signatures: vec![] })).unwrap();
+        fixture
+            .promises
+            .record_append(&Record::Voted {
+                batch_digest: fixture.batches[0].get_digest(),
+            })
+            .unwrap();
+        fixture
+            .promises
+            .record_append(&Record::View(Quorum {
+                body: Timeout(View(0)),
+                signatures: vec![],
+            }))
+            .unwrap();
         fixture.promises.record_sync(WritePosition(2));
-        fixture.send_message(PeerMessage::Vote(fixture.sign(Vote(fixture.create_statement(0))))).unwrap();
+        fixture
+            .send_message(PeerMessage::Vote(
+                fixture.sign(Vote(fixture.create_statement(0))),
+            ))
+            .unwrap();
         fixture
     }
 }
@@ -111,11 +175,28 @@ fn agreement_checker_catches_conflicting_histories_certificates_and_checkpoints(
     // With one liar, three correct votes can complete on the fast path, and two local commits on the commit path.
     fixture.tree.mark_faulty(ReplicaId(3));
     (0..3).for_each(|signer| fixture.tree.record_vote(ReplicaId(signer), &first).unwrap());
-    fixture.tree.record_local_commit(ReplicaId(0), &second).unwrap();
-    assert_violation(fixture.tree.record_local_commit(ReplicaId(1), &second), Property::Agreement);
-    assert_violation(fixture.tree.bind_history(second.point, "is final"), Property::Agreement);
-    fixture.tree.record_checkpoint(&Manifest::new(first.point, b"one", 16)).unwrap();
-    assert_violation(fixture.tree.record_checkpoint(&Manifest::new(first.point, b"two", 16)), Property::StateAgreement);
+    fixture
+        .tree
+        .record_local_commit(ReplicaId(0), &second)
+        .unwrap();
+    assert_violation(
+        fixture.tree.record_local_commit(ReplicaId(1), &second),
+        Property::Agreement,
+    );
+    assert_violation(
+        fixture.tree.bind_history(second.point, "is final"),
+        Property::Agreement,
+    );
+    fixture
+        .tree
+        .record_checkpoint(&Manifest::new(first.point, b"one", 16))
+        .unwrap();
+    assert_violation(
+        fixture
+            .tree
+            .record_checkpoint(&Manifest::new(first.point, b"two", 16)),
+        Property::StateAgreement,
+    );
 }
 
 #[test]
@@ -125,12 +206,23 @@ fn promise_checker_catches_contradictions() {
     assert_violation(fixture.send_message(second_vote), Property::NoEquivocation);
 
     let report = DurableState::new(&fixture.cluster, false).report;
-    let empty_report = PeerMessage::ViewChange(Box::new(fixture.sign(ViewChange { view: View(1), report })));
+    let empty_report = PeerMessage::ViewChange(Box::new(fixture.sign(ViewChange {
+        view: View(1),
+        report,
+    })));
     assert_violation(fixture.send_message(empty_report), Property::NoEquivocation);
 
     let [first, second] = fixture.batches.clone().map(|batch| {
-        let order = fixture.sign(Order { view: View(0), parent: batch.parent, batch_digest: batch.get_digest() });
-        PeerMessage::OrderRequest { order, batch, macs: Vec::new() }
+        let order = fixture.sign(Order {
+            view: View(0),
+            parent: batch.parent,
+            batch_digest: batch.get_digest(),
+        });
+        PeerMessage::OrderRequest {
+            order,
+            batch,
+            macs: Vec::new(),
+        }
     });
     fixture.send_message(first).unwrap();
     assert_violation(fixture.send_message(second), Property::NoEquivocation);
@@ -140,30 +232,43 @@ fn promise_checker_catches_contradictions() {
 fn promise_checker_catches_unbounded_speculation_and_reports() {
     let mut fixture = Fixture::create_after_vote();
     let window = fixture.cluster.get_limits().speculation_window as usize;
-    let vote = Record::Voted { batch_digest: Digest::default() };
+    let vote = Record::Voted {
+        batch_digest: Digest::default(),
+    };
     (1..window).for_each(|_| fixture.promises.record_append(&vote).unwrap());
     assert_violation(fixture.promises.record_append(&vote), Property::Bounds);
 
     let mut report = DurableState::new(&fixture.cluster, false).report;
     report.batch_digests.resize(window + 1, Digest::default());
-    let long_report = PeerMessage::ViewChange(Box::new(fixture.sign(ViewChange { view: View(1), report })));
+    let long_report = PeerMessage::ViewChange(Box::new(fixture.sign(ViewChange {
+        view: View(1),
+        report,
+    })));
     assert_violation(fixture.send_message(long_report), Property::Bounds);
 }
 
 #[test]
 fn release_before_sync_is_caught() {
-    let report = run_seed(0, 4, |configuration| configuration.defect = Some(DriverDefect::ReleaseBeforeSync));
+    let report = run_seed(0, 4, |configuration| {
+        configuration.defect = Some(DriverDefect::ReleaseBeforeSync)
+    });
     assert_violation(report.result, Property::DurableBeforeSend);
 }
 
 #[test]
 fn write_without_a_flush_is_caught_at_power_loss() {
-    let mut world =
-        World::start(Configuration { defect: Some(DriverDefect::SkipSync), ..Configuration::new(7) }).unwrap();
+    let mut world = World::start(Configuration {
+        defect: Some(DriverDefect::SkipSync),
+        ..Configuration::new(7)
+    })
+    .unwrap();
     complete_requests(&mut world, 3).unwrap();
     crash_all_nodes(&mut world).unwrap();
     let property = world.start_all_nodes().unwrap_err().property;
-    assert!([Property::Recovery, Property::Fencing].contains(&property), "{property:?}");
+    assert!(
+        [Property::Recovery, Property::Fencing].contains(&property),
+        "{property:?}"
+    );
 }
 
 #[test]

@@ -14,11 +14,16 @@ fn is_fenced(world: &World, node: usize) -> bool {
 
 fn run_power_loss(success_count: u64) -> Result<World, kestrel_lab::simulator::Violation> {
     let mut configuration = Configuration::new(4);
-    (configuration.seed, configuration.limits.checkpoint_log_bytes) = (success_count, 1500);
+    (
+        configuration.seed,
+        configuration.limits.checkpoint_log_bytes,
+    ) = (success_count, 1500);
     let mut world = World::start(configuration)?;
     (0..4).for_each(|node| world.schedule_crash(node, Crash::PowerLoss, success_count));
     world.set_load(LOAD_INTERVAL);
-    world.wait_until("a node loses power", |world| (0..4).any(|node| !world.is_running(node)))?;
+    world.wait_until("a node loses power", |world| {
+        (0..4).any(|node| !world.is_running(node))
+    })?;
     crash_all_nodes(&mut world)?;
     world.heal_and_check()?;
     Ok(world)
@@ -28,10 +33,14 @@ fn run_power_loss(success_count: u64) -> Result<World, kestrel_lab::simulator::V
 #[test]
 fn power_loss_at_every_disk_operation_loses_nothing_and_fences_nobody() {
     for success_count in 0..SWEPT_OPERATION_COUNT {
-        let world = run_power_loss(success_count).unwrap_or_else(|error| panic!("operation {success_count}: {error}"));
+        let world = run_power_loss(success_count)
+            .unwrap_or_else(|error| panic!("operation {success_count}: {error}"));
         assert_eq!(world.get_count(Counter::Rejoined), 0);
         if success_count == SWEPT_OPERATION_COUNT - 1 {
-            assert!(world.get_count(Counter::CheckpointStable) >= 8, "the sweep covers two checkpoints at each node");
+            assert!(
+                world.get_count(Counter::CheckpointStable) >= 8,
+                "the sweep covers two checkpoints at each node"
+            );
         }
     }
 }
@@ -76,7 +85,10 @@ fn background_snapshots_stay_aligned_with_their_sequence() {
 fn restart_with_flipped_log_bit(world: &mut World, node: usize) -> CheckResult {
     world.crash_node(node, Crash::Kill)?;
     let files = world.get_disk(node).read_files();
-    let (path, _) = files.iter().find(|(path, _)| path.ends_with(".wal")).expect("the log has a segment");
+    let (path, _) = files
+        .iter()
+        .find(|(path, _)| path.ends_with(".wal"))
+        .expect("the log has a segment");
     // The payload of one of the first frames, which later frames prove to have been synced.
     world.flip_bit(node, path, 8 * (3 * 512 + 40));
     world.start_node(node)
@@ -148,7 +160,10 @@ fn every_disk_is_replaced_in_turn_under_load() {
             wait_for_catch_up(world, node)?;
             world.run_for(to_duration(20))?;
         }
-        assert_eq!(world.get_count(Counter::Rejoined), world.get_node_count() as u64);
+        assert_eq!(
+            world.get_count(Counter::Rejoined),
+            world.get_node_count() as u64
+        );
         Ok(())
     });
 }

@@ -15,7 +15,9 @@ use crate::support::*;
 fn run_with_lying_backups(misbehaviour: Misbehaviour, check: impl Fn(&mut World) -> CheckResult) {
     run_scenario(|world| {
         let view = world.get_view();
-        list_last_backups(world).into_iter().for_each(|liar| world.make_node_lie(liar, &[misbehaviour]));
+        list_last_backups(world)
+            .into_iter()
+            .for_each(|liar| world.make_node_lie(liar, &[misbehaviour]));
         assert!(run_load(world, to_duration(600))? > 300);
         assert_eq!(world.get_view(), view);
         check(world)?;
@@ -49,7 +51,11 @@ fn backups_that_answer_only_replicas_or_only_some_clients_leave_the_commit_path(
             });
             for client in 0..2 {
                 let request = world.submit_request(client);
-                let expected_path = if client < first_ignored_client { Path::Fast } else { Path::Commit };
+                let expected_path = if client < first_ignored_client {
+                    Path::Fast
+                } else {
+                    Path::Commit
+                };
                 assert_eq!(world.wait_for_completion(request)?.path, expected_path);
             }
             Ok(())
@@ -66,21 +72,27 @@ fn matching_reply_with_a_bad_signature_stays_out_of_the_client_certificate() {
         assert!(![0, 3].contains(&world.get_primary()));
         world.make_node_lie(0, &[Misbehaviour::BadSignature]);
         drop_packets(world, move |packet| {
-            if let Payload::ToReplica(ToReplica::Certificate { certificate, .. }) = &packet.payload {
+            if let Payload::ToReplica(ToReplica::Certificate { certificate, .. }) = &packet.payload
+            {
                 assert!(certificate.is_valid(&cluster));
             }
             packet.source == silent || matches!(packet.payload, Payload::Peer(PeerMessage::Vote(_)))
         });
         let request = world.submit_request(0);
         world.run_for(to_duration(40))?;
-        assert_eq!(world.get_completion(request).is_some(), world.get_cluster().get_fault_limit() >= 2);
+        assert_eq!(
+            world.get_completion(request).is_some(),
+            world.get_cluster().get_fault_limit() >= 2
+        );
         Ok(())
     });
 }
 
 #[test]
 fn bad_signatures_are_tolerated() {
-    run_with_lying_backups(Misbehaviour::BadSignature, |world| require_count(world, Counter::CompletedWithReceipt));
+    run_with_lying_backups(Misbehaviour::BadSignature, |world| {
+        require_count(world, Counter::CompletedWithReceipt)
+    });
 }
 
 #[test]
@@ -119,8 +131,16 @@ fn double_votes_are_tolerated() {
 fn statements_signed_for_another_cluster_are_refused() {
     run_with_lying_backups(Misbehaviour::ForeignCluster, |world| {
         let liars = list_last_backups(world);
-        let certificate = &world.get_synced_state(world.get_primary()).report.certificate;
-        assert!(certificate.signatures.iter().all(|(signer, _)| !liars.contains(&signer.to_index())));
+        let certificate = &world
+            .get_synced_state(world.get_primary())
+            .report
+            .certificate;
+        assert!(
+            certificate
+                .signatures
+                .iter()
+                .all(|(signer, _)| !liars.contains(&signer.to_index()))
+        );
         Ok(())
     });
 }

@@ -13,8 +13,14 @@ use crate::support::*;
 fn run_with_lying_client(misbehaviour: ClientMisbehaviour, counter: Counter) {
     run_configured_scenario(
         |configuration| {
-            (configuration.limits.session_window, configuration.limits.results_per_client_max) = (16, 32);
-            (configuration.limits.batch_bytes_max, configuration.limits.speculation_bytes_max) = (32 << 10, 32 << 10);
+            (
+                configuration.limits.session_window,
+                configuration.limits.results_per_client_max,
+            ) = (16, 32);
+            (
+                configuration.limits.batch_bytes_max,
+                configuration.limits.speculation_bytes_max,
+            ) = (32 << 10, 32 << 10);
             configuration.limits.checkpoint_log_bytes = 64 << 10;
             configuration.tuning.watch_one_in = 2;
         },
@@ -31,12 +37,19 @@ fn run_with_lying_client(misbehaviour: ClientMisbehaviour, counter: Counter) {
 }
 
 fn count_correct_executions(world: &mut World) -> usize {
-    world.replay_history().iter().filter(|request| request.key.client == ClientId(0)).count()
+    world
+        .replay_history()
+        .iter()
+        .filter(|request| request.key.client == ClientId(0))
+        .count()
 }
 
 #[test]
 fn valid_macs_with_a_bad_signature_are_refused() {
-    run_with_lying_client(ClientMisbehaviour::BadSignature, Counter::Rejected(Rejection::InvalidSignature));
+    run_with_lying_client(
+        ClientMisbehaviour::BadSignature,
+        Counter::Rejected(Rejection::InvalidSignature),
+    );
 }
 
 #[test]
@@ -46,7 +59,10 @@ fn valid_signature_with_bad_macs_executes() {
 
 #[test]
 fn forged_certificate_is_refused() {
-    run_with_lying_client(ClientMisbehaviour::ForgedCertificate, Counter::Rejected(Rejection::InvalidSignature));
+    run_with_lying_client(
+        ClientMisbehaviour::ForgedCertificate,
+        Counter::Rejected(Rejection::InvalidSignature),
+    );
 }
 
 #[test]
@@ -56,12 +72,18 @@ fn second_operation_under_one_number_is_refused() {
 
 #[test]
 fn request_in_another_clients_session_is_refused() {
-    run_with_lying_client(ClientMisbehaviour::ForeignSession, Counter::Rejected(Rejection::InvalidSignature));
+    run_with_lying_client(
+        ClientMisbehaviour::ForeignSession,
+        Counter::Rejected(Rejection::InvalidSignature),
+    );
 }
 
 #[test]
 fn client_that_never_acknowledges_is_capped() {
-    run_with_lying_client(ClientMisbehaviour::NoAcknowledgements, Counter::RetryLaterOutcome);
+    run_with_lying_client(
+        ClientMisbehaviour::NoAcknowledgements,
+        Counter::RetryLaterOutcome,
+    );
 }
 
 #[test]
@@ -80,15 +102,26 @@ fn flooding_client_is_refused_and_the_others_proceed() {
 fn single_and_batched_ed25519_verification_agree_on_a_small_order_signature() {
     let mut order_two_point = [0xff; 32];
     (order_two_point[0], order_two_point[31]) = (0xec, 0x7f);
-    let key = PublicKey { signing: order_two_point, exchange: [0; 32] };
+    let key = PublicKey {
+        signing: order_two_point,
+        exchange: [0; 32],
+    };
     let mut signature = Signature([0; 64]);
     signature.0[..32].copy_from_slice(&order_two_point);
     let correct_key = SecretKey::from_seed(&[1; 32]);
     for byte in 0..32 {
         let digest = Digest([byte; 32]);
         let correct_signature = correct_key.sign(&digest);
-        let correct = SignatureCheck { key: &correct_key.get_public_key(), digest, signature: &correct_signature };
-        let ambiguous = SignatureCheck { key: &key, digest, signature: &signature };
+        let correct = SignatureCheck {
+            key: &correct_key.get_public_key(),
+            digest,
+            signature: &correct_signature,
+        };
+        let ambiguous = SignatureCheck {
+            key: &key,
+            digest,
+            signature: &signature,
+        };
         assert!(Ed25519Verifier.verify_all(&[ambiguous]));
         assert!(Ed25519Verifier.verify_all(&[correct, ambiguous]));
     }

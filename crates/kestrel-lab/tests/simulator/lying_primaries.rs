@@ -15,7 +15,10 @@ use crate::support::*;
 const REPLACEMENT_TIME_MAX: Duration = to_duration(1000);
 
 /// Makes the primary lie under load, and returns the simulated time until the next view.
-fn measure_replacement(world: &mut World, misbehaviour: Misbehaviour) -> Result<Duration, Violation> {
+fn measure_replacement(
+    world: &mut World,
+    misbehaviour: Misbehaviour,
+) -> Result<Duration, Violation> {
     run_load(world, to_duration(100))?;
     let (view, start) = (world.get_view(), world.get_time());
     world.make_node_lie(world.get_primary(), &[misbehaviour]);
@@ -29,7 +32,9 @@ fn check_replacement(misbehaviour: Misbehaviour, time_max: Duration, reasons: &[
         let replacement_time = measure_replacement(world, misbehaviour)?;
         assert!(replacement_time <= time_max, "{replacement_time:?}");
         assert!(
-            reasons.iter().any(|reason| world.get_count(Counter::Suspected(*reason)) > 0),
+            reasons
+                .iter()
+                .any(|reason| world.get_count(Counter::Suspected(*reason)) > 0),
             "{:?}",
             world.get_coverage()
         );
@@ -60,15 +65,26 @@ fn fork_across_the_whole_window_is_rolled_back_with_bounded_messages() {
             let (backup, view) = (get_backup(world, 1), world.get_view());
             world.make_node_lie(world.get_primary(), &[Misbehaviour::ForkEveryBackup]);
             // No backup sees another's votes, so none notices the fork.
-            drop_packets(world, |packet| packet.payload.get_kind() == MessageKind::Vote);
+            drop_packets(world, |packet| {
+                packet.payload.get_kind() == MessageKind::Vote
+            });
             for index in 0..400 {
                 world.submit_request(index % 2);
                 world.run_for(to_duration(2))?;
             }
-            assert_eq!(world.get_synced_state(backup).report.batch_digests.len(), 256);
-            let messages = record_packets(world, |it| matches!(it.payload, Payload::Peer(PeerMessage::NewView(_))));
-            world.wait_until("the next view is active", |world| world.get_view() > view && world.is_active(backup))?;
-            let Payload::Peer(new_view) = messages.take().pop().unwrap().payload else { unreachable!() };
+            assert_eq!(
+                world.get_synced_state(backup).report.batch_digests.len(),
+                256
+            );
+            let messages = record_packets(world, |it| {
+                matches!(it.payload, Payload::Peer(PeerMessage::NewView(_)))
+            });
+            world.wait_until("the next view is active", |world| {
+                world.get_view() > view && world.is_active(backup)
+            })?;
+            let Payload::Peer(new_view) = messages.take().pop().unwrap().payload else {
+                unreachable!()
+            };
             assert!((16 << 10..=128 << 10).contains(&codec::encode(&new_view).len()));
             assert!(world.get_count(Counter::RolledBack) > 0);
             Ok(())
@@ -81,7 +97,9 @@ fn backup_that_the_primary_skips_keeps_up() {
     run_scenario(|world| {
         let (primary, skipped) = (Endpoint::Node(world.get_primary()), get_backup(world, 1));
         world.mark_faulty(world.get_primary());
-        drop_packets(world, move |packet| packet.source == primary && packet.target == Endpoint::Node(skipped));
+        drop_packets(world, move |packet| {
+            packet.source == primary && packet.target == Endpoint::Node(skipped)
+        });
         assert!(run_load(world, to_duration(500))? > 250);
         wait_for_catch_up(world, skipped)?;
         assert!(world.get_count(Counter::FetchedBatches) > 0);
@@ -93,27 +111,47 @@ fn backup_that_the_primary_skips_keeps_up() {
 
 #[test]
 fn primary_that_censors_one_client_is_replaced() {
-    check_replacement(Misbehaviour::Censorship, REPLACEMENT_TIME_MAX, &[Suspicion::Censorship, Suspicion::Delay]);
+    check_replacement(
+        Misbehaviour::Censorship,
+        REPLACEMENT_TIME_MAX,
+        &[Suspicion::Censorship, Suspicion::Delay],
+    );
 }
 
 #[test]
 fn primary_that_delays_one_client_is_replaced() {
-    check_replacement(Misbehaviour::SelectiveDelay, REPLACEMENT_TIME_MAX, &[Suspicion::Delay]);
+    check_replacement(
+        Misbehaviour::SelectiveDelay,
+        REPLACEMENT_TIME_MAX,
+        &[Suspicion::Delay],
+    );
 }
 
 #[test]
 fn primary_that_orders_just_under_the_timeout_is_replaced() {
-    check_replacement(Misbehaviour::SlowOrdering, REPLACEMENT_TIME_MAX, &[Suspicion::Delay]);
+    check_replacement(
+        Misbehaviour::SlowOrdering,
+        REPLACEMENT_TIME_MAX,
+        &[Suspicion::Delay],
+    );
 }
 
 #[test]
 fn forged_request_never_executes() {
-    check_replacement(Misbehaviour::ForgedRequest, to_duration(50), &[Suspicion::InvalidProposal]);
+    check_replacement(
+        Misbehaviour::ForgedRequest,
+        to_duration(50),
+        &[Suspicion::InvalidProposal],
+    );
 }
 
 #[test]
 fn altered_request_never_executes() {
-    check_replacement(Misbehaviour::AlteredRequest, to_duration(50), &[Suspicion::InvalidProposal]);
+    check_replacement(
+        Misbehaviour::AlteredRequest,
+        to_duration(50),
+        &[Suspicion::InvalidProposal],
+    );
 }
 
 #[test]
@@ -133,7 +171,12 @@ fn wild_timestamp_is_refused_and_does_not_halt_the_service() {
         assert!(measure_replacement(world, Misbehaviour::WildTimestamp)? <= REPLACEMENT_TIME_MAX);
         assert!(run_load(world, to_duration(500))? > 250);
         let limit = world.get_wall_time().0 + world.get_cluster().get_limits().clock_skew_max_us;
-        assert!(world.replay_history().iter().all(|request| request.timestamp.0 <= limit));
+        assert!(
+            world
+                .replay_history()
+                .iter()
+                .all(|request| request.timestamp.0 <= limit)
+        );
         Ok(())
     });
 }
@@ -142,7 +185,10 @@ fn wild_timestamp_is_refused_and_does_not_halt_the_service() {
 fn new_primary_that_splits_the_start_history_loses_nothing() {
     run_scenario(|world| {
         let (primary, view) = (world.get_primary(), world.get_view());
-        world.make_node_lie(get_backup(world, 1), &[Misbehaviour::SplitNewView, Misbehaviour::DoubleVote]);
+        world.make_node_lie(
+            get_backup(world, 1),
+            &[Misbehaviour::SplitNewView, Misbehaviour::DoubleVote],
+        );
         run_load(world, to_duration(50))?;
         world.crash_node(primary, Crash::Kill)?;
         world.start_node(primary)?;
@@ -159,9 +205,14 @@ fn twin_primaries_across_a_partition_complete_on_one_side_only() {
             configuration.timing.rotation_interval = to_duration(300);
         },
         |world| {
-            world.wait_until("the twins are the primary", |world| world.get_primary() == 3)?;
+            world.wait_until("the twins are the primary", |world| {
+                world.get_primary() == 3
+            })?;
             world.run_for(to_duration(10))?;
-            let (twin, fault_limit) = (world.get_node_count() - 1, world.get_cluster().get_fault_limit());
+            let (twin, fault_limit) = (
+                world.get_node_count() - 1,
+                world.get_cluster().get_fault_limit(),
+            );
             let mut minority = vec![Endpoint::Node(twin), Endpoint::Client(1)];
             minority.extend((1..=fault_limit).map(Endpoint::Node));
             world.partition_network(&minority);
@@ -169,7 +220,10 @@ fn twin_primaries_across_a_partition_complete_on_one_side_only() {
             world.wait_for_completion(requests[0])?;
             world.run_for(to_duration(20))?;
             assert_ne!(world.get_synced_state(0).tip, world.get_synced_state(1).tip);
-            assert_eq!(world.get_synced_state(0).tip.sequence, world.get_synced_state(1).tip.sequence);
+            assert_eq!(
+                world.get_synced_state(0).tip.sequence,
+                world.get_synced_state(1).tip.sequence
+            );
             assert!(world.get_completion(requests[1]).is_none());
             Ok(())
         },

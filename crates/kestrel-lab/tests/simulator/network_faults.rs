@@ -7,7 +7,14 @@ use kestrel_protocol::message::peer::PeerMessage;
 use crate::support::*;
 
 fn block_one_way(world: &mut World, node: usize, is_outbound: bool) {
-    drop_packets(world, move |packet| Endpoint::Node(node) == if is_outbound { packet.source } else { packet.target });
+    drop_packets(world, move |packet| {
+        Endpoint::Node(node)
+            == if is_outbound {
+                packet.source
+            } else {
+                packet.target
+            }
+    });
 }
 
 #[test]
@@ -42,7 +49,9 @@ fn client_that_reaches_only_a_quorum_without_the_primary_completes() {
         let mut unreachable = list_last_backups(world);
         unreachable[0] = world.get_primary();
         for node in unreachable {
-            world.get_link_faults(Endpoint::Client(0), Endpoint::Node(node)).is_severed = true;
+            world
+                .get_link_faults(Endpoint::Client(0), Endpoint::Node(node))
+                .is_severed = true;
         }
         world.run_for(to_duration(20))?;
         let (view, request) = (world.get_view(), world.submit_request(0));
@@ -57,7 +66,9 @@ fn client_that_reaches_only_a_quorum_without_the_primary_completes() {
 fn client_that_hears_less_than_a_quorum_completes_nothing() {
     run_scenario(|world| {
         for node in 0..=world.get_cluster().get_fault_limit() {
-            world.get_link_faults(Endpoint::Node(node), Endpoint::Client(0)).is_blocked = true;
+            world
+                .get_link_faults(Endpoint::Node(node), Endpoint::Client(0))
+                .is_blocked = true;
         }
         let request = world.submit_request(0);
         world.run_for(to_duration(1000))?;
@@ -70,10 +81,14 @@ fn client_that_hears_less_than_a_quorum_completes_nothing() {
 fn client_certificate_completes_a_request_when_replicas_hear_no_votes() {
     run_scenario(|world| {
         let (view, silent) = (world.get_view(), Endpoint::Node(get_backup(world, 1)));
-        drop_packets(world, move |it| it.source == silent || matches!(it.payload, Payload::Peer(PeerMessage::Vote(_))));
+        drop_packets(world, move |it| {
+            it.source == silent || matches!(it.payload, Payload::Peer(PeerMessage::Vote(_)))
+        });
         let request = world.submit_request(0);
         assert_eq!(world.wait_for_completion(request)?.path, Path::Commit);
-        assert!(world.get_count(Counter::AcceptedClientCertificate) > 0 && world.get_view() == view);
+        assert!(
+            world.get_count(Counter::AcceptedClientCertificate) > 0 && world.get_view() == view
+        );
         Ok(())
     });
 }

@@ -10,7 +10,9 @@ use crate::state_transfer::create_lagging_node;
 use crate::support::*;
 
 fn get_position(outcome: &FinalOutcome) -> Position {
-    let FinalOutcome::Executed { position, .. } = outcome else { panic!("{outcome:?} has no position") };
+    let FinalOutcome::Executed { position, .. } = outcome else {
+        panic!("{outcome:?} has no position")
+    };
     *position
 }
 
@@ -24,9 +26,13 @@ fn retry_after_rollback_executes_once() {
         // Only the primary executes the request, and is then cut off.
         let primary = world.get_primary();
         let tip = world.get_synced_state(primary).tip;
-        drop_packets(world, move |packet| packet.source == Endpoint::Node(primary));
+        drop_packets(world, move |packet| {
+            packet.source == Endpoint::Node(primary)
+        });
         let request = world.submit_request(0);
-        world.wait_until("the primary has voted", |world| world.get_synced_state(primary).tip != tip)?;
+        world.wait_until("the primary has voted", |world| {
+            world.get_synced_state(primary).tip != tip
+        })?;
         world.wait_for_completion(request)?;
         world.heal_network();
         wait_for_catch_up(world, primary)?;
@@ -45,7 +51,10 @@ fn retry_after_a_view_change_returns_the_original_result() {
         world.crash_node(world.get_primary(), Crash::PowerLoss)?;
         complete_requests(world, 2)?;
         world.heal_network();
-        assert_eq!(get_position(&world.wait_for_completion(request)?.outcome), Position(0));
+        assert_eq!(
+            get_position(&world.wait_for_completion(request)?.outcome),
+            Position(0)
+        );
         assert_eq!(count_executions(world), 3);
         Ok(())
     });
@@ -62,7 +71,9 @@ fn retry_after_state_transfer_is_answered_from_the_transferred_cache() {
         wait_for_catch_up(world, node)?;
         assert_eq!(world.get_count(Counter::StateTransferFinished), 1);
         // The quorum now needs the reply of the replica that never executed the request.
-        list_last_backups(world).into_iter().try_for_each(|other| world.crash_node(other, Crash::Kill))?;
+        list_last_backups(world)
+            .into_iter()
+            .try_for_each(|other| world.crash_node(other, Crash::Kill))?;
         world.heal_network();
         assert!(get_position(&world.wait_for_completion(request)?.outcome) <= Position(1));
         assert_eq!(count_executions(world), 151);
@@ -77,16 +88,24 @@ fn restarted_client_learns_what_executed_and_shuts_out_its_old_requests() {
         world.submit_request(0);
         world.run_for(to_duration(5))?;
         world.partition_network(&[Endpoint::Client(0)]);
-        let submissions = record_packets(world, |packet| packet.payload.get_kind() == MessageKind::Submission);
+        let submissions = record_packets(world, |packet| {
+            packet.payload.get_kind() == MessageKind::Submission
+        });
         world.submit_request(0);
         world.run_for(to_duration(5))?;
         world.heal_network();
         world.restart_client(0)?;
         world.wait_until("the sessions are resumed", World::are_sessions_open)?;
         let recovered = &world.get_client_history().recovered;
-        assert_eq!(Vec::from_iter(recovered.iter().map(|(_, outcome)| get_position(outcome))), [Position(0)]);
+        assert_eq!(
+            Vec::from_iter(recovered.iter().map(|(_, outcome)| get_position(outcome))),
+            [Position(0)]
+        );
         assert!(!submissions.borrow().is_empty());
-        submissions.take().into_iter().for_each(|packet| world.inject_packet(packet));
+        submissions
+            .take()
+            .into_iter()
+            .for_each(|packet| world.inject_packet(packet));
         world.run_for(to_duration(20))?;
         assert_eq!(count_executions(world), 1);
         Ok(())
@@ -98,14 +117,23 @@ fn restarted_client_learns_what_executed_and_shuts_out_its_old_requests() {
 fn receipt_request_that_must_retry_later_does_not_block_the_acknowledgement_that_frees_it() {
     run_configured_scenario(
         |configuration| {
-            (configuration.limits.session_window, configuration.limits.results_per_client_max) = (2, 2);
+            (
+                configuration.limits.session_window,
+                configuration.limits.results_per_client_max,
+            ) = (2, 2);
             configuration.tuning.in_flight_bytes_max = 1;
         },
         |world| {
-            let requests =
-                [(); 2].map(|()| world.submit_in_session(0, SessionId(1), RequestOptions::default()).unwrap());
+            let requests = [(); 2].map(|()| {
+                world
+                    .submit_in_session(0, SessionId(1), RequestOptions::default())
+                    .unwrap()
+            });
             world.wait_for_completion(requests[0])?;
-            let options = RequestOptions { needs_receipt: true, ..RequestOptions::default() };
+            let options = RequestOptions {
+                needs_receipt: true,
+                ..RequestOptions::default()
+            };
             let request = world.submit_in_session(0, SessionId(0), options).unwrap();
             drop_packets(world, |packet| {
                 packet.payload.get_kind() == MessageKind::Submission

@@ -12,13 +12,18 @@ const THREAD_COUNT: u64 = 4;
 
 fn run_passing_seed(seed: u64) -> RunReport {
     let report = run_seed(seed, choose_replica_count(seed), |_| {});
-    report.result.as_ref().unwrap_or_else(|violation| panic!("kestrel-lab simulate --seed {seed}: {violation}"));
+    report
+        .result
+        .as_ref()
+        .unwrap_or_else(|violation| panic!("kestrel-lab simulate --seed {seed}: {violation}"));
     report
 }
 
 fn list_expected_counters() -> Vec<Counter> {
     use Counter::*;
-    use Rejection::{InvalidSignature, Malformed, QueueFull, RateLimited, Starting, WrongSender, WrongView};
+    use Rejection::{
+        InvalidSignature, Malformed, QueueFull, RateLimited, Starting, WrongSender, WrongView,
+    };
     use Suspicion::*;
     #[rustfmt::skip]
     let paths = [
@@ -29,23 +34,65 @@ fn list_expected_counters() -> Vec<Counter> {
         CompletedWithReceipt, CompletedAsExpired, CompletedAsVoided, RecoveredResult, LateClientCompleted,
         CachedOutcome, AheadOfTurn, RetryLaterOutcome, RefusedOutcome, Twins, HealedWithLiars, ReadBackfilledArchive,
     ];
-    let reasons =
-        [Rotation, Skipped, Joined, Unreachable, NoProgress, Equivocation, InvalidProposal, Censorship, Delay];
-    let rejections = [Starting, WrongView, WrongSender, Malformed, InvalidSignature, RateLimited, QueueFull];
+    let reasons = [
+        Rotation,
+        Skipped,
+        Joined,
+        Unreachable,
+        NoProgress,
+        Equivocation,
+        InvalidProposal,
+        Censorship,
+        Delay,
+    ];
+    let rejections = [
+        Starting,
+        WrongView,
+        WrongSender,
+        Malformed,
+        InvalidSignature,
+        RateLimited,
+        QueueFull,
+    ];
     let mut counters = Vec::from(paths);
-    counters.extend(reasons.map(Suspected).into_iter().chain(rejections.map(Rejected)));
-    counters.extend(self::Fault::value_variants().iter().copied().map(Counter::Fault));
+    counters.extend(
+        reasons
+            .map(Suspected)
+            .into_iter()
+            .chain(rejections.map(Rejected)),
+    );
+    counters.extend(
+        self::Fault::value_variants()
+            .iter()
+            .copied()
+            .map(Counter::Fault),
+    );
     counters.extend(Misbehaviour::value_variants().iter().copied().map(Liar));
-    counters.extend(ClientMisbehaviour::value_variants().iter().copied().map(LyingClient));
+    counters.extend(
+        ClientMisbehaviour::value_variants()
+            .iter()
+            .copied()
+            .map(LyingClient),
+    );
     counters
 }
 
 #[test]
 fn fixed_seeds_pass_and_reach_every_rare_path() {
-    let run_share = |first| Vec::from_iter((first..SEED_COUNT).step_by(THREAD_COUNT as usize).map(run_passing_seed));
-    let handles = Vec::from_iter((0..THREAD_COUNT).map(|first| std::thread::spawn(move || run_share(first))));
+    let run_share = |first| {
+        Vec::from_iter(
+            (first..SEED_COUNT)
+                .step_by(THREAD_COUNT as usize)
+                .map(run_passing_seed),
+        )
+    };
+    let handles =
+        Vec::from_iter((0..THREAD_COUNT).map(|first| std::thread::spawn(move || run_share(first))));
     let mut coverage = Coverage::default();
-    for report in handles.into_iter().flat_map(|handle| handle.join().unwrap()) {
+    for report in handles
+        .into_iter()
+        .flat_map(|handle| handle.join().unwrap())
+    {
         coverage.add_run(&report.coverage);
     }
     let mut unreached = list_expected_counters();
@@ -57,7 +104,10 @@ fn fixed_seeds_pass_and_reach_every_rare_path() {
 fn same_seed_gives_the_same_trace() {
     for seed in 0..8 {
         assert_eq!(run_passing_seed(seed), run_passing_seed(seed));
-        assert_ne!(run_passing_seed(seed).trace_digest, run_passing_seed(seed + 2).trace_digest);
+        assert_ne!(
+            run_passing_seed(seed).trace_digest,
+            run_passing_seed(seed + 2).trace_digest
+        );
     }
 }
 

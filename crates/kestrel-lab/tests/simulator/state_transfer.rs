@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use kestrel_lab::liars::Misbehaviour;
-use kestrel_lab::simulator::{Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World};
+use kestrel_lab::simulator::{
+    Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
+};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::replica::Rejection;
 
@@ -23,13 +25,19 @@ pub fn create_lagging_node(world: &mut World) -> Result<usize, Violation> {
 fn state_transfer_finishes_during_a_view_change() {
     run_scenario(|world| {
         let (node, view) = (create_lagging_node(world)?, world.get_view());
-        drop_packets(world, |packet| packet.payload.get_kind() == MessageKind::Chunk);
+        drop_packets(world, |packet| {
+            packet.payload.get_kind() == MessageKind::Chunk
+        });
         world.start_node(node)?;
-        world.wait_until("the transfer starts", |world| world.get_count(Counter::StateTransferStarted) > 0)?;
+        world.wait_until("the transfer starts", |world| {
+            world.get_count(Counter::StateTransferStarted) > 0
+        })?;
         // With `f` others down, the view change needs the lagging replica.
         let mut victims = list_last_backups(world);
         victims[0] = world.get_primary();
-        victims.into_iter().try_for_each(|victim| world.crash_node(victim, Crash::Kill))?;
+        victims
+            .into_iter()
+            .try_for_each(|victim| world.crash_node(victim, Crash::Kill))?;
         let request = world.submit_request(0);
         world.run_for(to_duration(100))?;
         assert!(world.get_completion(request).is_none());
@@ -44,11 +52,18 @@ fn state_transfer_finishes_during_a_view_change() {
 fn state_transfer_survives_peers_that_send_wrong_or_no_chunks() {
     run_scenario(|world| {
         let node = create_lagging_node(world)?;
-        list_last_backups(world).into_iter().for_each(|liar| world.make_node_lie(liar, &[Misbehaviour::WrongTransfer]));
+        list_last_backups(world)
+            .into_iter()
+            .for_each(|liar| world.make_node_lie(liar, &[Misbehaviour::WrongTransfer]));
         // All correct peers but one answer no chunk request either.
-        let (source, liars) = (Endpoint::Node(world.get_primary()), list_last_backups(world));
+        let (source, liars) = (
+            Endpoint::Node(world.get_primary()),
+            list_last_backups(world),
+        );
         drop_packets(world, move |packet| {
-            let is_from_liar = liars.iter().any(|liar| packet.source == Endpoint::Node(*liar));
+            let is_from_liar = liars
+                .iter()
+                .any(|liar| packet.source == Endpoint::Node(*liar));
             matches!(packet.payload, Payload::Peer(PeerMessage::Chunk { .. }))
                 && packet.source != source
                 && !is_from_liar
@@ -66,11 +81,18 @@ fn checkpoint_offers_that_disagree_with_their_proof_are_not_counted() {
     run_scenario(|world| {
         let node = create_lagging_node(world)?;
         let liars = Vec::from_iter(list_last_backups(world).into_iter().map(Endpoint::Node));
-        list_last_backups(world).into_iter().for_each(|liar| world.mark_faulty(liar));
+        list_last_backups(world)
+            .into_iter()
+            .for_each(|liar| world.mark_faulty(liar));
         world.set_interceptor(move |packet| match &mut packet.payload {
-            Payload::Peer(PeerMessage::CheckpointOffer(_)) if !liars.contains(&packet.source) => Verdict::Drop,
+            Payload::Peer(PeerMessage::CheckpointOffer(_)) if !liars.contains(&packet.source) => {
+                Verdict::Drop
+            }
             Payload::Peer(PeerMessage::CheckpointOffer(offer)) => {
-                std::sync::Arc::make_mut(offer).manifest.chunk_digests.reverse();
+                std::sync::Arc::make_mut(offer)
+                    .manifest
+                    .chunk_digests
+                    .reverse();
                 Verdict::Deliver
             }
             _ => Verdict::Deliver,
@@ -87,7 +109,10 @@ fn checkpoint_offers_that_disagree_with_their_proof_are_not_counted() {
 fn state_transfer_that_outlasts_several_checkpoints_ends() {
     run_configured_scenario(
         |configuration| {
-            (configuration.limits.speculation_window, configuration.limits.checkpoint_chunk_bytes) = (2, 16)
+            (
+                configuration.limits.speculation_window,
+                configuration.limits.checkpoint_chunk_bytes,
+            ) = (2, 16)
         },
         |world| {
             let node = create_lagging_node(world)?;
@@ -96,10 +121,17 @@ fn state_transfer_that_outlasts_several_checkpoints_ends() {
             }
             world.set_load(LOAD_INTERVAL);
             world.start_node(node)?;
-            world.wait_until("the transfer starts", |world| world.get_count(Counter::StateTransferStarted) > 0)?;
+            world.wait_until("the transfer starts", |world| {
+                world.get_count(Counter::StateTransferStarted) > 0
+            })?;
             let stable_count = world.get_count(Counter::CheckpointStable);
-            world.wait_until("the transfer ends", |world| world.get_count(Counter::StateTransferFinished) > 0)?;
-            assert!(world.get_count(Counter::CheckpointStable) > stable_count + 2 * world.get_node_count() as u64);
+            world.wait_until("the transfer ends", |world| {
+                world.get_count(Counter::StateTransferFinished) > 0
+            })?;
+            assert!(
+                world.get_count(Counter::CheckpointStable)
+                    > stable_count + 2 * world.get_node_count() as u64
+            );
             wait_for_catch_up(world, node)?;
             assert_eq!(world.get_count(Counter::StateTransferFinished), 1);
             Ok(())
@@ -113,7 +145,9 @@ fn crash_at_every_step_of_installing_a_checkpoint_is_recovered() {
         run_scenario(|world| {
             let node = create_lagging_node(world)?;
             world.start_node(node)?;
-            world.wait_until("the transfer ends", |world| world.get_count(Counter::StateTransferFinished) > 0)?;
+            world.wait_until("the transfer ends", |world| {
+                world.get_count(Counter::StateTransferFinished) > 0
+            })?;
             world.schedule_crash(node, Crash::PowerLoss, success_count);
             world.set_load(LOAD_INTERVAL);
             world.wait_until("the node loses power", |world| !world.is_running(node))

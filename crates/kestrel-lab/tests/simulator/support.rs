@@ -4,7 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_lab::simulator::{CheckResult, Configuration, Crash, Endpoint, Packet, Verdict, Violation, World};
+use kestrel_lab::simulator::{
+    CheckResult, Configuration, Crash, Endpoint, Packet, Verdict, Violation, World,
+};
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::status::ReplicaStatus;
 
@@ -21,7 +23,10 @@ pub fn run_scenario(scenario: impl Fn(&mut World) -> CheckResult) {
     run_configured_scenario(|_| {}, scenario);
 }
 
-pub fn run_configured_scenario(adjust: impl Fn(&mut Configuration), scenario: impl Fn(&mut World) -> CheckResult) {
+pub fn run_configured_scenario(
+    adjust: impl Fn(&mut Configuration),
+    scenario: impl Fn(&mut World) -> CheckResult,
+) {
     for replica_count in [4, 7] {
         let mut configuration = Configuration::new(replica_count);
         configuration.is_traced = std::env::var_os("KESTREL_TRACE").is_some();
@@ -42,7 +47,9 @@ pub fn get_backup(world: &World, distance: usize) -> usize {
 /// Returns the `f` backups that become primary last.
 pub fn list_last_backups(world: &World) -> Vec<usize> {
     let cluster = world.get_cluster();
-    (1..=cluster.get_fault_limit()).map(|offset| get_backup(world, cluster.get_replica_count() - offset)).collect()
+    (1..=cluster.get_fault_limit())
+        .map(|offset| get_backup(world, cluster.get_replica_count() - offset))
+        .collect()
 }
 
 pub fn get_running_status(world: &World, node: usize) -> ReplicaStatus {
@@ -50,7 +57,12 @@ pub fn get_running_status(world: &World, node: usize) -> ReplicaStatus {
 }
 
 pub fn count_completions(world: &World) -> usize {
-    world.get_client_history().requests.iter().filter(|request| request.completion.is_some()).count()
+    world
+        .get_client_history()
+        .requests
+        .iter()
+        .filter(|request| request.completion.is_some())
+        .count()
 }
 
 /// Completes `request_count` requests of client 0, each in its own batch.
@@ -76,22 +88,36 @@ pub fn crash_all_nodes(world: &mut World) -> CheckResult {
 
 pub fn wait_for_catch_up(world: &mut World, node: usize) -> CheckResult {
     let statuses = (0..world.get_node_count()).filter_map(|other| world.get_status(other));
-    let sequence = statuses.map(|status| status.final_sequence).max().unwrap_or(Sequence(0));
+    let sequence = statuses
+        .map(|status| status.final_sequence)
+        .max()
+        .unwrap_or(Sequence(0));
     world.wait_until("the node is active and has caught up", |world| {
         world.is_active(node) && get_running_status(world, node).final_sequence >= sequence
     })
 }
 
 pub fn drop_packets(world: &mut World, is_dropped: impl Fn(&Packet) -> bool + 'static) {
-    world.set_interceptor(move |packet| if is_dropped(packet) { Verdict::Drop } else { Verdict::Deliver });
+    world.set_interceptor(move |packet| {
+        if is_dropped(packet) {
+            Verdict::Drop
+        } else {
+            Verdict::Deliver
+        }
+    });
 }
 
 /// Delivers every packet, and returns the growing list of those that `is_recorded` selects.
-pub fn record_packets(world: &mut World, is_recorded: impl Fn(&Packet) -> bool + 'static) -> Rc<RefCell<Vec<Packet>>> {
+pub fn record_packets(
+    world: &mut World,
+    is_recorded: impl Fn(&Packet) -> bool + 'static,
+) -> Rc<RefCell<Vec<Packet>>> {
     let packets = Rc::new(RefCell::new(Vec::new()));
     let shared = Rc::clone(&packets);
     world.set_interceptor(move |packet| {
-        shared.borrow_mut().extend(is_recorded(packet).then(|| packet.clone()));
+        shared
+            .borrow_mut()
+            .extend(is_recorded(packet).then(|| packet.clone()));
         Verdict::Deliver
     });
     packets

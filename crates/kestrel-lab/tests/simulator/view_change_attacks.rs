@@ -3,11 +3,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kestrel_lab::simulator::{CheckResult, Endpoint, MessageKind, Packet, Payload, Verdict, Violation, World};
+use kestrel_lab::simulator::{
+    CheckResult, Endpoint, MessageKind, Packet, Payload, Verdict, Violation, World,
+};
 use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
 use kestrel_protocol::ids::{ReplicaId, View};
 use kestrel_protocol::message::client::ToReplica;
-use kestrel_protocol::message::consensus::{Certificate, Order, Report, Statement, ViewChange, Vote};
+use kestrel_protocol::message::consensus::{
+    Certificate, Order, Report, Statement, ViewChange, Vote,
+};
 use kestrel_protocol::message::peer::{History, PeerMessage, Progress};
 use kestrel_protocol::replica::selection::select_start_base;
 use kestrel_protocol::signed::Signed;
@@ -26,8 +30,14 @@ fn assign_roles(world: &mut World) -> Roles {
     let mut liars = vec![world.get_primary()];
     liars.extend(&list_last_backups(world)[..fault_limit - 1]);
     liars.iter().for_each(|liar| world.mark_faulty(*liar));
-    let group_a = (1..=fault_limit + 1).map(|distance| get_backup(world, distance)).collect();
-    Roles { view: world.get_view(), liars, group_a }
+    let group_a = (1..=fault_limit + 1)
+        .map(|distance| get_backup(world, distance))
+        .collect();
+    Roles {
+        view: world.get_view(),
+        liars,
+        group_a,
+    }
 }
 
 fn is_among(endpoint: Endpoint, nodes: &[usize]) -> bool {
@@ -35,17 +45,36 @@ fn is_among(endpoint: Endpoint, nodes: &[usize]) -> bool {
 }
 
 fn get_peer_message(packet: Packet) -> Option<PeerMessage> {
-    if let Payload::Peer(message) = packet.payload { Some(message) } else { None }
+    if let Payload::Peer(message) = packet.payload {
+        Some(message)
+    } else {
+        None
+    }
 }
 
 /// Takes the held packets, and returns the votes among them.
 fn take_votes(world: &mut World) -> Vec<Signed<Vote>> {
-    let messages = world.take_held_packets().into_iter().filter_map(get_peer_message);
-    messages.filter_map(|it| if let PeerMessage::Vote(vote) = it { Some(vote) } else { None }).collect()
+    let messages = world
+        .take_held_packets()
+        .into_iter()
+        .filter_map(get_peer_message);
+    messages
+        .filter_map(|it| {
+            if let PeerMessage::Vote(vote) = it {
+                Some(vote)
+            } else {
+                None
+            }
+        })
+        .collect()
 }
 
 /// Orders `batch_count` batches at group `a`, and returns their certificate, which no correct replica has seen.
-fn certify_fork(world: &mut World, roles: &Roles, batch_count: usize) -> Result<Certificate, Violation> {
+fn certify_fork(
+    world: &mut World,
+    roles: &Roles,
+    batch_count: usize,
+) -> Result<Certificate, Violation> {
     let (primary, group_a) = (roles.liars[0], roles.group_a.clone());
     world.set_interceptor(move |packet| match packet.payload.get_kind() {
         MessageKind::Submission if packet.source == Endpoint::Client(0) => Verdict::Hold,
@@ -55,8 +84,12 @@ fn certify_fork(world: &mut World, roles: &Roles, batch_count: usize) -> Result<
         _ => Verdict::Deliver,
     });
     world.submit_request(0);
-    world.wait_until("request a is sent", |world| !world.get_held_packets().is_empty())?;
-    let Payload::ToReplica(ToReplica::Submit { submission, .. }) = world.take_held_packets().remove(0).payload else {
+    world.wait_until("request a is sent", |world| {
+        !world.get_held_packets().is_empty()
+    })?;
+    let Payload::ToReplica(ToReplica::Submit { submission, .. }) =
+        world.take_held_packets().remove(0).payload
+    else {
         panic!("the first held packet is not a submission")
     };
     let mut parent = world.get_synced_state(primary).tip;
@@ -68,10 +101,20 @@ fn certify_fork(world: &mut World, roles: &Roles, batch_count: usize) -> Result<
             started_view: None,
             envelopes,
         }));
-        let order = world.sign_as(primary, Order { view: roles.view, parent, batch_digest: batch.get_digest() });
+        let order = world.sign_as(
+            primary,
+            Order {
+                view: roles.view,
+                parent,
+                batch_digest: batch.get_digest(),
+            },
+        );
         for &node in &roles.group_a {
-            let request =
-                PeerMessage::OrderRequest { order, batch: Arc::clone(&batch), macs: vec![submission.macs[node]] };
+            let request = PeerMessage::OrderRequest {
+                order,
+                batch: Arc::clone(&batch),
+                macs: vec![submission.macs[node]],
+            };
             world.inject_message(primary, node, request);
         }
         parent = batch.get_point();
@@ -83,13 +126,20 @@ fn certify_fork(world: &mut World, roles: &Roles, batch_count: usize) -> Result<
     votes.extend(roles.liars.iter().map(|liar| world.sign_as(*liar, body)));
     let signatures: std::collections::BTreeMap<ReplicaId, _> =
         votes.iter().map(|it| (it.signer, it.signature)).collect();
-    let certificate = Certificate { body, signatures: signatures.into_iter().collect() };
+    let certificate = Certificate {
+        body,
+        signatures: signatures.into_iter().collect(),
+    };
     assert!(certificate.is_valid(world.get_cluster()));
     Ok(certificate)
 }
 
 /// Ends the second view, lets the liars report `certificate` first, and returns the reports of the third.
-fn show_old_certificate(world: &mut World, roles: &Roles, certificate: &Certificate) -> Result<Vec<Report>, Violation> {
+fn show_old_certificate(
+    world: &mut World,
+    roles: &Roles,
+    certificate: &Certificate,
+) -> Result<Vec<Report>, Violation> {
     let (view, primary) = (View(roles.view.0 + 2), roles.group_a[1]);
     world.set_interceptor(|packet| match packet.payload.get_kind() {
         MessageKind::Heartbeat | MessageKind::Timeout => Verdict::Deliver,
@@ -97,22 +147,42 @@ fn show_old_certificate(world: &mut World, roles: &Roles, certificate: &Certific
         _ => Verdict::Drop,
     });
     world.submit_request(1);
-    world.wait_until("the third view begins", |world| world.get_synced_state(primary).get_view() == view)?;
+    world.wait_until("the third view begins", |world| {
+        world.get_synced_state(primary).get_view() == view
+    })?;
     for &liar in &roles.liars {
-        let report = Report { certificate: certificate.clone(), batch_digests: Vec::new() };
+        let report = Report {
+            certificate: certificate.clone(),
+            batch_digests: Vec::new(),
+        };
         let view_change = world.sign_as(liar, ViewChange { view, report });
-        world.inject_message(liar, primary, PeerMessage::ViewChange(Box::new(view_change)));
+        world.inject_message(
+            liar,
+            primary,
+            PeerMessage::ViewChange(Box::new(view_change)),
+        );
     }
     world.run_for(to_duration(2))?;
-    let new_views = record_packets(world, |packet| packet.payload.get_kind() == MessageKind::NewView);
+    let new_views = record_packets(world, |packet| {
+        packet.payload.get_kind() == MessageKind::NewView
+    });
     world.wait_until("the third view starts", |_| !new_views.borrow().is_empty())?;
-    let Some(PeerMessage::NewView(new_view)) = get_peer_message(new_views.borrow()[0].clone()) else { unreachable!() };
-    Ok(new_view.view_changes.iter().map(|signed| signed.body.report.clone()).collect())
+    let Some(PeerMessage::NewView(new_view)) = get_peer_message(new_views.borrow()[0].clone())
+    else {
+        unreachable!()
+    };
+    Ok(new_view
+        .view_changes
+        .iter()
+        .map(|signed| signed.body.report.clone())
+        .collect())
 }
 
 /// The published rule: the longest certificate wins, whatever its view, and over any votes.
 fn select_as_published<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<HistoryPoint> {
-    reports.map(|report| report.certificate.body.0.point).max_by_key(|point| point.sequence)
+    reports
+        .map(|report| report.certificate.body.0.point)
+        .max_by_key(|point| point.sequence)
 }
 
 /// Completes `b` in the second view, and returns the third view's reports. With `is_certificate_held`, one correct
@@ -127,14 +197,22 @@ fn run_attack(
     let request_b = world.submit_request(1);
     let isolated = Vec::from_iter(is_certificate_held.then_some(roles.group_a[1]));
     for &node in &isolated {
-        let progress = Progress { certificate: Some(certificate.clone()), ..Progress::default() };
+        let progress = Progress {
+            certificate: Some(certificate.clone()),
+            ..Progress::default()
+        };
         world.inject_message(
             roles.liars[0],
             node,
-            PeerMessage::History(Box::new(History { progress, ..History::default() })),
+            PeerMessage::History(Box::new(History {
+                progress,
+                ..History::default()
+            })),
         );
     }
-    world.wait_until("the second view begins", |world| world.get_view() > roles.view)?;
+    world.wait_until("the second view begins", |world| {
+        world.get_view() > roles.view
+    })?;
     let (first_view, unheard) = (roles.view, roles.group_a[1..].to_vec());
     let mut has_started = false;
     world.set_interceptor(move |packet| {
@@ -152,14 +230,22 @@ fn run_attack(
                     || (kind == MessageKind::History && !has_started)
             }
         };
-        if is_dropped { Verdict::Drop } else { Verdict::Deliver }
+        if is_dropped {
+            Verdict::Drop
+        } else {
+            Verdict::Deliver
+        }
     });
     world.wait_for_completion(request_b)?;
     assert_eq!(world.get_view(), roles.view.next());
     let reports = show_old_certificate(world, &roles, &certificate)?;
-    let selected = select_start_base(&reports.iter().collect::<Vec<_>>(), world.get_cluster().get_fault_limit());
-    let is_from_second_view =
-        |report: &Report| report.certificate.body.0.view > roles.view && report.iter_points().any(|it| it == selected);
+    let selected = select_start_base(
+        &reports.iter().collect::<Vec<_>>(),
+        world.get_cluster().get_fault_limit(),
+    );
+    let is_from_second_view = |report: &Report| {
+        report.certificate.body.0.view > roles.view && report.iter_points().any(|it| it == selected)
+    };
     assert!(reports.iter().any(is_from_second_view));
     Ok((certificate, reports))
 }
@@ -169,8 +255,13 @@ fn old_certificate_does_not_beat_a_newer_fast_completion() {
     run_scenario(|world| {
         let (old, reports) = run_attack(world, 1, false)?;
         // In the paper, a fast completion leaves only votes, and no certificate of its view.
-        let first_view_reports = reports.iter().filter(|report| report.certificate.body.0.view == old.body.0.view);
-        assert_eq!(select_as_published(first_view_reports), Some(old.body.0.point));
+        let first_view_reports = reports
+            .iter()
+            .filter(|report| report.certificate.body.0.view == old.body.0.view);
+        assert_eq!(
+            select_as_published(first_view_reports),
+            Some(old.body.0.point)
+        );
         Ok(())
     });
 }
@@ -191,23 +282,53 @@ fn confirm_two_views(world: &mut World, roles: &Roles) -> Result<HistoryPoint, V
     drop_packets(world, move |packet| match &packet.payload {
         Payload::Peer(PeerMessage::ViewChange(_)) => is_among(packet.source, &liars),
         payload => {
-            matches!(payload, Payload::Peer(PeerMessage::Vote(_)) | Payload::ToReplica(ToReplica::Certificate { .. }))
+            matches!(
+                payload,
+                Payload::Peer(PeerMessage::Vote(_))
+                    | Payload::ToReplica(ToReplica::Certificate { .. })
+            )
         }
     });
     complete_requests(world, 2)?;
     let witness = roles.group_a[0];
-    let (completed, mut report) = (world.get_synced_state(witness).tip, world.get_synced_state(witness).report.clone());
+    let (completed, mut report) = (
+        world.get_synced_state(witness).tip,
+        world.get_synced_state(witness).report.clone(),
+    );
     report.batch_digests.pop();
     let mut confirmed_points = Vec::new();
-    for (view, primary) in [1, 2].map(|distance| (View(roles.view.0 + distance), roles.group_a[distance as usize - 1]))
-    {
-        world.wait_until("the view begins", |world| world.get_synced_state(primary).get_view() == view)?;
+    for (view, primary) in [1, 2].map(|distance| {
+        (
+            View(roles.view.0 + distance),
+            roles.group_a[distance as usize - 1],
+        )
+    }) {
+        world.wait_until("the view begins", |world| {
+            world.get_synced_state(primary).get_view() == view
+        })?;
         for &liar in &roles.liars {
-            let view_change = world.sign_as(liar, ViewChange { view, report: report.clone() });
-            world.inject_message(liar, primary, PeerMessage::ViewChange(Box::new(view_change)));
+            let view_change = world.sign_as(
+                liar,
+                ViewChange {
+                    view,
+                    report: report.clone(),
+                },
+            );
+            world.inject_message(
+                liar,
+                primary,
+                PeerMessage::ViewChange(Box::new(view_change)),
+            );
         }
-        let get_confirmed = |world: &World| world.get_synced_state(witness).confirmed.filter(|it| it.view == view);
-        world.wait_until("the start history is confirmed", |world| get_confirmed(world).is_some())?;
+        let get_confirmed = |world: &World| {
+            world
+                .get_synced_state(witness)
+                .confirmed
+                .filter(|it| it.view == view)
+        };
+        world.wait_until("the start history is confirmed", |world| {
+            get_confirmed(world).is_some()
+        })?;
         // The only vote before activation is for the batch after the whole start history, never for a prefix.
         let confirmed = get_confirmed(world).unwrap().point;
         assert_eq!(confirmed.sequence, completed.sequence.next());
@@ -231,17 +352,31 @@ fn earlier_confirmed_history_stays_available() {
         let first_confirmed = confirm_two_views(world, &roles)?;
         let (liar, witness) = (roles.liars[0], roles.group_a[0]);
         world.set_interceptor(|packet| {
-            if packet.payload.get_kind() == MessageKind::History { Verdict::Hold } else { Verdict::Drop }
+            if packet.payload.get_kind() == MessageKind::History {
+                Verdict::Hold
+            } else {
+                Verdict::Drop
+            }
         });
         let final_sequence = get_running_status(world, witness).final_sequence;
         world.inject_message(
             liar,
             witness,
-            PeerMessage::Fetch { final_sequence, target: Some(first_confirmed), prefers_log: false },
+            PeerMessage::Fetch {
+                final_sequence,
+                target: Some(first_confirmed),
+                prefers_log: false,
+            },
         );
         world.run_for(to_duration(5))?;
         let is_served = |message| matches!(message, PeerMessage::History(it) if it.batches.iter().any(|batch| batch.get_point() == first_confirmed));
-        assert!(world.take_held_packets().into_iter().filter_map(get_peer_message).any(is_served));
+        assert!(
+            world
+                .take_held_packets()
+                .into_iter()
+                .filter_map(get_peer_message)
+                .any(is_served)
+        );
         Ok(())
     });
 }
@@ -255,7 +390,8 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
         let mut liars = list_last_backups(world);
         liars[0] = primary;
         liars.iter().for_each(|liar| world.mark_faulty(*liar));
-        let correct_nodes = Vec::from_iter((0..world.get_node_count()).filter(|node| !liars.contains(node)));
+        let correct_nodes =
+            Vec::from_iter((0..world.get_node_count()).filter(|node| !liars.contains(node)));
         world.set_interceptor(|packet| match &packet.payload {
             Payload::Peer(PeerMessage::Vote(_)) => Verdict::Hold,
             Payload::ToReplica(ToReplica::Certificate { .. }) => Verdict::Drop,
@@ -263,15 +399,36 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
         });
         complete_requests(world, 1)?;
         let prefix = world.get_synced_state(primary).tip;
-        let prefix_vote = take_votes(world).into_iter().find(|vote| vote.body.0.point == prefix).unwrap().body;
+        let prefix_vote = take_votes(world)
+            .into_iter()
+            .find(|vote| vote.body.0.point == prefix)
+            .unwrap()
+            .body;
         complete_requests(world, 1)?;
         let completed = world.get_synced_state(primary).tip;
-        world.wait_until("the view begins", |world| world.get_synced_state(primary).get_view() == view)?;
-        let vote = Vote(Statement { view, ..prefix_vote.0 });
+        world.wait_until("the view begins", |world| {
+            world.get_synced_state(primary).get_view() == view
+        })?;
+        let vote = Vote(Statement {
+            view,
+            ..prefix_vote.0
+        });
         let timestamp = world.get_wall_time();
-        let content = BatchContent { parent: prefix, timestamp, started_view: None, envelopes: Vec::new() };
+        let content = BatchContent {
+            parent: prefix,
+            timestamp,
+            started_view: None,
+            envelopes: Vec::new(),
+        };
         let batch = Arc::new(Batch::from(content));
-        let order = world.sign_as(primary, Order { view, parent: prefix, batch_digest: batch.get_digest() });
+        let order = world.sign_as(
+            primary,
+            Order {
+                view,
+                parent: prefix,
+                batch_digest: batch.get_digest(),
+            },
+        );
         // The messages arrive before, during and after the confirmation of the start history.
         for _ in 0..20 {
             for &node in &correct_nodes {
@@ -279,15 +436,40 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
                     world.inject_message(liar, node, PeerMessage::Vote(world.sign_as(liar, vote)));
                 }
                 let batch = Arc::clone(&batch);
-                world.inject_message(primary, node, PeerMessage::OrderRequest { order, batch, macs: Vec::new() });
+                world.inject_message(
+                    primary,
+                    node,
+                    PeerMessage::OrderRequest {
+                        order,
+                        batch,
+                        macs: Vec::new(),
+                    },
+                );
             }
             world.run_for(to_duration(1))?;
         }
-        let votes = take_votes(world).into_iter().filter(|vote| correct_nodes.contains(&vote.signer.to_index()));
-        let points = BTreeSet::from_iter(votes.filter(|vote| vote.body.0.view == view).map(|vote| vote.body.0.point));
-        let confirmed = world.get_synced_state(correct_nodes[0]).confirmed.unwrap().point;
-        assert_eq!((Vec::from_iter(points), confirmed.sequence), (vec![confirmed], completed.sequence.next()));
-        assert!(correct_nodes.iter().all(|node| world.get_synced_state(*node).get_certified().view < view));
+        let votes = take_votes(world)
+            .into_iter()
+            .filter(|vote| correct_nodes.contains(&vote.signer.to_index()));
+        let points = BTreeSet::from_iter(
+            votes
+                .filter(|vote| vote.body.0.view == view)
+                .map(|vote| vote.body.0.point),
+        );
+        let confirmed = world
+            .get_synced_state(correct_nodes[0])
+            .confirmed
+            .unwrap()
+            .point;
+        assert_eq!(
+            (Vec::from_iter(points), confirmed.sequence),
+            (vec![confirmed], completed.sequence.next())
+        );
+        assert!(
+            correct_nodes
+                .iter()
+                .all(|node| world.get_synced_state(*node).get_certified().view < view)
+        );
         Ok(())
     });
 }

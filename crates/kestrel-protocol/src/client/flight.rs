@@ -46,16 +46,23 @@ pub(super) struct Flight {
 
 impl Flight {
     pub fn insert(&mut self, index: EnvelopeIndex, sent: SentEnvelope) {
-        self.indexes.insert(sent.submission.envelope.get_digest(), index);
+        self.indexes
+            .insert(sent.submission.envelope.get_digest(), index);
         self.live_bytes += sent.get_size();
         self.receipt_count += usize::from(sent.needs_receipt());
         self.live.insert(index, sent);
     }
 
     pub fn remove(&mut self, index: EnvelopeIndex) -> Option<SentEnvelope> {
-        let live = self.live.remove(&index).inspect(|sent| self.live_bytes -= sent.get_size());
-        let sent =
-            live.or_else(|| self.superseded.remove(&index).inspect(|it| self.superseded_bytes -= it.get_size()))?;
+        let live = self
+            .live
+            .remove(&index)
+            .inspect(|sent| self.live_bytes -= sent.get_size());
+        let sent = live.or_else(|| {
+            self.superseded
+                .remove(&index)
+                .inspect(|it| self.superseded_bytes -= it.get_size())
+        })?;
         self.indexes.remove(&sent.submission.envelope.get_digest());
         self.receipt_count -= usize::from(sent.needs_receipt());
         Some(sent)
@@ -63,7 +70,9 @@ impl Flight {
 
     /// Supersedes the envelope if it is live, and returns its entries.
     pub fn supersede(&mut self, index: EnvelopeIndex) -> &[Entry] {
-        let Some(sent) = self.live.remove(&index) else { return &[] };
+        let Some(sent) = self.live.remove(&index) else {
+            return &[];
+        };
         self.live_bytes -= sent.get_size();
         self.superseded_bytes += sent.get_size();
         &self.superseded.entry(index).or_insert(sent).entries
@@ -83,7 +92,9 @@ impl Flight {
     }
 
     pub fn get_mut(&mut self, index: EnvelopeIndex) -> Option<&mut SentEnvelope> {
-        self.live.get_mut(&index).or_else(|| self.superseded.get_mut(&index))
+        self.live
+            .get_mut(&index)
+            .or_else(|| self.superseded.get_mut(&index))
     }
 
     pub fn is_live(&self, index: EnvelopeIndex) -> bool {
@@ -91,12 +102,19 @@ impl Flight {
     }
 
     /// Returns the oldest live envelope with an index above `index`.
-    pub fn iter_live_after(&self, index: EnvelopeIndex) -> impl Iterator<Item = (EnvelopeIndex, &SentEnvelope)> {
-        self.live.range(index + 1..).map(|(index, sent)| (*index, sent))
+    pub fn iter_live_after(
+        &self,
+        index: EnvelopeIndex,
+    ) -> impl Iterator<Item = (EnvelopeIndex, &SentEnvelope)> {
+        self.live
+            .range(index + 1..)
+            .map(|(index, sent)| (*index, sent))
     }
 
     pub fn get_oldest_live(&self) -> Option<(EnvelopeIndex, &SentEnvelope)> {
-        self.live.first_key_value().map(|(index, sent)| (*index, sent))
+        self.live
+            .first_key_value()
+            .map(|(index, sent)| (*index, sent))
     }
 
     pub fn get_live_bytes(&self) -> usize {
@@ -105,7 +123,8 @@ impl Flight {
 
     /// Returns whether `body` answers an envelope that has not completed.
     pub fn is_answered_by(&self, body: &ReplyBody) -> bool {
-        body.iter_envelopes().any(|(digest, _)| self.indexes.contains_key(&digest))
+        body.iter_envelopes()
+            .any(|(digest, _)| self.indexes.contains_key(&digest))
     }
 
     pub fn needs_receipt_parts(&self) -> bool {
@@ -114,7 +133,11 @@ impl Flight {
 
     /// Returns the envelopes whose reply has completed for `statement` and that lack only their receipt.
     pub fn list_awaiting_receipt(&self, statement: &Statement) -> Vec<EnvelopeIndex> {
-        let is_awaiting = |sent: &SentEnvelope| sent.reply.as_ref().is_some_and(|reply| reply.0 == *statement);
+        let is_awaiting = |sent: &SentEnvelope| {
+            sent.reply
+                .as_ref()
+                .is_some_and(|reply| reply.0 == *statement)
+        };
         self.superseded
             .iter()
             .chain(&self.live)

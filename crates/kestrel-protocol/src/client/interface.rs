@@ -44,7 +44,9 @@ impl ReplicaSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = ReplicaId> {
-        (0..(u32::BITS - self.0.leading_zeros()) as u16).map(ReplicaId).filter(move |replica| self.contains(*replica))
+        (0..(u32::BITS - self.0.leading_zeros()) as u16)
+            .map(ReplicaId)
+            .filter(move |replica| self.contains(*replica))
     }
 }
 
@@ -116,15 +118,31 @@ pub struct Completion<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
     /// A result that an earlier process did not acknowledge. These precede `Opened`, in number order.
-    Recovered { session: SessionId, number: RequestNumber, outcome: Outcome<'a> },
+    Recovered {
+        session: SessionId,
+        number: RequestNumber,
+        outcome: Outcome<'a>,
+    },
     /// The session accepts commands. No request from `next_number` on was executed for an earlier process.
-    Opened { session: SessionId, epoch: Epoch, next_number: RequestNumber },
+    Opened {
+        session: SessionId,
+        epoch: Epoch,
+        next_number: RequestNumber,
+    },
     /// Completions of one session are delivered in number order.
     Completed(Completion<'a>),
     /// The session has failed before this request completed. If `was_sent`, the request may have executed.
-    Abandoned { session: SessionId, number: RequestNumber, token: u64, was_sent: bool },
+    Abandoned {
+        session: SessionId,
+        number: RequestNumber,
+        token: u64,
+        was_sent: bool,
+    },
     /// The session is closed. This follows its `Abandoned` events.
-    SessionFailed { session: SessionId, error: SessionError },
+    SessionFailed {
+        session: SessionId,
+        error: SessionError,
+    },
     /// An authenticated message of the event streams.
     Stream { replica: ReplicaId, payload: Bytes },
 }

@@ -24,8 +24,8 @@ use rand::{Rng, SeedableRng};
 
 use self::flight::{EnvelopeIndex, Flight};
 pub use self::interface::{
-    Acknowledgement, ClientEnvironment, Command, Completion, Event, InvalidMac, Path, ReplicaSet, RequestOptions,
-    Statistics, SubmitError,
+    Acknowledgement, ClientEnvironment, Command, Completion, Event, InvalidMac, Path, ReplicaSet,
+    RequestOptions, Statistics, SubmitError,
 };
 use self::receipt::ReceiptParts;
 pub use self::receipt::{Receipt, ReceiptError, VerifiedReceipt};
@@ -97,12 +97,20 @@ pub struct Client {
 impl Client {
     /// Creates a client without sessions, with all links disconnected.
     pub fn new(options: ClientOptions) -> Self {
-        let ClientOptions { cluster, id, key, seed, tuning } = options;
+        let ClientOptions {
+            cluster,
+            id,
+            key,
+            seed,
+            tuning,
+        } = options;
         let mut random = StdRng::seed_from_u64(seed);
         let derive_mac_key = |replica: ReplicaId| {
             let member = &cluster.genesis.members[replica.to_index()];
             // A replica with a low-order key has no secret. It counts as one of the liars.
-            let secret = key.derive_shared_secret(&member.replica_key).unwrap_or_default();
+            let secret = key
+                .derive_shared_secret(&member.replica_key)
+                .unwrap_or_default();
             cluster.derive_mac_key(&secret, id, replica)
         };
         Self {
@@ -144,7 +152,11 @@ impl Client {
 
     /// Queues a command. A session's commands execute in the order of these calls, once each.
     #[inline]
-    pub fn submit(&mut self, session: SessionId, command: Command<'_>) -> Result<RequestNumber, SubmitError> {
+    pub fn submit(
+        &mut self,
+        session: SessionId,
+        command: Command<'_>,
+    ) -> Result<RequestNumber, SubmitError> {
         if command.operation.len() > OPERATION_BYTES_MAX {
             return Err(SubmitError::OperationTooLong(command.operation.len()));
         }
@@ -179,7 +191,8 @@ impl Client {
 
     /// Fails the sessions that are opening, because the replicas do not accept this client's id and key.
     pub fn handle_attach_refusal(&mut self, environment: &mut dyn ClientEnvironment) {
-        self.sessions.fail_opening_sessions(SessionError::UnknownClient, environment);
+        self.sessions
+            .fail_opening_sessions(SessionError::UnknownClient, environment);
     }
 
     /// Returns whether every request, `Open` and flushed acknowledgement has completed.

@@ -62,7 +62,11 @@ impl Receipt {
     }
 
     pub fn decode(input: &[u8]) -> Result<Self, ReceiptError> {
-        Ok(codec::decode(input.strip_prefix(RECEIPT_PREFIX).ok_or(ReceiptError::UnknownFormat)?)?)
+        Ok(codec::decode(
+            input
+                .strip_prefix(RECEIPT_PREFIX)
+                .ok_or(ReceiptError::UnknownFormat)?,
+        )?)
     }
 
     /// Checks every link from the request to the quorum's signatures. The quorum attests that the client sent the
@@ -73,14 +77,25 @@ impl Receipt {
         }
         let (client, statement) = (self.envelope.get_client(), self.proof.body.0);
         if compute_results_digest(&self.reply_digests) != statement.results_digest
-            || !self.reply_digests.contains(&(client, self.body.compute_digest()))
+            || !self
+                .reply_digests
+                .contains(&(client, self.body.compute_digest()))
         {
             return Err(ReceiptError::ReplyNotCovered);
         }
-        let entry = self.body.iter_envelopes().find(|(digest, _)| *digest == self.envelope.get_digest());
-        let ((_, mut outcomes), request) =
-            entry.zip(self.envelope.iter_requests().next()).ok_or(ReceiptError::RequestNotCovered)?;
-        Ok(VerifiedReceipt { client, request, outcome: codec::decode_prefix(&mut outcomes)?, statement })
+        let entry = self
+            .body
+            .iter_envelopes()
+            .find(|(digest, _)| *digest == self.envelope.get_digest());
+        let ((_, mut outcomes), request) = entry
+            .zip(self.envelope.iter_requests().next())
+            .ok_or(ReceiptError::RequestNotCovered)?;
+        Ok(VerifiedReceipt {
+            client,
+            request,
+            outcome: codec::decode_prefix(&mut outcomes)?,
+            statement,
+        })
     }
 }
 
@@ -98,8 +113,14 @@ impl ReceiptParts {
     }
 
     /// Keeps the part if it is valid.
-    pub fn insert(&mut self, cluster: &Cluster, local_commit: Signed<LocalCommit>, digests: Vec<(ClientId, Digest)>) {
-        let client_count_max = cluster.get_limits().batch_bytes_max / crate::envelope::ENVELOPE_OVERHEAD_BYTES;
+    pub fn insert(
+        &mut self,
+        cluster: &Cluster,
+        local_commit: Signed<LocalCommit>,
+        digests: Vec<(ClientId, Digest)>,
+    ) {
+        let client_count_max =
+            cluster.get_limits().batch_bytes_max / crate::envelope::ENVELOPE_OVERHEAD_BYTES;
         if digests.len() > client_count_max
             || compute_results_digest(&digests) != local_commit.body.0.results_digest
             || !local_commit.is_valid(cluster)
@@ -110,7 +131,10 @@ impl ReceiptParts {
         if parts.len() == PARTS_PER_REPLICA_MAX {
             parts.pop_front();
         }
-        parts.push_back(Part { local_commit, reply_digests: digests });
+        parts.push_back(Part {
+            local_commit,
+            reply_digests: digests,
+        });
     }
 
     /// Returns the receipt once a quorum has sent parts for `statement`.
@@ -121,7 +145,11 @@ impl ReceiptParts {
         envelope: &Envelope,
         body: &ReplyBody,
     ) -> Option<Receipt> {
-        let matching = self.0.iter().filter_map(|parts| parts.iter().rfind(|it| it.local_commit.body.0 == *statement));
+        let matching = self.0.iter().filter_map(|parts| {
+            parts
+                .iter()
+                .rfind(|it| it.local_commit.body.0 == *statement)
+        });
         let parts: Vec<_> = matching.take(cluster.get_quorum_size()).collect();
         (parts.len() == cluster.get_quorum_size()).then(|| Receipt {
             envelope: envelope.clone(),
@@ -129,7 +157,10 @@ impl ReceiptParts {
             reply_digests: parts[0].reply_digests.clone(),
             proof: CommitProof {
                 body: LocalCommit(*statement),
-                signatures: parts.iter().map(|part| (part.local_commit.signer, part.local_commit.signature)).collect(),
+                signatures: parts
+                    .iter()
+                    .map(|part| (part.local_commit.signer, part.local_commit.signature))
+                    .collect(),
             },
         })
     }

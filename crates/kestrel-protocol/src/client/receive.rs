@@ -31,7 +31,11 @@ impl Client {
         if matches!(&message, ToClient::Reply { body, .. } if !self.flight.is_answered_by(body)) {
             return Ok(());
         }
-        if self.mac_keys.get(replica.to_index()).is_none_or(|key| message.compute_mac(key) != mac) {
+        if self
+            .mac_keys
+            .get(replica.to_index())
+            .is_none_or(|key| message.compute_mac(key) != mac)
+        {
             return Err(InvalidMac(replica));
         }
         self.sessions.now = now;
@@ -45,11 +49,13 @@ impl Client {
                 self.replies.add_local_commit(replica, rank);
                 self.complete_replies(now, environment);
             }
-            ToClient::ReceiptPart { local_commit, reply_digests }
-                if local_commit.signer == replica && self.flight.needs_receipt_parts() =>
-            {
+            ToClient::ReceiptPart {
+                local_commit,
+                reply_digests,
+            } if local_commit.signer == replica && self.flight.needs_receipt_parts() => {
                 let statement = local_commit.body.0;
-                self.receipt_parts.insert(&self.cluster, local_commit, reply_digests);
+                self.receipt_parts
+                    .insert(&self.cluster, local_commit, reply_digests);
                 self.replies.add_local_commit(replica, statement.get_rank());
                 self.complete_replies(now, environment);
                 for index in self.flight.list_awaiting_receipt(&statement) {
@@ -57,8 +63,12 @@ impl Client {
                 }
             }
             ToClient::View(view) => self.handle_announcement(replica, view),
-            ToClient::RetryLater { envelope_digest } => self.handle_retry_later(now, replica, &envelope_digest),
-            ToClient::Stream(payload) => environment.handle_event(Event::Stream { replica, payload }),
+            ToClient::RetryLater { envelope_digest } => {
+                self.handle_retry_later(now, replica, &envelope_digest)
+            }
+            ToClient::Stream(payload) => {
+                environment.handle_event(Event::Stream { replica, payload })
+            }
             ToClient::Reply { .. } | ToClient::ReceiptPart { .. } => {}
         }
         Ok(())
@@ -112,7 +122,10 @@ impl Client {
         for entry in self.flight.supersede(index) {
             self.sessions.handle_loss(*entry, index, needs_watch);
         }
-        self.flight.discard_superseded(0, 2 * self.tuning.in_flight_bytes_max.max(ENVELOPE_BYTES_MAX));
+        self.flight.discard_superseded(
+            0,
+            2 * self.tuning.in_flight_bytes_max.max(ENVELOPE_BYTES_MAX),
+        );
     }
 
     /// The primary's word is not evidence: it does not restart the probe timer, so it cannot hide censorship.
@@ -131,7 +144,8 @@ impl Client {
         self.statistics.retry_later_count += 1;
         if now >= self.paused_until {
             self.window_bytes = (self.window_bytes.min(self.flight.get_live_bytes()) / 2).max(1);
-            let pause = self.latency.get_smoothed().max(PAUSE_MIN) * (1 << self.pause_count.min(10));
+            let pause =
+                self.latency.get_smoothed().max(PAUSE_MIN) * (1 << self.pause_count.min(10));
             self.paused_until = now + self.add_jitter(pause.min(self.tuning.probe_interval_max));
             self.pause_count += 1;
         }
@@ -145,7 +159,8 @@ impl Client {
         }
         if highest_view.is_some() {
             self.advance_view(highest_view);
-            self.replies.retain_groups(|group| self.flight.is_answered_by(&group.body));
+            self.replies
+                .retain_groups(|group| self.flight.is_answered_by(&group.body));
         }
     }
 
@@ -158,26 +173,59 @@ impl Client {
         environment: &mut dyn ClientEnvironment,
     ) {
         for (digest, outcomes) in body.iter_envelopes() {
-            let Some(index) = self.flight.find_index(&digest) else { continue };
-            let sent = self.flight.get_mut(index).expect("every index has an envelope");
+            let Some(index) = self.flight.find_index(&digest) else {
+                continue;
+            };
+            let sent = self
+                .flight
+                .get_mut(index)
+                .expect("every index has an envelope");
             if sent.submission.envelope.get_header().needs_receipt {
                 sent.reply = Some(Box::new((*statement, body.clone(), path)));
                 self.complete_with_receipt(now, index, environment);
             } else {
-                self.complete_envelope(now, outcomes, Evidence { envelope: index, path, receipt: None }, environment);
+                self.complete_envelope(
+                    now,
+                    outcomes,
+                    Evidence {
+                        envelope: index,
+                        path,
+                        receipt: None,
+                    },
+                    environment,
+                );
             }
         }
     }
 
-    fn complete_with_receipt(&mut self, now: Duration, index: EnvelopeIndex, environment: &mut dyn ClientEnvironment) {
-        let Some(sent) = self.flight.get_mut(index) else { return };
-        let Some((statement, body, path)) = sent.reply.as_deref().cloned() else { return };
-        let envelope = &sent.submission.envelope;
-        let Some(receipt) = self.receipt_parts.assemble_receipt(&self.cluster, &statement, envelope, &body) else {
+    fn complete_with_receipt(
+        &mut self,
+        now: Duration,
+        index: EnvelopeIndex,
+        environment: &mut dyn ClientEnvironment,
+    ) {
+        let Some(sent) = self.flight.get_mut(index) else {
             return;
         };
-        if let Some((_, outcomes)) = body.iter_envelopes().find(|(digest, _)| *digest == envelope.get_digest()) {
-            let evidence = Evidence { envelope: index, path, receipt: Some(Box::new(receipt)) };
+        let Some((statement, body, path)) = sent.reply.as_deref().cloned() else {
+            return;
+        };
+        let envelope = &sent.submission.envelope;
+        let Some(receipt) =
+            self.receipt_parts
+                .assemble_receipt(&self.cluster, &statement, envelope, &body)
+        else {
+            return;
+        };
+        if let Some((_, outcomes)) = body
+            .iter_envelopes()
+            .find(|(digest, _)| *digest == envelope.get_digest())
+        {
+            let evidence = Evidence {
+                envelope: index,
+                path,
+                receipt: Some(Box::new(receipt)),
+            };
             self.complete_envelope(now, outcomes, evidence, environment);
         }
         if !self.flight.needs_receipt_parts() {
@@ -194,13 +242,16 @@ impl Client {
     ) {
         let index = evidence.envelope;
         let was_live = self.flight.is_live(index);
-        let Some(sent) = self.flight.remove(index) else { return };
+        let Some(sent) = self.flight.remove(index) else {
+            return;
+        };
         let mut must_pause = false;
         for entry in &sent.entries {
             match codec::decode_prefix(&mut outcomes) {
                 Ok(outcome) => {
                     must_pause |= matches!(outcome, Outcome::RetryLater);
-                    self.sessions.handle_outcome(*entry, outcome, &mut evidence, environment);
+                    self.sessions
+                        .handle_outcome(*entry, outcome, &mut evidence, environment);
                 }
                 // Only more than `f` liars can complete a malformed reply.
                 Err(_) => self.sessions.handle_loss(*entry, index, true),
@@ -215,7 +266,8 @@ impl Client {
         }
         if was_live {
             self.record_latency(now, now.saturating_sub(sent.sent_at));
-            self.uses_backups = !self.is_primary_connected() && (self.uses_backups || index == self.latest_probe);
+            self.uses_backups =
+                !self.is_primary_connected() && (self.uses_backups || index == self.latest_probe);
         }
         self.statistics.completed_envelope_count += 1;
         self.highest_completed = self.highest_completed.max(index);

@@ -46,7 +46,11 @@ impl ReplyGroup {
         let (body, quorum_size) = (Vote(self.statement), cluster.get_quorum_size());
         let mut signatures = self.signatures.get(..quorum_size)?.to_vec();
         if !verify_signatures(cluster, &body, &signatures) {
-            let valid = self.signatures.iter().copied().filter(|it| verify_signatures(cluster, &body, &[*it]));
+            let valid = self
+                .signatures
+                .iter()
+                .copied()
+                .filter(|it| verify_signatures(cluster, &body, &[*it]));
             signatures = valid.take(quorum_size).collect();
         }
         signatures.sort_unstable_by_key(|(voter, _)| *voter);
@@ -83,25 +87,48 @@ impl Replies {
     }
 
     /// Adds the authenticated reply of `vote.signer`. If it makes a quorum, a certificate is due at `deadline`.
-    pub fn add_reply(&mut self, cluster: &Cluster, vote: &Signed<Vote>, body: ReplyBody, deadline: Duration) {
+    pub fn add_reply(
+        &mut self,
+        cluster: &Cluster,
+        vote: &Signed<Vote>,
+        body: ReplyBody,
+        deadline: Duration,
+    ) {
         let (replica, statement) = (vote.signer, vote.body.0);
         let is_match = |group: &ReplyGroup| group.statement == statement && group.body == body;
-        if self.groups.iter().any(|group| group.has_voter(replica) && is_match(group)) {
+        if self
+            .groups
+            .iter()
+            .any(|group| group.has_voter(replica) && is_match(group))
+        {
             return;
         }
         self.evict_replies(replica, body.0.len());
         let sender = &mut self.senders[replica.to_index()];
         sender.reply_count += 1;
         sender.reply_bytes += body.0.len();
-        let index = self.groups.iter().position(is_match).unwrap_or(self.groups.len());
+        let index = self
+            .groups
+            .iter()
+            .position(is_match)
+            .unwrap_or(self.groups.len());
         if index == self.groups.len() {
             let signatures = Vec::with_capacity(cluster.get_replica_count());
             let committed = ReplicaSet::default();
-            self.groups.push(ReplyGroup { statement, body, signatures, committed, certificate_deadline: None });
+            self.groups.push(ReplyGroup {
+                statement,
+                body,
+                signatures,
+                committed,
+                certificate_deadline: None,
+            });
         }
         let group = &mut self.groups[index];
         group.signatures.push((replica, vote.signature));
-        if sender.local_commit.is_some_and(|local_commit| covers(local_commit, &statement)) {
+        if sender
+            .local_commit
+            .is_some_and(|local_commit| covers(local_commit, &statement))
+        {
             group.committed.insert(replica);
         }
         if group.signatures.len() >= cluster.get_quorum_size() {
@@ -115,7 +142,13 @@ impl Replies {
         while sender.reply_count >= self.replies_per_replica_max
             || sender.reply_bytes + size > REPLY_BYTES_PER_REPLICA_MAX
         {
-            let Some(index) = self.groups.iter().position(|group| group.has_voter(replica)) else { return };
+            let Some(index) = self
+                .groups
+                .iter()
+                .position(|group| group.has_voter(replica))
+            else {
+                return;
+            };
             let group = &mut self.groups[index];
             group.signatures.retain(|(voter, _)| *voter != replica);
             group.committed.remove(replica);
@@ -139,8 +172,13 @@ impl Replies {
 
     /// Removes and returns the complete group of the lowest rank.
     pub fn take_complete(&mut self, cluster: &Cluster) -> Option<(ReplyGroup, Path)> {
-        let complete = self.groups.iter().enumerate().filter_map(|(index, it)| Some((index, it.get_path(cluster)?)));
-        let (index, path) = complete.min_by_key(|(index, _)| self.groups[*index].statement.get_rank())?;
+        let complete = self
+            .groups
+            .iter()
+            .enumerate()
+            .filter_map(|(index, it)| Some((index, it.get_path(cluster)?)));
+        let (index, path) =
+            complete.min_by_key(|(index, _)| self.groups[*index].statement.get_rank())?;
         let group = self.groups.remove(index);
         release_budget(&mut self.senders, &group);
         Some((group, path))
@@ -154,21 +192,37 @@ impl Replies {
     }
 
     pub fn get_certificate_deadline(&self) -> Option<Duration> {
-        self.groups.iter().filter_map(|group| group.certificate_deadline).min()
+        self.groups
+            .iter()
+            .filter_map(|group| group.certificate_deadline)
+            .min()
     }
 
     /// Once a group is overdue, returns the highest certificate that the replies yield, which covers the earlier
     /// groups of its view too, and the replicas whose local commit for it is missing.
-    pub fn take_due_certificate(&mut self, cluster: &Cluster, now: Duration) -> Option<(Certificate, ReplicaSet)> {
-        self.get_certificate_deadline().filter(|deadline| *deadline <= now)?;
-        let mut candidates: Vec<_> = self.groups.iter_mut().filter(|it| it.certificate_deadline.is_some()).collect();
-        candidates.iter_mut().for_each(|group| group.certificate_deadline = None);
+    pub fn take_due_certificate(
+        &mut self,
+        cluster: &Cluster,
+        now: Duration,
+    ) -> Option<(Certificate, ReplicaSet)> {
+        self.get_certificate_deadline()
+            .filter(|deadline| *deadline <= now)?;
+        let mut candidates: Vec<_> = self
+            .groups
+            .iter_mut()
+            .filter(|it| it.certificate_deadline.is_some())
+            .collect();
+        candidates
+            .iter_mut()
+            .for_each(|group| group.certificate_deadline = None);
         candidates.sort_by_key(|group| group.statement.get_rank());
         let all = ReplicaSet::from_count(cluster.get_replica_count());
-        candidates
-            .iter()
-            .rev()
-            .find_map(|group| Some((group.build_certificate(cluster)?, all.subtract(group.committed))))
+        candidates.iter().rev().find_map(|group| {
+            Some((
+                group.build_certificate(cluster)?,
+                all.subtract(group.committed),
+            ))
+        })
     }
 }
 

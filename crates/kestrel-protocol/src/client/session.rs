@@ -108,7 +108,8 @@ impl Session {
     }
 
     pub fn get_slot(&mut self, number: u64) -> Option<&mut Slot> {
-        self.slots.get_mut(usize::try_from(number.checked_sub(self.first_number)?).ok()?)
+        self.slots
+            .get_mut(usize::try_from(number.checked_sub(self.first_number)?).ok()?)
     }
 
     /// Returns how many results the replicas hold for this session once everything sent has executed.
@@ -118,7 +119,8 @@ impl Session {
 
     /// Returns whether the request at the cursor exists and fits `session_window`.
     pub fn has_sendable_request(&self, session_window: u32) -> bool {
-        self.cursor < self.get_next_number() && self.cursor <= self.acknowledged + u64::from(session_window)
+        self.cursor < self.get_next_number()
+            && self.cursor <= self.acknowledged + u64::from(session_window)
     }
 
     /// Moves the cursor back to `number`, or to the first undelivered request.
@@ -127,7 +129,13 @@ impl Session {
     }
 
     /// Appends request `number`, or the control request, to the `body` of envelope `envelope`.
-    pub fn encode_request(&mut self, number: u64, envelope: EnvelopeIndex, open_nonce: u64, body: &mut Vec<u8>) {
+    pub fn encode_request(
+        &mut self,
+        number: u64,
+        envelope: EnvelopeIndex,
+        open_nonce: u64,
+        body: &mut Vec<u8>,
+    ) {
         let mut request = Request {
             session: self.id,
             epoch: self.epoch,
@@ -165,13 +173,23 @@ impl Session {
         environment: &mut dyn ClientEnvironment,
     ) -> usize {
         let first_number = self.first_number;
-        let Some(slot) = self.get_slot(number) else { return 0 };
+        let Some(slot) = self.get_slot(number) else {
+            return 0;
+        };
         if number > first_number {
-            slot.early_result = Some(Box::new(EarlyResult { outcome: codec::encode(&outcome), path, receipt }));
+            slot.early_result = Some(Box::new(EarlyResult {
+                outcome: codec::encode(&outcome),
+                path,
+                receipt,
+            }));
             return 0;
         }
         self.deliver_first(outcome, path, receipt, environment);
-        while let Some(early) = self.slots.front_mut().and_then(|slot| slot.early_result.take()) {
+        while let Some(early) = self
+            .slots
+            .front_mut()
+            .and_then(|slot| slot.early_result.take())
+        {
             let outcome = codec::decode(&early.outcome).expect("this process encoded the outcome");
             self.deliver_first(outcome, early.path, early.receipt, environment);
         }
@@ -189,13 +207,28 @@ impl Session {
         receipt: Option<Box<Receipt>>,
         environment: &mut dyn ClientEnvironment,
     ) {
-        let token = self.slots.pop_front().expect("the caller found the slot").token;
+        let token = self
+            .slots
+            .pop_front()
+            .expect("the caller found the slot")
+            .token;
         let (session, number) = (self.id, RequestNumber(self.first_number));
         self.first_number += 1;
         self.cursor = self.cursor.max(self.first_number);
         environment.handle_event(match self.phase {
-            Phase::Recovering => Event::Recovered { session, number, outcome },
-            _ => Event::Completed(Completion { session, number, token, outcome, path, receipt }),
+            Phase::Recovering => Event::Recovered {
+                session,
+                number,
+                outcome,
+            },
+            _ => Event::Completed(Completion {
+                session,
+                number,
+                token,
+                outcome,
+                path,
+                receipt,
+            }),
         });
         if self.acknowledgement == Acknowledgement::OnDelivery {
             self.acknowledged = number.0;
@@ -203,12 +236,21 @@ impl Session {
     }
 
     /// Adopts the replicas' state of the session, and asks for each cached result with a `Void`.
-    pub fn start_recovery(&mut self, acknowledged: u64, next_number: u64, environment: &mut dyn ClientEnvironment) {
+    pub fn start_recovery(
+        &mut self,
+        acknowledged: u64,
+        next_number: u64,
+        environment: &mut dyn ClientEnvironment,
+    ) {
         self.phase = Phase::Recovering;
         self.needs_control = false;
         (self.acknowledged, self.acknowledged_sent) = (acknowledged, acknowledged);
         (self.first_number, self.cursor) = (acknowledged + 1, acknowledged + 1);
-        self.slots.extend((self.first_number..next_number).map(|_| Slot { is_void: true, ..Slot::default() }));
+        self.slots
+            .extend((self.first_number..next_number).map(|_| Slot {
+                is_void: true,
+                ..Slot::default()
+            }));
         self.sent_through = self.get_next_number() - 1;
         if self.slots.is_empty() {
             self.finish_recovery(environment);
@@ -219,7 +261,11 @@ impl Session {
         if self.phase == Phase::Recovering {
             self.phase = Phase::Open;
             let next_number = RequestNumber(self.first_number);
-            environment.handle_event(Event::Opened { session: self.id, epoch: self.epoch, next_number });
+            environment.handle_event(Event::Opened {
+                session: self.id,
+                epoch: self.epoch,
+                next_number,
+            });
         }
     }
 
@@ -229,7 +275,12 @@ impl Session {
         if self.phase == Phase::Open {
             for (slot, number) in slots.iter().zip((self.first_number..).map(RequestNumber)) {
                 let (token, was_sent) = (slot.token, slot.envelope != 0);
-                environment.handle_event(Event::Abandoned { session: self.id, number, token, was_sent });
+                environment.handle_event(Event::Abandoned {
+                    session: self.id,
+                    number,
+                    token,
+                    was_sent,
+                });
             }
         }
         *self = Self {

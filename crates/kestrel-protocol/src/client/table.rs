@@ -14,7 +14,8 @@ use crate::ids::{RequestNumber, SessionId};
 use crate::request::{OPERATION_BYTES_MAX, Outcome, SessionError};
 
 /// An envelope takes no further request at this size. 64 bytes cover a request's fields other than its operation.
-const BODY_BYTES_FULL: usize = ENVELOPE_BYTES_MAX - ENVELOPE_OVERHEAD_BYTES - OPERATION_BYTES_MAX - 64;
+const BODY_BYTES_FULL: usize =
+    ENVELOPE_BYTES_MAX - ENVELOPE_OVERHEAD_BYTES - OPERATION_BYTES_MAX - 64;
 /// Requests that a session sends before the next session's turn, so that a busy one cannot starve the others.
 const REQUESTS_PER_TURN: usize = 128;
 /// Epoch discovery takes two attempts. More mean that other processes are opening the same session.
@@ -83,7 +84,9 @@ impl SessionTable {
     /// Puts the session into the queues that its state calls for.
     fn schedule_session(&mut self, index: u32) {
         let session = &mut self.sessions[index as usize];
-        if !session.is_queued && (session.needs_control || session.has_sendable_request(self.limits.session_window)) {
+        if !session.is_queued
+            && (session.needs_control || session.has_sendable_request(self.limits.session_window))
+        {
             session.is_queued = true;
             self.send_queue.push_back(index);
         }
@@ -97,7 +100,8 @@ impl SessionTable {
     /// Like [`Self::schedule_session`], for a session whose next transmission the per-client cap does not restrict.
     fn schedule_uncapped(&mut self, index: u32) {
         if let Some(position) = self.capped_queue.iter().position(|capped| *capped == index) {
-            self.send_queue.push_back(self.capped_queue.remove(position));
+            self.send_queue
+                .push_back(self.capped_queue.remove(position));
         }
         self.schedule_session(index);
     }
@@ -119,13 +123,22 @@ impl SessionTable {
 
     fn find_open(&mut self, id: SessionId) -> Option<(u32, &mut Session)> {
         let index = *self.indexes.get(&id)?;
-        Some((index, &mut self.sessions[index as usize])).filter(|(_, session)| session.phase == Phase::Open)
+        Some((index, &mut self.sessions[index as usize]))
+            .filter(|(_, session)| session.phase == Phase::Open)
     }
 
-    pub fn submit(&mut self, id: SessionId, command: Command<'_>) -> Result<RequestNumber, SubmitError> {
+    pub fn submit(
+        &mut self,
+        id: SessionId,
+        command: Command<'_>,
+    ) -> Result<RequestNumber, SubmitError> {
         let (index, session) = self.find_open(id).ok_or(SubmitError::SessionNotOpen(id))?;
         let number = RequestNumber(session.get_next_number());
-        let Command { operation, token, options } = command;
+        let Command {
+            operation,
+            token,
+            options,
+        } = command;
         session.slots.push_back(Slot {
             operation: smallvec::SmallVec::from_slice(operation),
             token,
@@ -151,18 +164,24 @@ impl SessionTable {
 
     pub fn acknowledge(&mut self, id: SessionId, through: RequestNumber) {
         if let Some((index, session)) = self.find_open(id) {
-            session.acknowledged = session.acknowledged.max(through.0.min(session.first_number - 1));
+            session.acknowledged = session
+                .acknowledged
+                .max(through.0.min(session.first_number - 1));
             self.schedule_session(index);
         }
     }
 
     pub fn stop_implicit_acknowledgement(&mut self) {
-        self.sessions.iter_mut().for_each(|session| session.acknowledgement = Acknowledgement::Explicit);
+        self.sessions
+            .iter_mut()
+            .for_each(|session| session.acknowledgement = Acknowledgement::Explicit);
     }
 
     /// Returns when the oldest untransmitted acknowledgement was queued.
     pub fn get_oldest_acknowledgement(&self) -> Option<Duration> {
-        self.acknowledgement_queue.front().map(|(queued_at, _)| *queued_at)
+        self.acknowledgement_queue
+            .front()
+            .map(|(queued_at, _)| *queued_at)
     }
 
     /// Returns whether the replicas' cache is so full that acknowledgements must not wait.
@@ -174,10 +193,17 @@ impl SessionTable {
     /// `cutoff`, it sends all.
     pub fn flush_acknowledgements(&mut self, cutoff: Option<Duration>) {
         for _ in 0..self.acknowledgement_queue.len() {
-            let is_due = |(queued_at, _): &mut (Duration, u32)| cutoff.is_none_or(|cutoff| *queued_at <= cutoff);
-            let Some((_, index)) = self.acknowledgement_queue.pop_front_if(is_due) else { return };
+            let is_due = |(queued_at, _): &mut (Duration, u32)| {
+                cutoff.is_none_or(|cutoff| *queued_at <= cutoff)
+            };
+            let Some((_, index)) = self.acknowledgement_queue.pop_front_if(is_due) else {
+                return;
+            };
             let session = &mut self.sessions[index as usize];
-            let scheduled = session.scheduled_acknowledgement.take().filter(|_| cutoff.is_some());
+            let scheduled = session
+                .scheduled_acknowledgement
+                .take()
+                .filter(|_| cutoff.is_some());
             if session.acknowledged_sent < scheduled.unwrap_or(u64::MAX).min(session.acknowledged) {
                 session.needs_control = true;
                 self.schedule_uncapped(index);
@@ -193,8 +219,14 @@ impl SessionTable {
         session.encode_request(number, draft.index, self.open_nonce, &mut draft.body);
         self.cached_count += session.get_cached_count();
         draft.needs_watch |= std::mem::take(&mut session.needs_watch);
-        draft.needs_receipt |= session.get_slot(number).is_some_and(|slot| slot.options.needs_receipt);
-        draft.entries.push(Entry { session_index: index, epoch: session.epoch, number });
+        draft.needs_receipt |= session
+            .get_slot(number)
+            .is_some_and(|slot| slot.options.needs_receipt);
+        draft.entries.push(Entry {
+            session_index: index,
+            epoch: session.epoch,
+            number,
+        });
     }
 
     /// Returns whether request `number` of the session would add a result beyond `results_per_client_max`.
@@ -217,7 +249,9 @@ impl SessionTable {
                 }
                 let session = &self.sessions[index as usize];
                 let cursor = session.cursor;
-                if session.has_sendable_request(self.limits.session_window) && !self.exceeds_cap(session, cursor) {
+                if session.has_sendable_request(self.limits.session_window)
+                    && !self.exceeds_cap(session, cursor)
+                {
                     let slot = &session.slots[(cursor - session.first_number) as usize];
                     if slot.options.needs_receipt && !draft.entries.is_empty() {
                         return;
@@ -251,11 +285,21 @@ impl SessionTable {
     /// Puts one request into `draft`: the first unfinished one of the session of `entry`, or else of the session that
     /// is next to send. It is next in its session, so the backups can time the primary on it.
     pub fn fill_probe(&mut self, entry: Option<Entry>, draft: &mut Draft) {
-        let Some(index) = entry.map(|entry| entry.session_index).or(self.send_queue.front().copied()) else { return };
+        let Some(index) = entry
+            .map(|entry| entry.session_index)
+            .or(self.send_queue.front().copied())
+        else {
+            return;
+        };
         let session = &self.sessions[index as usize];
         let number = session.first_number;
-        let is_sendable = number < session.cursor || session.has_sendable_request(self.limits.session_window);
-        let number = if is_sendable && !self.exceeds_cap(session, number) { number } else { Entry::CONTROL };
+        let is_sendable =
+            number < session.cursor || session.has_sendable_request(self.limits.session_window);
+        let number = if is_sendable && !self.exceeds_cap(session, number) {
+            number
+        } else {
+            Entry::CONTROL
+        };
         self.append_request(index, number, draft);
     }
 
@@ -272,7 +316,9 @@ impl SessionTable {
         if entry.number == Entry::CONTROL {
             session.needs_control = true;
         } else if entry.number < session.cursor
-            && session.get_slot(entry.number).is_some_and(|it| it.envelope == envelope && it.early_result.is_none())
+            && session
+                .get_slot(entry.number)
+                .is_some_and(|it| it.envelope == envelope && it.early_result.is_none())
         {
             session.rewind_to(number);
         } else {
@@ -297,45 +343,82 @@ impl SessionTable {
         }
         let is_finished = entry.number != Entry::CONTROL && entry.number < session.first_number;
         match (outcome, session.phase) {
-            (Outcome::Opened { acknowledged_through, next_number }, Phase::Opening { .. }) => {
+            (
+                Outcome::Opened {
+                    acknowledged_through,
+                    next_number,
+                },
+                Phase::Opening { .. },
+            ) => {
                 session.start_recovery(acknowledged_through.0, next_number.0, environment);
                 self.backlog += session.slots.len();
                 self.cached_count += session.get_cached_count();
             }
-            (Outcome::Refused(SessionError::WrongEpoch { current }), Phase::Opening { attempt_count })
-                if attempt_count + 1 < OPEN_ATTEMPTS_MAX =>
-            {
-                session.phase = Phase::Opening { attempt_count: attempt_count + 1 };
+            (
+                Outcome::Refused(SessionError::WrongEpoch { current }),
+                Phase::Opening { attempt_count },
+            ) if attempt_count + 1 < OPEN_ATTEMPTS_MAX => {
+                session.phase = Phase::Opening {
+                    attempt_count: attempt_count + 1,
+                };
                 session.epoch = current.next();
                 session.needs_control = true;
             }
             (Outcome::Opened { .. } | Outcome::Acknowledged, _) => {}
             _ if is_finished => {}
-            (Outcome::Executed { .. } | Outcome::Administered(_) | Outcome::Expired | Outcome::Voided, _) => {
+            (
+                Outcome::Executed { .. }
+                | Outcome::Administered(_)
+                | Outcome::Expired
+                | Outcome::Voided,
+                _,
+            ) => {
                 let receipt = evidence.receipt.take();
-                self.backlog -= session.complete_request(entry.number, outcome, evidence.path, receipt, environment);
+                self.backlog -= session.complete_request(
+                    entry.number,
+                    outcome,
+                    evidence.path,
+                    receipt,
+                    environment,
+                );
             }
             // An earlier envelope was dropped or overtaken, which is what a censoring primary causes.
-            (Outcome::AheadOfTurn { next_number }, _) => self.go_back(entry, evidence.envelope, next_number.0, true),
+            (Outcome::AheadOfTurn { next_number }, _) => {
+                self.go_back(entry, evidence.envelope, next_number.0, true)
+            }
             (Outcome::RetryLater, _) => self.handle_loss(entry, evidence.envelope, false),
             // This process's own `Void` has consumed the number, and will return the outcome.
             (Outcome::Refused(SessionError::OperationMismatch), _)
-                if session.get_slot(entry.number).is_some_and(|slot| slot.is_void) => {}
+                if session
+                    .get_slot(entry.number)
+                    .is_some_and(|slot| slot.is_void) => {}
             (Outcome::Refused(error), _) => self.fail_session(index, error, environment),
         }
         self.schedule_session(index);
     }
 
-    fn fail_session(&mut self, index: u32, error: SessionError, environment: &mut dyn ClientEnvironment) {
+    fn fail_session(
+        &mut self,
+        index: u32,
+        error: SessionError,
+        environment: &mut dyn ClientEnvironment,
+    ) {
         let session = &mut self.sessions[index as usize];
         self.backlog -= session.slots.len();
         self.cached_count -= session.get_cached_count();
         session.abandon_requests(environment);
-        environment.handle_event(Event::SessionFailed { session: session.id, error });
+        environment.handle_event(Event::SessionFailed {
+            session: session.id,
+            error,
+        });
     }
 
     /// Fails every session whose `Open` is unanswered.
-    pub fn fail_opening_sessions(&mut self, error: SessionError, environment: &mut dyn ClientEnvironment) {
+    pub fn fail_opening_sessions(
+        &mut self,
+        error: SessionError,
+        environment: &mut dyn ClientEnvironment,
+    ) {
         for index in 0..self.sessions.len() {
             if matches!(self.sessions[index].phase, Phase::Opening { .. }) {
                 self.fail_session(index as u32, error, environment);

@@ -61,7 +61,11 @@ pub(super) struct Latency {
 impl Latency {
     pub fn record_sample(&mut self, now: Duration, sample: Duration) {
         let Some(smoothed) = self.smoothed else {
-            *self = Self { smoothed: Some(sample), minima: [sample; 2], period_start: now };
+            *self = Self {
+                smoothed: Some(sample),
+                minima: [sample; 2],
+                period_start: now,
+            };
             return;
         };
         self.smoothed = Some((smoothed * 7 + sample) / 8);
@@ -83,7 +87,9 @@ impl Latency {
     /// Returns the time without a completion after which the client probes.
     pub fn get_timeout(&self, tuning: &Tuning) -> Duration {
         let timeout = self.smoothed.unwrap_or(tuning.timeout_min) * 4;
-        timeout.min(tuning.probe_interval_max.max(self.get_minimum() * 2)).max(tuning.timeout_min)
+        timeout
+            .min(tuning.probe_interval_max.max(self.get_minimum() * 2))
+            .max(tuning.timeout_min)
     }
 
     pub fn get_coalescing_interval(&self, tuning: &Tuning) -> Duration {
@@ -94,15 +100,20 @@ impl Latency {
     /// clients send fewer envelopes to a primary that cannot verify them all (journal/network.md).
     pub fn get_small_envelope_interval(&self, tuning: &Tuning) -> Duration {
         let queueing_delay = self.get_smoothed().saturating_sub(self.get_minimum());
-        let interval = (queueing_delay * 2 * tuning.coalescing_percent / 100).min(tuning.timeout_min / 2);
+        let interval =
+            (queueing_delay * 2 * tuning.coalescing_percent / 100).min(tuning.timeout_min / 2);
         interval.max(self.get_coalescing_interval(tuning))
     }
 
     pub fn get_certificate_delay(&self, tuning: &Tuning) -> Duration {
-        self.get_minimum().min(tuning.probe_interval_max / 4).max(tuning.certificate_delay_min)
+        self.get_minimum()
+            .min(tuning.probe_interval_max / 4)
+            .max(tuning.certificate_delay_min)
     }
 
     pub fn get_slow_threshold(&self, tuning: &Tuning) -> Duration {
-        self.smoothed.map_or(tuning.timeout_min, |_| self.get_minimum() * 3).max(tuning.slow_latency_min)
+        self.smoothed
+            .map_or(tuning.timeout_min, |_| self.get_minimum() * 3)
+            .max(tuning.slow_latency_min)
     }
 }

@@ -30,11 +30,22 @@ impl Client {
     /// Sends what is due.
     pub fn poll(&mut self, now: Duration, environment: &mut dyn ClientEnvironment) {
         self.sessions.now = now;
-        if let Some((certificate, recipients)) = self.replies.take_due_certificate(&self.cluster, now) {
+        if let Some((certificate, recipients)) =
+            self.replies.take_due_certificate(&self.cluster, now)
+        {
             self.statistics.certificate_count += 1;
-            environment.send_to_replicas(recipients, &ToReplica::Certificate { client: self.id, certificate });
+            environment.send_to_replicas(
+                recipients,
+                &ToReplica::Certificate {
+                    client: self.id,
+                    certificate,
+                },
+            );
         }
-        while let Some((index, _)) = self.get_overtaken().filter(|(_, deadline)| *deadline <= now) {
+        while let Some((index, _)) = self
+            .get_overtaken()
+            .filter(|(_, deadline)| *deadline <= now)
+        {
             self.presume_lost(index, true);
         }
         if self.sessions.is_near_cap() {
@@ -43,10 +54,16 @@ impl Client {
             self.sessions.flush_acknowledgements(Some(cutoff));
         }
         self.sessions.release_capped();
-        if self.get_send_deadline().is_some_and(|deadline| deadline <= now) {
+        if self
+            .get_send_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
             self.send_requests(now, environment);
         }
-        if let Some((index, _)) = self.get_copy_candidate().filter(|(_, deadline)| *deadline <= now) {
+        if let Some((index, _)) = self
+            .get_copy_candidate()
+            .filter(|(_, deadline)| *deadline <= now)
+        {
             self.copy_to_backups(now, index, environment);
         }
         match self.probe_deadline {
@@ -59,8 +76,10 @@ impl Client {
 
     /// Returns when [`Self::poll`] must be called next, if no input arrives before.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        let acknowledgement_deadline =
-            self.sessions.get_oldest_acknowledgement().map(|since| since + self.tuning.acknowledgement_delay);
+        let acknowledgement_deadline = self
+            .sessions
+            .get_oldest_acknowledgement()
+            .map(|since| since + self.tuning.acknowledgement_delay);
         let deadlines = [
             self.replies.get_certificate_deadline(),
             self.get_overtaken().map(|(_, deadline)| deadline),
@@ -73,12 +92,16 @@ impl Client {
     }
 
     pub(super) fn is_primary_connected(&self) -> bool {
-        self.get_primary().is_some_and(|primary| self.connected.contains(primary))
+        self.get_primary()
+            .is_some_and(|primary| self.connected.contains(primary))
     }
 
     /// Returns the oldest live envelope if a later one has completed, and when it counts as lost.
     fn get_overtaken(&self) -> Option<(EnvelopeIndex, Duration)> {
-        let (index, sent) = self.flight.get_oldest_live().filter(|(index, _)| *index < self.highest_completed)?;
+        let (index, sent) = self
+            .flight
+            .get_oldest_live()
+            .filter(|(index, _)| *index < self.highest_completed)?;
         Some((index, sent.sent_at + self.latency.get_timeout(&self.tuning)))
     }
 
@@ -118,36 +141,66 @@ impl Client {
         while self.can_send() {
             let mut draft = self.create_draft(self.coalesced_count.clamp(1, COALESCED_COUNT_MAX));
             self.sessions.fill_envelope(&mut draft);
-            draft.needs_watch |= self.uses_backups || self.random.gen_ratio(1, self.tuning.watch_one_in.max(1));
+            draft.needs_watch |=
+                self.uses_backups || self.random.gen_ratio(1, self.tuning.watch_one_in.max(1));
             self.send_envelope(now, draft, environment);
             self.sessions.release_capped();
         }
         (self.last_sent_at, self.coalesced_count) = (now, 0);
     }
 
-    fn send_envelope(&mut self, now: Duration, draft: Draft, environment: &mut dyn ClientEnvironment) {
+    fn send_envelope(
+        &mut self,
+        now: Duration,
+        draft: Draft,
+        environment: &mut dyn ClientEnvironment,
+    ) {
         if draft.entries.is_empty() {
             return;
         }
-        let header = EnvelopeHeader { client: self.id, nonce: self.random.r#gen(), needs_receipt: draft.needs_receipt };
+        let header = EnvelopeHeader {
+            client: self.id,
+            nonce: self.random.r#gen(),
+            needs_receipt: draft.needs_receipt,
+        };
         let envelope = Envelope::sign(header, draft.body.into(), &self.cluster, self.key.as_ref());
-        let macs = self.mac_keys.iter().map(|key| envelope.compute_mac(key)).collect();
+        let macs = self
+            .mac_keys
+            .iter()
+            .map(|key| envelope.compute_mac(key))
+            .collect();
         let submission = Submission::new(envelope, macs);
         let recipients = match self.get_primary() {
             Some(primary) if !draft.needs_watch => ReplicaSet::from_replica(primary),
             _ => ReplicaSet::from_count(self.cluster.get_replica_count()),
         };
-        let message = ToReplica::Submit { view: self.view.unwrap_or_default(), submission };
+        let message = ToReplica::Submit {
+            view: self.view.unwrap_or_default(),
+            submission,
+        };
         environment.send_to_replicas(recipients, &message);
-        if draft.needs_watch && self.flight.iter_live_after(self.latest_copy.0).next().is_none() {
+        if draft.needs_watch
+            && self
+                .flight
+                .iter_live_after(self.latest_copy.0)
+                .next()
+                .is_none()
+        {
             self.latest_copy = (draft.index, now);
         }
         self.statistics.envelope_count += 1;
         self.statistics.watched_count += u64::from(draft.needs_watch);
         self.statistics.transmission_count += count_numbered(&draft.entries);
         if let ToReplica::Submit { submission, .. } = message {
-            self.flight
-                .insert(draft.index, SentEnvelope { submission, entries: draft.entries, sent_at: now, reply: None });
+            self.flight.insert(
+                draft.index,
+                SentEnvelope {
+                    submission,
+                    entries: draft.entries,
+                    sent_at: now,
+                    reply: None,
+                },
+            );
         }
     }
 
@@ -156,40 +209,73 @@ impl Client {
     fn get_copy_candidate(&self) -> Option<(EnvelopeIndex, Duration)> {
         let (copied_index, copied_at) = self.latest_copy;
         let get_earliest_time = |index: EnvelopeIndex| {
-            let factor = if index < copied_index + ENVELOPES_PER_COPY_MIN { SPARSE_COPY_FACTOR } else { 1 };
+            let factor = if index < copied_index + ENVELOPES_PER_COPY_MIN {
+                SPARSE_COPY_FACTOR
+            } else {
+                1
+            };
             copied_at + self.tuning.slow_latency_min * factor
         };
         // Under a steady delay the oldest envelope is about to be ordered, so the backups would find it punctual.
-        let is_recent =
-            |index, sent: &SentEnvelope| sent.sent_at + self.tuning.slow_latency_min / 2 >= get_earliest_time(index);
-        let mut live = self.flight.iter_live_after(copied_index).filter(|_| self.unanswered_probe_count == 0);
-        let (index, sent) =
-            live.find(|(index, sent)| sent.sent_at >= self.suspicious_until || is_recent(*index, sent))?;
+        let is_recent = |index, sent: &SentEnvelope| {
+            sent.sent_at + self.tuning.slow_latency_min / 2 >= get_earliest_time(index)
+        };
+        let mut live = self
+            .flight
+            .iter_live_after(copied_index)
+            .filter(|_| self.unanswered_probe_count == 0);
+        let (index, sent) = live.find(|(index, sent)| {
+            sent.sent_at >= self.suspicious_until || is_recent(*index, sent)
+        })?;
         let is_suspicious = sent.sent_at < self.suspicious_until;
-        let delay = if is_suspicious { Duration::ZERO } else { self.latency.get_slow_threshold(&self.tuning) };
+        let delay = if is_suspicious {
+            Duration::ZERO
+        } else {
+            self.latency.get_slow_threshold(&self.tuning)
+        };
         Some((index, (sent.sent_at + delay).max(get_earliest_time(index))))
     }
 
-    fn copy_to_backups(&mut self, now: Duration, index: EnvelopeIndex, environment: &mut dyn ClientEnvironment) {
+    fn copy_to_backups(
+        &mut self,
+        now: Duration,
+        index: EnvelopeIndex,
+        environment: &mut dyn ClientEnvironment,
+    ) {
         self.latest_copy = (index, now);
-        let (Some(view), Some(sent)) = (self.view, self.flight.get_mut(index)) else { return };
+        let (Some(view), Some(sent)) = (self.view, self.flight.get_mut(index)) else {
+            return;
+        };
         let mut backups = ReplicaSet::from_count(self.cluster.get_replica_count());
         backups.remove(self.cluster.get_primary(view));
         self.statistics.watched_count += 1;
         self.statistics.transmission_count += count_numbered(&sent.entries);
-        environment.send_to_replicas(backups, &ToReplica::Submit { view, submission: sent.submission.clone() });
+        environment.send_to_replicas(
+            backups,
+            &ToReplica::Submit {
+                view,
+                submission: sent.submission.clone(),
+            },
+        );
     }
 
     fn schedule_probe(&mut self, now: Duration) {
         let timeout = self.latency.get_timeout(&self.tuning);
         let backoff = timeout * (1 << self.unanswered_probe_count.min(10));
-        self.probe_deadline = Some(now + self.add_jitter(backoff.min(self.tuning.probe_interval_max.max(timeout))));
+        self.probe_deadline =
+            Some(now + self.add_jitter(backoff.min(self.tuning.probe_interval_max.max(timeout))));
     }
 
     /// Sends one request to every replica, and so to the primary of whichever view they are in.
     fn send_probe(&mut self, now: Duration, environment: &mut dyn ClientEnvironment) {
-        let mut draft = Draft { needs_watch: true, ..self.create_draft(1) };
-        let oldest_entry = self.flight.get_oldest_live().map(|(_, sent)| sent.entries[0]);
+        let mut draft = Draft {
+            needs_watch: true,
+            ..self.create_draft(1)
+        };
+        let oldest_entry = self
+            .flight
+            .get_oldest_live()
+            .map(|(_, sent)| sent.entries[0]);
         self.sessions.fill_probe(oldest_entry, &mut draft);
         let previous_probe = std::mem::replace(&mut self.latest_probe, draft.index);
         self.send_envelope(now, draft, environment);
@@ -201,5 +287,8 @@ impl Client {
 }
 
 fn count_numbered(entries: &[Entry]) -> u64 {
-    entries.iter().filter(|entry| entry.number != Entry::CONTROL).count() as u64
+    entries
+        .iter()
+        .filter(|entry| entry.number != Entry::CONTROL)
+        .count() as u64
 }

@@ -80,7 +80,9 @@ pub enum AdminError {
     TooManyClients,
     #[error("the client id is not one of the firm's clients")]
     NotOwnClient,
-    #[error("the operation has executed {current} times, so a new approval must name round {current}")]
+    #[error(
+        "the operation has executed {current} times, so a new approval must name round {current}"
+    )]
     WrongRound { current: u64 },
     #[error("the firm has {APPROVALS_PER_FIRM_MAX} pending approvals")]
     TooManyApprovals,
@@ -106,51 +108,98 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             return Err(AdminError::NotFirm);
         }
         match codec::decode(encoded).map_err(|_| AdminError::Malformed)? {
-            AdminOperation::RegisterClient { client, key } => self.register_client(firm, client, key),
+            AdminOperation::RegisterClient { client, key } => {
+                self.register_client(firm, client, key)
+            }
             AdminOperation::RevokeClient { client } => {
                 let index = self.find_own_client(firm, client)?;
-                if !std::mem::replace(&mut self.state.clients[index].registration.is_revoked, true) {
+                if !std::mem::replace(&mut self.state.clients[index].registration.is_revoked, true)
+                {
                     self.undo.record_change(Change::ClientRevoked(index));
                 }
                 Ok(AdminResult::Revoked)
             }
-            AdminOperation::ExecuteForClient { client, session, operation } => {
+            AdminOperation::ExecuteForClient {
+                client,
+                session,
+                operation,
+            } => {
                 self.find_own_client(firm, client)?;
                 self.apply_operation(client, session, Authority::Firm(firm), operation);
-                Ok(AdminResult::Executed { result: self.result.clone() })
+                Ok(AdminResult::Executed {
+                    result: self.result.clone(),
+                })
             }
-            AdminOperation::Approve { round, operation } => self.approve_operation(firm, session, round, operation),
+            AdminOperation::Approve { round, operation } => {
+                self.approve_operation(firm, session, round, operation)
+            }
             AdminOperation::Withdraw { operation } => {
-                let existed =
-                    self.state.approvals.remove_approval(firm, compute_operation_digest(operation), self.undo);
-                if existed { Ok(AdminResult::Withdrawn) } else { Err(AdminError::NotApproved) }
+                let existed = self.state.approvals.remove_approval(
+                    firm,
+                    compute_operation_digest(operation),
+                    self.undo,
+                );
+                if existed {
+                    Ok(AdminResult::Withdrawn)
+                } else {
+                    Err(AdminError::NotApproved)
+                }
             }
             AdminOperation::GetApprovals { operation } => {
                 let digest = compute_operation_digest(operation);
-                let firms = self.state.approvals.list_firms(&digest, self.state.counters.timestamp);
-                Ok(AdminResult::Pending { round: self.state.approvals.get_round(&digest), firms })
+                let firms = self
+                    .state
+                    .approvals
+                    .list_firms(&digest, self.state.counters.timestamp);
+                Ok(AdminResult::Pending {
+                    round: self.state.approvals.get_round(&digest),
+                    firms,
+                })
             }
         }
     }
 
-    fn find_own_client(&self, firm: ReplicaId, client: ClientId) -> Result<ClientIndex, AdminError> {
+    fn find_own_client(
+        &self,
+        firm: ReplicaId,
+        client: ClientId,
+    ) -> Result<ClientIndex, AdminError> {
         let clients = &self.state.clients;
-        let index = clients.find_index(client).filter(|_| client != ClientId::from_firm(firm));
-        index.filter(|index| clients[*index].registration.firm == firm).ok_or(AdminError::NotOwnClient)
+        let index = clients
+            .find_index(client)
+            .filter(|_| client != ClientId::from_firm(firm));
+        index
+            .filter(|index| clients[*index].registration.firm == firm)
+            .ok_or(AdminError::NotOwnClient)
     }
 
-    fn register_client(&mut self, firm: ReplicaId, id: ClientId, key: PublicKey) -> Result<AdminResult, AdminError> {
-        let (first, last) = (ClientId::from_firm(firm).next(), ClientId(ClientId::from_firm(firm.next()).0 - 1));
+    fn register_client(
+        &mut self,
+        firm: ReplicaId,
+        id: ClientId,
+        key: PublicKey,
+    ) -> Result<AdminResult, AdminError> {
+        let (first, last) = (
+            ClientId::from_firm(firm).next(),
+            ClientId(ClientId::from_firm(firm.next()).0 - 1),
+        );
         if !(first..=last).contains(&id) {
             return Err(AdminError::OutOfRange { first, last });
         }
         if self.state.clients.find_index(id).is_some() {
             return Err(AdminError::AlreadyRegistered);
         }
-        if self.state.clients.count_registered(firm) >= self.cluster.get_limits().clients_per_firm_max as usize {
+        if self.state.clients.count_registered(firm)
+            >= self.cluster.get_limits().clients_per_firm_max as usize
+        {
             return Err(AdminError::TooManyClients);
         }
-        self.state.clients.push_client(Registration { id, firm, key, is_revoked: false });
+        self.state.clients.push_client(Registration {
+            id,
+            firm,
+            key,
+            is_revoked: false,
+        });
         self.undo.record_change(Change::ClientRegistered);
         self.registered.push((id, key));
         Ok(AdminResult::Registered)
@@ -163,7 +212,10 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         round: u64,
         operation: &'a [u8],
     ) -> Result<AdminResult, AdminError> {
-        let (digest, now) = (compute_operation_digest(operation), self.state.counters.timestamp);
+        let (digest, now) = (
+            compute_operation_digest(operation),
+            self.state.counters.timestamp,
+        );
         let approvals = &mut self.state.approvals;
         let current = approvals.get_round(&digest);
         if round != current {
@@ -177,7 +229,14 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             return Ok(AdminResult::Pending { round, firms });
         }
         approvals.end_round(digest, self.undo);
-        self.apply_operation(ClientId::from_firm(firm), session, Authority::Quorum, operation);
-        Ok(AdminResult::Executed { result: self.result.clone() })
+        self.apply_operation(
+            ClientId::from_firm(firm),
+            session,
+            Authority::Quorum,
+            operation,
+        );
+        Ok(AdminResult::Executed {
+            result: self.result.clone(),
+        })
     }
 }

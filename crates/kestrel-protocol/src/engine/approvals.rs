@@ -14,7 +14,11 @@ pub const APPROVALS_PER_FIRM_MAX: usize = 1024;
 pub const APPROVAL_LIFETIME_US: u64 = 24 * 3600 * 1_000_000;
 
 pub(super) enum ApprovalChange {
-    Pending { firm: ReplicaId, operation: Digest, previous_expiry: Option<Timestamp> },
+    Pending {
+        firm: ReplicaId,
+        operation: Digest,
+        previous_expiry: Option<Timestamp>,
+    },
     RoundEnded(Digest),
 }
 
@@ -29,7 +33,10 @@ pub(super) struct Approvals {
 
 impl Approvals {
     pub fn new(firm_count: usize) -> Self {
-        Self { pending: vec![BTreeMap::new(); firm_count], rounds: BTreeMap::new() }
+        Self {
+            pending: vec![BTreeMap::new(); firm_count],
+            rounds: BTreeMap::new(),
+        }
     }
 
     pub fn get_firm_count(&self) -> usize {
@@ -42,27 +49,55 @@ impl Approvals {
 
     /// Returns the firms whose approval of `operation` is valid at `now`.
     pub fn list_firms(&self, operation: &Digest, now: Timestamp) -> Vec<ReplicaId> {
-        let has_approved = |firm: &ReplicaId| self.pending[firm.to_index()].get(operation).is_some_and(|it| now <= *it);
-        (0..self.pending.len() as u16).map(ReplicaId).filter(has_approved).collect()
+        let has_approved = |firm: &ReplicaId| {
+            self.pending[firm.to_index()]
+                .get(operation)
+                .is_some_and(|it| now <= *it)
+        };
+        (0..self.pending.len() as u16)
+            .map(ReplicaId)
+            .filter(has_approved)
+            .collect()
     }
 
     /// Adds or renews an approval. Returns false if `firm` is at [`APPROVALS_PER_FIRM_MAX`].
-    pub fn add_approval(&mut self, firm: ReplicaId, operation: Digest, now: Timestamp, undo: &mut UndoLog) -> bool {
+    pub fn add_approval(
+        &mut self,
+        firm: ReplicaId,
+        operation: Digest,
+        now: Timestamp,
+        undo: &mut UndoLog,
+    ) -> bool {
         let pending = &self.pending[firm.to_index()];
         if pending.len() >= APPROVALS_PER_FIRM_MAX && !pending.contains_key(&operation) {
-            let Some((&expired, _)) = pending.iter().find(|(_, expiry)| now > **expiry) else { return false };
+            let Some((&expired, _)) = pending.iter().find(|(_, expiry)| now > **expiry) else {
+                return false;
+            };
             self.remove_approval(firm, expired, undo);
         }
         let expiry = Timestamp(now.0.saturating_add(APPROVAL_LIFETIME_US));
         let previous_expiry = self.pending[firm.to_index()].insert(operation, expiry);
-        undo.record_change(Change::Approval(Box::new(ApprovalChange::Pending { firm, operation, previous_expiry })));
+        undo.record_change(Change::Approval(Box::new(ApprovalChange::Pending {
+            firm,
+            operation,
+            previous_expiry,
+        })));
         true
     }
 
     /// Returns whether the approval existed.
-    pub fn remove_approval(&mut self, firm: ReplicaId, operation: Digest, undo: &mut UndoLog) -> bool {
+    pub fn remove_approval(
+        &mut self,
+        firm: ReplicaId,
+        operation: Digest,
+        undo: &mut UndoLog,
+    ) -> bool {
         let previous_expiry = self.pending[firm.to_index()].remove(&operation);
-        undo.record_change(Change::Approval(Box::new(ApprovalChange::Pending { firm, operation, previous_expiry })));
+        undo.record_change(Change::Approval(Box::new(ApprovalChange::Pending {
+            firm,
+            operation,
+            previous_expiry,
+        })));
         previous_expiry.is_some()
     }
 
@@ -72,19 +107,26 @@ impl Approvals {
             self.remove_approval(ReplicaId(firm_index), operation, undo);
         }
         *self.rounds.entry(operation).or_default() += 1;
-        undo.record_change(Change::Approval(Box::new(ApprovalChange::RoundEnded(operation))));
+        undo.record_change(Change::Approval(Box::new(ApprovalChange::RoundEnded(
+            operation,
+        ))));
     }
 
     pub fn revert_change(&mut self, change: ApprovalChange) {
         match change {
-            ApprovalChange::Pending { firm, operation, previous_expiry } => {
+            ApprovalChange::Pending {
+                firm,
+                operation,
+                previous_expiry,
+            } => {
                 let pending = &mut self.pending[firm.to_index()];
                 pending.remove(&operation);
                 pending.extend(previous_expiry.map(|expiry| (operation, expiry)));
             }
             ApprovalChange::RoundEnded(operation) => {
                 let round = self.rounds.remove(&operation).filter(|round| *round > 1);
-                self.rounds.extend(round.map(|round| (operation, round - 1)));
+                self.rounds
+                    .extend(round.map(|round| (operation, round - 1)));
             }
         }
     }

@@ -49,7 +49,8 @@ impl Client {
 
     pub fn is_cache_full(&self, limits: &Limits) -> bool {
         let count_max = u64::from(limits.results_per_client_max);
-        self.cached_count >= count_max || self.cached_bytes >= count_max * CACHED_OUTCOME_MEAN_BYTES + CACHED_BYTES_MIN
+        self.cached_count >= count_max
+            || self.cached_bytes >= count_max * CACHED_OUTCOME_MEAN_BYTES + CACHED_BYTES_MIN
     }
 }
 
@@ -64,10 +65,20 @@ impl ClientRegistry {
         let mut registry = Self::default();
         for (firm, member) in cluster.iter_replicas().zip(&cluster.genesis.members) {
             let id = ClientId::from_firm(firm);
-            registry.push_client(Registration { id, firm, key: member.firm_key, is_revoked: false });
+            registry.push_client(Registration {
+                id,
+                firm,
+                key: member.firm_key,
+                is_revoked: false,
+            });
         }
         for client in &cluster.genesis.clients {
-            registry.push_client(Registration { id: client.id, firm: client.firm, key: client.key, is_revoked: false });
+            registry.push_client(Registration {
+                id: client.id,
+                firm: client.firm,
+                key: client.key,
+                is_revoked: false,
+            });
         }
         registry
     }
@@ -82,7 +93,9 @@ impl ClientRegistry {
 
     /// Returns the number of clients that `firm` has registered in its id range.
     pub fn count_registered(&self, firm: ReplicaId) -> usize {
-        self.indexes.range(ClientId::from_firm(firm).next()..ClientId::from_firm(firm.next())).count()
+        self.indexes
+            .range(ClientId::from_firm(firm).next()..ClientId::from_firm(firm.next()))
+            .count()
     }
 
     pub fn iter_registrations(&self) -> impl Iterator<Item = &Registration> {
@@ -91,13 +104,22 @@ impl ClientRegistry {
 
     /// Adds a client whose id is not registered.
     pub fn push_client(&mut self, registration: Registration) {
-        self.indexes.insert(registration.id, ClientIndex(self.clients.len() as u32));
-        self.clients.push(Client { registration, session_count: 0, cached_count: 0, cached_bytes: 0 });
+        self.indexes
+            .insert(registration.id, ClientIndex(self.clients.len() as u32));
+        self.clients.push(Client {
+            registration,
+            session_count: 0,
+            cached_count: 0,
+            cached_bytes: 0,
+        });
     }
 
     /// Reverts the latest [`Self::push_client`].
     pub fn pop_client(&mut self) {
-        let client = self.clients.pop().expect("each undo entry matches one registration");
+        let client = self
+            .clients
+            .pop()
+            .expect("each undo entry matches one registration");
         self.indexes.remove(&client.registration.id);
     }
 }

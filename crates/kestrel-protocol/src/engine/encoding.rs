@@ -36,14 +36,20 @@ fn read_execute_request<'a>(input: &'a [u8], request: &mut Request<'a>) -> Optio
         1 => Some(Timestamp(reader.read_u64()?)),
         _ => return None,
     };
-    let &[EXECUTE_TAG, length @ ..=SHORT_LENGTH_MAX] = reader.read_bytes(2)? else { return None };
+    let &[EXECUTE_TAG, length @ ..=SHORT_LENGTH_MAX] = reader.read_bytes(2)? else {
+        return None;
+    };
     request.action = Action::Execute(reader.read_bytes(length.into())?);
     Some(reader.0)
 }
 
 /// Appends an `Outcome::Executed`, whose result `write_result` appends in place.
 #[inline(always)]
-pub(super) fn encode_executed(position: Position, output: &mut Vec<u8>, write_result: impl FnOnce(&mut Vec<u8>)) {
+pub(super) fn encode_executed(
+    position: Position,
+    output: &mut Vec<u8>,
+    write_result: impl FnOnce(&mut Vec<u8>),
+) {
     output.push(EXECUTED_TAG);
     write_varint(position.0, output);
     output.push(0);
@@ -54,7 +60,10 @@ pub(super) fn encode_executed(position: Position, output: &mut Vec<u8>, write_re
         output[offset - 1] = length as u8;
         return;
     }
-    debug_assert!(length <= RESULT_BYTES_MAX, "the result exceeds RESULT_BYTES_MAX");
+    debug_assert!(
+        length <= RESULT_BYTES_MAX,
+        "the result exceeds RESULT_BYTES_MAX"
+    );
     output.truncate(offset + RESULT_BYTES_MAX);
     let length = output.len() - offset;
     output.splice(offset - 1..offset, codec::encode(&length));
@@ -68,14 +77,21 @@ mod tests {
     fn check_request(input: &[u8], mut request: Request<'static>) {
         request.action = Action::Void;
         let (mut request, mut remainder) = (request, input);
-        let expected = codec::decode_prefix(&mut remainder).ok().map(|request| (request, remainder));
-        assert_eq!(decode_request(input, &mut request).map(|remainder| (request, remainder)), expected, "{input:x?}");
+        let expected = codec::decode_prefix(&mut remainder)
+            .ok()
+            .map(|request| (request, remainder));
+        assert_eq!(
+            decode_request(input, &mut request).map(|remainder| (request, remainder)),
+            expected,
+            "{input:x?}"
+        );
     }
 
     #[test]
     fn requests_and_their_mutations_decode_as_in_the_codec() {
         for shift in 0..64 {
-            let [session, epoch, number, acknowledged] = [0, 1, 9, 30].map(|it| u64::MAX >> ((shift + it) % 64));
+            let [session, epoch, number, acknowledged] =
+                [0, 1, 9, 30].map(|it| u64::MAX >> ((shift + it) % 64));
             let request = Request {
                 session: SessionId(session as u32),
                 epoch: Epoch(epoch as u32),
@@ -85,11 +101,17 @@ mod tests {
                 action: Action::Execute(&[1; 200][..3 * shift]),
             };
             let input = codec::encode(&(request, 7u8));
-            assert_eq!(read_execute_request(&input, &mut { request }).is_some(), 3 * shift < 128);
+            assert_eq!(
+                read_execute_request(&input, &mut { request }).is_some(),
+                3 * shift < 128
+            );
             for index in 0..input.len() {
                 check_request(&input[..index], request);
                 for byte in [0, 1, 2, 0x10, 0x7f, 0x80, 0xff] {
-                    check_request(&[&input[..index], &[byte], &input[index + 1..]].concat(), request);
+                    check_request(
+                        &[&input[..index], &[byte], &input[index + 1..]].concat(),
+                        request,
+                    );
                 }
             }
         }
@@ -100,7 +122,16 @@ mod tests {
         for length in [0, 1, 127, 128, RESULT_BYTES_MAX] {
             let (position, result, mut output) = (Position(300), vec![9; length], vec![7]);
             encode_executed(position, &mut output, |output| output.extend(&result));
-            assert_eq!(output, codec::encode(&(7u8, Outcome::Executed { position, result: &result })));
+            assert_eq!(
+                output,
+                codec::encode(&(
+                    7u8,
+                    Outcome::Executed {
+                        position,
+                        result: &result
+                    }
+                ))
+            );
         }
     }
 }

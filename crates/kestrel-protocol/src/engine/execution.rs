@@ -71,10 +71,17 @@ impl<S: StateMachine> Engine<S> {
         needs_replies: bool,
         observer: Option<impl FnMut(&RequestOutcome<'_>)>,
     ) -> Execution {
-        assert_eq!(batch.parent, self.get_point(), "batch.parent must be the engine's history point");
+        assert_eq!(
+            batch.parent,
+            self.get_point(),
+            "batch.parent must be the engine's history point"
+        );
         self.undo.begin_batch(&self.state);
         self.reply_writer.begin_batch();
-        let is_checkpoint = self.state.counters.advance(batch, self.cluster.get_limits());
+        let is_checkpoint = self
+            .state
+            .counters
+            .advance(batch, self.cluster.get_limits());
         events.begin_batch(batch.get_sequence());
         let mut executor = Executor {
             cluster: &self.cluster,
@@ -88,11 +95,19 @@ impl<S: StateMachine> Engine<S> {
             applied: None,
         };
         executor.execute_requests(batch, observer);
-        let mut execution = Execution { registered: executor.registered, is_checkpoint, ..Execution::default() };
+        let mut execution = Execution {
+            registered: executor.registered,
+            is_checkpoint,
+            ..Execution::default()
+        };
         events.end_batch(batch.timestamp, is_checkpoint);
         if needs_replies {
             execution.replies = self.reply_writer.build_replies(batch);
-            let digests: Vec<_> = execution.replies.iter().map(|reply| (reply.client, reply.digest)).collect();
+            let digests: Vec<_> = execution
+                .replies
+                .iter()
+                .map(|reply| (reply.client, reply.digest))
+                .collect();
             execution.results_digest = compute_results_digest(&digests);
         }
         execution
@@ -100,18 +115,29 @@ impl<S: StateMachine> Engine<S> {
 }
 
 impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
-    fn execute_requests(&mut self, batch: &'a Batch, mut observer: Option<impl FnMut(&RequestOutcome<'_>)>) {
+    fn execute_requests(
+        &mut self,
+        batch: &'a Batch,
+        mut observer: Option<impl FnMut(&RequestOutcome<'_>)>,
+    ) {
         let (mut group, mut step_count) = ([EMPTY_STEP; GROUP_SIZE], 0);
         for (envelope_index, envelope) in batch.envelopes.iter().enumerate() {
             let (client_id, mut remainder) = (envelope.get_client(), &envelope.get_body()[..]);
             let client = self.state.clients.find_index(client_id);
             while !remainder.is_empty() {
                 let step = &mut group[step_count];
-                let Some(rest) = decode_request(remainder, &mut step.request) else { break };
-                (step.envelope_index, step.client_id, step.client) = (envelope_index, client_id, client);
+                let Some(rest) = decode_request(remainder, &mut step.request) else {
+                    break;
+                };
+                (step.envelope_index, step.client_id, step.client) =
+                    (envelope_index, client_id, client);
                 (remainder, step_count) = (rest, step_count + 1);
                 if step_count == GROUP_SIZE {
-                    self.execute_group(batch, &mut group[..std::mem::take(&mut step_count)], &mut observer);
+                    self.execute_group(
+                        batch,
+                        &mut group[..std::mem::take(&mut step_count)],
+                        &mut observer,
+                    );
                 }
             }
         }
@@ -125,37 +151,70 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         observer: &mut Option<impl FnMut(&RequestOutcome<'_>)>,
     ) {
         self.prepare_group(group);
-        group.iter().for_each(|step| self.execute_step(batch, step, observer));
+        group
+            .iter()
+            .for_each(|step| self.execute_step(batch, step, observer));
     }
 
     /// Each pass issues independent loads, whose addresses an earlier pass has fetched.
     fn prepare_group(&mut self, group: &mut [Step<'a>]) {
         let (sessions, mut operation_count) = (&self.state.sessions, 0);
         for step in group.iter_mut() {
-            step.session = sessions.prefetch_bucket(step.client.unwrap_or_default(), step.request.session);
+            step.session =
+                sessions.prefetch_bucket(step.client.unwrap_or_default(), step.request.session);
         }
         for step in group.iter_mut() {
             if let Action::Execute(operation) = step.request.action {
-                S::prepare(step.client_id, step.request.session, operation, &mut self.operations[operation_count]);
+                S::prepare(
+                    step.client_id,
+                    step.request.session,
+                    operation,
+                    &mut self.operations[operation_count],
+                );
                 step.operation_index = operation_count;
                 operation_count += 1;
             }
         }
-        group.iter_mut().for_each(|step| sessions.prefetch_session(&mut step.session));
-        self.state.state_machine.prefetch(&self.operations[..operation_count]);
-        group.iter().for_each(|step| sessions.prefetch_cache(step.session));
+        group
+            .iter_mut()
+            .for_each(|step| sessions.prefetch_session(&mut step.session));
+        self.state
+            .state_machine
+            .prefetch(&self.operations[..operation_count]);
+        group
+            .iter()
+            .for_each(|step| sessions.prefetch_cache(step.session));
     }
 
     #[inline(always)]
-    fn execute_step(&mut self, batch: &Batch, step: &Step<'a>, observer: &mut Option<impl FnMut(&RequestOutcome<'_>)>) {
+    fn execute_step(
+        &mut self,
+        batch: &Batch,
+        step: &Step<'a>,
+        observer: &mut Option<impl FnMut(&RequestOutcome<'_>)>,
+    ) {
         self.replies.select_envelope(batch, step.envelope_index);
         let offset = self.replies.get_offset();
         self.execute_request(step);
         if let Some(observer) = observer {
-            let outcome = codec::decode(self.replies.get_bytes_from(offset)).expect("the engine encoded it");
-            let result = if let Outcome::Executed { result, .. } = outcome { result } else { &self.result };
-            let applied = self.applied.take().map(|(context, operation)| Applied { context, operation, result });
-            observer(&RequestOutcome { client: step.client_id, request: step.request, outcome, applied });
+            let outcome =
+                codec::decode(self.replies.get_bytes_from(offset)).expect("the engine encoded it");
+            let result = if let Outcome::Executed { result, .. } = outcome {
+                result
+            } else {
+                &self.result
+            };
+            let applied = self.applied.take().map(|(context, operation)| Applied {
+                context,
+                operation,
+                result,
+            });
+            observer(&RequestOutcome {
+                client: step.client_id,
+                request: step.request,
+                outcome,
+                applied,
+            });
         }
     }
 
@@ -166,8 +225,17 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         authority: Authority,
         operation: &'a [u8],
     ) -> Context {
-        let (position, timestamp) = (self.state.counters.next_position, self.state.counters.timestamp);
-        let context = Context { client, session, authority, position, timestamp };
+        let (position, timestamp) = (
+            self.state.counters.next_position,
+            self.state.counters.timestamp,
+        );
+        let context = Context {
+            client,
+            session,
+            authority,
+            position,
+            timestamp,
+        };
         self.applied = Some((context, operation));
         context
     }
@@ -175,20 +243,41 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     /// Executes the `operation` of `step` at the next position, consumes that position and writes the outcome.
     #[inline(always)]
     pub fn execute_operation(&mut self, step: &Step<'a>, operation: &'a [u8]) {
-        let context = self.begin_operation((step.client_id, step.request.session), Authority::Client, operation);
+        let context = self.begin_operation(
+            (step.client_id, step.request.session),
+            Authority::Client,
+            operation,
+        );
         self.state.counters.next_position = context.position.next();
         let prepared = &self.operations[step.operation_index];
         encode_executed(context.position, self.replies.get_output(), |result| {
-            self.state.state_machine.execute_prepared(&context, operation, prepared, result, self.events);
+            self.state.state_machine.execute_prepared(
+                &context,
+                operation,
+                prepared,
+                result,
+                self.events,
+            );
         });
     }
 
     /// Executes `operation` at the next position, without consuming it, and stores the result in `self.result`.
-    pub fn apply_operation(&mut self, client: ClientId, session: SessionId, authority: Authority, operation: &'a [u8]) {
+    pub fn apply_operation(
+        &mut self,
+        client: ClientId,
+        session: SessionId,
+        authority: Authority,
+        operation: &'a [u8],
+    ) {
         let context = self.begin_operation((client, session), authority, operation);
         self.result.clear();
-        self.state.state_machine.execute(&context, operation, &mut self.result, self.events);
-        debug_assert!(self.result.len() <= RESULT_BYTES_MAX, "the result exceeds RESULT_BYTES_MAX");
+        self.state
+            .state_machine
+            .execute(&context, operation, &mut self.result, self.events);
+        debug_assert!(
+            self.result.len() <= RESULT_BYTES_MAX,
+            "the result exceeds RESULT_BYTES_MAX"
+        );
         self.result.truncate(RESULT_BYTES_MAX);
     }
 }

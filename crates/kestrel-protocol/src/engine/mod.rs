@@ -99,10 +99,19 @@ impl Counters {
         if self.checkpoint_timestamp == Timestamp(0) {
             self.checkpoint_timestamp = batch.timestamp;
         }
-        self.bytes_since_checkpoint = self.bytes_since_checkpoint.saturating_add(batch.get_size() as u64);
+        self.bytes_since_checkpoint = self
+            .bytes_since_checkpoint
+            .saturating_add(batch.get_size() as u64);
         self.has_requests_since_checkpoint |= !batch.envelopes.is_empty();
-        let elapsed_us = batch.timestamp.0.saturating_sub(self.checkpoint_timestamp.0);
-        let interval_count = if self.has_requests_since_checkpoint { 1 } else { IDLE_CHECKPOINT_INTERVALS };
+        let elapsed_us = batch
+            .timestamp
+            .0
+            .saturating_sub(self.checkpoint_timestamp.0);
+        let interval_count = if self.has_requests_since_checkpoint {
+            1
+        } else {
+            IDLE_CHECKPOINT_INTERVALS
+        };
         let is_due = self.bytes_since_checkpoint >= limits.checkpoint_log_bytes
             || elapsed_us >= limits.checkpoint_interval_us.saturating_mul(interval_count);
         if is_due {
@@ -156,7 +165,13 @@ impl<S: StateMachine> Engine<S> {
 
     fn from_state(cluster: Arc<Cluster>, state: State<S>, mode: Mode) -> Self {
         let undo = UndoLog::new(mode);
-        Self { cluster, mode, state, undo, reply_writer: ReplyWriter::default() }
+        Self {
+            cluster,
+            mode,
+            state,
+            undo,
+            reply_writer: ReplyWriter::default(),
+        }
     }
 
     /// Executes `batch`. In [`Mode::Final`] it computes neither replies nor the results digest.
@@ -164,7 +179,12 @@ impl<S: StateMachine> Engine<S> {
     /// # Panics
     /// If `batch.parent` is not [`Self::get_point`].
     pub fn execute(&mut self, batch: &Batch, events: &mut impl EventSink) -> Execution {
-        self.execute_batch(batch, events, self.mode == Mode::Speculative, None::<fn(&RequestOutcome<'_>)>)
+        self.execute_batch(
+            batch,
+            events,
+            self.mode == Mode::Speculative,
+            None::<fn(&RequestOutcome<'_>)>,
+        )
     }
 
     /// Executes `batch`, computes its replies in either mode, and passes each request to `observer` in order.
@@ -201,12 +221,18 @@ impl<S: StateMachine> Engine<S> {
 
     /// Returns the key of a registered client, revoked or not.
     pub fn get_client_key(&self, client: ClientId) -> Option<PublicKey> {
-        self.state.clients.find_index(client).map(|index| self.state.clients[index].registration.key)
+        self.state
+            .clients
+            .find_index(client)
+            .map(|index| self.state.clients[index].registration.key)
     }
 
     /// Iterates over all clients in order of registration, the firms' own and revoked ones included.
     pub fn iter_clients(&self) -> impl Iterator<Item = (ClientId, PublicKey)> {
-        self.state.clients.iter_registrations().map(|registration| (registration.id, registration.key))
+        self.state
+            .clients
+            .iter_registrations()
+            .map(|registration| (registration.id, registration.key))
     }
 
     pub fn get_state_machine(&self) -> &S {

@@ -48,7 +48,9 @@ impl ReplyWriter {
     fn begin_envelope(&mut self, envelope: &Envelope) {
         self.end_envelope();
         let offset = self.outcomes.len();
-        self.shared_budget = self.shared_budget.saturating_sub(offset.saturating_sub(self.own_budget_end));
+        self.shared_budget = self
+            .shared_budget
+            .saturating_sub(offset.saturating_sub(self.own_budget_end));
         self.own_budget_end = offset + OUTCOME_BYTES_PER_ENVELOPE_BYTE * envelope.get_size();
         self.envelopes.push((self.envelopes.len(), offset..offset));
     }
@@ -93,13 +95,17 @@ impl ReplyWriter {
 
     /// Returns one reply for each client that has an envelope in `batch`, in increasing order of client id.
     pub fn build_replies(&mut self, batch: &Batch) -> Vec<ClientReply> {
-        let Some(last_index) = batch.envelopes.len().checked_sub(1) else { return Vec::new() };
+        let Some(last_index) = batch.envelopes.len().checked_sub(1) else {
+            return Vec::new();
+        };
         self.select_envelope(batch, last_index);
         self.end_envelope();
         let get_client = |envelope_index: usize| batch.envelopes[envelope_index].get_client();
-        self.envelopes.sort_unstable_by_key(|(index, _)| (get_client(*index), *index));
+        self.envelopes
+            .sort_unstable_by_key(|(index, _)| (get_client(*index), *index));
         let build_reply = |entries: &[(usize, Range<usize>)]| {
-            let mut body = Vec::with_capacity(entries.iter().map(|(_, range)| 32 + 4 + range.len()).sum());
+            let mut body =
+                Vec::with_capacity(entries.iter().map(|(_, range)| 32 + 4 + range.len()).sum());
             let mut needs_receipt = false;
             for (index, range) in entries {
                 let envelope = &batch.envelopes[*index];
@@ -109,8 +115,16 @@ impl ReplyWriter {
                 body.extend_from_slice(&self.outcomes[range.clone()]);
             }
             let body = ReplyBody(Bytes::from(body));
-            ClientReply { client: get_client(entries[0].0), digest: body.compute_digest(), body, needs_receipt }
+            ClientReply {
+                client: get_client(entries[0].0),
+                digest: body.compute_digest(),
+                body,
+                needs_receipt,
+            }
         };
-        self.envelopes.chunk_by(|left, right| get_client(left.0) == get_client(right.0)).map(build_reply).collect()
+        self.envelopes
+            .chunk_by(|left, right| get_client(left.0) == get_client(right.0))
+            .map(build_reply)
+            .collect()
     }
 }

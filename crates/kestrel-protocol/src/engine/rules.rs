@@ -46,14 +46,25 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     #[inline]
     fn dispatch_request(&mut self, step: &Step<'a>) -> Result<(), SessionError> {
         let request = &step.request;
-        let client = step.client.or_else(|| self.state.clients.find_index(step.client_id));
+        let client = step
+            .client
+            .or_else(|| self.state.clients.find_index(step.client_id));
         let client = client.ok_or(SessionError::UnknownClient)?;
-        let session = self.state.sessions.confirm_hint(step.session, client, request.session);
+        let session = self
+            .state
+            .sessions
+            .confirm_hint(step.session, client, request.session);
         if let Action::Open { nonce } = request.action {
             let index = self.open_session(client, session, request, nonce)?;
             let session = &self.state.sessions[index];
-            let (acknowledged_through, next_number) = (session.get_acknowledged_through(), session.get_next_number());
-            self.replies.write_outcome(&Outcome::Opened { acknowledged_through, next_number });
+            let (acknowledged_through, next_number) = (
+                session.get_acknowledged_through(),
+                session.get_next_number(),
+            );
+            self.replies.write_outcome(&Outcome::Opened {
+                acknowledged_through,
+                next_number,
+            });
             return Ok(());
         }
         let session = session.ok_or(SessionError::WrongEpoch { current: Epoch(0) })?;
@@ -76,7 +87,8 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             return Err(SessionError::Revoked);
         }
         if request.number > next_number {
-            self.replies.write_outcome(&Outcome::AheadOfTurn { next_number });
+            self.replies
+                .write_outcome(&Outcome::AheadOfTurn { next_number });
         } else if self.is_at_limit(client, session) {
             self.replies.write_outcome(&Outcome::RetryLater);
         } else {
@@ -105,15 +117,26 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             }
             *session_count += 1;
             self.undo.record_change(Change::SessionCreated);
-            let session = Session::new(client, request.session, request.epoch, nonce, RequestNumber(0));
+            let session = Session::new(
+                client,
+                request.session,
+                request.epoch,
+                nonce,
+                RequestNumber(0),
+            );
             return Ok(self.state.sessions.push_session(session));
         };
         let session = &mut self.state.sessions[index];
         if session.epoch.0.checked_add(1) == Some(request.epoch.0) {
-            self.undo.record_change(Change::SessionReopened { session: index, previous_nonce: session.nonce });
+            self.undo.record_change(Change::SessionReopened {
+                session: index,
+                previous_nonce: session.nonce,
+            });
             (session.epoch, session.nonce) = (request.epoch, nonce);
         } else if (session.epoch, session.nonce) != (request.epoch, nonce) {
-            return Err(SessionError::WrongEpoch { current: session.epoch });
+            return Err(SessionError::WrongEpoch {
+                current: session.epoch,
+            });
         }
         Ok(index)
     }
@@ -121,7 +144,12 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     /// Releases the cached outcomes through `number`. A `number` that has not executed is ignored: the client cannot
     /// have seen its outcome, so it says nothing about the earlier ones.
     #[inline]
-    fn acknowledge_outcomes(&mut self, client: ClientIndex, index: SessionIndex, number: RequestNumber) {
+    fn acknowledge_outcomes(
+        &mut self,
+        client: ClientIndex,
+        index: SessionIndex,
+        number: RequestNumber,
+    ) {
         let session = &self.state.sessions[index];
         if number >= session.get_next_number() {
             return;
@@ -141,9 +169,14 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         fingerprint: u64,
     ) -> Result<(), SessionError> {
         let session = &self.state.sessions[index];
-        let offset = number.0.checked_sub(session.get_acknowledged_through().0 + 1);
-        let cached = &session.get_cache()[offset.ok_or(SessionError::AlreadyAcknowledged)? as usize];
-        if fingerprint != cached.fingerprint && ![fingerprint, cached.fingerprint].contains(&VOID_FINGERPRINT) {
+        let offset = number
+            .0
+            .checked_sub(session.get_acknowledged_through().0 + 1);
+        let cached =
+            &session.get_cache()[offset.ok_or(SessionError::AlreadyAcknowledged)? as usize];
+        if fingerprint != cached.fingerprint
+            && ![fingerprint, cached.fingerprint].contains(&VOID_FINGERPRINT)
+        {
             return Err(SessionError::OperationMismatch);
         }
         if self.replies.has_budget() {
@@ -164,19 +197,34 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
 
     /// Executes the session's next request, and caches its outcome.
     #[inline]
-    fn consume_number(&mut self, step: &Step<'a>, client: ClientIndex, session: SessionIndex, fingerprint: u64) {
+    fn consume_number(
+        &mut self,
+        step: &Step<'a>,
+        client: ClientIndex,
+        session: SessionIndex,
+        fingerprint: u64,
+    ) {
         let request = &step.request;
         let offset = self.replies.get_offset();
-        let is_expired = request.expiry.is_some_and(|expiry| self.state.counters.timestamp > expiry);
+        let is_expired = request
+            .expiry
+            .is_some_and(|expiry| self.state.counters.timestamp > expiry);
         match request.action {
-            Action::Execute(_) | Action::Administer(_) if is_expired => self.replies.write_outcome(&Outcome::Expired),
+            Action::Execute(_) | Action::Administer(_) if is_expired => {
+                self.replies.write_outcome(&Outcome::Expired)
+            }
             Action::Execute(operation) => self.execute_operation(step, operation),
             Action::Administer(operation) => {
-                let result = self.administer(client, request.session, operation).unwrap_or_else(AdminResult::Refused);
-                self.replies.write_outcome(&Outcome::Administered(&codec::encode(&result)));
+                let result = self
+                    .administer(client, request.session, operation)
+                    .unwrap_or_else(AdminResult::Refused);
+                self.replies
+                    .write_outcome(&Outcome::Administered(&codec::encode(&result)));
             }
             Action::Void => self.replies.write_outcome(&Outcome::Voided),
-            Action::Acknowledge | Action::Open { .. } => unreachable!("these actions consume no request number"),
+            Action::Acknowledge | Action::Open { .. } => {
+                unreachable!("these actions consume no request number")
+            }
         }
         let outcome = CachedOutcome::copy_suffix(fingerprint, self.replies.get_output(), offset);
         self.state.clients[client].add_cached(&outcome);

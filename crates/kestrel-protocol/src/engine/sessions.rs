@@ -17,7 +17,10 @@ const RETAINED_CAPACITY: usize = 4;
 const SPARE_CAPACITY_MAX: usize = 1 << 18;
 
 enum OutcomeBytes {
-    Inline { length: u8, bytes: [u8; INLINE_BYTES_MAX] },
+    Inline {
+        length: u8,
+        bytes: [u8; INLINE_BYTES_MAX],
+    },
     Heap(Box<[u8]>),
 }
 
@@ -33,10 +36,19 @@ impl CachedOutcome {
     pub fn new(fingerprint: u64, encoded: &[u8]) -> Self {
         let mut bytes = [0; INLINE_BYTES_MAX];
         let Some(prefix) = bytes.get_mut(..encoded.len()) else {
-            return Self { fingerprint, bytes: OutcomeBytes::Heap(encoded.into()) };
+            return Self {
+                fingerprint,
+                bytes: OutcomeBytes::Heap(encoded.into()),
+            };
         };
         prefix.copy_from_slice(encoded);
-        Self { fingerprint, bytes: OutcomeBytes::Inline { length: encoded.len() as u8, bytes } }
+        Self {
+            fingerprint,
+            bytes: OutcomeBytes::Inline {
+                length: encoded.len() as u8,
+                bytes,
+            },
+        }
     }
 
     /// Equals `new` of `buffer[offset..]`. It pads `buffer` for a moment, so that the copy has a fixed length.
@@ -47,9 +59,17 @@ impl CachedOutcome {
             return Self::new(fingerprint, &buffer[offset..]);
         }
         buffer.extend_from_slice(&[0; INLINE_BYTES_MAX]);
-        let bytes = *buffer[offset..].first_chunk().expect("the buffer is padded");
+        let bytes = *buffer[offset..]
+            .first_chunk()
+            .expect("the buffer is padded");
         buffer.truncate(offset + length);
-        Self { fingerprint, bytes: OutcomeBytes::Inline { length: length as u8, bytes } }
+        Self {
+            fingerprint,
+            bytes: OutcomeBytes::Inline {
+                length: length as u8,
+                bytes,
+            },
+        }
     }
 
     #[inline(always)]
@@ -87,8 +107,21 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(client: ClientIndex, id: SessionId, epoch: Epoch, nonce: u64, acknowledged: RequestNumber) -> Self {
-        Self { client, id, epoch, nonce, acknowledged_through: acknowledged, cache: VecDeque::new() }
+    pub fn new(
+        client: ClientIndex,
+        id: SessionId,
+        epoch: Epoch,
+        nonce: u64,
+        acknowledged: RequestNumber,
+    ) -> Self {
+        Self {
+            client,
+            id,
+            epoch,
+            nonce,
+            acknowledged_through: acknowledged,
+            cache: VecDeque::new(),
+        }
     }
 
     pub fn get_acknowledged_through(&self) -> RequestNumber {
@@ -130,17 +163,32 @@ impl SessionTable {
 
     #[inline(always)]
     fn holds_session(&self, slot: Slot, client: ClientIndex, id: SessionId) -> bool {
-        self.sessions.get(slot).is_some_and(|session| session.client == client && session.id == id)
+        self.sessions
+            .get(slot)
+            .is_some_and(|session| session.client == client && session.id == id)
     }
 
     pub fn find_index(&self, client: ClientIndex, id: SessionId) -> Option<SessionIndex> {
-        self.index.find(self.compute_hash(client, id), |slot| self.holds_session(slot, client, id)).map(SessionIndex)
+        self.index
+            .find(self.compute_hash(client, id), |slot| {
+                self.holds_session(slot, client, id)
+            })
+            .map(SessionIndex)
     }
 
     /// Equals [`Self::find_index`] for any `hint`.
     #[inline(always)]
-    pub fn confirm_hint(&self, hint: SessionHint, client: ClientIndex, id: SessionId) -> Option<SessionIndex> {
-        if self.holds_session(hint.0, client, id) { Some(SessionIndex(hint.0)) } else { self.find_index(client, id) }
+    pub fn confirm_hint(
+        &self,
+        hint: SessionHint,
+        client: ClientIndex,
+        id: SessionId,
+    ) -> Option<SessionIndex> {
+        if self.holds_session(hint.0, client, id) {
+            Some(SessionIndex(hint.0))
+        } else {
+            self.find_index(client, id)
+        }
     }
 
     #[inline(always)]
@@ -162,22 +210,33 @@ impl SessionTable {
         if let Some(session) = self.sessions.get(hint.0) {
             let oldest = session.cache.as_slices().0.as_ptr();
             prefetch_line(oldest);
-            prefetch_line(oldest.wrapping_add(session.cache.capacity().min(2)).wrapping_byte_sub(1));
+            prefetch_line(
+                oldest
+                    .wrapping_add(session.cache.capacity().min(2))
+                    .wrapping_byte_sub(1),
+            );
         }
     }
 
     /// Adds a session that does not exist.
     pub fn push_session(&mut self, session: Session) -> SessionIndex {
         let slot = self.get_count() as Slot;
-        self.index.insert(self.compute_hash(session.client, session.id), slot);
+        self.index
+            .insert(self.compute_hash(session.client, session.id), slot);
         self.sessions.push(session);
         SessionIndex(slot)
     }
 
     /// Reverts the latest [`Self::push_session`].
     pub fn pop_session(&mut self) -> Session {
-        let session = self.sessions.pop().expect("each undo entry matches one session");
-        self.index.remove(self.compute_hash(session.client, session.id), self.get_count() as Slot);
+        let session = self
+            .sessions
+            .pop()
+            .expect("each undo entry matches one session");
+        self.index.remove(
+            self.compute_hash(session.client, session.id),
+            self.get_count() as Slot,
+        );
         self.cache_capacity -= session.cache.capacity();
         session
     }
@@ -190,7 +249,10 @@ impl SessionTable {
 
     /// Reverts [`Self::push_newest`].
     pub fn pop_newest(&mut self, index: SessionIndex) -> CachedOutcome {
-        let outcome = self[index].cache.pop_back().expect("each undo entry matches one cached outcome");
+        let outcome = self[index]
+            .cache
+            .pop_back()
+            .expect("each undo entry matches one cached outcome");
         self.release_entry(index);
         outcome
     }
@@ -200,7 +262,10 @@ impl SessionTable {
     pub fn pop_oldest(&mut self, index: SessionIndex) -> CachedOutcome {
         let session = &mut self[index];
         session.acknowledged_through.0 += 1;
-        let outcome = session.cache.pop_front().expect("only executed requests are acknowledged");
+        let outcome = session
+            .cache
+            .pop_front()
+            .expect("only executed requests are acknowledged");
         self.release_entry(index);
         outcome
     }
@@ -229,7 +294,9 @@ impl SessionTable {
     #[inline(always)]
     fn release_entry(&mut self, index: SessionIndex) {
         self.cache_length -= 1;
-        if self.cache_capacity <= 2 * self.cache_length + RETAINED_CAPACITY * self.get_count() + SPARE_CAPACITY_MAX {
+        if self.cache_capacity
+            <= 2 * self.cache_length + RETAINED_CAPACITY * self.get_count() + SPARE_CAPACITY_MAX
+        {
             return;
         }
         let cache = &mut self[index].cache;

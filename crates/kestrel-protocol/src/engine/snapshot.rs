@@ -74,18 +74,32 @@ impl<S: StateMachine> Engine<S> {
     }
 
     /// Returns the engine whose state [`Self::write_snapshot`] wrote to `snapshot`.
-    pub fn restore(cluster: Arc<Cluster>, mut snapshot: &[u8], mode: Mode) -> Result<Self, DecodeError> {
+    pub fn restore(
+        cluster: Arc<Cluster>,
+        mut snapshot: &[u8],
+        mode: Mode,
+    ) -> Result<Self, DecodeError> {
         if codec::decode_prefix::<u16>(&mut snapshot)? != SNAPSHOT_VERSION {
-            return Err(DecodeError::Invalid("the engine snapshot has an unsupported version"));
+            return Err(DecodeError::Invalid(
+                "the engine snapshot has an unsupported version",
+            ));
         }
         let header: Header = codec::decode_prefix(&mut snapshot)?;
-        if header.cluster_id != cluster.id || header.approvals.get_firm_count() != cluster.get_replica_count() {
-            return Err(DecodeError::Invalid("the engine snapshot belongs to another cluster"));
+        if header.cluster_id != cluster.id
+            || header.approvals.get_firm_count() != cluster.get_replica_count()
+        {
+            return Err(DecodeError::Invalid(
+                "the engine snapshot belongs to another cluster",
+            ));
         }
         let mut clients = ClientRegistry::default();
         for registration in header.clients {
-            if clients.find_index(registration.id).is_some() || cluster.get_replica_key(registration.firm).is_none() {
-                return Err(DecodeError::Invalid("a client of the engine snapshot is repeated or has no firm"));
+            if clients.find_index(registration.id).is_some()
+                || cluster.get_replica_key(registration.firm).is_none()
+            {
+                return Err(DecodeError::Invalid(
+                    "a client of the engine snapshot is repeated or has no firm",
+                ));
             }
             clients.push_client(registration);
         }
@@ -94,7 +108,13 @@ impl<S: StateMachine> Engine<S> {
             restore_session(&mut snapshot, &mut clients, &mut sessions)?;
         }
         let state_machine = S::restore(snapshot, mode)?;
-        let state = State { counters: header.counters, clients, sessions, approvals: header.approvals, state_machine };
+        let state = State {
+            counters: header.counters,
+            clients,
+            sessions,
+            approvals: header.approvals,
+            state_machine,
+        };
         Ok(Self::from_state(cluster, state, mode))
     }
 }
@@ -104,12 +124,21 @@ fn restore_session(
     clients: &mut ClientRegistry,
     sessions: &mut SessionTable,
 ) -> Result<(), DecodeError> {
-    let SessionHeader { client, id, epoch, nonce, acknowledged_through, cached_count } = codec::decode_prefix(input)?;
+    let SessionHeader {
+        client,
+        id,
+        epoch,
+        nonce,
+        acknowledged_through,
+        cached_count,
+    } = codec::decode_prefix(input)?;
     if client.0 as usize >= clients.get_count()
         || sessions.find_index(client, id).is_some()
         || acknowledged_through.0 > REQUEST_NUMBER_MAX
     {
-        return Err(DecodeError::Invalid("a session of the engine snapshot is repeated or out of range"));
+        return Err(DecodeError::Invalid(
+            "a session of the engine snapshot is repeated or out of range",
+        ));
     }
     let index = sessions.push_session(Session::new(client, id, epoch, nonce, acknowledged_through));
     clients[client].session_count += 1;

@@ -87,7 +87,8 @@ impl UndoLog {
 
     /// Returns the index of the frame of the first batch after `sequence`, or the frame count if there is none.
     fn find_frame_after(&self, sequence: Sequence) -> usize {
-        self.frames.partition_point(|frame| frame.counters.point.sequence < sequence)
+        self.frames
+            .partition_point(|frame| frame.counters.point.sequence < sequence)
     }
 }
 
@@ -103,9 +104,13 @@ impl<S: StateMachine> Engine<S> {
         let frame_index = self.undo.find_frame_after(sequence);
         let frame = self.undo.frames.drain(frame_index..).next();
         let frame = frame.filter(|frame| frame.counters.point.sequence == sequence);
-        let frame = frame.unwrap_or_else(|| panic!("cannot roll back to sequence {sequence}: a later batch is final"));
+        let frame = frame.unwrap_or_else(|| {
+            panic!("cannot roll back to sequence {sequence}: a later batch is final")
+        });
         while let Some(change) = self.undo.changes.pop_after(frame.change_count) {
-            self.state.revert_change(change, || self.undo.released_outcomes.pop_after(frame.released_count));
+            self.state.revert_change(change, || {
+                self.undo.released_outcomes.pop_after(frame.released_count)
+            });
         }
         self.state.state_machine.roll_back(frame.state_machine_mark);
         self.state.counters = frame.counters;
@@ -118,15 +123,28 @@ impl<S: StateMachine> Engine<S> {
             return;
         }
         self.undo.frames.drain(..frame_count);
-        let frame = self.undo.frames.front().copied().unwrap_or_else(|| self.undo.create_frame(&self.state));
+        let frame = self
+            .undo
+            .frames
+            .front()
+            .copied()
+            .unwrap_or_else(|| self.undo.create_frame(&self.state));
         self.undo.changes.discard_before(frame.change_count);
-        self.undo.released_outcomes.discard_before(frame.released_count);
-        self.state.state_machine.discard_undo(frame.state_machine_mark);
+        self.undo
+            .released_outcomes
+            .discard_before(frame.released_count);
+        self.state
+            .state_machine
+            .discard_undo(frame.state_machine_mark);
     }
 }
 
 impl<S> State<S> {
-    fn revert_change(&mut self, change: Change, take_released: impl FnOnce() -> Option<CachedOutcome>) {
+    fn revert_change(
+        &mut self,
+        change: Change,
+        take_released: impl FnOnce() -> Option<CachedOutcome>,
+    ) {
         match change {
             Change::Cached(session) => {
                 let outcome = self.sessions.pop_newest(session);
@@ -137,8 +155,13 @@ impl<S> State<S> {
                 self.clients[self.sessions[session].client].add_cached(&outcome);
                 self.sessions.push_oldest(session, outcome);
             }
-            Change::SessionCreated => self.clients[self.sessions.pop_session().client].session_count -= 1,
-            Change::SessionReopened { session, previous_nonce } => {
+            Change::SessionCreated => {
+                self.clients[self.sessions.pop_session().client].session_count -= 1
+            }
+            Change::SessionReopened {
+                session,
+                previous_nonce,
+            } => {
                 self.sessions[session].epoch.0 -= 1;
                 self.sessions[session].nonce = previous_nonce;
             }

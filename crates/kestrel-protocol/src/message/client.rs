@@ -52,7 +52,10 @@ pub fn compute_attach_mac(key: &MacKey, link_id: &[u8; 32]) -> Mac {
 }
 
 /// A frame from a replica.
-#[expect(clippy::large_enum_variant, reason = "nearly every frame is the large variant")]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every frame is the large variant"
+)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromReplica {
     /// `mac` is [`ToClient::compute_mac`].
@@ -75,7 +78,10 @@ pub enum ToClient {
     /// The replica has issued a local commit of this view and sequence.
     LocalCommit(Rank),
     /// Sent for a batch that holds an envelope with `needs_receipt`.
-    ReceiptPart { local_commit: Signed<LocalCommit>, reply_digests: Vec<(ClientId, Digest)> },
+    ReceiptPart {
+        local_commit: Signed<LocalCommit>,
+        reply_digests: Vec<(ClientId, Digest)>,
+    },
     /// The replica is in this view. It also confirms an attach.
     View(View),
     /// The primary did not queue the envelope with this digest, because the client's queue is full.
@@ -87,9 +93,10 @@ pub enum ToClient {
 impl ToClient {
     pub fn compute_mac(&self, key: &MacKey) -> Mac {
         match self {
-            Self::Reply { vote, body } => {
-                key.compute_mac(Domain::ReplyBody, &[&codec::encode(vote), &body.compute_digest().0])
-            }
+            Self::Reply { vote, body } => key.compute_mac(
+                Domain::ReplyBody,
+                &[&codec::encode(vote), &body.compute_digest().0],
+            ),
             _ => key.compute_mac(Domain::ToClient, &[&codec::encode(self)]),
         }
     }

@@ -26,7 +26,10 @@ pub struct Statement {
 
 impl Statement {
     pub fn get_rank(&self) -> Rank {
-        Rank { view: self.view, sequence: self.point.sequence }
+        Rank {
+            view: self.view,
+            sequence: self.point.sequence,
+        }
     }
 }
 
@@ -51,7 +54,11 @@ impl Order {
     /// Returns whether the two orders are of one view and name different histories of the same length.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let other_points = [other.parent, other.compute_point()];
-        let differs = |point: &HistoryPoint| other_points.iter().any(|it| it.sequence == point.sequence && it != point);
+        let differs = |point: &HistoryPoint| {
+            other_points
+                .iter()
+                .any(|it| it.sequence == point.sequence && it != point)
+        };
         self.view == other.view && [self.parent, self.compute_point()].iter().any(differs)
     }
 }
@@ -67,7 +74,9 @@ impl Equivocation {
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
         let primary = cluster.get_primary(self.first.body.view);
         self.first.body.conflicts_with(&self.second.body)
-            && [self.first, self.second].iter().all(|order| order.signer == primary && order.is_valid(cluster))
+            && [self.first, self.second]
+                .iter()
+                .all(|order| order.signer == primary && order.is_valid(cluster))
     }
 }
 
@@ -91,8 +100,15 @@ impl Certificate {
     /// Returns the certificate of view 0 that every replica holds from the start. It has no signatures.
     pub fn from_genesis(cluster: &Cluster) -> Self {
         let point = cluster.get_genesis_point();
-        let statement = Statement { view: View(0), point, results_digest: compute_results_digest(&[]) };
-        Self { body: Vote(statement), signatures: Vec::new() }
+        let statement = Statement {
+            view: View(0),
+            point,
+            results_digest: compute_results_digest(&[]),
+        };
+        Self {
+            body: Vote(statement),
+            signatures: Vec::new(),
+        }
     }
 }
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::consensus::{
-    Certificate, CommitProof, Equivocation, LocalCommit, NewView, Order, Rank, Timeout, TimeoutCertificate, ViewChange,
-    Vote,
+    Certificate, CommitProof, Equivocation, LocalCommit, NewView, Order, Rank, Timeout,
+    TimeoutCertificate, ViewChange, Vote,
 };
 use crate::batch::{Batch, FinalRun, HistoryPoint};
 use crate::checkpoint::{CheckpointProof, CheckpointVote, StableCheckpoint};

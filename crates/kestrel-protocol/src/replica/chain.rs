@@ -110,12 +110,16 @@ impl<S: StateMachine> Chain<S> {
 
     /// Returns the timestamp of the last batch of `point`, which is the final history or in the tree.
     pub fn get_timestamp(&self, point: &HistoryPoint) -> Timestamp {
-        self.get_batch(point).map_or(self.final_timestamp, |batch| batch.timestamp)
+        self.get_batch(point)
+            .map_or(self.final_timestamp, |batch| batch.timestamp)
     }
 
     /// Returns the results digest of the last batch of `point`, if that is executed and not final.
     pub fn get_results_digest(&self, point: &HistoryPoint) -> Option<Digest> {
-        let index = point.sequence.0.checked_sub(self.final_point.sequence.next().0)?;
+        let index = point
+            .sequence
+            .0
+            .checked_sub(self.final_point.sequence.next().0)?;
         let executed = self.executed.get(usize::try_from(index).ok()?)?;
         (executed.batch.get_point() == *point).then_some(executed.results_digest)
     }
@@ -124,13 +128,25 @@ impl<S: StateMachine> Chain<S> {
     pub fn insert(&mut self, batch: Arc<Batch>) {
         if !self.holds(&batch.get_point()) {
             self.unstored_bytes += batch.get_size();
-            self.nodes.insert(batch.get_point(), Node { batch, is_stored: false });
+            self.nodes.insert(
+                batch.get_point(),
+                Node {
+                    batch,
+                    is_stored: false,
+                },
+            );
         }
     }
 
     /// Notes that the held `batch` is in the log. Returns false if it already was, or is not held.
     pub fn mark_stored(&mut self, batch: &Batch) -> bool {
-        let Some(node) = self.nodes.get_mut(&batch.get_point()).filter(|node| !node.is_stored) else { return false };
+        let Some(node) = self
+            .nodes
+            .get_mut(&batch.get_point())
+            .filter(|node| !node.is_stored)
+        else {
+            return false;
+        };
         node.is_stored = true;
         self.unstored_bytes -= batch.get_size();
         true
@@ -142,7 +158,11 @@ impl<S: StateMachine> Chain<S> {
     }
 
     /// Returns the batches after `base` that lead to `target`, oldest first.
-    pub fn find_path(&self, base: HistoryPoint, target: HistoryPoint) -> Result<Vec<Arc<Batch>>, PathError> {
+    pub fn find_path(
+        &self,
+        base: HistoryPoint,
+        target: HistoryPoint,
+    ) -> Result<Vec<Arc<Batch>>, PathError> {
         let mut path = Vec::new();
         let mut point = target;
         while point.sequence > base.sequence {
@@ -151,31 +171,50 @@ impl<S: StateMachine> Chain<S> {
             path.push(Arc::clone(batch));
         }
         path.reverse();
-        if point == base { Ok(path) } else { Err(PathError::Conflicting) }
+        if point == base {
+            Ok(path)
+        } else {
+            Err(PathError::Conflicting)
+        }
     }
 
     /// Executes `batch`, whose parent is the executed history. Returns the replies and the results digest.
     pub fn execute(&mut self, batch: Arc<Batch>) -> (Vec<ClientReply>, Digest) {
-        assert_eq!(batch.parent, self.get_executed_point(), "a batch executes on its parent history");
+        assert_eq!(
+            batch.parent,
+            self.get_executed_point(),
+            "a batch executes on its parent history"
+        );
         let execution = self.engine.execute(&batch, &mut NoEvents);
         self.executed_bytes += batch.get_size();
         let results_digest = execution.results_digest;
-        self.executed.push_back(ExecutedBatch { batch, results_digest, registered: execution.registered });
+        self.executed.push_back(ExecutedBatch {
+            batch,
+            results_digest,
+            registered: execution.registered,
+        });
         (execution.replies, results_digest)
     }
 
     /// Returns how many batches of `path`, which begins after the final history, are executed.
     pub fn count_executed(&self, path: &[Arc<Batch>]) -> usize {
         let pairs = self.executed.iter().zip(path);
-        pairs.take_while(|(executed, batch)| executed.batch.get_point() == batch.get_point()).count()
+        pairs
+            .take_while(|(executed, batch)| executed.batch.get_point() == batch.get_point())
+            .count()
     }
 
     /// Reverts all but the first `kept_count` speculative batches. Returns how many it reverted.
     pub fn roll_back(&mut self, kept_count: usize) -> usize {
         let reverted_count = self.executed.len() - kept_count;
         if reverted_count > 0 {
-            self.engine.roll_back(Sequence(self.final_point.sequence.0 + kept_count as u64));
-            self.executed_bytes -= self.executed.drain(kept_count..).map(|it| it.batch.get_size()).sum::<usize>();
+            self.engine
+                .roll_back(Sequence(self.final_point.sequence.0 + kept_count as u64));
+            self.executed_bytes -= self
+                .executed
+                .drain(kept_count..)
+                .map(|it| it.batch.get_size())
+                .sum::<usize>();
         }
         reverted_count
     }
@@ -184,7 +223,10 @@ impl<S: StateMachine> Chain<S> {
     pub fn finalize(&mut self, proof: CommitProof) -> (Arc<FinalRun>, Vec<(ClientId, PublicKey)>) {
         let point = proof.body.0.point;
         let (mut batches, mut registered) = (Vec::new(), Vec::new());
-        for executed in self.executed.drain(..(point.sequence.0 - self.final_point.sequence.0) as usize) {
+        for executed in self
+            .executed
+            .drain(..(point.sequence.0 - self.final_point.sequence.0) as usize)
+        {
             self.executed_bytes -= executed.batch.get_size();
             self.final_timestamp = executed.batch.timestamp;
             batches.push(executed.batch);
@@ -201,7 +243,11 @@ impl<S: StateMachine> Chain<S> {
 
     fn drop_final_nodes(&mut self) {
         let final_sequence = self.final_point.sequence;
-        while let Some(entry) = self.nodes.first_entry().filter(|entry| entry.key().sequence <= final_sequence) {
+        while let Some(entry) = self
+            .nodes
+            .first_entry()
+            .filter(|entry| entry.key().sequence <= final_sequence)
+        {
             let node = entry.remove();
             if !node.is_stored {
                 self.unstored_bytes -= node.batch.get_size();

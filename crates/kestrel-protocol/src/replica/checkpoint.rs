@@ -20,17 +20,26 @@ pub(super) struct Checkpoints {
 
 impl Checkpoints {
     pub fn new(stored: Option<Manifest>, stable: Option<Arc<StableCheckpoint>>) -> Self {
-        let mut checkpoints = Self { stable, unstable: None, votes: Collector::default() };
-        checkpoints.unstable = stored.filter(|manifest| manifest.point.sequence > checkpoints.get_stable_sequence());
+        let mut checkpoints = Self {
+            stable,
+            unstable: None,
+            votes: Collector::default(),
+        };
+        checkpoints.unstable =
+            stored.filter(|manifest| manifest.point.sequence > checkpoints.get_stable_sequence());
         checkpoints
     }
 
     pub fn get_stable_sequence(&self) -> Sequence {
-        self.stable.as_ref().map_or(Sequence(0), |stable| stable.manifest.point.sequence)
+        self.stable
+            .as_ref()
+            .map_or(Sequence(0), |stable| stable.manifest.point.sequence)
     }
 
     pub fn needs_proof_at(&self, sequence: Sequence) -> bool {
-        self.unstable.as_ref().is_some_and(|manifest| manifest.point.sequence == sequence)
+        self.unstable
+            .as_ref()
+            .is_some_and(|manifest| manifest.point.sequence == sequence)
     }
 
     pub fn set_stable(&mut self, stable: Arc<StableCheckpoint>) {
@@ -41,7 +50,12 @@ impl Checkpoints {
 
 impl<S: StateMachine> Replica<S> {
     /// Handles the ledger's notice that the checkpoint of `manifest` is durable.
-    pub fn handle_checkpoint_stored(&mut self, now: Now, manifest: Manifest, environment: &mut dyn Environment) {
+    pub fn handle_checkpoint_stored(
+        &mut self,
+        now: Now,
+        manifest: Manifest,
+        environment: &mut dyn Environment,
+    ) {
         self.now = now;
         if manifest.point.sequence > self.checkpoints.get_stable_sequence() {
             self.checkpoints.unstable = Some(manifest);
@@ -52,7 +66,11 @@ impl<S: StateMachine> Replica<S> {
     /// A checkpoint vote is about final state, so a fenced replica may sign one too.
     pub(super) fn send_checkpoint_vote(&self, environment: &mut dyn Environment) {
         if let Some(manifest) = &self.checkpoints.unstable {
-            send_now(Recipient::All, PeerMessage::CheckpointVote(self.sign(manifest.to_vote())), environment);
+            send_now(
+                Recipient::All,
+                PeerMessage::CheckpointVote(self.sign(manifest.to_vote())),
+                environment,
+            );
         }
     }
 
@@ -65,9 +83,15 @@ impl<S: StateMachine> Replica<S> {
         if vote.signer != sender {
             return Err(Rejection::WrongSender);
         }
-        let Checkpoints { unstable, votes, .. } = &mut self.checkpoints;
+        let Checkpoints {
+            unstable, votes, ..
+        } = &mut self.checkpoints;
         votes.insert(&self.cluster, vote.body.point.sequence, vote);
-        let is_stored = |vote: &CheckpointVote| unstable.as_ref().is_some_and(|manifest| manifest.point == vote.point);
+        let is_stored = |vote: &CheckpointVote| {
+            unstable
+                .as_ref()
+                .is_some_and(|manifest| manifest.point == vote.point)
+        };
         if let Some(proof) = votes.take_quorum(&self.cluster, self.id, is_stored) {
             self.mark_checkpoint_stable(proof, environment);
         }
@@ -88,8 +112,14 @@ impl<S: StateMachine> Replica<S> {
         Ok(())
     }
 
-    fn mark_checkpoint_stable(&mut self, proof: CheckpointProof, environment: &mut dyn Environment) {
-        let Some(manifest) = self.checkpoints.unstable.take() else { return };
+    fn mark_checkpoint_stable(
+        &mut self,
+        proof: CheckpointProof,
+        environment: &mut dyn Environment,
+    ) {
+        let Some(manifest) = self.checkpoints.unstable.take() else {
+            return;
+        };
         let sequence = manifest.point.sequence;
         if manifest.to_vote() != proof.body {
             return self.report_divergence(sequence, environment);

@@ -39,7 +39,12 @@ impl<T: Signable + Copy + PartialEq> Collector<T> {
             return;
         }
         let capacity = KEPT_WINDOWS * cluster.get_limits().speculation_window as usize;
-        insert_bounded(self.statements.entry(signed.signer).or_default(), sequence, signed, capacity);
+        insert_bounded(
+            self.statements.entry(signed.signer).or_default(),
+            sequence,
+            signed,
+            capacity,
+        );
         if self.iter_matching(sequence, signed.body).count() >= cluster.get_quorum_size() {
             insert_bounded(&mut self.candidates, sequence, signed.body, capacity);
         }
@@ -47,7 +52,9 @@ impl<T: Signable + Copy + PartialEq> Collector<T> {
 
     /// Iterates over the senders of `body`, in order of replica id.
     pub fn iter_matching(&self, sequence: Sequence, body: T) -> impl Iterator<Item = &Signed<T>> {
-        self.statements.values().filter_map(move |sent| sent.get(&sequence).filter(|signed| signed.body == body))
+        self.statements
+            .values()
+            .filter_map(move |sent| sent.get(&sequence).filter(|signed| signed.body == body))
     }
 
     /// Returns the highest statement that a quorum has sent. Its signatures are not verified.
@@ -63,9 +70,15 @@ impl<T: Signable + Copy + PartialEq> Collector<T> {
         is_usable: impl Fn(&T) -> bool,
     ) -> Option<Quorum<T>> {
         loop {
-            let (&sequence, &body) = self.candidates.iter().rev().find(|(_, body)| is_usable(body))?;
-            let mut signatures: Vec<_> =
-                self.iter_matching(sequence, body).map(|it| (it.signer, it.signature)).collect();
+            let (&sequence, &body) = self
+                .candidates
+                .iter()
+                .rev()
+                .find(|(_, body)| is_usable(body))?;
+            let mut signatures: Vec<_> = self
+                .iter_matching(sequence, body)
+                .map(|it| (it.signer, it.signature))
+                .collect();
             if signatures.len() < cluster.get_quorum_size() {
                 self.candidates.remove(&sequence);
                 continue;
@@ -78,7 +91,10 @@ impl<T: Signable + Copy + PartialEq> Collector<T> {
                 signatures.sort_by_key(|(signer, _)| *signer);
                 return Some(Quorum { body, signatures });
             }
-            for entry in foreign.iter().filter(|entry| !verify_signatures(cluster, &body, &[**entry])) {
+            for entry in foreign
+                .iter()
+                .filter(|entry| !verify_signatures(cluster, &body, &[**entry]))
+            {
                 self.statements.remove(&entry.0);
                 self.banned.insert(entry.0);
             }
@@ -94,7 +110,12 @@ impl<T: Signable + Copy + PartialEq> Collector<T> {
     }
 }
 
-fn insert_bounded<V>(map: &mut BTreeMap<Sequence, V>, sequence: Sequence, value: V, capacity: usize) {
+fn insert_bounded<V>(
+    map: &mut BTreeMap<Sequence, V>,
+    sequence: Sequence,
+    value: V,
+    capacity: usize,
+) {
     map.insert(sequence, value);
     if map.len() > capacity {
         map.pop_first();

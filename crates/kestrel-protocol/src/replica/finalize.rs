@@ -29,7 +29,9 @@ impl<S: StateMachine> Replica<S> {
         self.check_view_is_near(statement.view)?;
         self.peers.note_local_commit(local_commit);
         self.check_view(statement.view)?;
-        self.current.local_commits.insert(&self.cluster, statement.point.sequence, local_commit);
+        self.current
+            .local_commits
+            .insert(&self.cluster, statement.point.sequence, local_commit);
         Ok(())
     }
 
@@ -39,7 +41,10 @@ impl<S: StateMachine> Replica<S> {
         proof: CommitProof,
         environment: &mut dyn Environment,
     ) -> Result<(), Rejection> {
-        let highest = self.pending_proof.as_ref().map_or(self.chain.get_final_point(), |pending| pending.body.0.point);
+        let highest = self
+            .pending_proof
+            .as_ref()
+            .map_or(self.chain.get_final_point(), |pending| pending.body.0.point);
         if proof.body.0.point.sequence > highest.sequence {
             self.verify_commit_proof(&proof, environment)?;
             self.pending_proof = Some(proof);
@@ -67,9 +72,14 @@ impl<S: StateMachine> Replica<S> {
         let (tip, is_blocked) = (self.durable.tip, !self.can_vote(0));
         let is_usable = |LocalCommit(Statement { point, .. }): &LocalCommit| {
             self.chain.holds(point)
-                && (is_blocked || point.sequence >= tip.sequence || is_common_sequence(point.sequence))
+                && (is_blocked
+                    || point.sequence >= tip.sequence
+                    || is_common_sequence(point.sequence))
         };
-        let assembled = self.current.local_commits.take_quorum(&self.cluster, self.id, is_usable);
+        let assembled = self
+            .current
+            .local_commits
+            .take_quorum(&self.cluster, self.id, is_usable);
         for proof in [self.pending_proof.take(), assembled].into_iter().flatten() {
             if let Some(unusable) = self.finalize_history(proof, environment) {
                 self.pending_proof = Some(unusable);
@@ -88,7 +98,10 @@ impl<S: StateMachine> Replica<S> {
         if statement.point.sequence <= self.chain.get_final_point().sequence {
             return None;
         }
-        match self.chain.find_path(self.chain.get_final_point(), statement.point) {
+        match self
+            .chain
+            .find_path(self.chain.get_final_point(), statement.point)
+        {
             Ok(path) => self.execute_path(&path, environment),
             Err(PathError::Missing(_)) => return Some(proof),
             Err(PathError::Conflicting) => {
@@ -97,7 +110,11 @@ impl<S: StateMachine> Replica<S> {
             }
         }
         if self.check_results(&statement, environment) {
-            self.append_record(Record::Committed(proof.clone()), Urgency::Deferred, environment);
+            self.append_record(
+                Record::Committed(proof.clone()),
+                Urgency::Deferred,
+                environment,
+            );
             self.release_final_run(proof, environment);
             self.note_progress(statement.view);
         }
@@ -105,7 +122,11 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Hands the executed batches that `proof` covers to the ledger.
-    pub(super) fn release_final_run(&mut self, proof: CommitProof, environment: &mut dyn Environment) {
+    pub(super) fn release_final_run(
+        &mut self,
+        proof: CommitProof,
+        environment: &mut dyn Environment,
+    ) {
         let (run, registered) = self.chain.finalize(proof);
         self.publish_clients(registered.into_iter());
         self.discard_final_messages();
@@ -141,7 +162,10 @@ impl<S: StateMachine> Replica<S> {
         if !self.is_voted_chain_unexecuted() {
             return;
         }
-        match self.chain.find_path(self.chain.get_final_point(), self.durable.tip) {
+        match self
+            .chain
+            .find_path(self.chain.get_final_point(), self.durable.tip)
+        {
             Ok(path) => self.execute_path(&path, environment),
             Err(PathError::Missing(_)) => {}
             Err(PathError::Conflicting) => self.halt_view(Suspicion::Equivocation, environment),
@@ -156,24 +180,44 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns false, and stops this replica, if its results differ from those that a quorum signed.
-    pub(super) fn check_results(&mut self, statement: &Statement, environment: &mut dyn Environment) -> bool {
-        if self.chain.get_results_digest(&statement.point).is_some_and(|own| own != statement.results_digest) {
+    pub(super) fn check_results(
+        &mut self,
+        statement: &Statement,
+        environment: &mut dyn Environment,
+    ) -> bool {
+        if self
+            .chain
+            .get_results_digest(&statement.point)
+            .is_some_and(|own| own != statement.results_digest)
+        {
             self.report_divergence(statement.point.sequence, environment);
         }
         !self.is_diverged
     }
 
-    pub(super) fn report_divergence(&mut self, sequence: Sequence, environment: &mut dyn Environment) {
+    pub(super) fn report_divergence(
+        &mut self,
+        sequence: Sequence,
+        environment: &mut dyn Environment,
+    ) {
         self.is_diverged = true;
         environment.report_event(Event::Diverged(sequence));
     }
 
     /// Derives the MAC key of each client whose registration has become final.
     pub(super) fn publish_clients(&self, clients: impl Iterator<Item = (ClientId, PublicKey)>) {
-        for (client, public_key) in clients.filter(|(client, _)| self.directory.get_keys(*client).is_none()) {
+        for (client, public_key) in
+            clients.filter(|(client, _)| self.directory.get_keys(*client).is_none())
+        {
             if let Some(shared_secret) = self.key.derive_shared_secret(&public_key) {
                 let mac_key = self.cluster.derive_mac_key(&shared_secret, client, self.id);
-                self.directory.insert(client, ClientKeys { public_key, mac_key });
+                self.directory.insert(
+                    client,
+                    ClientKeys {
+                        public_key,
+                        mac_key,
+                    },
+                );
             }
         }
     }

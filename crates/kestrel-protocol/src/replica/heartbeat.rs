@@ -34,12 +34,19 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    pub(super) fn handle_heartbeat(&mut self, sender: ReplicaId, heartbeat: Heartbeat) -> Result<(), Rejection> {
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        sender: ReplicaId,
+        heartbeat: Heartbeat,
+    ) -> Result<(), Rejection> {
         let now = self.now.monotonic;
         let peer = self.peers.get_mut(sender);
         peer.previous_heartbeat = std::mem::replace(&mut peer.heartbeat, heartbeat);
         peer.heartbeat_at = Some(now);
-        if let Some(sample) = heartbeat.echo_us.and_then(|echo_us| now.checked_sub(Duration::from_micros(echo_us))) {
+        if let Some(sample) = heartbeat
+            .echo_us
+            .and_then(|echo_us| now.checked_sub(Duration::from_micros(echo_us)))
+        {
             self.peers.note_round_trip(sender, sample);
         }
         Ok(())
@@ -73,19 +80,28 @@ impl<S: StateMachine> Replica<S> {
 
     fn send_heartbeat(&self, id: ReplicaId, environment: &mut dyn Environment) {
         let (now, peer) = (self.now.monotonic, self.peers.get(id));
-        let get_echo =
-            |received_at: Duration| peer.heartbeat.sent_us.saturating_add((now - received_at).as_micros() as u64);
+        let get_echo = |received_at: Duration| {
+            peer.heartbeat
+                .sent_us
+                .saturating_add((now - received_at).as_micros() as u64)
+        };
         let heartbeat = Heartbeat {
             view: self.get_view(),
             certificate_rank: self.durable.get_certified().get_rank(),
             final_sequence: self.chain.get_final_point().sequence,
             stable_sequence: self.checkpoints.get_stable_sequence(),
             is_voting: self.is_voting(),
-            rejoin_view: self.get_rejoin_view().filter(|_| self.startup.is_caught_up && self.transfer.is_none()),
+            rejoin_view: self
+                .get_rejoin_view()
+                .filter(|_| self.startup.is_caught_up && self.transfer.is_none()),
             sent_us: now.as_micros() as u64,
             echo_us: peer.heartbeat_at.map(get_echo),
         };
-        send_now(Recipient::Replica(id), PeerMessage::Heartbeat(heartbeat), environment);
+        send_now(
+            Recipient::Replica(id),
+            PeerMessage::Heartbeat(heartbeat),
+            environment,
+        );
     }
 
     /// Repeats the latest message of each kind. This replica receives them too, and so counts its stored vote again
@@ -96,23 +112,37 @@ impl<S: StateMachine> Replica<S> {
         }
         let (view, tip) = (self.get_view(), self.durable.tip);
         self.send_view_change(environment);
-        let mut primary_messages = Vec::from_iter(self.current.new_view.clone().map(PeerMessage::NewView));
+        let mut primary_messages =
+            Vec::from_iter(self.current.new_view.clone().map(PeerMessage::NewView));
         if self.is_primary() {
-            primary_messages
-                .extend(self.current.orders.get(&tip.sequence).map(|held| PeerMessage::OrderHeader(held.order)));
+            primary_messages.extend(
+                self.current
+                    .orders
+                    .get(&tip.sequence)
+                    .map(|held| PeerMessage::OrderHeader(held.order)),
+            );
         }
         for message in primary_messages {
             environment.send_to_replicas(Recipient::Others, self.gate_on_view(message));
         }
         let certified = *self.durable.get_certified();
         let voted = if !self.is_active() {
-            self.durable.confirmed.filter(|confirmed| confirmed.view == view)
+            self.durable
+                .confirmed
+                .filter(|confirmed| confirmed.view == view)
         } else if tip == certified.point {
             Some(certified)
         } else {
-            self.chain.get_results_digest(&tip).map(|results_digest| Statement { view, point: tip, results_digest })
+            self.chain
+                .get_results_digest(&tip)
+                .map(|results_digest| Statement {
+                    view,
+                    point: tip,
+                    results_digest,
+                })
         };
-        let mut messages = Vec::from_iter(voted.map(|statement| PeerMessage::Vote(self.sign(Vote(statement)))));
+        let mut messages =
+            Vec::from_iter(voted.map(|statement| PeerMessage::Vote(self.sign(Vote(statement)))));
         if self.is_active() {
             messages.push(PeerMessage::LocalCommit(self.sign(LocalCommit(certified))));
         }

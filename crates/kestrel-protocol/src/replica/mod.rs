@@ -46,7 +46,9 @@ use crate::engine::Engine;
 use crate::environment::{Environment, Recipient, Suspicion, Urgency};
 use crate::gate::Gated;
 use crate::ids::{Now, ReplicaId, Sequence, View, WritePosition};
-use crate::message::consensus::{Certificate, CommitProof, LocalCommit, NewView, Timeout, ViewChange, Vote};
+use crate::message::consensus::{
+    Certificate, CommitProof, LocalCommit, NewView, Timeout, ViewChange, Vote,
+};
 use crate::message::peer::PeerMessage;
 use crate::record::{DurableState, Record};
 use crate::signed::{Signable, Signed};
@@ -131,7 +133,14 @@ impl<S: StateMachine> Replica<S> {
         stored: Option<Manifest>,
         stable: Option<Arc<StableCheckpoint>>,
     ) -> Self {
-        let ReplicaOptions { cluster, id, key, timing, directory, nonce } = options;
+        let ReplicaOptions {
+            cluster,
+            id,
+            key,
+            timing,
+            directory,
+            nonce,
+        } = options;
         let replica = Self {
             durable: DurableState::new(&cluster, true),
             chain: chain::Chain::new(engine, cluster.get_limits()),
@@ -174,7 +183,8 @@ impl<S: StateMachine> Replica<S> {
         let result = self.dispatch_message(sender, message, environment);
         if result == Err(Rejection::InvalidSignature) {
             // No correct replica sends one, and each costs a verification.
-            self.peers.mute(sender, now.monotonic + self.timing.mute_duration);
+            self.peers
+                .mute(sender, now.monotonic + self.timing.mute_duration);
         }
         result
     }
@@ -187,8 +197,12 @@ impl<S: StateMachine> Replica<S> {
     ) -> Result<(), Rejection> {
         match message {
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, heartbeat),
-            PeerMessage::StartupQuery { nonce } => self.handle_startup_query(sender, nonce, environment),
-            PeerMessage::StartupAnswer(answer) => self.handle_startup_answer(sender, *answer, environment),
+            PeerMessage::StartupQuery { nonce } => {
+                self.handle_startup_query(sender, nonce, environment)
+            }
+            PeerMessage::StartupAnswer(answer) => {
+                self.handle_startup_answer(sender, *answer, environment)
+            }
             // Rule R1: adopting a view or a certificate now would raise the marks that the answers are checked against.
             _ if !self.startup.is_complete() => Err(Rejection::Starting),
             PeerMessage::OrderRequest { order, batch, macs } => {
@@ -196,25 +210,41 @@ impl<S: StateMachine> Replica<S> {
             }
             PeerMessage::OrderHeader(order) => self.handle_order_header(sender, order, environment),
             PeerMessage::Vote(vote) => self.handle_vote(sender, vote, environment),
-            PeerMessage::LocalCommit(local_commit) => self.handle_local_commit(sender, local_commit),
+            PeerMessage::LocalCommit(local_commit) => {
+                self.handle_local_commit(sender, local_commit)
+            }
             PeerMessage::Equivocation(evidence) => self.handle_equivocation(*evidence, environment),
-            PeerMessage::Timeout { timeout, previous } => self.handle_timeout(sender, timeout, previous, environment),
-            PeerMessage::TimeoutCertificate(certificate) => self.handle_timeout_certificate(certificate, environment),
-            PeerMessage::ViewChange(view_change) => self.handle_view_change(sender, *view_change, environment),
+            PeerMessage::Timeout { timeout, previous } => {
+                self.handle_timeout(sender, timeout, previous, environment)
+            }
+            PeerMessage::TimeoutCertificate(certificate) => {
+                self.handle_timeout_certificate(certificate, environment)
+            }
+            PeerMessage::ViewChange(view_change) => {
+                self.handle_view_change(sender, *view_change, environment)
+            }
             PeerMessage::NewView(new_view) => self.handle_new_view(sender, &new_view, environment),
             PeerMessage::Forward(submission) => self.handle_forward(sender, submission),
-            PeerMessage::Fetch { final_sequence, target, prefers_log } => {
-                self.handle_fetch(sender, final_sequence, target, prefers_log, environment)
-            }
+            PeerMessage::Fetch {
+                final_sequence,
+                target,
+                prefers_log,
+            } => self.handle_fetch(sender, final_sequence, target, prefers_log, environment),
             PeerMessage::History(history) => self.handle_history(sender, *history, environment),
-            PeerMessage::CheckpointVote(vote) => self.handle_checkpoint_vote(sender, vote, environment),
-            PeerMessage::CheckpointOffer(offer) => self.handle_checkpoint_offer(sender, offer, environment),
-            PeerMessage::Chunk { sequence, index, data } => {
-                self.handle_chunk(sender, sequence, index, &data, environment)
+            PeerMessage::CheckpointVote(vote) => {
+                self.handle_checkpoint_vote(sender, vote, environment)
             }
-            PeerMessage::ChunkRequest { .. } | PeerMessage::BackfillRequest { .. } | PeerMessage::Backfill { .. } => {
-                self.pass_to_ledger(sender, message, environment)
+            PeerMessage::CheckpointOffer(offer) => {
+                self.handle_checkpoint_offer(sender, offer, environment)
             }
+            PeerMessage::Chunk {
+                sequence,
+                index,
+                data,
+            } => self.handle_chunk(sender, sequence, index, &data, environment),
+            PeerMessage::ChunkRequest { .. }
+            | PeerMessage::BackfillRequest { .. }
+            | PeerMessage::Backfill { .. } => self.pass_to_ledger(sender, message, environment),
         }
     }
 
@@ -240,14 +270,18 @@ impl<S: StateMachine> Replica<S> {
             self.schedule.congestion_retry_at,
             self.current.pacing.certificate_due_at,
         ];
-        deadlines.into_iter().flatten().fold(self.schedule.heartbeat_at, Duration::min)
+        deadlines
+            .into_iter()
+            .flatten()
+            .fold(self.schedule.heartbeat_at, Duration::min)
     }
 
     /// Votes, certifies and finalizes as far as the held batches allow. Each step can open the window for another.
     fn advance(&mut self, environment: &mut dyn Environment) {
         loop {
             let is_congested = environment.is_congested();
-            self.schedule.congestion_retry_at = is_congested.then(|| self.now.monotonic + self.timing.fetch_delay);
+            self.schedule.congestion_retry_at =
+                is_congested.then(|| self.now.monotonic + self.timing.fetch_delay);
             if is_congested {
                 self.current.pacing.certificate_due_at = None;
                 return;
@@ -315,20 +349,33 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn check_view(&self, view: View) -> Result<(), Rejection> {
-        if view == self.get_view() { Ok(()) } else { Err(Rejection::WrongView) }
+        if view == self.get_view() {
+            Ok(())
+        } else {
+            Err(Rejection::WrongView)
+        }
     }
 
     /// Guards the messages that are kept for startup answers (rule R1). One of a view that may never begin would hide
     /// its signer's later messages, and would restart that replica's rejoin for ever once it is repaired.
     fn check_view_is_near(&self, view: View) -> Result<(), Rejection> {
-        if view <= self.get_view().next() { Ok(()) } else { Err(Rejection::WrongView) }
+        if view <= self.get_view().next() {
+            Ok(())
+        } else {
+            Err(Rejection::WrongView)
+        }
     }
 
     fn sign<T: Signable>(&self, body: T) -> Signed<T> {
         Signed::sign(body, &self.cluster, self.id, &*self.key)
     }
 
-    fn append_record(&mut self, record: Record, urgency: Urgency, environment: &mut dyn Environment) {
+    fn append_record(
+        &mut self,
+        record: Record,
+        urgency: Urgency,
+        environment: &mut dyn Environment,
+    ) {
         self.durable.apply(&record);
         self.appended_position = self.appended_position.next();
         if !matches!(record, Record::Batch(_) | Record::Committed(_)) {

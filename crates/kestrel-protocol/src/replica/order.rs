@@ -51,7 +51,13 @@ impl<S: StateMachine> Replica<S> {
             && let Some(held) = self.find_conflicting_order(&order.body)
         {
             self.halt_view(Suspicion::Equivocation, environment);
-            return self.publish_equivocation(Equivocation { first: held, second: order }, environment);
+            return self.publish_equivocation(
+                Equivocation {
+                    first: held,
+                    second: order,
+                },
+                environment,
+            );
         }
         let sequence = order.body.parent.sequence.next();
         if sequence <= self.chain.get_final_point().sequence {
@@ -60,9 +66,14 @@ impl<S: StateMachine> Replica<S> {
         self.limit_unstored_batches();
         if let Some(batch) = batch {
             self.chain.insert(batch);
-            self.current.orders.insert(sequence, ReceivedOrder { order, macs });
+            self.current
+                .orders
+                .insert(sequence, ReceivedOrder { order, macs });
         } else {
-            self.current.orders.entry(sequence).or_insert(ReceivedOrder { order, macs });
+            self.current
+                .orders
+                .entry(sequence)
+                .or_insert(ReceivedOrder { order, macs });
         }
         self.vote_on_held_batches(environment);
         Ok(())
@@ -79,7 +90,10 @@ impl<S: StateMachine> Replica<S> {
             return self.handle_order(sender, order, None, Vec::new(), environment);
         }
         self.check_view(order.body.view)?;
-        let Some(held) = self.find_conflicting_order(&order.body).filter(|_| !self.current.is_halted) else {
+        let Some(held) = self
+            .find_conflicting_order(&order.body)
+            .filter(|_| !self.current.is_halted)
+        else {
             return Ok(());
         };
         self.peers.charge(sender, self.now.monotonic, 0)?;
@@ -88,8 +102,14 @@ impl<S: StateMachine> Replica<S> {
             return Ok(());
         }
         // The sender has not verified the order either, so an invalid signature is not held against it.
-        self.publish_equivocation(Equivocation { first: held, second: order }, environment)
-            .map_err(|_| Rejection::Malformed)
+        self.publish_equivocation(
+            Equivocation {
+                first: held,
+                second: order,
+            },
+            environment,
+        )
+        .map_err(|_| Rejection::Malformed)
     }
 
     pub(super) fn handle_equivocation(
@@ -98,7 +118,11 @@ impl<S: StateMachine> Replica<S> {
         environment: &mut dyn Environment,
     ) -> Result<(), Rejection> {
         self.check_view(evidence.first.body.view)?;
-        if self.current.is_halted { Ok(()) } else { self.publish_equivocation(evidence, environment) }
+        if self.current.is_halted {
+            Ok(())
+        } else {
+            self.publish_equivocation(evidence, environment)
+        }
     }
 
     /// Shows `voter` this replica's order for the sequence of its vote, if the two differ.
@@ -112,7 +136,11 @@ impl<S: StateMachine> Replica<S> {
             && held.order.body.compute_point() != vote.point
             && self.peers.charge(voter, self.now.monotonic, 0).is_ok()
         {
-            send_now(Recipient::Replica(voter), PeerMessage::OrderHeader(held.order), environment);
+            send_now(
+                Recipient::Replica(voter),
+                PeerMessage::OrderHeader(held.order),
+                environment,
+            );
         }
     }
 
@@ -139,7 +167,9 @@ impl<S: StateMachine> Replica<S> {
     fn find_conflicting_order(&self, order: &Order) -> Option<Signed<Order>> {
         let first: Sequence = order.parent.sequence;
         let neighbours = self.current.orders.range(first..=first.next().next());
-        neighbours.map(|(_, held)| held.order).find(|held| held.body.conflicts_with(order))
+        neighbours
+            .map(|(_, held)| held.order)
+            .find(|held| held.body.conflicts_with(order))
     }
 
     fn publish_equivocation(
@@ -150,7 +180,11 @@ impl<S: StateMachine> Replica<S> {
         if !evidence.is_valid(&self.cluster) {
             return Err(Rejection::InvalidSignature);
         }
-        send_now(Recipient::Others, PeerMessage::Equivocation(Box::new(evidence)), environment);
+        send_now(
+            Recipient::Others,
+            PeerMessage::Equivocation(Box::new(evidence)),
+            environment,
+        );
         environment.submit_ledger_task(LedgerTask::StoreEvidence(Box::new(evidence)));
         self.halt_view(Suspicion::Equivocation, environment);
         Ok(())

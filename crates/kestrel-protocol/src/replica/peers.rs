@@ -60,7 +60,13 @@ pub(super) struct Peers {
 impl Peers {
     pub fn new(cluster: &Cluster, own_id: ReplicaId) -> Self {
         let entries = cluster.iter_replicas().map(|_| Peer::default()).collect();
-        Self { own_id, entries, quorum_size: cluster.get_quorum_size(), quorum_round_trip: Duration::ZERO, probe: None }
+        Self {
+            own_id,
+            entries,
+            quorum_size: cluster.get_quorum_size(),
+            quorum_round_trip: Duration::ZERO,
+            probe: None,
+        }
     }
 
     pub fn get(&self, id: ReplicaId) -> &Peer {
@@ -72,12 +78,18 @@ impl Peers {
     }
 
     pub fn iter_others(&self) -> impl Iterator<Item = (ReplicaId, &Peer)> {
-        (0..).map(ReplicaId).zip(&self.entries).filter(|(id, _)| *id != self.own_id)
+        (0..)
+            .map(ReplicaId)
+            .zip(&self.entries)
+            .filter(|(id, _)| *id != self.own_id)
     }
 
     /// Notes that a message from `sender` has arrived, unless the sender is unknown or muted.
     pub fn admit(&mut self, sender: ReplicaId, now: Duration) -> Result<(), Rejection> {
-        let peer = self.entries.get_mut(sender.to_index()).ok_or(Rejection::WrongSender)?;
+        let peer = self
+            .entries
+            .get_mut(sender.to_index())
+            .ok_or(Rejection::WrongSender)?;
         if now < peer.muted_until {
             return Err(Rejection::RateLimited);
         }
@@ -90,7 +102,12 @@ impl Peers {
     }
 
     /// Charges `id` for a request that costs work or bytes, or refuses it if its budget is used up.
-    pub fn charge(&mut self, id: ReplicaId, now: Duration, byte_count: usize) -> Result<(), Rejection> {
+    pub fn charge(
+        &mut self,
+        id: ReplicaId,
+        now: Duration,
+        byte_count: usize,
+    ) -> Result<(), Rejection> {
         let peer = self.get_mut(id);
         if peer.charged_until > now + CHARGE_BURST {
             return Err(Rejection::RateLimited);
@@ -113,9 +130,14 @@ impl Peers {
     pub fn note_round_trip(&mut self, id: ReplicaId, sample: Duration) {
         let peer = self.get_mut(id);
         // One pause must not inflate the timeouts, so a sample counts as at most twice the estimate plus 1 ms.
-        let sample = sample.min(2 * peer.round_trip + Duration::from_millis(1)).min(ROUND_TRIP_MAX);
+        let sample = sample
+            .min(2 * peer.round_trip + Duration::from_millis(1))
+            .min(ROUND_TRIP_MAX);
         peer.round_trip = (7 * peer.round_trip + sample) / 8;
-        let mut round_trips: Vec<_> = self.iter_others().map(|(_, peer)| peer.round_trip).collect();
+        let mut round_trips: Vec<_> = self
+            .iter_others()
+            .map(|(_, peer)| peer.round_trip)
+            .collect();
         self.quorum_round_trip = *round_trips.select_nth_unstable(self.quorum_size - 2).1;
     }
 
@@ -129,7 +151,9 @@ impl Peers {
     }
 
     pub fn count_available(&self, now: Duration, silence_timeout: Duration) -> usize {
-        self.iter_others().filter(|(id, _)| self.is_available(*id, now, silence_timeout)).count()
+        self.iter_others()
+            .filter(|(id, _)| self.is_available(*id, now, silence_timeout))
+            .count()
     }
 
     pub fn is_slow(&self, id: ReplicaId) -> bool {
@@ -137,7 +161,11 @@ impl Peers {
     }
 
     pub fn note_vote(&mut self, vote: Signed<Vote>) {
-        if let Some(probe) = self.probe.as_mut().filter(|probe| probe.statement == vote.body.0) {
+        if let Some(probe) = self
+            .probe
+            .as_mut()
+            .filter(|probe| probe.statement == vote.body.0)
+        {
             probe.voters |= 1 << vote.signer.0;
         }
         let latest = &mut self.get_mut(vote.signer).latest.vote;
@@ -155,7 +183,10 @@ impl Peers {
 
     pub fn note_view_change(&mut self, view_change: &Signed<ViewChange>) {
         let latest = &mut self.get_mut(view_change.signer).latest.view_change;
-        if latest.as_ref().is_none_or(|held| held.body.view < view_change.body.view) {
+        if latest
+            .as_ref()
+            .is_none_or(|held| held.body.view < view_change.body.view)
+        {
             *latest = Some(view_change.clone());
         }
     }
@@ -172,8 +203,11 @@ impl Peers {
             let voters: u32 = voters.map(|voter| 1 << voter.0).sum();
             let deadline = now + timing.lateness_limit + self.quorum_round_trip;
             // A certificate that was fetched says nothing about when the votes arrive.
-            self.probe =
-                (voters.count_ones() as usize >= self.quorum_size).then_some(Probe { statement, deadline, voters });
+            self.probe = (voters.count_ones() as usize >= self.quorum_size).then_some(Probe {
+                statement,
+                deadline,
+                voters,
+            });
         }
     }
 

@@ -35,9 +35,16 @@ impl<S: StateMachine> Replica<S> {
         let is_early = is_addressed_as_primary && view > self.get_view();
         if !self.is_primary() && !is_early {
             // The client resends an envelope of an ended view when it sees the announcements.
-            return if is_addressed_as_primary { Err(Rejection::WrongView) } else { self.watch_envelope(submission) };
+            return if is_addressed_as_primary {
+                Err(Rejection::WrongView)
+            } else {
+                self.watch_envelope(submission)
+            };
         }
-        let (client, envelope_digest) = (submission.envelope.get_client(), submission.envelope.get_digest());
+        let (client, envelope_digest) = (
+            submission.envelope.get_client(),
+            submission.envelope.get_digest(),
+        );
         let result = self.enqueue_submission(submission);
         if is_early {
             self.queue.view = self.queue.view.max(view);
@@ -51,18 +58,26 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Handles a watched envelope that a backup has not seen ordered (rule F2).
-    pub(super) fn handle_forward(&mut self, sender: ReplicaId, submission: Submission) -> Result<(), Rejection> {
+    pub(super) fn handle_forward(
+        &mut self,
+        sender: ReplicaId,
+        submission: Submission,
+    ) -> Result<(), Rejection> {
         if !submission.is_well_formed(&self.cluster) {
             return Err(Rejection::Malformed);
         }
         if !self.is_primary() {
             return Err(Rejection::WrongSender);
         }
-        let (client, digest) = (submission.envelope.get_client(), submission.envelope.get_digest());
+        let (client, digest) = (
+            submission.envelope.get_client(),
+            submission.envelope.get_digest(),
+        );
         if self.watcher.was_just_ordered(client, digest) || self.queue.contains(client, digest) {
             return Ok(());
         }
-        self.peers.charge(sender, self.now.monotonic, submission.envelope.get_size())?;
+        self.peers
+            .charge(sender, self.now.monotonic, submission.envelope.get_size())?;
         self.enqueue_submission(submission)
     }
 
@@ -78,10 +93,17 @@ impl<S: StateMachine> Replica<S> {
     /// Rule A1: only a client with a final registration is ordered, so every backup knows its key.
     pub(super) fn verify_submission(&self, submission: &mut Submission) -> Result<(), Rejection> {
         if !submission.is_verified() {
-            let keys = self.directory.get_keys(submission.envelope.get_client()).ok_or(Rejection::UnknownClient)?;
+            let keys = self
+                .directory
+                .get_keys(submission.envelope.get_client())
+                .ok_or(Rejection::UnknownClient)?;
             Submission::verify_all(&self.cluster, &mut [(&mut *submission, keys.public_key)]);
         }
-        if submission.is_verified() { Ok(()) } else { Err(Rejection::InvalidSignature) }
+        if submission.is_verified() {
+            Ok(())
+        } else {
+            Err(Rejection::InvalidSignature)
+        }
     }
 
     /// Returns the size of the envelopes that wait for a batch.
@@ -95,11 +117,14 @@ impl<S: StateMachine> Replica<S> {
 
     /// Returns whether this replica is the primary, has something to propose and has room in the window.
     pub fn can_propose(&self, now: Now) -> bool {
-        let batch_bytes = self.get_queued_bytes().min(self.cluster.get_limits().batch_bytes_max);
+        let batch_bytes = self
+            .get_queued_bytes()
+            .min(self.cluster.get_limits().batch_bytes_max);
         self.is_primary()
             && self.current.may_propose
             && self.current.suspicion.is_none()
-            && (batch_bytes > 0 || now.monotonic >= self.proposed_at + self.timing.idle_batch_interval)
+            && (batch_bytes > 0
+                || now.monotonic >= self.proposed_at + self.timing.idle_batch_interval)
             && self.can_vote(batch_bytes + BATCH_OVERHEAD_BYTES)
     }
 
@@ -110,21 +135,51 @@ impl<S: StateMachine> Replica<S> {
             return false;
         }
         self.proposed_at = now.monotonic;
-        let (envelopes, macs): (Vec<_>, Vec<_>) =
-            self.queue.take_batch().into_iter().map(|submission| (submission.envelope, submission.macs)).unzip();
+        let (envelopes, macs): (Vec<_>, Vec<_>) = self
+            .queue
+            .take_batch()
+            .into_iter()
+            .map(|submission| (submission.envelope, submission.macs))
+            .unzip();
         let parent = self.durable.tip;
         let timestamp = now.wall.max(self.chain.get_timestamp(&parent));
-        let batch = Arc::new(Batch::from(BatchContent { parent, timestamp, started_view: None, envelopes }));
+        let batch = Arc::new(Batch::from(BatchContent {
+            parent,
+            timestamp,
+            started_view: None,
+            envelopes,
+        }));
         // The primary's sync overlaps its sending.
         self.chain.insert(Arc::clone(&batch));
         self.record_vote(&batch, environment);
-        let order = self.sign(Order { view: self.get_view(), parent, batch_digest: batch.get_digest() });
-        for backup in self.cluster.iter_replicas().filter(|replica| *replica != self.id) {
-            let macs = macs.iter().map(|envelope_macs| envelope_macs[backup.to_index()]).collect();
-            let request = PeerMessage::OrderRequest { order, batch: Arc::clone(&batch), macs };
+        let order = self.sign(Order {
+            view: self.get_view(),
+            parent,
+            batch_digest: batch.get_digest(),
+        });
+        for backup in self
+            .cluster
+            .iter_replicas()
+            .filter(|replica| *replica != self.id)
+        {
+            let macs = macs
+                .iter()
+                .map(|envelope_macs| envelope_macs[backup.to_index()])
+                .collect();
+            let request = PeerMessage::OrderRequest {
+                order,
+                batch: Arc::clone(&batch),
+                macs,
+            };
             environment.send_to_replicas(Recipient::Replica(backup), self.gate_on_view(request));
         }
-        self.current.orders.insert(batch.get_sequence(), ReceivedOrder { order, macs: Vec::new() });
+        self.current.orders.insert(
+            batch.get_sequence(),
+            ReceivedOrder {
+                order,
+                macs: Vec::new(),
+            },
+        );
         self.execute_voted_batch(batch, environment);
         true
     }

@@ -40,7 +40,14 @@ pub(super) struct FairQueue {
 impl FairQueue {
     pub fn new(batch_bytes_max: usize) -> Self {
         let (clients, round) = Default::default();
-        Self { view: View(0), batch_bytes_max, clients, round, queued_bytes: 0, light_client: None }
+        Self {
+            view: View(0),
+            batch_bytes_max,
+            clients,
+            round,
+            queued_bytes: 0,
+            light_client: None,
+        }
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -48,19 +55,30 @@ impl FairQueue {
     }
 
     pub fn has_room(&self, client: ClientId) -> bool {
-        let client_bytes = self.clients.get(&client).map_or(0, |queue| queue.queued_bytes);
+        let client_bytes = self
+            .clients
+            .get(&client)
+            .map_or(0, |queue| queue.queued_bytes);
         client_bytes == 0
             || (client_bytes < CLIENT_BATCH_COUNT_MAX * self.batch_bytes_max
                 && self.queued_bytes < TOTAL_BATCH_COUNT_MAX * self.batch_bytes_max)
     }
 
     pub fn contains(&self, client: ClientId, digest: Digest) -> bool {
-        let has_digest = |queue: &ClientQueue| queue.submissions.iter().any(|it| it.envelope.get_digest() == digest);
+        let has_digest = |queue: &ClientQueue| {
+            queue
+                .submissions
+                .iter()
+                .any(|it| it.envelope.get_digest() == digest)
+        };
         self.clients.get(&client).is_some_and(has_digest)
     }
 
     pub fn push(&mut self, submission: Submission) {
-        let (client, size) = (submission.envelope.get_client(), submission.envelope.get_size());
+        let (client, size) = (
+            submission.envelope.get_client(),
+            submission.envelope.get_size(),
+        );
         let queue = self.clients.entry(client).or_default();
         if queue.submissions.is_empty() {
             self.round.push_back(client);
@@ -71,23 +89,31 @@ impl FairQueue {
     }
 
     fn is_share_enforced(&self) -> bool {
-        self.light_client.is_some_and(|(light, _)| self.round.iter().any(|client| *client != light))
+        self.light_client
+            .is_some_and(|(light, _)| self.round.iter().any(|client| *client != light))
     }
 
     /// Returns whether waiting cannot make the next batch larger.
     pub fn has_full_batch(&self) -> bool {
-        let shares = self.round.iter().map(|client| self.clients[client].queued_bytes.min(CLIENT_SHARE_BYTES));
+        let shares = self
+            .round
+            .iter()
+            .map(|client| self.clients[client].queued_bytes.min(CLIENT_SHARE_BYTES));
         self.queued_bytes >= self.batch_bytes_max
             && (!self.is_share_enforced() || shares.sum::<usize>() >= self.batch_bytes_max)
     }
 
     /// Removes up to one batch of envelopes, by deficit round robin.
     pub fn take_batch(&mut self) -> Vec<Submission> {
-        self.light_client = self.light_client.and_then(|(client, count)| Some((client, count.checked_sub(1)?)));
+        self.light_client = self
+            .light_client
+            .and_then(|(client, count)| Some((client, count.checked_sub(1)?)));
         let (mut taken, mut room_bytes) = (Vec::new(), self.batch_bytes_max);
         for round_index in 0.. {
             let is_within_share = round_index < CLIENT_SHARE_BYTES / QUANTUM_BYTES;
-            if self.round.is_empty() || (!is_within_share && !taken.is_empty() && self.is_share_enforced()) {
+            if self.round.is_empty()
+                || (!is_within_share && !taken.is_empty() && self.is_share_enforced())
+            {
                 break;
             }
             for _ in 0..self.round.len() {
@@ -100,10 +126,21 @@ impl FairQueue {
     }
 
     /// Takes what the next client has credit for. Returns false if the batch has no room for it.
-    fn take_turn(&mut self, taken: &mut Vec<Submission>, room_bytes: &mut usize, is_within_share: bool) -> bool {
+    fn take_turn(
+        &mut self,
+        taken: &mut Vec<Submission>,
+        room_bytes: &mut usize,
+        is_within_share: bool,
+    ) -> bool {
         let client = self.round[0];
-        let queue = self.clients.get_mut(&client).expect("each client in the round has a queue");
-        while let Some(size) = queue.submissions.front().map(|next| next.envelope.get_size())
+        let queue = self
+            .clients
+            .get_mut(&client)
+            .expect("each client in the round has a queue");
+        while let Some(size) = queue
+            .submissions
+            .front()
+            .map(|next| next.envelope.get_size())
             && size <= queue.credit_bytes
         {
             if size > *room_bytes {

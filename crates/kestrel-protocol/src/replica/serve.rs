@@ -19,8 +19,16 @@ impl<S: StateMachine> Replica<S> {
         Progress {
             timeout_certificate: self.durable.timeout_certificate.clone(),
             certificate: (!certificate.signatures.is_empty()).then(|| certificate.clone()),
-            commit_proof: self.chain.get_recent_runs().back().map(|run| run.proof.clone()),
-            checkpoint_proof: self.checkpoints.stable.as_ref().map(|stable| stable.proof.clone()),
+            commit_proof: self
+                .chain
+                .get_recent_runs()
+                .back()
+                .map(|run| run.proof.clone()),
+            checkpoint_proof: self
+                .checkpoints
+                .stable
+                .as_ref()
+                .map(|stable| stable.proof.clone()),
         }
     }
 
@@ -35,9 +43,13 @@ impl<S: StateMachine> Replica<S> {
         self.peers.charge(sender, self.now.monotonic, 0)?;
         let (progress, first_sequence) = (self.get_progress(), final_sequence.next());
         let oldest_run = self.chain.get_recent_runs().front();
-        let oldest_held =
-            oldest_run.map_or(self.chain.get_final_point().sequence.next(), |run| run.batches[0].get_sequence());
-        let mut history = History { progress, ..History::default() };
+        let oldest_held = oldest_run.map_or(self.chain.get_final_point().sequence.next(), |run| {
+            run.batches[0].get_sequence()
+        });
+        let mut history = History {
+            progress,
+            ..History::default()
+        };
         if first_sequence >= oldest_held {
             let byte_count = self.fill_history(&mut history, final_sequence, target);
             self.peers.charge_bytes(sender, byte_count);
@@ -45,20 +57,37 @@ impl<S: StateMachine> Replica<S> {
             && first_sequence <= stable.manifest.point.sequence
             && !prefers_log
         {
-            send_now(Recipient::Replica(sender), PeerMessage::CheckpointOffer(Arc::clone(stable)), environment);
+            send_now(
+                Recipient::Replica(sender),
+                PeerMessage::CheckpointOffer(Arc::clone(stable)),
+                environment,
+            );
         } else {
             self.peers.charge_bytes(sender, HISTORY_BYTES_TARGET);
             let progress = Box::new(history.progress);
-            environment.submit_ledger_task(LedgerTask::SendHistory { peer: sender, first_sequence, progress });
+            environment.submit_ledger_task(LedgerTask::SendHistory {
+                peer: sender,
+                first_sequence,
+                progress,
+            });
             return Ok(());
         }
-        send_now(Recipient::Replica(sender), PeerMessage::History(Box::new(history)), environment);
+        send_now(
+            Recipient::Replica(sender),
+            PeerMessage::History(Box::new(history)),
+            environment,
+        );
         Ok(())
     }
 
     /// Adds the runs after `final_sequence`, then the batches up to `target` and up to the own certificate, until the
     /// message is full. Returns their size.
-    fn fill_history(&self, history: &mut History, final_sequence: Sequence, target: Option<HistoryPoint>) -> usize {
+    fn fill_history(
+        &self,
+        history: &mut History,
+        final_sequence: Sequence,
+        target: Option<HistoryPoint>,
+    ) -> usize {
         let mut byte_count = 0;
         let mut reserve_bytes = |size: usize| {
             let fits = byte_count == 0 || byte_count + size <= HISTORY_BYTES_TARGET;
@@ -66,10 +95,18 @@ impl<S: StateMachine> Replica<S> {
             fits
         };
         let runs = self.chain.get_recent_runs();
-        let later_runs = runs.range(runs.partition_point(|run| run.get_last_sequence() <= final_sequence)..);
-        history.runs.extend(later_runs.take_while(|run| reserve_bytes(run.get_size())).cloned());
+        let later_runs =
+            runs.range(runs.partition_point(|run| run.get_last_sequence() <= final_sequence)..);
+        history.runs.extend(
+            later_runs
+                .take_while(|run| reserve_bytes(run.get_size()))
+                .cloned(),
+        );
         let mut added = BTreeSet::new();
-        for mut point in target.into_iter().chain([self.durable.get_certified().point]) {
+        for mut point in target
+            .into_iter()
+            .chain([self.durable.get_certified().point])
+        {
             while point.sequence > final_sequence
                 && let Some(batch) = self.chain.get_batch(&point)
                 && added.insert(point)
@@ -96,9 +133,20 @@ impl<S: StateMachine> Replica<S> {
         };
         let result = self.peers.charge(peer, self.now.monotonic, byte_count);
         if result.is_ok() {
-            environment.submit_ledger_task(LedgerTask::HandleMessage { peer, message: Box::new(message) });
+            environment.submit_ledger_task(LedgerTask::HandleMessage {
+                peer,
+                message: Box::new(message),
+            });
         } else if let PeerMessage::ChunkRequest { sequence, index } = message {
-            send_now(Recipient::Replica(peer), PeerMessage::Chunk { sequence, index, data: Bytes::new() }, environment);
+            send_now(
+                Recipient::Replica(peer),
+                PeerMessage::Chunk {
+                    sequence,
+                    index,
+                    data: Bytes::new(),
+                },
+                environment,
+            );
         }
         result
     }

@@ -57,7 +57,9 @@ impl<S: StateMachine> Replica<S> {
             }
             // There is no path if the checkpoint covers the proof, or if a transferred checkpoint was not stored.
             Record::Committed(proof) => {
-                if let Ok(path) = self.chain.find_path(self.chain.get_final_point(), proof.body.0.point)
+                if let Ok(path) = self
+                    .chain
+                    .find_path(self.chain.get_final_point(), proof.body.0.point)
                     && !path.is_empty()
                 {
                     self.execute_path(&path, environment);
@@ -85,7 +87,13 @@ impl<S: StateMachine> Replica<S> {
             None => self.is_rejoin_view_unknown() && !self.startup.proven_views.contains_key(&peer),
         };
         if is_answer_needed {
-            send_now(Recipient::Replica(peer), PeerMessage::StartupQuery { nonce: self.startup.nonce }, environment);
+            send_now(
+                Recipient::Replica(peer),
+                PeerMessage::StartupQuery {
+                    nonce: self.startup.nonce,
+                },
+                environment,
+            );
         }
     }
 
@@ -97,9 +105,17 @@ impl<S: StateMachine> Replica<S> {
     ) -> Result<(), Rejection> {
         self.peers.charge(sender, self.now.monotonic, 0)?;
         let signed_by_asker = self.peers.get(sender).latest.clone();
-        let answer =
-            StartupAnswer { nonce, is_fenced: self.durable.is_fenced, progress: self.get_progress(), signed_by_asker };
-        send_now(Recipient::Replica(sender), PeerMessage::StartupAnswer(Box::new(answer)), environment);
+        let answer = StartupAnswer {
+            nonce,
+            is_fenced: self.durable.is_fenced,
+            progress: self.get_progress(),
+            signed_by_asker,
+        };
+        send_now(
+            Recipient::Replica(sender),
+            PeerMessage::StartupAnswer(Box::new(answer)),
+            environment,
+        );
         Ok(())
     }
 
@@ -113,12 +129,15 @@ impl<S: StateMachine> Replica<S> {
         let is_fresh = answer.nonce == self.startup.nonce;
         self.check_own_messages(&answer.signed_by_asker, &answer.progress, environment);
         // A detection just now has changed the nonce: this answer then counts for the startup, but not for the rejoin.
-        if answer.nonce == self.startup.nonce && !answer.is_fenced && self.is_rejoin_view_unknown() {
+        if answer.nonce == self.startup.nonce && !answer.is_fenced && self.is_rejoin_view_unknown()
+        {
             let certificate = answer.progress.timeout_certificate.as_ref();
             if certificate.is_some_and(|certificate| !certificate.is_valid(&self.cluster)) {
                 return Err(Rejection::InvalidSignature);
             }
-            self.startup.proven_views.insert(sender, certificate.map_or(View(0), |it| it.body.0.next()));
+            self.startup
+                .proven_views
+                .insert(sender, certificate.map_or(View(0), |it| it.body.0.next()));
         }
         match &mut self.startup.answers {
             Some(answers) if is_fresh => {
@@ -132,17 +151,29 @@ impl<S: StateMachine> Replica<S> {
 
     pub(super) fn poll_startup(&mut self, environment: &mut dyn Environment) {
         let is_late = self.now.monotonic >= self.startup.deadline;
-        let needed_count =
-            if is_late { 2 * self.cluster.get_fault_limit() } else { self.cluster.get_replica_count() - 1 };
-        let Some(answers) = self.startup.answers.take_if(|answers| answers.len() >= needed_count) else { return };
+        let needed_count = if is_late {
+            2 * self.cluster.get_fault_limit()
+        } else {
+            self.cluster.get_replica_count() - 1
+        };
+        let Some(answers) = self
+            .startup
+            .answers
+            .take_if(|answers| answers.len() >= needed_count)
+        else {
+            return;
+        };
         self.current.entered_at = self.now.monotonic;
         for (sender, progress) in answers {
             if self.handle_progress(progress, environment).is_err() {
-                self.peers.mute(sender, self.now.monotonic + self.timing.mute_duration);
+                self.peers
+                    .mute(sender, self.now.monotonic + self.timing.mute_duration);
             }
         }
-        self.startup.catch_up_sequence =
-            self.pending_proof.as_ref().map_or(Sequence(0), |proof| proof.body.0.point.sequence);
+        self.startup.catch_up_sequence = self
+            .pending_proof
+            .as_ref()
+            .map_or(Sequence(0), |proof| proof.body.0.point.sequence);
     }
 
     /// Lets the replica vote once it has caught up and, if it is fenced, reached the rejoin view. Returns whether it
@@ -151,11 +182,17 @@ impl<S: StateMachine> Replica<S> {
         if self.is_voting() {
             return false;
         }
-        if !self.startup.is_caught_up && self.chain.get_final_point().sequence >= self.startup.catch_up_sequence {
+        if !self.startup.is_caught_up
+            && self.chain.get_final_point().sequence >= self.startup.catch_up_sequence
+        {
             self.startup.is_caught_up = true;
             environment.report_event(Event::Started);
         }
-        if self.is_active() && self.get_rejoin_view().is_some_and(|rejoin_view| self.get_view() >= rejoin_view) {
+        if self.is_active()
+            && self
+                .get_rejoin_view()
+                .is_some_and(|rejoin_view| self.get_view() >= rejoin_view)
+        {
             self.append_record(Record::Fenced(false), Urgency::Immediate, environment);
             self.current.position = self.appended_position;
             environment.report_event(Event::Rejoined(self.get_view()));
@@ -180,17 +217,49 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Rule R2: looks for a message of this replica's that its disk does not know of.
-    fn check_own_messages(&mut self, latest: &LatestMessages, progress: &Progress, environment: &mut dyn Environment) {
-        let votes = [latest.vote, progress.certificate.as_ref().and_then(|it| it.extract_signed(self.id))];
-        let commits = [latest.local_commit, progress.commit_proof.as_ref().and_then(|it| it.extract_signed(self.id))];
-        let (vote_mark, commit_mark) = (self.durable.get_vote_mark(), self.durable.get_certified().get_rank());
-        for vote in votes.iter().flatten().filter(|it| it.body.0.get_rank() > vote_mark) {
+    fn check_own_messages(
+        &mut self,
+        latest: &LatestMessages,
+        progress: &Progress,
+        environment: &mut dyn Environment,
+    ) {
+        let votes = [
+            latest.vote,
+            progress
+                .certificate
+                .as_ref()
+                .and_then(|it| it.extract_signed(self.id)),
+        ];
+        let commits = [
+            latest.local_commit,
+            progress
+                .commit_proof
+                .as_ref()
+                .and_then(|it| it.extract_signed(self.id)),
+        ];
+        let (vote_mark, commit_mark) = (
+            self.durable.get_vote_mark(),
+            self.durable.get_certified().get_rank(),
+        );
+        for vote in votes
+            .iter()
+            .flatten()
+            .filter(|it| it.body.0.get_rank() > vote_mark)
+        {
             self.fence_if_own(vote, vote.body.0.view, environment);
         }
-        for commit in commits.iter().flatten().filter(|it| it.body.0.get_rank() > commit_mark) {
+        for commit in commits
+            .iter()
+            .flatten()
+            .filter(|it| it.body.0.get_rank() > commit_mark)
+        {
             self.fence_if_own(commit, commit.body.0.view, environment);
         }
-        if let Some(report) = latest.view_change.as_ref().filter(|it| it.body.view > self.get_view()) {
+        if let Some(report) = latest
+            .view_change
+            .as_ref()
+            .filter(|it| it.body.view > self.get_view())
+        {
             self.fence_if_own(report, report.body.view, environment);
         }
     }
@@ -198,7 +267,12 @@ impl<S: StateMachine> Replica<S> {
     /// Sets the fence if this replica signed `message`, which is of `view` and above what its disk holds.
     ///
     /// An invalid signature does not void the answer: a correct peer keeps this replica's messages unverified.
-    fn fence_if_own(&mut self, message: &Signed<impl Signable>, view: View, environment: &mut dyn Environment) {
+    fn fence_if_own(
+        &mut self,
+        message: &Signed<impl Signable>,
+        view: View,
+        environment: &mut dyn Environment,
+    ) {
         if message.signer == self.id && message.is_valid(&self.cluster) {
             self.fence_replica(view, environment);
         }
@@ -221,7 +295,11 @@ impl<S: StateMachine> Replica<S> {
     /// Sets the fence, or restarts the rejoin, after a forgotten message of `view`.
     fn fence_replica(&mut self, view: View, environment: &mut dyn Environment) {
         // The rejoin in progress already allows for this message, so replaying it gains a liar nothing.
-        if self.durable.is_fenced && self.get_rejoin_view().is_none_or(|rejoin_view| view < rejoin_view) {
+        if self.durable.is_fenced
+            && self
+                .get_rejoin_view()
+                .is_none_or(|rejoin_view| view < rejoin_view)
+        {
             return;
         }
         self.append_record(Record::Fenced(true), Urgency::Immediate, environment);
@@ -246,9 +324,13 @@ impl<S: StateMachine> Replica<S> {
                 2 * fault_limit + 1
             ))
         } else if !self.startup.is_caught_up {
-            Some(format!("the log up to sequence {}", self.startup.catch_up_sequence))
+            Some(format!(
+                "the log up to sequence {}",
+                self.startup.catch_up_sequence
+            ))
         } else {
-            self.get_rejoin_view().map(|view| format!("a certificate of view {view} or later"))
+            self.get_rejoin_view()
+                .map(|view| format!("a certificate of view {view} or later"))
         }
     }
 }

@@ -39,12 +39,15 @@ impl<S: StateMachine> Replica<S> {
     }
 
     pub(super) fn get_progress_timeout(&self) -> Duration {
-        (self.timing.progress_timeout + 8 * self.peers.get_round_trip()) * (1 << self.timers.backoff)
+        (self.timing.progress_timeout + 8 * self.peers.get_round_trip())
+            * (1 << self.timers.backoff)
     }
 
     /// Returns for how long there has been work without progress.
     pub(super) fn get_stall_duration(&self) -> Duration {
-        self.timers.waiting_since.map_or(Duration::ZERO, |since| self.now.monotonic - since)
+        self.timers
+            .waiting_since
+            .map_or(Duration::ZERO, |since| self.now.monotonic - since)
     }
 
     fn get_view_age(&self) -> Duration {
@@ -54,7 +57,9 @@ impl<S: StateMachine> Replica<S> {
     pub(super) fn poll_suspicion(&mut self, environment: &mut dyn Environment) {
         let now = self.now.monotonic;
         let previous_poll = std::mem::replace(&mut self.timers.polled_at, now);
-        if now - previous_poll > 3 * self.timing.heartbeat_interval && previous_poll >= self.timers.grace_until {
+        if now - previous_poll > 3 * self.timing.heartbeat_interval
+            && previous_poll >= self.timers.grace_until
+        {
             self.timers.grace_until = now + 2 * self.timing.heartbeat_interval;
         }
         self.peers.poll_probe(now);
@@ -73,12 +78,14 @@ impl<S: StateMachine> Replica<S> {
     fn find_suspicion(&self) -> Option<Suspicion> {
         let rotation_interval = self.timing.rotation_interval;
         if self.is_primary() {
-            let is_term_over =
-                self.is_active() && (self.get_view_age() >= rotation_interval || self.is_rejoin_view_due());
+            let is_term_over = self.is_active()
+                && (self.get_view_age() >= rotation_interval || self.is_rejoin_view_due());
             if is_term_over || !self.current.may_propose {
                 return Some(Suspicion::Rotation);
             }
-        } else if self.is_active() && self.get_view_age() >= rotation_interval + rotation_interval / 8 {
+        } else if self.is_active()
+            && self.get_view_age() >= rotation_interval + rotation_interval / 8
+        {
             return Some(Suspicion::Rotation);
         } else if self.may_skip_views() && !self.is_peer_available(self.get_primary()) {
             return Some(Suspicion::Unreachable);
@@ -87,13 +94,17 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn is_peer_available(&self, id: ReplicaId) -> bool {
-        self.peers.is_available(id, self.now.monotonic, self.get_silence_timeout())
+        self.peers
+            .is_available(id, self.now.monotonic, self.get_silence_timeout())
     }
 
     /// Replicas can disagree on who is down or slow, and so together skip every view. After a cycle without a commit
     /// proof only the progress timer ends a view.
     fn may_skip_views(&self) -> bool {
-        self.get_view().0.saturating_sub(self.timers.productive_view.0) <= self.cluster.get_replica_count() as u64
+        self.get_view()
+            .0
+            .saturating_sub(self.timers.productive_view.0)
+            <= self.cluster.get_replica_count() as u64
     }
 
     /// Rule F1: skips a primary that is down or fenced, and up to `f` that are slow or failed before.
@@ -102,10 +113,17 @@ impl<S: StateMachine> Replica<S> {
         if self.is_primary() || !self.may_skip_views() {
             return false;
         }
-        let is_unfit = |id: &ReplicaId| self.peers.is_slow(*id) || self.peers.get(*id).penalized_until > view;
-        let available = self.peers.iter_others().map(|(id, _)| id).filter(|id| self.is_peer_available(*id));
+        let is_unfit =
+            |id: &ReplicaId| self.peers.is_slow(*id) || self.peers.get(*id).penalized_until > view;
+        let available = self
+            .peers
+            .iter_others()
+            .map(|(id, _)| id)
+            .filter(|id| self.is_peer_available(*id));
         let mut unfit: Vec<_> = available.filter(is_unfit).collect();
-        unfit.sort_by_key(|id| Reverse((self.peers.is_slow(*id), self.peers.get(*id).penalized_until)));
+        unfit.sort_by_key(|id| {
+            Reverse((self.peers.is_slow(*id), self.peers.get(*id).penalized_until))
+        });
         unfit.truncate(self.cluster.get_fault_limit());
         !self.is_peer_available(primary) || unfit.contains(&primary)
     }
@@ -113,16 +131,21 @@ impl<S: StateMachine> Replica<S> {
     fn iter_rejoining_peers(&self) -> impl Iterator<Item = ReplicaId> {
         let limit = self.now.monotonic + REJOIN_BURST * self.timing.rejoin_interval;
         let asking = self.peers.iter_others().filter(move |(id, peer)| {
-            peer.heartbeat.rejoin_view.is_some_and(|needed| needed > self.get_view())
+            peer.heartbeat
+                .rejoin_view
+                .is_some_and(|needed| needed > self.get_view())
                 && peer.rejoin_charged_until < limit
-                && self.peers.is_reachable(*id, self.now.monotonic, self.get_silence_timeout())
+                && self
+                    .peers
+                    .is_reachable(*id, self.now.monotonic, self.get_silence_timeout())
         });
         asking.map(|(id, _)| id)
     }
 
     /// Rule R3: the primary resigns early for a fenced replica, within that replica's allowance.
     fn is_rejoin_view_due(&self) -> bool {
-        self.get_view_age() >= self.timing.progress_timeout && self.iter_rejoining_peers().next().is_some()
+        self.get_view_age() >= self.timing.progress_timeout
+            && self.iter_rejoining_peers().next().is_some()
     }
 
     /// Restarts the progress timer after a commit proof of `view`, and shrinks the backoff while progress is quick.
@@ -130,7 +153,9 @@ impl<S: StateMachine> Replica<S> {
         let (now, timeout) = (self.now.monotonic, self.get_progress_timeout());
         if self.get_stall_duration() > timeout / 4 {
             self.timers.calm_since = now;
-        } else if now - self.timers.calm_since > (CALM_TIMEOUT_COUNT * timeout).min(self.timing.idle_batch_interval) {
+        } else if now - self.timers.calm_since
+            > (CALM_TIMEOUT_COUNT * timeout).min(self.timing.idle_batch_interval)
+        {
             self.timers.backoff = self.timers.backoff.saturating_sub(1);
             self.timers.calm_since = now;
         }
@@ -147,12 +172,19 @@ impl<S: StateMachine> Replica<S> {
             self.timers.calm_since = now;
         }
         let has_run_its_term = self.get_view_age() >= self.timing.rotation_interval / 2;
-        let is_fault =
-            reason.is_some_and(|it| !matches!(it, Suspicion::Rotation | Suspicion::Skipped | Suspicion::Joined));
+        let is_fault = reason.is_some_and(|it| {
+            !matches!(
+                it,
+                Suspicion::Rotation | Suspicion::Skipped | Suspicion::Joined
+            )
+        });
         let cycle_length = self.cluster.get_replica_count() as u64;
         let primary = self.peers.get_mut(self.cluster.get_primary(view));
         if is_fault {
-            primary.penalized_until = View(view.0.saturating_add((cycle_length << primary.failure_count) + 1));
+            primary.penalized_until = View(
+                view.0
+                    .saturating_add((cycle_length << primary.failure_count) + 1),
+            );
             primary.failure_count = (primary.failure_count + 1).min(PENALTY_EXPONENT_MAX);
         } else if has_run_its_term {
             primary.failure_count = primary.failure_count.saturating_sub(1);
@@ -164,7 +196,8 @@ impl<S: StateMachine> Replica<S> {
         if self.is_active() {
             for id in self.iter_rejoining_peers().collect::<Vec<_>>() {
                 let peer = self.peers.get_mut(id);
-                peer.rejoin_charged_until = peer.rejoin_charged_until.max(now) + self.timing.rejoin_interval;
+                peer.rejoin_charged_until =
+                    peer.rejoin_charged_until.max(now) + self.timing.rejoin_interval;
             }
         }
         self.timers.waiting_since = Some(now);

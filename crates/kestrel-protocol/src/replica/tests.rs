@@ -11,11 +11,16 @@ use crate::codec;
 use crate::crypto::{Digest, Ed25519Verifier, SecretKey, Signature, Signer};
 use crate::envelope::{ENVELOPE_OVERHEAD_BYTES, Envelope, EnvelopeHeader, Submission};
 use crate::ids::{ClientId, ReplicaId, Sequence, View};
-use crate::message::consensus::{Certificate, NewView, Order, Report, Statement, Timeout, ViewChange, Vote};
+use crate::message::consensus::{
+    Certificate, NewView, Order, Report, Statement, Timeout, ViewChange, Vote,
+};
 use crate::message::peer::PeerMessage;
 use crate::signed::{Quorum, Signed};
 
-const GENESIS: HistoryPoint = HistoryPoint { sequence: Sequence(0), digest: Digest([0; 32]) };
+const GENESIS: HistoryPoint = HistoryPoint {
+    sequence: Sequence(0),
+    digest: Digest([0; 32]),
+};
 
 fn create_key(index: u16) -> SecretKey {
     SecretKey::from_seed(&[index as u8; 32])
@@ -23,9 +28,19 @@ fn create_key(index: u16) -> SecretKey {
 
 fn create_cluster(name: &str) -> Cluster {
     let keys = (0..4).map(|index| create_key(index).get_public_key());
-    let members = keys.map(|key| Member { replica_key: key, firm_key: key }).collect();
-    let genesis =
-        Genesis { name: name.into(), members, clients: Vec::new(), limits: Limits::default(), application: Vec::new() };
+    let members = keys
+        .map(|key| Member {
+            replica_key: key,
+            firm_key: key,
+        })
+        .collect();
+    let genesis = Genesis {
+        name: name.into(),
+        members,
+        clients: Vec::new(),
+        limits: Limits::default(),
+        application: Vec::new(),
+    };
     Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap()
 }
 
@@ -35,16 +50,28 @@ fn to_digests(letters: &str) -> Vec<Digest> {
 }
 
 fn to_point(letters: &str) -> HistoryPoint {
-    to_digests(letters).iter().fold(GENESIS, |point, digest| point.extend(digest))
+    to_digests(letters)
+        .iter()
+        .fold(GENESIS, |point, digest| point.extend(digest))
 }
 
 fn create_vote(view: u64, letters: &str) -> Vote {
-    Vote(Statement { view: View(view), point: to_point(letters), results_digest: Digest::default() })
+    Vote(Statement {
+        view: View(view),
+        point: to_point(letters),
+        results_digest: Digest::default(),
+    })
 }
 
 fn create_report(view: u64, certified: &str, voted: &str) -> Report {
-    let certificate = Certificate { body: create_vote(view, certified), signatures: Vec::new() };
-    Report { certificate, batch_digests: to_digests(voted) }
+    let certificate = Certificate {
+        body: create_vote(view, certified),
+        signatures: Vec::new(),
+    };
+    Report {
+        certificate,
+        batch_digests: to_digests(voted),
+    }
 }
 
 fn select(reports: [Report; 3]) -> HistoryPoint {
@@ -53,25 +80,41 @@ fn select(reports: [Report; 3]) -> HistoryPoint {
 
 #[test]
 fn selection_prefers_a_later_certificate_to_a_longer_one() {
-    let reports = [create_report(0, "aaaa", ""), create_report(1, "b1", ""), create_report(0, "", "aaaaa")];
+    let reports = [
+        create_report(0, "aaaa", ""),
+        create_report(1, "b1", ""),
+        create_report(0, "", "aaaaa"),
+    ];
     assert_eq!(select(reports), to_point("b1"));
 }
 
 #[test]
 fn selection_takes_the_longest_history_in_a_majority_of_reports() {
-    let reports = [create_report(0, "a", "bcd"), create_report(0, "", "abc"), create_report(0, "ab", "x")];
+    let reports = [
+        create_report(0, "a", "bcd"),
+        create_report(0, "", "abc"),
+        create_report(0, "ab", "x"),
+    ];
     assert_eq!(select(reports), to_point("abc"));
 }
 
 #[test]
 fn selection_ignores_votes_that_do_not_extend_the_certificate() {
-    let reports = [create_report(0, "a", ""), create_report(0, "", "xyz"), create_report(0, "", "xyz")];
+    let reports = [
+        create_report(0, "a", ""),
+        create_report(0, "", "xyz"),
+        create_report(0, "", "xyz"),
+    ];
     assert_eq!(select(reports), to_point("a"));
 }
 
 #[test]
 fn selection_ignores_votes_of_an_earlier_view() {
-    let reports = [create_report(1, "1", "a"), create_report(0, "", "1a"), create_report(0, "", "1a")];
+    let reports = [
+        create_report(1, "1", "a"),
+        create_report(0, "", "1a"),
+        create_report(0, "", "1a"),
+    ];
     assert_eq!(select(reports), to_point("1"));
 }
 
@@ -92,16 +135,28 @@ fn orders_conflict_at_the_same_and_at_adjacent_sequences() {
 fn largest_new_view_of_seven_replicas_is_under_48_kib() {
     let signatures = vec![(ReplicaId(6), Signature([0; 64])); 5];
     let report = Report {
-        certificate: Quorum { body: create_vote(u64::MAX, "a"), signatures: signatures.clone() },
+        certificate: Quorum {
+            body: create_vote(u64::MAX, "a"),
+            signatures: signatures.clone(),
+        },
         batch_digests: vec![Digest::default(); Limits::default().speculation_window as usize],
     };
     let view_change = Signed {
-        body: ViewChange { view: View(u64::MAX), report },
+        body: ViewChange {
+            view: View(u64::MAX),
+            report,
+        },
         signer: ReplicaId(6),
         signature: Signature([0; 64]),
     };
-    let timeout_certificate = Quorum { body: Timeout(View(u64::MAX)), signatures };
-    let message = PeerMessage::NewView(Arc::new(NewView { timeout_certificate, view_changes: vec![view_change; 5] }));
+    let timeout_certificate = Quorum {
+        body: Timeout(View(u64::MAX)),
+        signatures,
+    };
+    let message = PeerMessage::NewView(Arc::new(NewView {
+        timeout_certificate,
+        view_changes: vec![view_change; 5],
+    }));
     assert!(codec::encode(&message).len() < 48 << 10);
 }
 
@@ -110,31 +165,71 @@ fn collector_replaces_a_vote_that_was_signed_for_another_cluster() {
     let (cluster, other_cluster) = (create_cluster("first"), create_cluster("second"));
     let mut collector = Collector::default();
     let insert_vote = |collector: &mut Collector<Vote>, signing_cluster, index| {
-        let vote = Signed::sign(create_vote(0, "a"), signing_cluster, ReplicaId(index), &create_key(index));
+        let vote = Signed::sign(
+            create_vote(0, "a"),
+            signing_cluster,
+            ReplicaId(index),
+            &create_key(index),
+        );
         collector.insert(&cluster, Sequence(1), vote);
     };
     insert_vote(&mut collector, &cluster, 0);
     insert_vote(&mut collector, &other_cluster, 1);
     insert_vote(&mut collector, &cluster, 2);
-    assert_eq!(collector.take_quorum(&cluster, ReplicaId(0), |_| true), None);
+    assert_eq!(
+        collector.take_quorum(&cluster, ReplicaId(0), |_| true),
+        None
+    );
     insert_vote(&mut collector, &cluster, 3);
-    let certificate = collector.take_quorum(&cluster, ReplicaId(0), |_| true).unwrap();
+    let certificate = collector
+        .take_quorum(&cluster, ReplicaId(0), |_| true)
+        .unwrap();
     assert!(certificate.is_valid(&cluster) && !certificate.has_signer(ReplicaId(1)));
 }
 
 #[test]
 fn quorum_with_a_repeated_signer_is_invalid() {
     let (cluster, body) = (create_cluster("first"), create_vote(0, "a"));
-    let sign = |index| (ReplicaId(index), Signed::sign(body, &cluster, ReplicaId(index), &create_key(index)).signature);
-    assert!(Quorum { body, signatures: [0, 1, 2].map(sign).to_vec() }.is_valid(&cluster));
-    assert!(!Quorum { body, signatures: [0, 1, 1].map(sign).to_vec() }.is_valid(&cluster));
-    assert!(!Quorum { body, signatures: [0, 1].map(sign).to_vec() }.is_valid(&cluster));
+    let sign = |index| {
+        (
+            ReplicaId(index),
+            Signed::sign(body, &cluster, ReplicaId(index), &create_key(index)).signature,
+        )
+    };
+    assert!(
+        Quorum {
+            body,
+            signatures: [0, 1, 2].map(sign).to_vec()
+        }
+        .is_valid(&cluster)
+    );
+    assert!(
+        !Quorum {
+            body,
+            signatures: [0, 1, 1].map(sign).to_vec()
+        }
+        .is_valid(&cluster)
+    );
+    assert!(
+        !Quorum {
+            body,
+            signatures: [0, 1].map(sign).to_vec()
+        }
+        .is_valid(&cluster)
+    );
 }
 
 fn create_submission(client: u32, nonce: u64, size: usize) -> Submission {
-    let header = EnvelopeHeader { client: ClientId(client), nonce, needs_receipt: false };
+    let header = EnvelopeHeader {
+        client: ClientId(client),
+        nonce,
+        needs_receipt: false,
+    };
     let body = vec![0; size - ENVELOPE_OVERHEAD_BYTES].into();
-    Submission::new(Envelope::from((header, body, Signature([0; 64]))), Vec::new())
+    Submission::new(
+        Envelope::from((header, body, Signature([0; 64]))),
+        Vec::new(),
+    )
 }
 
 #[test]
@@ -151,9 +246,18 @@ fn queue_refuses_a_flooding_client_and_gives_the_others_an_equal_share() {
 
     let batch = queue.take_batch();
     for (client, expected_counts) in [(0, 3..=4), (1, 28..=36)] {
-        let headers = batch.iter().map(|submission| submission.envelope.get_header());
-        let nonces: Vec<_> = headers.filter(|header| header.client.0 == client).map(|header| header.nonce).collect();
-        assert!(expected_counts.contains(&nonces.len()), "client {client} has {} envelopes", nonces.len());
+        let headers = batch
+            .iter()
+            .map(|submission| submission.envelope.get_header());
+        let nonces: Vec<_> = headers
+            .filter(|header| header.client.0 == client)
+            .map(|header| header.nonce)
+            .collect();
+        assert!(
+            expected_counts.contains(&nonces.len()),
+            "client {client} has {} envelopes",
+            nonces.len()
+        );
         assert!(nonces.iter().copied().eq(0..nonces.len() as u64));
     }
 }

@@ -38,8 +38,16 @@ impl Transfer {
     /// Prefers a chunk that no peer has been asked for. The last ones are asked of several, so that a silent peer
     /// does not delay the end.
     fn choose_index(&self) -> Option<u32> {
-        let is_requested = |index: &u32| self.sources.values().any(|source| source.requested_index == Some(*index));
-        self.missing_indexes.iter().find(|index| !is_requested(index)).or(self.missing_indexes.first()).copied()
+        let is_requested = |index: &u32| {
+            self.sources
+                .values()
+                .any(|source| source.requested_index == Some(*index))
+        };
+        self.missing_indexes
+            .iter()
+            .find(|index| !is_requested(index))
+            .or(self.missing_indexes.first())
+            .copied()
     }
 }
 
@@ -58,7 +66,8 @@ impl<S: StateMachine> Replica<S> {
         let sequence = manifest.point.sequence;
         // A transfer stalls if the peers have removed its checkpoint before the first request, or have restarted.
         let is_current_better = |current: &Transfer| {
-            sequence == current.get_sequence() || now < current.progressed_at + self.get_chunk_timeout()
+            sequence == current.get_sequence()
+                || now < current.progressed_at + self.get_chunk_timeout()
         };
         if sequence <= self.chain.get_final_point().sequence
             || now < self.fetcher.prefers_log_until
@@ -67,13 +76,18 @@ impl<S: StateMachine> Replica<S> {
             return Ok(());
         }
         self.peers.charge(sender, now, 0)?;
-        if manifest.to_vote() != checkpoint.proof.body || !checkpoint.proof.is_valid(&self.cluster) {
+        if manifest.to_vote() != checkpoint.proof.body || !checkpoint.proof.is_valid(&self.cluster)
+        {
             return Err(Rejection::InvalidSignature);
         }
         self.transfer = Some(Transfer {
             snapshot: vec![0; manifest.snapshot_bytes as usize],
             missing_indexes: (0..manifest.chunk_digests.len() as u32).collect(),
-            sources: self.peers.iter_others().map(|(id, _)| (id, Source::default())).collect(),
+            sources: self
+                .peers
+                .iter_others()
+                .map(|(id, _)| (id, Source::default()))
+                .collect(),
             progressed_at: now,
             checkpoint,
         });
@@ -83,16 +97,34 @@ impl<S: StateMachine> Replica<S> {
 
     pub(super) fn poll_transfer(&mut self, environment: &mut dyn Environment) {
         let final_sequence = self.chain.get_final_point().sequence;
-        let Some(mut transfer) = self.transfer.take().filter(|it| it.get_sequence() > final_sequence) else { return };
+        let Some(mut transfer) = self
+            .transfer
+            .take()
+            .filter(|it| it.get_sequence() > final_sequence)
+        else {
+            return;
+        };
         let (now, sequence) = (self.now.monotonic, transfer.get_sequence());
-        for (id, _) in self.peers.iter_others().filter(|(_, peer)| peer.is_connected) {
+        for (id, _) in self
+            .peers
+            .iter_others()
+            .filter(|(_, peer)| peer.is_connected)
+        {
             if now >= transfer.sources[&id].ready_at
                 && let Some(index) = transfer.choose_index()
             {
-                transfer
-                    .sources
-                    .insert(id, Source { requested_index: Some(index), ready_at: now + self.get_chunk_timeout() });
-                send_now(Recipient::Replica(id), PeerMessage::ChunkRequest { sequence, index }, environment);
+                transfer.sources.insert(
+                    id,
+                    Source {
+                        requested_index: Some(index),
+                        ready_at: now + self.get_chunk_timeout(),
+                    },
+                );
+                send_now(
+                    Recipient::Replica(id),
+                    PeerMessage::ChunkRequest { sequence, index },
+                    environment,
+                );
             }
         }
         self.transfer = Some(transfer);
@@ -107,22 +139,46 @@ impl<S: StateMachine> Replica<S> {
         environment: &mut dyn Environment,
     ) -> Result<(), Rejection> {
         let now = self.now.monotonic;
-        let Some(transfer) = self.transfer.as_mut().filter(|it| it.get_sequence() == sequence) else { return Ok(()) };
-        let expected_digest = transfer.checkpoint.manifest.chunk_digests.get(index as usize);
+        let Some(transfer) = self
+            .transfer
+            .as_mut()
+            .filter(|it| it.get_sequence() == sequence)
+        else {
+            return Ok(());
+        };
+        let expected_digest = transfer
+            .checkpoint
+            .manifest
+            .chunk_digests
+            .get(index as usize);
         if expected_digest != Some(&compute_chunk_digest(data)) {
-            transfer
-                .sources
-                .insert(sender, Source { requested_index: None, ready_at: now + self.timing.retransmit_interval });
-            return if data.is_empty() { Ok(()) } else { Err(Rejection::Malformed) };
+            transfer.sources.insert(
+                sender,
+                Source {
+                    requested_index: None,
+                    ready_at: now + self.timing.retransmit_interval,
+                },
+            );
+            return if data.is_empty() {
+                Ok(())
+            } else {
+                Err(Rejection::Malformed)
+            };
         }
         transfer.sources.insert(sender, Source::default());
         if transfer.missing_indexes.remove(&index) {
             let offset = index as usize * self.cluster.get_limits().checkpoint_chunk_bytes;
-            let range = transfer.snapshot.get_mut(offset..offset + data.len()).ok_or(Rejection::Malformed)?;
+            let range = transfer
+                .snapshot
+                .get_mut(offset..offset + data.len())
+                .ok_or(Rejection::Malformed)?;
             range.copy_from_slice(data);
             transfer.progressed_at = now;
         }
-        if let Some(complete) = self.transfer.take_if(|transfer| transfer.missing_indexes.is_empty()) {
+        if let Some(complete) = self
+            .transfer
+            .take_if(|transfer| transfer.missing_indexes.is_empty())
+        {
             self.install_checkpoint(complete, environment);
         }
         Ok(())
@@ -133,9 +189,16 @@ impl<S: StateMachine> Replica<S> {
         if sequence <= self.chain.get_final_point().sequence {
             return;
         }
-        let Transfer { checkpoint, snapshot, .. } = transfer;
+        let Transfer {
+            checkpoint,
+            snapshot,
+            ..
+        } = transfer;
         let restored = Engine::restore(Arc::clone(&self.cluster), &snapshot, Mode::Speculative);
-        let Some(engine) = restored.ok().filter(|engine| engine.get_point() == checkpoint.manifest.point) else {
+        let Some(engine) = restored
+            .ok()
+            .filter(|engine| engine.get_point() == checkpoint.manifest.point)
+        else {
             return self.report_divergence(sequence, environment);
         };
         self.publish_clients(engine.iter_clients());
@@ -145,14 +208,19 @@ impl<S: StateMachine> Replica<S> {
         self.watcher.reset_view();
         self.fetcher.prefers_log_until = self.now.monotonic + self.get_chunk_timeout();
         self.checkpoints.set_stable(Arc::clone(&checkpoint));
-        environment.submit_ledger_task(LedgerTask::Install { checkpoint, snapshot });
+        environment.submit_ledger_task(LedgerTask::Install {
+            checkpoint,
+            snapshot,
+        });
         environment.report_event(Event::StateTransferFinished(sequence));
     }
 
     pub(super) fn describe_transfer_wait(&self) -> Option<String> {
         let transfer = self.transfer.as_ref()?;
-        let (missing_count, chunk_count) =
-            (transfer.missing_indexes.len(), transfer.checkpoint.manifest.chunk_digests.len());
+        let (missing_count, chunk_count) = (
+            transfer.missing_indexes.len(),
+            transfer.checkpoint.manifest.chunk_digests.len(),
+        );
         Some(format!(
             "{missing_count} of {chunk_count} chunks of the checkpoint at sequence {}",
             transfer.get_sequence()

@@ -101,7 +101,8 @@ impl Watcher {
     /// Removes the watched clients, in the order of their turns to have an envelope forwarded.
     fn take_watched_clients(&mut self) -> Vec<ClientId> {
         let mut clients = Vec::from_iter(std::mem::take(&mut self.watched_clients));
-        let served_count = clients.partition_point(|client| Some(*client) <= self.last_forwarded_client);
+        let served_count =
+            clients.partition_point(|client| Some(*client) <= self.last_forwarded_client);
         clients.rotate_left(served_count);
         clients
     }
@@ -109,13 +110,22 @@ impl Watcher {
     pub fn was_just_ordered(&self, client: ClientId, digest: Digest) -> bool {
         let prefix = get_prefix(digest);
         let has_prefix = |record: &ClientRecord| {
-            record.ordered.iter().rev().take(REMEMBERED_ENVELOPE_COUNT / 4).any(|it| *it == prefix)
+            record
+                .ordered
+                .iter()
+                .rev()
+                .take(REMEMBERED_ENVELOPE_COUNT / 4)
+                .any(|it| *it == prefix)
         };
         self.clients.get(&client).is_some_and(has_prefix)
     }
 
     pub fn admit_certificate(&mut self, client: ClientId, now: Duration) -> Result<(), Rejection> {
-        if self.clients.get(&client).is_some_and(|record| now < record.certificate_allowed_at) {
+        if self
+            .clients
+            .get(&client)
+            .is_some_and(|record| now < record.certificate_allowed_at)
+        {
             return Err(Rejection::RateLimited);
         }
         self.mute_client(client, now + CERTIFICATE_INTERVAL);
@@ -124,7 +134,10 @@ impl Watcher {
 
     /// Verifies no certificate from `client` before `until`.
     pub fn mute_client(&mut self, client: ClientId, until: Duration) {
-        self.clients.entry(client).or_default().certificate_allowed_at = until;
+        self.clients
+            .entry(client)
+            .or_default()
+            .certificate_allowed_at = until;
     }
 }
 
@@ -138,9 +151,18 @@ struct WatchLimits {
 
 impl<S: StateMachine> Replica<S> {
     pub(super) fn watch_envelope(&mut self, submission: Submission) -> Result<(), Rejection> {
-        let (client, digest) = (submission.envelope.get_client(), submission.envelope.get_digest());
-        self.directory.get_keys(client).ok_or(Rejection::UnknownClient)?;
-        let Watcher { clients, watched_clients, .. } = &mut self.watcher;
+        let (client, digest) = (
+            submission.envelope.get_client(),
+            submission.envelope.get_digest(),
+        );
+        self.directory
+            .get_keys(client)
+            .ok_or(Rejection::UnknownClient)?;
+        let Watcher {
+            clients,
+            watched_clients,
+            ..
+        } = &mut self.watcher;
         let record = clients.entry(client).or_default();
         if record.ordered.contains(&get_prefix(digest)) {
             return Ok(());
@@ -150,7 +172,11 @@ impl<S: StateMachine> Replica<S> {
         {
             return Err(Rejection::QueueFull);
         }
-        record.watches.push(Watch { submission, received_at: self.now.monotonic, forwarded: None });
+        record.watches.push(Watch {
+            submission,
+            received_at: self.now.monotonic,
+            forwarded: None,
+        });
         watched_clients.insert(client);
         Ok(())
     }
@@ -167,10 +193,17 @@ impl<S: StateMachine> Replica<S> {
             }
             record.ordered.push_back(get_prefix(envelope.get_digest()));
             record.ordered_bytes += envelope.get_size();
-            while let Some(index) =
-                record.watches.iter().position(|it| it.submission.envelope.get_digest() == envelope.get_digest())
+            while let Some(index) = record
+                .watches
+                .iter()
+                .position(|it| it.submission.envelope.get_digest() == envelope.get_digest())
             {
-                if !record.watches.remove(index).forwarded.is_some_and(|forwarded| forwarded.is_counted_late) {
+                if !record
+                    .watches
+                    .remove(index)
+                    .forwarded
+                    .is_some_and(|forwarded| forwarded.is_counted_late)
+                {
                     record.note_punctual();
                 }
             }
@@ -184,14 +217,18 @@ impl<S: StateMachine> Replica<S> {
         }
         self.watcher.forward_budget = FORWARDS_PER_POLL_MAX;
         // A replica that is changing views or catching up cannot tell what the primary has ordered.
-        if !self.can_vote(0) || self.find_next_order().is_some() || self.current.suspicion.is_some() {
+        if !self.can_vote(0) || self.find_next_order().is_some() || self.current.suspicion.is_some()
+        {
             self.watcher.poll_at = now + self.timing.forward_delay;
             return self.forward_unwatched(environment);
         }
         self.watcher.poll_at = now + POLL_INTERVAL;
         let round_trip = self.peers.get_round_trip();
         // Rule F3: more than `f` slow primaries in a row mean that the limit is too low for this cluster.
-        let backoff = self.timers.delay_strike_count.saturating_sub(self.cluster.get_fault_limit() as u32);
+        let backoff = self
+            .timers
+            .delay_strike_count
+            .saturating_sub(self.cluster.get_fault_limit() as u32);
         let limits = WatchLimits {
             now,
             forward_delay: self.timing.forward_delay + round_trip,
@@ -205,15 +242,25 @@ impl<S: StateMachine> Replica<S> {
             if !watches.is_empty() {
                 self.watcher.watched_clients.insert(client);
             }
-            self.watcher.clients.insert(client, ClientRecord { watches, ..record });
+            self.watcher
+                .clients
+                .insert(client, ClientRecord { watches, ..record });
         }
     }
 
     /// Forwards the watched envelopes that the budget covers without timing the primary on them, and forgets all.
     fn forward_unwatched(&mut self, environment: &mut dyn Environment) {
         for client in self.watcher.take_watched_clients() {
-            let watches = self.watcher.clients.get_mut(&client).map(|record| std::mem::take(&mut record.watches));
-            for mut watch in watches.into_iter().flatten().filter(|watch| watch.forwarded.is_none()) {
+            let watches = self
+                .watcher
+                .clients
+                .get_mut(&client)
+                .map(|record| std::mem::take(&mut record.watches));
+            for mut watch in watches
+                .into_iter()
+                .flatten()
+                .filter(|watch| watch.forwarded.is_none())
+            {
                 if self.watcher.forward_budget > 0 {
                     self.forward_envelope(&mut watch.submission, environment);
                 }
@@ -222,7 +269,11 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns false if the signature is invalid.
-    fn forward_envelope(&mut self, submission: &mut Submission, environment: &mut dyn Environment) -> bool {
+    fn forward_envelope(
+        &mut self,
+        submission: &mut Submission,
+        environment: &mut dyn Environment,
+    ) -> bool {
         // A repeated forward is exempt: it needs no verification, and the first one was charged.
         if !submission.is_verified() {
             self.watcher.forward_budget -= 1;
@@ -231,7 +282,11 @@ impl<S: StateMachine> Replica<S> {
         let is_valid = self.verify_submission(submission).is_ok();
         if is_valid {
             environment.report_event(Event::ForwardedEnvelope);
-            send_now(Recipient::Replica(self.get_primary()), PeerMessage::Forward(submission.clone()), environment);
+            send_now(
+                Recipient::Replica(self.get_primary()),
+                PeerMessage::Forward(submission.clone()),
+                environment,
+            );
         }
         is_valid
     }
@@ -245,7 +300,9 @@ impl<S: StateMachine> Replica<S> {
         environment: &mut dyn Environment,
     ) -> bool {
         let Some(forwarded) = &mut watch.forwarded else {
-            if limits.now < watch.received_at + limits.forward_delay || self.watcher.forward_budget == 0 {
+            if limits.now < watch.received_at + limits.forward_delay
+                || self.watcher.forward_budget == 0
+            {
                 return true;
             }
             watch.forwarded = Some(Forwarded {
@@ -275,7 +332,9 @@ impl<S: StateMachine> Replica<S> {
             if client_bytes >= share_bytes {
                 return false;
             }
-            if byte_count <= cluster_limits.speculation_bytes_max && waited < limits.censorship_timeout {
+            if byte_count <= cluster_limits.speculation_bytes_max
+                && waited < limits.censorship_timeout
+            {
                 return true;
             }
         }
@@ -295,7 +354,9 @@ impl<S: StateMachine> Replica<S> {
             return false;
         }
         // The first forward can have met a full queue or a broken link.
-        if waited >= limits.censorship_timeout / 2 && !std::mem::replace(&mut forwarded.is_repeated, true) {
+        if waited >= limits.censorship_timeout / 2
+            && !std::mem::replace(&mut forwarded.is_repeated, true)
+        {
             self.forward_envelope(&mut watch.submission, environment);
         }
         true

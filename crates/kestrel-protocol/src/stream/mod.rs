@@ -25,7 +25,9 @@ pub const PAGE_BYTES: usize = 32 << 10;
 const PAGE_COST_BYTES_MIN: usize = 256;
 
 /// A point between two events. All topics share one order of cursors.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Cursor {
     pub sequence: Sequence,
     /// Number of the batch's events, of any audience, that precede the cursor.
@@ -66,9 +68,15 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, ParseCursorError> {
         let parse_parts = |(sequence, index): (&str, &str)| {
-            Some(Self { sequence: Sequence(sequence.parse().ok()?), index: index.parse().ok()? })
+            Some(Self {
+                sequence: Sequence(sequence.parse().ok()?),
+                index: index.parse().ok()?,
+            })
         };
-        text.trim().split_once(':').and_then(parse_parts).ok_or_else(|| ParseCursorError(text.to_owned()))
+        text.trim()
+            .split_once(':')
+            .and_then(parse_parts)
+            .ok_or_else(|| ParseCursorError(text.to_owned()))
     }
 }
 
@@ -145,7 +153,11 @@ pub struct Page {
 impl Page {
     /// Returns the bytes that the page counts against [`WINDOW_BYTES`].
     pub fn get_cost(&self) -> usize {
-        if self.events.is_empty() { 0 } else { self.events.len().max(PAGE_COST_BYTES_MIN) }
+        if self.events.is_empty() {
+            0
+        } else {
+            self.events.len().max(PAGE_COST_BYTES_MIN)
+        }
     }
 }
 

@@ -55,13 +55,19 @@ impl Source {
 
     /// Returns a batch timestamp through which the replica states that the subscriber has every event.
     pub fn get_complete_timestamp(&self) -> Timestamp {
-        if self.head.is_none() { self.timestamp } else { Timestamp(0) }
+        if self.head.is_none() {
+            self.timestamp
+        } else {
+            Timestamp(0)
+        }
     }
 
     /// Stores `page` if it extends the covered range. Its events need no validation: only agreement is believed.
     pub fn add_page(&mut self, page: Page, cursor: Cursor) {
         self.has_refused = false;
-        if page.start > self.end.max(cursor) || self.buffered_bytes + page.get_cost() > BUFFERED_BYTES_MAX {
+        if page.start > self.end.max(cursor)
+            || self.buffered_bytes + page.get_cost() > BUFFERED_BYTES_MAX
+        {
             self.is_page_missing = true;
             return;
         }
@@ -79,15 +85,23 @@ impl Source {
 
     /// Discards the events before `cursor`.
     pub fn skip_to(&mut self, cursor: Cursor) {
-        if self.head.as_ref().is_some_and(|event| event.cursor >= cursor) {
+        if self
+            .head
+            .as_ref()
+            .is_some_and(|event| event.cursor >= cursor)
+        {
             return;
         }
         self.head = None;
         while let Some((cost, events)) = self.pages.front_mut() {
             let mut remainder = &events[..];
-            let mut decoded = std::iter::from_fn(|| codec::decode_prefix::<PageEvent<'_>>(&mut remainder).ok());
+            let mut decoded =
+                std::iter::from_fn(|| codec::decode_prefix::<PageEvent<'_>>(&mut remainder).ok());
             if let Some(event) = decoded.find(|event| event.cursor >= cursor) {
-                self.head = Some(StreamEvent { cursor: event.cursor, payload: events.slice_ref(event.payload) });
+                self.head = Some(StreamEvent {
+                    cursor: event.cursor,
+                    payload: events.slice_ref(event.payload),
+                });
                 events.advance(events.len() - remainder.len());
                 return;
             }
@@ -100,7 +114,11 @@ impl Source {
     /// Returns the time at which the next request is due.
     pub fn get_deadline(&self) -> Duration {
         let is_starting = self.end == Cursor::default() && self.request_count < INITIAL_RETRY_COUNT;
-        let interval = if self.is_page_missing || is_starting { RETRY_INTERVAL } else { RENEWAL_INTERVAL };
+        let interval = if self.is_page_missing || is_starting {
+            RETRY_INTERVAL
+        } else {
+            RENEWAL_INTERVAL
+        };
         match self.last_request_time {
             Some(time) if self.consumed_bytes < ACKNOWLEDGEMENT_BYTES => time + interval,
             _ => Duration::ZERO,
@@ -115,7 +133,9 @@ impl Source {
 
     /// Records a request at `now`, and returns its attempt number.
     pub fn begin_request(&mut self, now: Duration) -> u32 {
-        self.attempt = self.attempt.saturating_add(u32::from(std::mem::take(&mut self.is_page_missing)));
+        self.attempt = self
+            .attempt
+            .saturating_add(u32::from(std::mem::take(&mut self.is_page_missing)));
         self.last_request_time = Some(now);
         self.request_count = self.request_count.saturating_add(1);
         self.consumed_bytes = 0;

@@ -54,7 +54,9 @@ pub struct Update {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StreamError {
     /// Events have been missed. Read the current state, and subscribe again at `resume` or later.
-    #[error("the replicas no longer retain the events from cursor {cursor}; they have those from about {resume}")]
+    #[error(
+        "the replicas no longer retain the events from cursor {cursor}; they have those from about {resume}"
+    )]
     Expired { cursor: Cursor, resume: Cursor },
     #[error("the client or its firm has too many subscriptions")]
     TooManySubscriptions,
@@ -88,7 +90,11 @@ impl Subscriber {
         Self {
             id,
             topic,
-            position: if let Start::At(cursor) = start { Start::At(cursor.max(Cursor::GENESIS)) } else { start },
+            position: if let Start::At(cursor) = start {
+                Start::At(cursor.max(Cursor::GENESIS))
+            } else {
+                start
+            },
             timestamp: Timestamp(0),
             fault_limit: cluster.get_fault_limit(),
             sources: cluster.iter_replicas().map(|_| Source::default()).collect(),
@@ -98,14 +104,20 @@ impl Subscriber {
 
     /// Returns the cursor after the events that have been returned, once the start is known.
     pub fn get_cursor(&self) -> Option<Cursor> {
-        if let Start::At(cursor) = self.position { Some(cursor) } else { None }
+        if let Start::At(cursor) = self.position {
+            Some(cursor)
+        } else {
+            None
+        }
     }
 
     /// Handles the authenticated content of a `ToClient::Stream`. It ignores malformed ones, and those of other
     /// subscriptions.
     pub fn handle_response(&mut self, replica: ReplicaId, mut payload: &[u8]) {
         let cursor = self.get_cursor();
-        let Some(source) = self.sources.get_mut(replica.to_index()) else { return };
+        let Some(source) = self.sources.get_mut(replica.to_index()) else {
+            return;
+        };
         if codec::decode_prefix(&mut payload) != Ok(self.id) {
             return;
         }
@@ -123,11 +135,24 @@ impl Subscriber {
 
     /// Starts at the median of `2f + 1` answers, which lies between those of two correct replicas.
     fn choose_start(&mut self) {
-        if self.sources.iter().filter(|source| source.range.is_some()).count() > 2 * self.fault_limit {
+        if self
+            .sources
+            .iter()
+            .filter(|source| source.range.is_some())
+            .count()
+            > 2 * self.fault_limit
+        {
             let is_latest = self.position == Start::Latest;
-            let get_answer =
-                |source: &Source| source.range.as_ref().map(|it| if is_latest { it.end } else { it.start });
-            self.position = Start::At(self.find_attested(get_answer).expect("2f + 1 replicas have answered"));
+            let get_answer = |source: &Source| {
+                source
+                    .range
+                    .as_ref()
+                    .map(|it| if is_latest { it.end } else { it.start })
+            };
+            self.position = Start::At(
+                self.find_attested(get_answer)
+                    .expect("2f + 1 replicas have answered"),
+            );
             self.sources.iter_mut().for_each(Source::expedite_request);
         }
     }
@@ -138,12 +163,16 @@ impl Subscriber {
         for (value, source) in values.iter_mut().zip(&self.sources) {
             *value = get_value(source);
         }
-        *values[..self.sources.len()].select_nth_unstable_by(self.fault_limit, |left, right| right.cmp(left)).1
+        *values[..self.sources.len()]
+            .select_nth_unstable_by(self.fault_limit, |left, right| right.cmp(left))
+            .1
     }
 
     /// Returns the next events or progress, if there is any.
     pub fn poll_update(&mut self, now: Duration) -> Result<Option<Update>, StreamError> {
-        let Some(previous) = self.get_cursor() else { return Ok(None) };
+        let Some(previous) = self.get_cursor() else {
+            return Ok(None);
+        };
         let (mut cursor, mut events) = (previous, Vec::new());
         while events.len() < UPDATE_EVENTS_MAX {
             let empty_end = self.find_attested(Source::get_empty_end);
@@ -155,26 +184,54 @@ impl Subscriber {
             } else {
                 break;
             }
-            self.sources.iter_mut().for_each(|source| source.skip_to(cursor));
+            self.sources
+                .iter_mut()
+                .for_each(|source| source.skip_to(cursor));
         }
-        let timestamp = self.timestamp.max(self.find_attested(Source::get_complete_timestamp));
+        let timestamp = self
+            .timestamp
+            .max(self.find_attested(Source::get_complete_timestamp));
         if (cursor, timestamp) == (previous, self.timestamp) {
             return self.check_refusals(now, cursor).map(|()| None);
         }
         (self.position, self.timestamp, self.refusal_time) = (Start::At(cursor), timestamp, None);
-        Ok(Some(Update { events, cursor, timestamp }))
+        Ok(Some(Update {
+            events,
+            cursor,
+            timestamp,
+        }))
     }
 
     /// Returns the event at `cursor`, if `f + 1` replicas agree on it.
     fn find_attested_event(&self, cursor: Cursor) -> Option<&StreamEvent> {
-        let events = self.sources.iter().filter_map(Source::get_head).filter(|event| event.cursor == cursor);
-        events.clone().find(|event| events.clone().filter(|other| other == event).nth(self.fault_limit).is_some())
+        let events = self
+            .sources
+            .iter()
+            .filter_map(Source::get_head)
+            .filter(|event| event.cursor == cursor);
+        events.clone().find(|event| {
+            events
+                .clone()
+                .filter(|other| other == event)
+                .nth(self.fault_limit)
+                .is_some()
+        })
     }
 
     /// Fails if too few replicas are left to serve `cursor`, or if `f + 1` refuse it and the others do not serve it.
     fn check_refusals(&mut self, now: Duration, cursor: Cursor) -> Result<(), StreamError> {
-        let get_gap_end = |source: &Source| source.gap.as_ref().filter(|gap| gap.contains(&cursor)).map(|gap| gap.end);
-        let count = self.sources.iter().filter(|source| source.has_refused || get_gap_end(source).is_some()).count();
+        let get_gap_end = |source: &Source| {
+            source
+                .gap
+                .as_ref()
+                .filter(|gap| gap.contains(&cursor))
+                .map(|gap| gap.end)
+        };
+        let count = self
+            .sources
+            .iter()
+            .filter(|source| source.has_refused || get_gap_end(source).is_some())
+            .count();
         if count <= self.fault_limit {
             self.refusal_time = None;
             return Ok(());
@@ -185,25 +242,43 @@ impl Subscriber {
         }
         match self.find_attested(get_gap_end) {
             Some(resume) => Err(StreamError::Expired { cursor, resume }),
-            None if is_timed_out || self.find_attested(|it| it.has_refused) => Err(StreamError::TooManySubscriptions),
+            None if is_timed_out || self.find_attested(|it| it.has_refused) => {
+                Err(StreamError::TooManySubscriptions)
+            }
             None => Ok(()),
         }
     }
 
     /// Passes each request that is due to `send`, as the content of a `ToReplica::Stream`.
     pub fn send_requests(&mut self, now: Duration, mut send: impl FnMut(ReplicaId, Bytes)) {
-        for (index, source) in self.sources.iter_mut().enumerate().filter(|(_, source)| source.get_deadline() <= now) {
+        for (index, source) in self
+            .sources
+            .iter_mut()
+            .enumerate()
+            .filter(|(_, source)| source.get_deadline() <= now)
+        {
             let attempt = source.begin_request(now);
             let request = match self.position {
-                Start::At(cursor) => StreamRequest::Subscribe { topic: self.topic, cursor, attempt },
+                Start::At(cursor) => StreamRequest::Subscribe {
+                    topic: self.topic,
+                    cursor,
+                    attempt,
+                },
                 Start::Latest | Start::Earliest => StreamRequest::GetRange(self.topic),
             };
-            send(ReplicaId(index as u16), codec::encode(&(self.id, request)).into());
+            send(
+                ReplicaId(index as u16),
+                codec::encode(&(self.id, request)).into(),
+            );
         }
     }
 
     pub fn get_next_deadline(&self) -> Duration {
-        self.sources.iter().map(Source::get_deadline).min().expect("a cluster has replicas")
+        self.sources
+            .iter()
+            .map(Source::get_deadline)
+            .min()
+            .expect("a cluster has replicas")
     }
 
     /// Ends the subscription. Without this, the replicas drop it when it is not renewed.

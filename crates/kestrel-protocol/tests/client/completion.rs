@@ -1,6 +1,8 @@
 //! The two completion rules, the client's certificate, and receipts.
 
-use kestrel_protocol::client::{InvalidMac, Path, Receipt, ReceiptError, ReplicaSet, Replies, RequestOptions};
+use kestrel_protocol::client::{
+    InvalidMac, Path, Receipt, ReceiptError, ReplicaSet, Replies, RequestOptions,
+};
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::client::{ReplyBody, ToClient};
@@ -17,7 +19,12 @@ fn start_one_request() -> (Harness, Ordered) {
 }
 
 fn list_paths(harness: &Harness) -> Vec<Path> {
-    harness.output.deliveries.iter().filter_map(|delivery| delivery.path).collect()
+    harness
+        .output
+        .deliveries
+        .iter()
+        .filter_map(|delivery| delivery.path)
+        .collect()
 }
 
 fn alter_result(ordered: &Ordered) -> Ordered {
@@ -55,11 +62,21 @@ fn local_commit_counts_only_for_its_view_and_prefix() {
     let Rank { view, sequence } = ordered.statement.get_rank();
     harness.send_replies(0..5, &ordered);
     harness.send_local_commits(0..4, &ordered);
-    for (view, sequence) in [(view, Sequence(sequence.0 - 1)), (View(0), sequence), (view.next(), sequence)] {
+    for (view, sequence) in [
+        (view, Sequence(sequence.0 - 1)),
+        (View(0), sequence),
+        (view.next(), sequence),
+    ] {
         harness.send(4, ToClient::LocalCommit(Rank { view, sequence }));
         assert_eq!(list_paths(&harness), []);
     }
-    harness.send(4, ToClient::LocalCommit(Rank { view, sequence: sequence.next() }));
+    harness.send(
+        4,
+        ToClient::LocalCommit(Rank {
+            view,
+            sequence: sequence.next(),
+        }),
+    );
     assert_eq!(list_paths(&harness), [Path::Commit]);
 }
 
@@ -69,10 +86,22 @@ fn replies_that_differ_in_view_history_or_result_do_not_match() {
     let Statement { view, point, .. } = ordered.statement;
     harness.send_replies(0..6, &ordered);
     for statement in [
-        Statement { view: view.next(), ..ordered.statement },
-        Statement { point: point.extend(&point.digest), ..ordered.statement },
+        Statement {
+            view: view.next(),
+            ..ordered.statement
+        },
+        Statement {
+            point: point.extend(&point.digest),
+            ..ordered.statement
+        },
     ] {
-        harness.send_replies(6..7, &Ordered { statement, ..ordered.clone() });
+        harness.send_replies(
+            6..7,
+            &Ordered {
+                statement,
+                ..ordered.clone()
+            },
+        );
     }
     harness.send_replies(6..7, &alter_result(&ordered));
     assert_eq!(list_paths(&harness), []);
@@ -85,9 +114,18 @@ fn reply_needs_the_mac_and_the_vote_of_its_sender() {
     let reply = harness.create_reply(6, &ordered);
     harness.send(5, reply.clone());
     let mac_of_other = reply.compute_mac(harness.client.get_mac_key(ReplicaId(5)));
-    for (replica, mac) in [(ReplicaId(6), Mac::default()), (ReplicaId(6), mac_of_other), (ReplicaId(99), mac_of_other)]
-    {
-        let result = harness.client.handle_message(harness.now, replica, reply.clone(), mac, &mut harness.output);
+    for (replica, mac) in [
+        (ReplicaId(6), Mac::default()),
+        (ReplicaId(6), mac_of_other),
+        (ReplicaId(99), mac_of_other),
+    ] {
+        let result = harness.client.handle_message(
+            harness.now,
+            replica,
+            reply.clone(),
+            mac,
+            &mut harness.output,
+        );
         assert_eq!(result, Err(InvalidMac(replica)));
     }
     assert_eq!(list_paths(&harness), []);
@@ -107,7 +145,9 @@ fn certificate_omits_an_invalid_signature_and_completes_nothing_by_itself() {
 
     harness.send_replies(5..6, &ordered);
     harness.advance(10 * MILLISECOND);
-    let [(recipients, certificate)] = &harness.output.certificates[..] else { panic!("expected one certificate") };
+    let [(recipients, certificate)] = &harness.output.certificates[..] else {
+        panic!("expected one certificate")
+    };
     assert!(certificate.is_valid(&harness.cluster));
     assert_eq!(*recipients, ReplicaSet::from_count(7));
     assert_eq!(list_paths(&harness), []);
@@ -120,20 +160,39 @@ fn flooding_replica_evicts_only_its_own_replies() {
     let (harness, ordered) = start_one_request();
     let mut replies = Replies::new(&harness.cluster, 8);
     let add_reply = |replies: &mut Replies, replica, ordered: &Ordered| {
-        let ToClient::Reply { vote, body } = harness.create_reply(replica, ordered) else { unreachable!() };
+        let ToClient::Reply { vote, body } = harness.create_reply(replica, ordered) else {
+            unreachable!()
+        };
         replies.add_reply(&harness.cluster, &vote, body, MILLISECOND);
     };
-    [6, 0, 1].into_iter().for_each(|replica| add_reply(&mut replies, replica, &ordered));
+    [6, 0, 1]
+        .into_iter()
+        .for_each(|replica| add_reply(&mut replies, replica, &ordered));
     for view in 2..100 {
-        let statement = Statement { view: View(view), ..ordered.statement };
-        add_reply(&mut replies, 6, &Ordered { statement, ..ordered.clone() });
+        let statement = Statement {
+            view: View(view),
+            ..ordered.statement
+        };
+        add_reply(
+            &mut replies,
+            6,
+            &Ordered {
+                statement,
+                ..ordered.clone()
+            },
+        );
     }
     let group_count = std::cell::Cell::new(0);
     replies.retain_groups(|_| group_count.replace(group_count.get() + 1) < usize::MAX);
     assert_eq!(group_count.get(), 9);
     (2..5).for_each(|replica| add_reply(&mut replies, replica, &ordered));
-    (0..5).for_each(|replica| replies.add_local_commit(ReplicaId(replica), ordered.statement.get_rank()));
-    assert_eq!(replies.take_complete(&harness.cluster).unwrap().0.statement, ordered.statement);
+    (0..5).for_each(|replica| {
+        replies.add_local_commit(ReplicaId(replica), ordered.statement.get_rank())
+    });
+    assert_eq!(
+        replies.take_complete(&harness.cluster).unwrap().0.statement,
+        ordered.statement
+    );
 }
 
 #[test]
@@ -149,9 +208,19 @@ fn outcomes_are_delivered_in_session_order() {
 fn obtain_receipt() -> (Harness, Receipt) {
     let mut harness = Harness::start();
     harness.submit(1);
-    harness.submit_with(SESSION, RequestOptions { needs_receipt: true, ..RequestOptions::default() });
+    harness.submit_with(
+        SESSION,
+        RequestOptions {
+            needs_receipt: true,
+            ..RequestOptions::default()
+        },
+    );
     let envelopes = harness.send_requests(1);
-    assert_eq!(envelopes.len(), 3, "the request with a receipt has an envelope of its own");
+    assert_eq!(
+        envelopes.len(),
+        3,
+        "the request with a receipt has an envelope of its own"
+    );
     let ordered = harness.order(envelopes);
     harness.send_replies(0..7, &ordered);
     harness.send_receipt_parts(3..7, &ordered);
@@ -167,22 +236,37 @@ fn receipt_proves_request_and_outcome_with_public_keys_alone() {
     let (harness, receipt) = obtain_receipt();
     let receipt = Receipt::decode(&receipt.encode()).unwrap();
     let verified = receipt.verify(&harness.cluster).unwrap();
-    assert_eq!((verified.request.number.0, verified.request.action), (2, Action::Execute(b"operation")));
-    assert!(matches!(verified.outcome, Outcome::Executed { position, result: b"operation" } if position.0 == 1));
+    assert_eq!(
+        (verified.request.number.0, verified.request.action),
+        (2, Action::Execute(b"operation"))
+    );
+    assert!(
+        matches!(verified.outcome, Outcome::Executed { position, result: b"operation" } if position.0 == 1)
+    );
 }
 
 #[test]
 fn altering_any_byte_of_a_receipt_outside_the_client_signature_is_detected() {
     let (harness, receipt) = obtain_receipt();
     let encoded = receipt.encode();
-    let signature_start = encoded.windows(64).position(|it| it == receipt.envelope.get_signature().0).unwrap();
-    for index in (0..encoded.len()).filter(|index| !(signature_start..signature_start + 64).contains(index)) {
+    let signature_start = encoded
+        .windows(64)
+        .position(|it| it == receipt.envelope.get_signature().0)
+        .unwrap();
+    for index in
+        (0..encoded.len()).filter(|index| !(signature_start..signature_start + 64).contains(index))
+    {
         let mut altered = encoded.clone();
         altered[index] ^= 1;
         assert!(
-            Receipt::decode(&altered).and_then(|it| it.verify(&harness.cluster).map(drop)).is_err(),
+            Receipt::decode(&altered)
+                .and_then(|it| it.verify(&harness.cluster).map(drop))
+                .is_err(),
             "byte {index}"
         );
     }
-    assert_eq!(Receipt::decode(b"other data"), Err(ReceiptError::UnknownFormat));
+    assert_eq!(
+        Receipt::decode(b"other data"),
+        Err(ReceiptError::UnknownFormat)
+    );
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use kestrel_protocol::batch::{Batch, BatchContent};
 use kestrel_protocol::client::{
-    Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Event, Path, Receipt, ReplicaSet,
-    RequestOptions, Tuning,
+    Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Event, Path, Receipt,
+    ReplicaSet, RequestOptions, Tuning,
 };
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::DecodeError;
@@ -35,7 +35,13 @@ impl StateMachine for Echo {
         Ok(Self)
     }
 
-    fn execute(&mut self, _: &Context, operation: &[u8], result: &mut Vec<u8>, _: &mut impl EventSink) {
+    fn execute(
+        &mut self,
+        _: &Context,
+        operation: &[u8],
+        result: &mut Vec<u8>,
+        _: &mut impl EventSink,
+    ) {
         result.extend_from_slice(operation);
     }
 
@@ -79,8 +85,12 @@ pub struct Output {
 impl ClientEnvironment for Output {
     fn send_to_replicas(&mut self, recipients: ReplicaSet, message: &ToReplica) {
         match message.clone() {
-            ToReplica::Submit { submission, .. } => self.submissions.push((recipients, submission.envelope)),
-            ToReplica::Certificate { certificate, .. } => self.certificates.push((recipients, certificate)),
+            ToReplica::Submit { submission, .. } => {
+                self.submissions.push((recipients, submission.envelope))
+            }
+            ToReplica::Certificate { certificate, .. } => {
+                self.certificates.push((recipients, certificate))
+            }
             other => panic!("unexpected message {other:?}"),
         }
     }
@@ -88,14 +98,34 @@ impl ClientEnvironment for Output {
     fn handle_event(&mut self, event: Event<'_>) {
         let (session, number, outcome, path, receipt) = match event {
             Event::Completed(it) => (it.session, it.number, it.outcome, Some(it.path), it.receipt),
-            Event::Recovered { session, number, outcome } => (session, number, outcome, None, None),
-            Event::Opened { session, next_number, .. } => return self.opened.push((session, next_number.0)),
-            Event::Abandoned { number, was_sent, .. } => return self.abandoned.push((number.0, was_sent)),
+            Event::Recovered {
+                session,
+                number,
+                outcome,
+            } => (session, number, outcome, None, None),
+            Event::Opened {
+                session,
+                next_number,
+                ..
+            } => return self.opened.push((session, next_number.0)),
+            Event::Abandoned {
+                number, was_sent, ..
+            } => return self.abandoned.push((number.0, was_sent)),
             Event::SessionFailed { error, .. } => return self.failures.push(error),
             Event::Stream { .. } => return,
         };
-        let position = if let Outcome::Executed { position, .. } = outcome { Some(position.0) } else { None };
-        self.deliveries.push(Delivery { session, number: number.0, position, path, receipt });
+        let position = if let Outcome::Executed { position, .. } = outcome {
+            Some(position.0)
+        } else {
+            None
+        };
+        self.deliveries.push(Delivery {
+            session,
+            number: number.0,
+            position,
+            path,
+            receipt,
+        });
     }
 }
 
@@ -120,28 +150,50 @@ pub struct Harness {
 
 fn create_client(cluster: &Arc<Cluster>, seed: u64, tuning: Tuning) -> Client {
     let key = Arc::new(SecretKey::from_seed(&CLIENT_SEED));
-    Client::new(ClientOptions { cluster: cluster.clone(), id: ClientId(0), key, seed, tuning })
+    Client::new(ClientOptions {
+        cluster: cluster.clone(),
+        id: ClientId(0),
+        key,
+        seed,
+        tuning,
+    })
 }
 
 impl Harness {
     /// Returns a connected client with [`SESSION`] open. It samples no envelope at random.
     pub fn start() -> Self {
-        Self::start_with(Limits::default(), Tuning::default(), Acknowledgement::OnDelivery)
+        Self::start_with(
+            Limits::default(),
+            Tuning::default(),
+            Acknowledgement::OnDelivery,
+        )
     }
 
     pub fn start_with(limits: Limits, tuning: Tuning, acknowledgement: Acknowledgement) -> Self {
-        let keys: Vec<_> = (0..7).map(|index| SecretKey::from_seed(&[index; 32])).collect();
-        let get_member = |key: &SecretKey| Member { replica_key: key.get_public_key(), firm_key: key.get_public_key() };
+        let keys: Vec<_> = (0..7)
+            .map(|index| SecretKey::from_seed(&[index; 32]))
+            .collect();
+        let get_member = |key: &SecretKey| Member {
+            replica_key: key.get_public_key(),
+            firm_key: key.get_public_key(),
+        };
         let key = SecretKey::from_seed(&CLIENT_SEED).get_public_key();
         let genesis = Genesis {
             name: "test".into(),
             members: keys.iter().map(get_member).collect(),
-            clients: vec![GenesisClient { id: ClientId(0), firm: ReplicaId(0), key }],
+            clients: vec![GenesisClient {
+                id: ClientId(0),
+                firm: ReplicaId(0),
+                key,
+            }],
             limits,
             application: Vec::new(),
         };
         let cluster = Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap());
-        let tuning = Tuning { watch_one_in: u32::MAX, ..tuning };
+        let tuning = Tuning {
+            watch_one_in: u32::MAX,
+            ..tuning
+        };
         let mut harness = Self {
             client: create_client(&cluster, 0, tuning),
             engine: Engine::create(cluster.clone(), Mode::Speculative).unwrap(),
@@ -162,17 +214,30 @@ impl Harness {
     /// Starts another process with the same key, and returns the previous one.
     pub fn replace_client(&mut self) -> Client {
         self.seed += 1;
-        let previous = std::mem::replace(&mut self.client, create_client(&self.cluster, self.seed, self.tuning));
+        let previous = std::mem::replace(
+            &mut self.client,
+            create_client(&self.cluster, self.seed, self.tuning),
+        );
         self.output = Output::default();
         for replica in 0..7 {
-            self.client.handle_link_change(self.now, ReplicaId(replica), true);
+            self.client
+                .handle_link_change(self.now, ReplicaId(replica), true);
             self.send(replica, ToClient::View(self.view));
         }
         previous
     }
 
     pub fn submit_with(&mut self, session: SessionId, options: RequestOptions) -> RequestNumber {
-        self.client.submit(session, Command { operation: b"operation", token: 0, options }).unwrap()
+        self.client
+            .submit(
+                session,
+                Command {
+                    operation: b"operation",
+                    token: 0,
+                    options,
+                },
+            )
+            .unwrap()
     }
 
     pub fn submit(&mut self, count: usize) {
@@ -187,13 +252,21 @@ impl Harness {
             if self.now == end {
                 return;
             }
-            self.now = self.client.get_next_deadline().unwrap_or(end).clamp(self.now, end);
+            self.now = self
+                .client
+                .get_next_deadline()
+                .unwrap_or(end)
+                .clamp(self.now, end);
         }
         panic!("the client's deadline does not advance");
     }
 
     pub fn take_envelopes(&mut self) -> Vec<Envelope> {
-        self.output.submissions.drain(..).map(|(_, envelope)| envelope).collect()
+        self.output
+            .submissions
+            .drain(..)
+            .map(|(_, envelope)| envelope)
+            .collect()
     }
 
     /// Submits `count` requests and returns their envelopes.
@@ -205,23 +278,42 @@ impl Harness {
 
     pub fn order(&mut self, envelopes: Vec<Envelope>) -> Ordered {
         let timestamp = Timestamp(self.now.as_micros() as u64);
-        let batch =
-            Batch::from(BatchContent { parent: self.engine.get_point(), timestamp, started_view: None, envelopes });
+        let batch = Batch::from(BatchContent {
+            parent: self.engine.get_point(),
+            timestamp,
+            started_view: None,
+            envelopes,
+        });
         let mut execution = self.engine.execute(&batch, &mut NoEvents);
-        let statement =
-            Statement { view: self.view, point: batch.get_point(), results_digest: execution.results_digest };
-        Ordered { statement, reply: execution.replies.remove(0) }
+        let statement = Statement {
+            view: self.view,
+            point: batch.get_point(),
+            results_digest: execution.results_digest,
+        };
+        Ordered {
+            statement,
+            reply: execution.replies.remove(0),
+        }
     }
 
     pub fn send(&mut self, replica: u16, message: ToClient) {
         let mac = message.compute_mac(self.client.get_mac_key(ReplicaId(replica)));
-        self.client.handle_message(self.now, ReplicaId(replica), message, mac, &mut self.output).unwrap();
+        self.client
+            .handle_message(self.now, ReplicaId(replica), message, mac, &mut self.output)
+            .unwrap();
     }
 
     pub fn create_reply(&self, replica: u16, ordered: &Ordered) -> ToClient {
-        let vote =
-            Signed::sign(Vote(ordered.statement), &self.cluster, ReplicaId(replica), &self.keys[replica as usize]);
-        ToClient::Reply { vote, body: ordered.reply.body.clone() }
+        let vote = Signed::sign(
+            Vote(ordered.statement),
+            &self.cluster,
+            ReplicaId(replica),
+            &self.keys[replica as usize],
+        );
+        ToClient::Reply {
+            vote,
+            body: ordered.reply.body.clone(),
+        }
     }
 
     pub fn send_replies(&mut self, replicas: Range<u16>, ordered: &Ordered) {
@@ -229,15 +321,28 @@ impl Harness {
     }
 
     pub fn send_local_commits(&mut self, replicas: Range<u16>, ordered: &Ordered) {
-        replicas.for_each(|replica| self.send(replica, ToClient::LocalCommit(ordered.statement.get_rank())));
+        replicas.for_each(|replica| {
+            self.send(replica, ToClient::LocalCommit(ordered.statement.get_rank()))
+        });
     }
 
     pub fn send_receipt_parts(&mut self, replicas: Range<u16>, ordered: &Ordered) {
         for replica in replicas {
             let key = &self.keys[replica as usize];
-            let local_commit = Signed::sign(LocalCommit(ordered.statement), &self.cluster, ReplicaId(replica), key);
+            let local_commit = Signed::sign(
+                LocalCommit(ordered.statement),
+                &self.cluster,
+                ReplicaId(replica),
+                key,
+            );
             let reply_digests = vec![(ClientId(0), ordered.reply.digest)];
-            self.send(replica, ToClient::ReceiptPart { local_commit, reply_digests });
+            self.send(
+                replica,
+                ToClient::ReceiptPart {
+                    local_commit,
+                    reply_digests,
+                },
+            );
         }
     }
 
@@ -261,11 +366,20 @@ impl Harness {
 
     /// Returns the number and the position of each delivered outcome.
     pub fn list_positions(&self) -> Vec<(u64, Option<u64>)> {
-        self.output.deliveries.iter().map(|delivery| (delivery.number, delivery.position)).collect()
+        self.output
+            .deliveries
+            .iter()
+            .map(|delivery| (delivery.number, delivery.position))
+            .collect()
     }
 
     /// Asserts that requests 1 to `count` were delivered in order, and that each executed once.
     pub fn assert_executed_once(&self, count: u64) {
-        assert_eq!(self.list_positions(), (0..count).map(|index| (index + 1, Some(index))).collect::<Vec<_>>());
+        assert_eq!(
+            self.list_positions(),
+            (0..count)
+                .map(|index| (index + 1, Some(index)))
+                .collect::<Vec<_>>()
+        );
     }
 }

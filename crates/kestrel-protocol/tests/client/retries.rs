@@ -10,7 +10,12 @@ use kestrel_protocol::message::client::ToClient;
 use crate::harness::{Harness, MILLISECOND};
 
 fn list_recipients(harness: &Harness) -> Vec<ReplicaSet> {
-    harness.output.submissions.iter().map(|(recipients, _)| *recipients).collect()
+    harness
+        .output
+        .submissions
+        .iter()
+        .map(|(recipients, _)| *recipients)
+        .collect()
 }
 
 #[test]
@@ -22,7 +27,11 @@ fn lone_request_leaves_at_once_and_later_ones_share_an_envelope() {
         assert_eq!(harness.output.submissions.len(), 1);
     }
     harness.advance(MILLISECOND);
-    let request_counts: Vec<_> = harness.take_envelopes().iter().map(|it| it.iter_requests().count()).collect();
+    let request_counts: Vec<_> = harness
+        .take_envelopes()
+        .iter()
+        .map(|it| it.iter_requests().count())
+        .collect();
     assert_eq!(request_counts, [1, 10]);
 }
 
@@ -37,7 +46,10 @@ fn new_view_needs_more_than_f_announcements_and_then_resends_at_once() {
     harness.view = View(2);
     harness.send(0, ToClient::View(View(2)));
     harness.advance(Duration::ZERO);
-    assert_eq!(list_recipients(&harness), [ReplicaSet::from_replica(ReplicaId(2))]);
+    assert_eq!(
+        list_recipients(&harness),
+        [ReplicaSet::from_replica(ReplicaId(2))]
+    );
     harness.settle();
     harness.assert_executed_once(3);
 }
@@ -61,7 +73,10 @@ fn probe_finds_a_view_that_was_not_announced() {
     harness.view = View(4);
     harness.advance(70 * MILLISECOND);
     let (recipients, probe) = harness.output.submissions.pop().unwrap();
-    assert_eq!((recipients, probe.iter_requests().count()), (ReplicaSet::from_count(7), 1));
+    assert_eq!(
+        (recipients, probe.iter_requests().count()),
+        (ReplicaSet::from_count(7), 1)
+    );
     harness.output.submissions.clear();
     harness.complete(vec![probe]);
     harness.settle();
@@ -73,7 +88,11 @@ fn probe_finds_a_view_that_was_not_announced() {
 fn outage_of_five_seconds_costs_under_two_transmissions_per_request() {
     let mut harness = Harness::start();
     let sessions: Vec<_> = (100..600).map(SessionId).collect();
-    sessions.iter().for_each(|session| harness.client.open_session(*session, Acknowledgement::OnDelivery));
+    sessions.iter().for_each(|session| {
+        harness
+            .client
+            .open_session(*session, Acknowledgement::OnDelivery)
+    });
     harness.settle();
     for session in sessions.iter().cycle().take(5000) {
         harness.submit_with(*session, RequestOptions::default());
@@ -87,7 +106,10 @@ fn outage_of_five_seconds_costs_under_two_transmissions_per_request() {
     }
     let statistics = harness.client.get_statistics();
     assert_eq!(harness.output.deliveries.len(), 5000);
-    assert!(statistics.transmission_count < 5200 && statistics.probe_count < 20, "{statistics:?}");
+    assert!(
+        statistics.transmission_count < 5200 && statistics.probe_count < 20,
+        "{statistics:?}"
+    );
 }
 
 #[test]
@@ -108,7 +130,10 @@ fn slow_envelope_is_copied_unchanged_to_the_backups() {
     let envelopes = harness.send_requests(1);
     harness.advance(12 * MILLISECOND);
     let backups = ReplicaSet::from_count(7).subtract(ReplicaSet::from_replica(ReplicaId(1)));
-    assert_eq!(harness.output.submissions, [(backups, envelopes[0].clone())]);
+    assert_eq!(
+        harness.output.submissions,
+        [(backups, envelopes[0].clone())]
+    );
 }
 
 #[test]
@@ -118,11 +143,19 @@ fn endless_retry_later_from_the_primary_is_backed_off_and_leads_to_a_probe() {
     for _ in 0..70 {
         harness.advance(MILLISECOND);
         for envelope in harness.take_envelopes() {
-            harness.send(1, ToClient::RetryLater { envelope_digest: envelope.get_digest() });
+            harness.send(
+                1,
+                ToClient::RetryLater {
+                    envelope_digest: envelope.get_digest(),
+                },
+            );
         }
     }
     let statistics = harness.client.get_statistics();
-    assert!(statistics.probe_count == 1 && statistics.transmission_count <= 9, "{statistics:?}");
+    assert!(
+        statistics.probe_count == 1 && statistics.transmission_count <= 9,
+        "{statistics:?}"
+    );
 }
 
 #[test]
@@ -137,7 +170,9 @@ fn retry_later_from_a_backup_is_ignored() {
 #[test]
 fn client_without_a_link_to_the_primary_sends_through_the_backups() {
     let mut harness = Harness::start();
-    harness.client.handle_link_change(harness.now, ReplicaId(1), false);
+    harness
+        .client
+        .handle_link_change(harness.now, ReplicaId(1), false);
     assert_eq!(harness.send_requests(1), []);
     harness.advance(70 * MILLISECOND);
     harness.settle();
@@ -150,7 +185,10 @@ fn client_without_a_link_to_the_primary_sends_through_the_backups() {
 
 #[test]
 fn bytes_in_flight_are_bounded() {
-    let tuning = Tuning { in_flight_bytes_max: 1000, ..Tuning::default() };
+    let tuning = Tuning {
+        in_flight_bytes_max: 1000,
+        ..Tuning::default()
+    };
     let mut harness = Harness::start_with(Limits::default(), tuning, Acknowledgement::OnDelivery);
     let envelopes = harness.send_requests(4000);
     assert_eq!(envelopes.len(), 1);

@@ -3,53 +3,101 @@
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::AdminOperation::{self, *};
-use kestrel_protocol::engine::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult};
+use kestrel_protocol::engine::{
+    APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult,
+};
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId};
 use kestrel_protocol::request::{Action, Outcome, SessionError};
 use kestrel_protocol::state_machine::Authority;
 
 use crate::fixture::*;
 
-const APPROVAL: AdminOperation<'_> = Approve { round: 0, operation: b"halt" };
+const APPROVAL: AdminOperation<'_> = Approve {
+    round: 0,
+    operation: b"halt",
+};
 
 fn get_firm_client(firm: u16) -> ClientId {
     ClientId::from_firm(ReplicaId(firm))
 }
 
-fn administer_as_client(fixture: &mut Fixture, client: ClientId, operation: AdminOperation<'_>) -> AdminResult {
+fn administer_as_client(
+    fixture: &mut Fixture,
+    client: ClientId,
+    operation: AdminOperation<'_>,
+) -> AdminResult {
     let opened = fixture.execute_requests(client, &[create_open_request(0, 1, 7)])[0];
-    let Outcome::Opened { next_number, .. } = opened else { panic!("unexpected outcome {opened:?}") };
+    let Outcome::Opened { next_number, .. } = opened else {
+        panic!("unexpected outcome {opened:?}")
+    };
     let encoded = codec::encode(&operation);
-    match fixture.execute_requests(client, &[create_request(next_number.0, Action::Administer(&encoded))])[0] {
+    match fixture.execute_requests(
+        client,
+        &[create_request(next_number.0, Action::Administer(&encoded))],
+    )[0]
+    {
         Outcome::Administered(result) => codec::decode(result).unwrap(),
         outcome => panic!("unexpected outcome {outcome:?}"),
     }
 }
 
-fn administer_as_firm(fixture: &mut Fixture, firm: u16, operation: AdminOperation<'_>) -> AdminResult {
+fn administer_as_firm(
+    fixture: &mut Fixture,
+    firm: u16,
+    operation: AdminOperation<'_>,
+) -> AdminResult {
     administer_as_client(fixture, get_firm_client(firm), operation)
 }
 
 fn create_pending(round: u64, firms: &[u16]) -> AdminResult {
-    AdminResult::Pending { round, firms: firms.iter().copied().map(ReplicaId).collect() }
+    AdminResult::Pending {
+        round,
+        firms: firms.iter().copied().map(ReplicaId).collect(),
+    }
 }
 
 #[test]
 fn a_firm_registers_clients_within_its_range_and_quota() {
-    let mut fixture = Fixture::new(Limits { clients_per_firm_max: 1, ..Limits::default() });
+    let mut fixture = Fixture::new(Limits {
+        clients_per_firm_max: 1,
+        ..Limits::default()
+    });
     let (first, last) = (ClientId(1_000_001), ClientId(1_999_999));
-    let create_registration = |client, byte| RegisterClient { client, key: create_key(byte) };
-    for client in [ClientId(5), get_firm_client(0), get_firm_client(1), ClientId(2_000_001)] {
+    let create_registration = |client, byte| RegisterClient {
+        client,
+        key: create_key(byte),
+    };
+    for client in [
+        ClientId(5),
+        get_firm_client(0),
+        get_firm_client(1),
+        ClientId(2_000_001),
+    ] {
         let result = administer_as_firm(&mut fixture, 0, create_registration(client, 1));
-        assert_eq!(result, AdminResult::Refused(AdminError::OutOfRange { first, last }));
+        assert_eq!(
+            result,
+            AdminResult::Refused(AdminError::OutOfRange { first, last })
+        );
     }
     let result = administer_as_client(&mut fixture, CLIENT, create_registration(first, 1));
     assert_eq!(result, AdminResult::Refused(AdminError::NotFirm));
-    assert_eq!(administer_as_firm(&mut fixture, 0, create_registration(last, 1)), AdminResult::Registered);
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, create_registration(last, 1)),
+        AdminResult::Registered
+    );
     assert_eq!(fixture.execution.registered, [(last, create_key(1))]);
-    assert_eq!(administer_as_firm(&mut fixture, 0, RevokeClient { client: last }), AdminResult::Revoked);
-    for (client, error) in [(last, AdminError::AlreadyRegistered), (first, AdminError::TooManyClients)] {
-        assert_eq!(administer_as_firm(&mut fixture, 0, create_registration(client, 2)), AdminResult::Refused(error));
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, RevokeClient { client: last }),
+        AdminResult::Revoked
+    );
+    for (client, error) in [
+        (last, AdminError::AlreadyRegistered),
+        (first, AdminError::TooManyClients),
+    ] {
+        assert_eq!(
+            administer_as_firm(&mut fixture, 0, create_registration(client, 2)),
+            AdminResult::Refused(error)
+        );
     }
     assert_eq!(fixture.engine.get_client_key(last), Some(create_key(1)));
     assert_eq!(fixture.engine.iter_clients().count(), 7);
@@ -58,36 +106,115 @@ fn a_firm_registers_clients_within_its_range_and_quota() {
 #[test]
 fn a_revoked_client_keeps_its_cached_outcomes_and_its_firm_can_act_for_it() {
     let mut fixture = Fixture::new(Limits::default());
-    fixture.assert_outcome(create_request(1, Action::Execute(b"a")), create_executed(0, b"a"));
-    let execution = ExecuteForClient { client: CLIENT, session: SessionId(0), operation: b"cancel" };
+    fixture.assert_outcome(
+        create_request(1, Action::Execute(b"a")),
+        create_executed(0, b"a"),
+    );
+    let execution = ExecuteForClient {
+        client: CLIENT,
+        session: SessionId(0),
+        operation: b"cancel",
+    };
     let revocation = RevokeClient { client: CLIENT };
-    for (firm, operation) in [(1, revocation), (1, execution), (0, RevokeClient { client: get_firm_client(0) })] {
-        assert_eq!(administer_as_firm(&mut fixture, firm, operation), AdminResult::Refused(AdminError::NotOwnClient));
+    for (firm, operation) in [
+        (1, revocation),
+        (1, execution),
+        (
+            0,
+            RevokeClient {
+                client: get_firm_client(0),
+            },
+        ),
+    ] {
+        assert_eq!(
+            administer_as_firm(&mut fixture, firm, operation),
+            AdminResult::Refused(AdminError::NotOwnClient)
+        );
     }
-    assert_eq!(administer_as_firm(&mut fixture, 0, revocation), AdminResult::Revoked);
-    fixture.assert_outcome(create_request(1, Action::Execute(b"a")), create_executed(0, b"a"));
-    fixture.assert_outcome(create_request(2, Action::Execute(b"b")), Outcome::Refused(SessionError::Revoked));
-    fixture.assert_outcome(create_open_request(1, 1, 0), Outcome::Refused(SessionError::Revoked));
-    assert_eq!(administer_as_firm(&mut fixture, 0, execution), AdminResult::Executed { result: b"cancel".into() });
-    assert_eq!(fixture.get_calls()[1..], [Call::new(CLIENT, Authority::Firm(ReplicaId(0)), b"cancel")]);
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, revocation),
+        AdminResult::Revoked
+    );
+    fixture.assert_outcome(
+        create_request(1, Action::Execute(b"a")),
+        create_executed(0, b"a"),
+    );
+    fixture.assert_outcome(
+        create_request(2, Action::Execute(b"b")),
+        Outcome::Refused(SessionError::Revoked),
+    );
+    fixture.assert_outcome(
+        create_open_request(1, 1, 0),
+        Outcome::Refused(SessionError::Revoked),
+    );
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, execution),
+        AdminResult::Executed {
+            result: b"cancel".into()
+        }
+    );
+    assert_eq!(
+        fixture.get_calls()[1..],
+        [Call::new(CLIENT, Authority::Firm(ReplicaId(0)), b"cancel")]
+    );
     assert_eq!(fixture.engine.get_next_position(), Position(1));
 }
 
 #[test]
 fn a_quorum_of_distinct_firms_executes_once_and_a_late_approval_is_not_kept() {
     let mut fixture = Fixture::new(Limits::default());
-    assert_eq!(administer_as_firm(&mut fixture, 0, APPROVAL), create_pending(0, &[0]));
-    assert_eq!(administer_as_firm(&mut fixture, 0, APPROVAL), create_pending(0, &[0]));
-    assert_eq!(administer_as_firm(&mut fixture, 1, Approve { round: 0, operation: b"list" }), create_pending(0, &[1]));
-    assert_eq!(administer_as_firm(&mut fixture, 2, APPROVAL), create_pending(0, &[0, 2]));
-    assert_eq!(administer_as_firm(&mut fixture, 3, APPROVAL), AdminResult::Executed { result: b"halt".into() });
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, APPROVAL),
+        create_pending(0, &[0])
+    );
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, APPROVAL),
+        create_pending(0, &[0])
+    );
+    assert_eq!(
+        administer_as_firm(
+            &mut fixture,
+            1,
+            Approve {
+                round: 0,
+                operation: b"list"
+            }
+        ),
+        create_pending(0, &[1])
+    );
+    assert_eq!(
+        administer_as_firm(&mut fixture, 2, APPROVAL),
+        create_pending(0, &[0, 2])
+    );
+    assert_eq!(
+        administer_as_firm(&mut fixture, 3, APPROVAL),
+        AdminResult::Executed {
+            result: b"halt".into()
+        }
+    );
     assert_eq!(
         administer_as_firm(&mut fixture, 1, APPROVAL),
         AdminResult::Refused(AdminError::WrongRound { current: 1 })
     );
-    assert_eq!(administer_as_firm(&mut fixture, 1, GetApprovals { operation: b"halt" }), create_pending(1, &[]));
-    assert_eq!(administer_as_firm(&mut fixture, 1, Approve { round: 1, operation: b"halt" }), create_pending(1, &[1]));
-    assert_eq!(fixture.get_calls(), [Call::new(get_firm_client(3), Authority::Quorum, b"halt")]);
+    assert_eq!(
+        administer_as_firm(&mut fixture, 1, GetApprovals { operation: b"halt" }),
+        create_pending(1, &[])
+    );
+    assert_eq!(
+        administer_as_firm(
+            &mut fixture,
+            1,
+            Approve {
+                round: 1,
+                operation: b"halt"
+            }
+        ),
+        create_pending(1, &[1])
+    );
+    assert_eq!(
+        fixture.get_calls(),
+        [Call::new(get_firm_client(3), Authority::Quorum, b"halt")]
+    );
 }
 
 #[test]
@@ -95,24 +222,52 @@ fn withdrawn_and_expired_approvals_do_not_count() {
     let mut fixture = Fixture::new(Limits::default());
     let withdrawal = Withdraw { operation: b"halt" };
     administer_as_firm(&mut fixture, 0, APPROVAL);
-    assert_eq!(administer_as_firm(&mut fixture, 1, withdrawal), AdminResult::Refused(AdminError::NotApproved));
+    assert_eq!(
+        administer_as_firm(&mut fixture, 1, withdrawal),
+        AdminResult::Refused(AdminError::NotApproved)
+    );
     administer_as_firm(&mut fixture, 1, APPROVAL);
-    assert_eq!(administer_as_firm(&mut fixture, 1, withdrawal), AdminResult::Withdrawn);
+    assert_eq!(
+        administer_as_firm(&mut fixture, 1, withdrawal),
+        AdminResult::Withdrawn
+    );
     fixture.timestamp += 1;
-    assert_eq!(administer_as_firm(&mut fixture, 2, APPROVAL), create_pending(0, &[0, 2]));
+    assert_eq!(
+        administer_as_firm(&mut fixture, 2, APPROVAL),
+        create_pending(0, &[0, 2])
+    );
     fixture.timestamp += APPROVAL_LIFETIME_US;
-    assert_eq!(administer_as_firm(&mut fixture, 3, APPROVAL), create_pending(0, &[2, 3]));
+    assert_eq!(
+        administer_as_firm(&mut fixture, 3, APPROVAL),
+        create_pending(0, &[2, 3])
+    );
 }
 
 #[test]
 fn pending_approvals_are_bounded_per_firm() {
     let mut fixture = Fixture::new(Limits::default());
     for index in 0..APPROVALS_PER_FIRM_MAX {
-        let result = administer_as_firm(&mut fixture, 0, Approve { round: 0, operation: &index.to_le_bytes() });
+        let result = administer_as_firm(
+            &mut fixture,
+            0,
+            Approve {
+                round: 0,
+                operation: &index.to_le_bytes(),
+            },
+        );
         assert_eq!(result, create_pending(0, &[0]));
     }
-    assert_eq!(administer_as_firm(&mut fixture, 0, APPROVAL), AdminResult::Refused(AdminError::TooManyApprovals));
-    assert_eq!(administer_as_firm(&mut fixture, 1, APPROVAL), create_pending(0, &[1]));
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, APPROVAL),
+        AdminResult::Refused(AdminError::TooManyApprovals)
+    );
+    assert_eq!(
+        administer_as_firm(&mut fixture, 1, APPROVAL),
+        create_pending(0, &[1])
+    );
     fixture.timestamp += APPROVAL_LIFETIME_US + 1;
-    assert_eq!(administer_as_firm(&mut fixture, 0, APPROVAL), create_pending(0, &[0]));
+    assert_eq!(
+        administer_as_firm(&mut fixture, 0, APPROVAL),
+        create_pending(0, &[0])
+    );
 }

@@ -8,9 +8,13 @@ use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, Signature};
 use kestrel_protocol::engine::{Engine, Execution};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
-use kestrel_protocol::ids::{ClientId, Epoch, Position, ReplicaId, RequestNumber, SessionId, Timestamp};
+use kestrel_protocol::ids::{
+    ClientId, Epoch, Position, ReplicaId, RequestNumber, SessionId, Timestamp,
+};
 use kestrel_protocol::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
-use kestrel_protocol::state_machine::{Authority, Context, EventSink, Mode, NoEvents, StateMachine, UndoMark};
+use kestrel_protocol::state_machine::{
+    Authority, Context, EventSink, Mode, NoEvents, StateMachine, UndoMark,
+};
 use serde::{Deserialize, Serialize};
 
 pub const CLIENT: ClientId = ClientId(0);
@@ -32,7 +36,11 @@ pub struct Recorder {
 
 impl Call {
     pub fn new(client: ClientId, authority: Authority, operation: &[u8]) -> Self {
-        Self { client, authority: format!("{authority:?}"), operation: operation.to_vec() }
+        Self {
+            client,
+            authority: format!("{authority:?}"),
+            operation: operation.to_vec(),
+        }
     }
 }
 
@@ -43,8 +51,15 @@ impl StateMachine for Recorder {
         Ok(Self::default())
     }
 
-    fn execute(&mut self, context: &Context, operation: &[u8], result: &mut Vec<u8>, _: &mut impl EventSink) {
-        self.calls.push(Call::new(context.client, context.authority, operation));
+    fn execute(
+        &mut self,
+        context: &Context,
+        operation: &[u8],
+        result: &mut Vec<u8>,
+        _: &mut impl EventSink,
+    ) {
+        self.calls
+            .push(Call::new(context.client, context.authority, operation));
         result.extend_from_slice(operation);
         if operation.first() == Some(&LARGE_RESULT_TAG) {
             result.resize(result.len() - operation.len() + RESULT_BYTES_MAX, 0);
@@ -56,7 +71,10 @@ impl StateMachine for Recorder {
     }
 
     fn roll_back(&mut self, mark: UndoMark) {
-        assert!(mark >= self.discarded_through, "the engine rolled back to a discarded mark");
+        assert!(
+            mark >= self.discarded_through,
+            "the engine rolled back to a discarded mark"
+        );
         self.calls.truncate(mark.0 as usize);
     }
 
@@ -69,40 +87,80 @@ impl StateMachine for Recorder {
     }
 
     fn restore(snapshot: &[u8], _: Mode) -> Result<Self, DecodeError> {
-        Ok(Self { calls: codec::decode(snapshot)?, ..Self::default() })
+        Ok(Self {
+            calls: codec::decode(snapshot)?,
+            ..Self::default()
+        })
     }
 }
 
 pub fn create_key(byte: u8) -> PublicKey {
-    PublicKey { signing: [byte; 32], exchange: [byte; 32] }
+    PublicKey {
+        signing: [byte; 32],
+        exchange: [byte; 32],
+    }
 }
 
 /// Returns four firms, of which firms 0 and 1 have the genesis clients 0 and 1.
 pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
-    let members = (0..4).map(|index| Member { replica_key: create_key(index), firm_key: create_key(10 + index) });
-    let clients =
-        (0..2).map(|index| GenesisClient { id: ClientId(index.into()), firm: ReplicaId(index), key: create_key(20) });
+    let members = (0..4).map(|index| Member {
+        replica_key: create_key(index),
+        firm_key: create_key(10 + index),
+    });
+    let clients = (0..2).map(|index| GenesisClient {
+        id: ClientId(index.into()),
+        firm: ReplicaId(index),
+        key: create_key(20),
+    });
     let (members, clients) = (members.collect(), clients.collect());
-    let genesis = Genesis { name: "engine".into(), members, clients, limits, application: Vec::new() };
+    let genesis = Genesis {
+        name: "engine".into(),
+        members,
+        clients,
+        limits,
+        application: Vec::new(),
+    };
     Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap())
 }
 
 /// Returns a request of session 0 in epoch 1 that acknowledges nothing.
 pub fn create_request(number: u64, action: Action<'_>) -> Request<'_> {
     let (number, acknowledged_through) = (RequestNumber(number), RequestNumber(0));
-    Request { session: SessionId(0), epoch: Epoch(1), number, acknowledged_through, expiry: None, action }
+    Request {
+        session: SessionId(0),
+        epoch: Epoch(1),
+        number,
+        acknowledged_through,
+        expiry: None,
+        action,
+    }
 }
 
 pub fn create_open_request(session: u32, epoch: u32, nonce: u64) -> Request<'static> {
-    Request { session: SessionId(session), epoch: Epoch(epoch), ..create_request(0, Action::Open { nonce }) }
+    Request {
+        session: SessionId(session),
+        epoch: Epoch(epoch),
+        ..create_request(0, Action::Open { nonce })
+    }
 }
 
 pub fn create_executed(position: u64, result: &[u8]) -> Outcome<'_> {
-    Outcome::Executed { position: Position(position), result }
+    Outcome::Executed {
+        position: Position(position),
+        result,
+    }
 }
 
 pub fn create_raw_envelope(client: ClientId, body: Vec<u8>) -> Envelope {
-    Envelope::from((EnvelopeHeader { client, nonce: 0, needs_receipt: false }, body.into(), Signature([0; 64])))
+    Envelope::from((
+        EnvelopeHeader {
+            client,
+            nonce: 0,
+            needs_receipt: false,
+        },
+        body.into(),
+        Signature([0; 64]),
+    ))
 }
 
 pub fn create_envelope(client: ClientId, requests: &[Request<'_>]) -> Envelope {
@@ -110,11 +168,18 @@ pub fn create_envelope(client: ClientId, requests: &[Request<'_>]) -> Envelope {
 }
 
 pub fn create_batch(parent: HistoryPoint, timestamp: u64, envelopes: Vec<Envelope>) -> Batch {
-    BatchContent { parent, timestamp: Timestamp(timestamp), started_view: None, envelopes }.into()
+    BatchContent {
+        parent,
+        timestamp: Timestamp(timestamp),
+        started_view: None,
+        envelopes,
+    }
+    .into()
 }
 
 pub fn decode_outcomes(mut bytes: &[u8]) -> Vec<Outcome<'_>> {
-    std::iter::from_fn(|| (!bytes.is_empty()).then(|| codec::decode_prefix(&mut bytes).unwrap())).collect()
+    std::iter::from_fn(|| (!bytes.is_empty()).then(|| codec::decode_prefix(&mut bytes).unwrap()))
+        .collect()
 }
 
 pub fn create_snapshot(engine: &Engine<Recorder>) -> Vec<u8> {
@@ -133,9 +198,19 @@ impl Fixture {
     /// Returns an engine in which session 0 of [`CLIENT`] and of each firm is open.
     pub fn new(limits: Limits) -> Self {
         let engine = Engine::create(create_cluster(limits), Mode::Speculative).unwrap();
-        let mut fixture = Self { engine, timestamp: 1000, execution: Execution::default() };
-        let clients = (0..4).map(|firm| ClientId::from_firm(ReplicaId(firm))).chain([CLIENT]);
-        fixture.execute_envelopes(clients.map(|id| create_envelope(id, &[create_open_request(0, 1, 7)])).collect());
+        let mut fixture = Self {
+            engine,
+            timestamp: 1000,
+            execution: Execution::default(),
+        };
+        let clients = (0..4)
+            .map(|firm| ClientId::from_firm(ReplicaId(firm)))
+            .chain([CLIENT]);
+        fixture.execute_envelopes(
+            clients
+                .map(|id| create_envelope(id, &[create_open_request(0, 1, 7)]))
+                .collect(),
+        );
         fixture
     }
 
@@ -145,7 +220,11 @@ impl Fixture {
         &self.execution
     }
 
-    pub fn execute_requests(&mut self, client: ClientId, requests: &[Request<'_>]) -> Vec<Outcome<'_>> {
+    pub fn execute_requests(
+        &mut self,
+        client: ClientId,
+        requests: &[Request<'_>],
+    ) -> Vec<Outcome<'_>> {
         let execution = self.execute_envelopes(vec![create_envelope(client, requests)]);
         decode_outcomes(execution.replies[0].body.iter_envelopes().next().unwrap().1)
     }

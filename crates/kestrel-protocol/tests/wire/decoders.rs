@@ -16,7 +16,9 @@ fn check_round_trip<'a, T>(input: &'a [u8], buffer: &'a mut Vec<u8>) -> bool
 where
     T: Deserialize<'a> + Serialize + PartialEq + Debug,
 {
-    let Ok(value) = codec::decode::<T>(input) else { return false };
+    let Ok(value) = codec::decode::<T>(input) else {
+        return false;
+    };
     codec::encode_into(&value, buffer);
     assert!(buffer.len() <= input.len());
     assert_eq!(codec::decode::<T>(buffer), Ok(value));
@@ -25,7 +27,12 @@ where
 
 pub fn count_accepting_decoders(input: &[u8]) -> usize {
     let body = ReplyBody(input.to_vec().into());
-    assert!(body.iter_envelopes().map(|(_, outcomes)| 36 + outcomes.len()).sum::<usize>() <= input.len());
+    assert!(
+        body.iter_envelopes()
+            .map(|(_, outcomes)| 36 + outcomes.len())
+            .sum::<usize>()
+            <= input.len()
+    );
     let verdicts = [
         check_round_trip::<PeerMessage>(input, &mut Vec::new()),
         check_round_trip::<ToReplica>(input, &mut Vec::new()),
@@ -38,5 +45,8 @@ pub fn count_accepting_decoders(input: &[u8]) -> usize {
         check_round_trip::<Outcome>(input, &mut Vec::new()),
         check_round_trip::<Record>(input, &mut Vec::new()),
     ];
-    verdicts.into_iter().filter(|is_accepted| *is_accepted).count()
+    verdicts
+        .into_iter()
+        .filter(|is_accepted| *is_accepted)
+        .count()
 }

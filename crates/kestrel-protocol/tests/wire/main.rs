@@ -15,13 +15,19 @@ const GOLDEN_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire/golde
 #[test]
 fn encodings_match_the_golden_bytes() {
     let format_line = |(name, bytes): (String, Vec<u8>)| format!("{name} {}\n", hex::encode(bytes));
-    let actual: String = samples::encode_samples().into_iter().map(format_line).collect();
+    let actual: String = samples::encode_samples()
+        .into_iter()
+        .map(format_line)
+        .collect();
     if std::env::var_os("KESTREL_UPDATE_GOLDEN").is_some() {
         std::fs::write(GOLDEN_PATH, &actual).unwrap();
     }
     let expected = std::fs::read_to_string(GOLDEN_PATH).unwrap();
     for (actual, expected) in actual.lines().zip(expected.lines()) {
-        assert_eq!(actual, expected, "if the change is intended, run with KESTREL_UPDATE_GOLDEN=1");
+        assert_eq!(
+            actual, expected,
+            "if the change is intended, run with KESTREL_UPDATE_GOLDEN=1"
+        );
     }
     assert_eq!(actual.lines().count(), expected.lines().count());
 }
@@ -47,9 +53,15 @@ fn mutated_samples_are_refused_or_survive_a_round_trip() {
             2 => bytes.truncate(index),
             // The largest varint, which a decoder must not take as a capacity.
             3 => drop(bytes.splice(index..=index, [0xff; 9].into_iter().chain([1]))),
-            _ => drop(bytes.splice(index.., samples.choose(&mut random).unwrap().1.iter().copied())),
+            _ => drop(bytes.splice(
+                index..,
+                samples.choose(&mut random).unwrap().1.iter().copied(),
+            )),
         }
         accepted_count += usize::from(decoders::count_accepting_decoders(&bytes) > 0);
     }
-    assert!((MUTATION_COUNT / 10..MUTATION_COUNT * 9 / 10).contains(&accepted_count), "{accepted_count} accepted");
+    assert!(
+        (MUTATION_COUNT / 10..MUTATION_COUNT * 9 / 10).contains(&accepted_count),
+        "{accepted_count} accepted"
+    );
 }

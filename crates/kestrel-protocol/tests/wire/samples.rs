@@ -11,13 +11,17 @@ use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::*;
 use kestrel_protocol::message::client::{FromReplica, ReplyBody, ToClient, ToReplica};
 use kestrel_protocol::message::consensus::*;
-use kestrel_protocol::message::peer::{Heartbeat, History, LatestMessages, PeerMessage, Progress, StartupAnswer};
+use kestrel_protocol::message::peer::{
+    Heartbeat, History, LatestMessages, PeerMessage, Progress, StartupAnswer,
+};
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
-use kestrel_protocol::stream::{Cursor, Page, StreamRequest, StreamResponse, SubscriptionId, Topic};
+use kestrel_protocol::stream::{
+    Cursor, Page, StreamRequest, StreamResponse, SubscriptionId, Topic,
+};
 use serde::Serialize;
 
 const CLIENT: ClientId = ClientId(3);
@@ -28,66 +32,147 @@ const DIGEST: Digest = Digest([0xd1; 32]);
 const MAC: Mac = Mac([0xac; 16]);
 const SIGNATURE: Signature = Signature([0x51; 64]);
 const DATA: &[u8] = b"data";
-const POINT: HistoryPoint = HistoryPoint { sequence: SEQUENCE, digest: Digest([0xb0; 32]) };
-const STATEMENT: Statement = Statement { view: VIEW, point: POINT, results_digest: DIGEST };
+const POINT: HistoryPoint = HistoryPoint {
+    sequence: SEQUENCE,
+    digest: Digest([0xb0; 32]),
+};
+const STATEMENT: Statement = Statement {
+    view: VIEW,
+    point: POINT,
+    results_digest: DIGEST,
+};
 
 fn sign<T>(body: T) -> Signed<T> {
-    Signed { body, signer: REPLICA, signature: SIGNATURE }
+    Signed {
+        body,
+        signer: REPLICA,
+        signature: SIGNATURE,
+    }
 }
 
 fn create_quorum<T>(body: T) -> Quorum<T> {
-    Quorum { body, signatures: vec![(REPLICA, SIGNATURE)] }
+    Quorum {
+        body,
+        signatures: vec![(REPLICA, SIGNATURE)],
+    }
 }
 
 fn create_submission() -> Submission {
-    let header = EnvelopeHeader { client: CLIENT, nonce: 7, needs_receipt: true };
+    let header = EnvelopeHeader {
+        client: CLIENT,
+        nonce: 7,
+        needs_receipt: true,
+    };
     Submission::new(Envelope::from((header, DATA.into(), SIGNATURE)), vec![MAC])
 }
 
 fn create_batch() -> Arc<Batch> {
     let envelopes = vec![create_submission().envelope];
-    Arc::new(BatchContent { parent: POINT, timestamp: Timestamp(1 << 50), started_view: Some(VIEW), envelopes }.into())
+    Arc::new(
+        BatchContent {
+            parent: POINT,
+            timestamp: Timestamp(1 << 50),
+            started_view: Some(VIEW),
+            envelopes,
+        }
+        .into(),
+    )
 }
 
 fn create_report() -> Report {
-    Report { certificate: create_quorum(Vote(STATEMENT)), batch_digests: vec![DIGEST] }
+    Report {
+        certificate: create_quorum(Vote(STATEMENT)),
+        batch_digests: vec![DIGEST],
+    }
 }
 
 /// The computed digests in these samples also freeze the hashing of envelopes, batches, histories and manifests.
 fn create_peer_messages() -> Vec<PeerMessage> {
     let (batch, timeouts) = (create_batch(), create_quorum(Timeout(VIEW)));
-    let order = sign(Order { view: VIEW, parent: POINT, batch_digest: batch.get_digest() });
+    let order = sign(Order {
+        view: VIEW,
+        parent: POINT,
+        batch_digest: batch.get_digest(),
+    });
     let (vote, local_commit) = (sign(Vote(STATEMENT)), sign(LocalCommit(STATEMENT)));
-    let view_change = sign(ViewChange { view: VIEW, report: create_report() });
+    let view_change = sign(ViewChange {
+        view: VIEW,
+        report: create_report(),
+    });
     let manifest = Manifest::new(POINT, DATA, 3);
-    let (proof, checkpoint_proof) = (create_quorum(LocalCommit(STATEMENT)), create_quorum(manifest.to_vote()));
-    let runs = vec![Arc::new(FinalRun { batches: vec![batch.clone()], proof: proof.clone() })];
+    let (proof, checkpoint_proof) = (
+        create_quorum(LocalCommit(STATEMENT)),
+        create_quorum(manifest.to_vote()),
+    );
+    let runs = vec![Arc::new(FinalRun {
+        batches: vec![batch.clone()],
+        proof: proof.clone(),
+    })];
     let progress = Progress {
         timeout_certificate: Some(timeouts.clone()),
         certificate: Some(create_quorum(Vote(STATEMENT))),
         commit_proof: Some(proof),
         checkpoint_proof: Some(checkpoint_proof.clone()),
     };
-    let signed_by_asker =
-        LatestMessages { vote: Some(vote), local_commit: Some(local_commit), view_change: Some(view_change.clone()) };
+    let signed_by_asker = LatestMessages {
+        vote: Some(vote),
+        local_commit: Some(local_commit),
+        view_change: Some(view_change.clone()),
+    };
     vec![
-        PeerMessage::OrderRequest { order, batch: batch.clone(), macs: vec![MAC] },
+        PeerMessage::OrderRequest {
+            order,
+            batch: batch.clone(),
+            macs: vec![MAC],
+        },
         PeerMessage::OrderHeader(order),
         PeerMessage::Vote(vote),
         PeerMessage::LocalCommit(local_commit),
-        PeerMessage::Equivocation(Box::new(Equivocation { first: order, second: order })),
-        PeerMessage::Timeout { timeout: sign(Timeout(VIEW.next())), previous: Some(timeouts.clone()) },
+        PeerMessage::Equivocation(Box::new(Equivocation {
+            first: order,
+            second: order,
+        })),
+        PeerMessage::Timeout {
+            timeout: sign(Timeout(VIEW.next())),
+            previous: Some(timeouts.clone()),
+        },
         PeerMessage::TimeoutCertificate(timeouts.clone()),
         PeerMessage::ViewChange(Box::new(view_change.clone())),
-        PeerMessage::NewView(Arc::new(NewView { timeout_certificate: timeouts, view_changes: vec![view_change] })),
+        PeerMessage::NewView(Arc::new(NewView {
+            timeout_certificate: timeouts,
+            view_changes: vec![view_change],
+        })),
         PeerMessage::Forward(create_submission()),
-        PeerMessage::Heartbeat(Heartbeat { view: VIEW, final_sequence: SEQUENCE, sent_us: 5, ..Heartbeat::default() }),
-        PeerMessage::Fetch { final_sequence: SEQUENCE, target: Some(batch.get_point()), prefers_log: true },
-        PeerMessage::History(Box::new(History { progress, runs: runs.clone(), batches: vec![batch] })),
+        PeerMessage::Heartbeat(Heartbeat {
+            view: VIEW,
+            final_sequence: SEQUENCE,
+            sent_us: 5,
+            ..Heartbeat::default()
+        }),
+        PeerMessage::Fetch {
+            final_sequence: SEQUENCE,
+            target: Some(batch.get_point()),
+            prefers_log: true,
+        },
+        PeerMessage::History(Box::new(History {
+            progress,
+            runs: runs.clone(),
+            batches: vec![batch],
+        })),
         PeerMessage::CheckpointVote(sign(manifest.to_vote())),
-        PeerMessage::CheckpointOffer(Arc::new(StableCheckpoint { manifest, proof: checkpoint_proof })),
-        PeerMessage::ChunkRequest { sequence: SEQUENCE, index: 4 },
-        PeerMessage::Chunk { sequence: SEQUENCE, index: 4, data: DATA.into() },
+        PeerMessage::CheckpointOffer(Arc::new(StableCheckpoint {
+            manifest,
+            proof: checkpoint_proof,
+        })),
+        PeerMessage::ChunkRequest {
+            sequence: SEQUENCE,
+            index: 4,
+        },
+        PeerMessage::Chunk {
+            sequence: SEQUENCE,
+            index: 4,
+            data: DATA.into(),
+        },
         PeerMessage::StartupQuery { nonce: 7 },
         PeerMessage::StartupAnswer(Box::new(StartupAnswer {
             nonce: 7,
@@ -95,8 +180,13 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             progress: Progress::default(),
             signed_by_asker,
         })),
-        PeerMessage::BackfillRequest { first_sequence: SEQUENCE },
-        PeerMessage::Backfill { first_sequence: SEQUENCE, runs },
+        PeerMessage::BackfillRequest {
+            first_sequence: SEQUENCE,
+        },
+        PeerMessage::Backfill {
+            first_sequence: SEQUENCE,
+            runs,
+        },
     ]
 }
 
@@ -111,7 +201,9 @@ fn create_records() -> Vec<Record> {
             is_fenced: true,
         })),
         Record::Batch(create_batch()),
-        Record::Voted { batch_digest: DIGEST },
+        Record::Voted {
+            batch_digest: DIGEST,
+        },
         Record::Certificate(create_quorum(Vote(STATEMENT))),
         Record::Committed(create_quorum(LocalCommit(STATEMENT))),
         Record::View(timeouts),
@@ -122,11 +214,24 @@ fn create_records() -> Vec<Record> {
 
 fn create_frames_to_replica() -> Vec<ToReplica> {
     vec![
-        ToReplica::Attach { client: CLIENT, mac: MAC },
+        ToReplica::Attach {
+            client: CLIENT,
+            mac: MAC,
+        },
         ToReplica::Detach { client: CLIENT },
-        ToReplica::Submit { view: VIEW, submission: create_submission() },
-        ToReplica::Certificate { client: CLIENT, certificate: create_quorum(Vote(STATEMENT)) },
-        ToReplica::Stream { client: CLIENT, request: DATA.into(), mac: MAC },
+        ToReplica::Submit {
+            view: VIEW,
+            submission: create_submission(),
+        },
+        ToReplica::Certificate {
+            client: CLIENT,
+            certificate: create_quorum(Vote(STATEMENT)),
+        },
+        ToReplica::Stream {
+            client: CLIENT,
+            request: DATA.into(),
+            mac: MAC,
+        },
         ToReplica::StatusRequest,
     ]
 }
@@ -144,20 +249,42 @@ fn create_frames_from_replica() -> Vec<FromReplica> {
         stable_sequence: Sequence(1),
     };
     let messages = [
-        ToClient::Reply { vote: sign(Vote(STATEMENT)), body: ReplyBody(DATA.into()) },
+        ToClient::Reply {
+            vote: sign(Vote(STATEMENT)),
+            body: ReplyBody(DATA.into()),
+        },
         ToClient::LocalCommit(STATEMENT.get_rank()),
-        ToClient::ReceiptPart { local_commit: sign(LocalCommit(STATEMENT)), reply_digests: vec![(CLIENT, DIGEST)] },
+        ToClient::ReceiptPart {
+            local_commit: sign(LocalCommit(STATEMENT)),
+            reply_digests: vec![(CLIENT, DIGEST)],
+        },
         ToClient::View(VIEW),
-        ToClient::RetryLater { envelope_digest: DIGEST },
+        ToClient::RetryLater {
+            envelope_digest: DIGEST,
+        },
         ToClient::Stream(DATA.into()),
     ];
-    let frames = messages.into_iter().map(|message| FromReplica::Message { client: CLIENT, message, mac: MAC });
-    frames.chain([FromReplica::AttachRefused { client: CLIENT }, FromReplica::Status(Box::new(status))]).collect()
+    let frames = messages.into_iter().map(|message| FromReplica::Message {
+        client: CLIENT,
+        message,
+        mac: MAC,
+    });
+    frames
+        .chain([
+            FromReplica::AttachRefused { client: CLIENT },
+            FromReplica::Status(Box::new(status)),
+        ])
+        .collect()
 }
 
 fn create_requests() -> [Request<'static>; 5] {
-    let actions =
-        [Action::Execute(DATA), Action::Void, Action::Acknowledge, Action::Open { nonce: 7 }, Action::Administer(DATA)];
+    let actions = [
+        Action::Execute(DATA),
+        Action::Void,
+        Action::Acknowledge,
+        Action::Open { nonce: 7 },
+        Action::Administer(DATA),
+    ];
     actions.map(|action| Request {
         session: SessionId(1),
         epoch: Epoch(2),
@@ -179,43 +306,87 @@ fn create_outcomes() -> Vec<Outcome<'static>> {
         SessionError::Malformed,
     ];
     let outcomes = [
-        Outcome::Executed { position: Position(6), result: DATA },
+        Outcome::Executed {
+            position: Position(6),
+            result: DATA,
+        },
         Outcome::Administered(DATA),
         Outcome::Expired,
         Outcome::Voided,
         Outcome::Acknowledged,
-        Outcome::Opened { acknowledged_through: RequestNumber(3), next_number: RequestNumber(4) },
-        Outcome::AheadOfTurn { next_number: RequestNumber(4) },
+        Outcome::Opened {
+            acknowledged_through: RequestNumber(3),
+            next_number: RequestNumber(4),
+        },
+        Outcome::AheadOfTurn {
+            next_number: RequestNumber(4),
+        },
         Outcome::RetryLater,
     ];
-    outcomes.into_iter().chain(errors.map(Outcome::Refused)).collect()
+    outcomes
+        .into_iter()
+        .chain(errors.map(Outcome::Refused))
+        .collect()
 }
 
 /// Encodes each value, and names it after `kind` and its index.
-fn encode_all<T: Serialize>(kind: &str, values: impl IntoIterator<Item = T>) -> Vec<(String, Vec<u8>)> {
-    values.into_iter().enumerate().map(|(index, value)| (format!("{kind}.{index}"), codec::encode(&value))).collect()
+fn encode_all<T: Serialize>(
+    kind: &str,
+    values: impl IntoIterator<Item = T>,
+) -> Vec<(String, Vec<u8>)> {
+    values
+        .into_iter()
+        .enumerate()
+        .map(|(index, value)| (format!("{kind}.{index}"), codec::encode(&value)))
+        .collect()
 }
 
 /// Returns the name and the encoding of every sample.
 pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
-    let (start, end) = (Cursor::from_sequence(SEQUENCE), Cursor { sequence: SEQUENCE, index: 4 });
+    let (start, end) = (
+        Cursor::from_sequence(SEQUENCE),
+        Cursor {
+            sequence: SEQUENCE,
+            index: 4,
+        },
+    );
     let stream_requests = [
         StreamRequest::GetRange(Topic::Private),
-        StreamRequest::Subscribe { topic: Topic::PublicState, cursor: end, attempt: 1 },
+        StreamRequest::Subscribe {
+            topic: Topic::PublicState,
+            cursor: end,
+            attempt: 1,
+        },
         StreamRequest::Unsubscribe,
     ];
     let stream_responses = [
         StreamResponse::Range { first: start, end },
-        StreamResponse::Page(Page { start, end, timestamp: Timestamp(5), events: DATA.into() }),
+        StreamResponse::Page(Page {
+            start,
+            end,
+            timestamp: Timestamp(5),
+            events: DATA.into(),
+        }),
         StreamResponse::Gap { start, end },
         StreamResponse::TooManySubscriptions,
     ];
-    let to_relay =
-        [ToRelay::Forward { recipients: ReplicaSet::from_count(7), frame: DATA }, ToRelay::Distrust(REPLICA)];
+    let to_relay = [
+        ToRelay::Forward {
+            recipients: ReplicaSet::from_count(7),
+            frame: DATA,
+        },
+        ToRelay::Distrust(REPLICA),
+    ];
     let from_relay = [
-        FromRelay::Connected { replica: REPLICA, link_id: DIGEST.0 },
+        FromRelay::Connected {
+            replica: REPLICA,
+            link_id: DIGEST.0,
+        },
         FromRelay::Disconnected(REPLICA),
-        FromRelay::Deliver { replica: REPLICA, frame: DATA },
+        FromRelay::Deliver {
+            replica: REPLICA,
+            frame: DATA,
+        },
     ];
     [
         encode_all("PeerMessage", create_peer_messages()),
@@ -224,8 +395,14 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
         encode_all("FromReplica", create_frames_from_replica()),
         encode_all("Request", create_requests()),
         encode_all("Outcome", create_outcomes()),
-        encode_all("StreamRequest", stream_requests.map(|request| (SubscriptionId(8), request))),
-        encode_all("StreamResponse", stream_responses.map(|response| (SubscriptionId(8), response))),
+        encode_all(
+            "StreamRequest",
+            stream_requests.map(|request| (SubscriptionId(8), request)),
+        ),
+        encode_all(
+            "StreamResponse",
+            stream_responses.map(|response| (SubscriptionId(8), response)),
+        ),
         encode_all("ToRelay", to_relay),
         encode_all("FromRelay", from_relay),
     ]

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use fixture::{Fixture, TIMEOUT};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, OperationResult, Quantity, Side};
-use kestrel_client::{Acknowledgement, ClientId, Command, Driver, Endpoints, Event, RequestOptions, SessionId, Tuning};
+use kestrel_client::{
+    Acknowledgement, ClientId, Command, Driver, Endpoints, Event, RequestOptions, SessionId, Tuning,
+};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::request::Outcome;
@@ -27,18 +29,33 @@ struct Trader {
 
 fn create_driver(fixture: &Fixture, relays: &[SocketAddr]) -> Driver {
     let relays = relays.iter().map(|address| (*address).into()).collect();
-    Driver::new(Endpoints { relays, ..Endpoints::from_config(&fixture.config) }).unwrap()
+    Driver::new(Endpoints {
+        relays,
+        ..Endpoints::from_config(&fixture.config)
+    })
+    .unwrap()
 }
 
 impl Trader {
     /// Its home relay is the first of `relays`.
     fn start(fixture: &Fixture, relays: &[SocketAddr]) -> Self {
         let mut driver = create_driver(fixture, relays);
-        let key = Arc::new(fixture.directory.load_client_key(&fixture.config, ClientId(0)).unwrap());
+        let key = Arc::new(
+            fixture
+                .directory
+                .load_client_key(&fixture.config, ClientId(0))
+                .unwrap(),
+        );
         driver.add_client(ClientId(0), key, Tuning::default());
-        driver.get_client(0).open_session(SESSION, Acknowledgement::OnDelivery);
-        let mut trader = Self { driver, completed_count: 0 };
-        trader.poll_until(|driver| driver.get_client(0).is_idle() && driver.get_relay(0) == Some(0));
+        driver
+            .get_client(0)
+            .open_session(SESSION, Acknowledgement::OnDelivery);
+        let mut trader = Self {
+            driver,
+            completed_count: 0,
+        };
+        trader
+            .poll_until(|driver| driver.get_client(0).is_idle() && driver.get_relay(0) == Some(0));
         trader
     }
 
@@ -46,16 +63,39 @@ impl Trader {
     fn poll_until(&mut self, mut is_done: impl FnMut(&mut Driver) -> bool) {
         let deadline = Instant::now() + TIMEOUT;
         while !is_done(&mut self.driver) {
-            assert!(Instant::now() < deadline, "timed out after {} completions", self.completed_count);
+            assert!(
+                Instant::now() < deadline,
+                "timed out after {} completions",
+                self.completed_count
+            );
             let check_event = |_, event: Event<'_>| {
-                let Event::Completed(completion) = event else { return assert!(matches!(event, Event::Opened { .. })) };
-                let Outcome::Executed { position, result } = completion.outcome else { panic!("{completion:?}") };
-                let quantities = codec::decode::<OperationResult>(result).unwrap().get_quantities();
-                let expected = (self.completed_count, self.completed_count % 2, 1 - self.completed_count % 2);
-                assert_eq!((position.0, quantities.filled_quantity.0, quantities.open_quantity.0), expected);
+                let Event::Completed(completion) = event else {
+                    return assert!(matches!(event, Event::Opened { .. }));
+                };
+                let Outcome::Executed { position, result } = completion.outcome else {
+                    panic!("{completion:?}")
+                };
+                let quantities = codec::decode::<OperationResult>(result)
+                    .unwrap()
+                    .get_quantities();
+                let expected = (
+                    self.completed_count,
+                    self.completed_count % 2,
+                    1 - self.completed_count % 2,
+                );
+                assert_eq!(
+                    (
+                        position.0,
+                        quantities.filled_quantity.0,
+                        quantities.open_quantity.0
+                    ),
+                    expected
+                );
                 self.completed_count += 1;
             };
-            self.driver.poll(Duration::from_millis(10), check_event).unwrap();
+            self.driver
+                .poll(Duration::from_millis(10), check_event)
+                .unwrap();
         }
     }
 
@@ -64,9 +104,19 @@ impl Trader {
         let expected_count = self.completed_count + count;
         for id in self.completed_count..expected_count {
             let side = if id % 2 == 0 { Side::Sell } else { Side::Buy };
-            let order = NewOrder::new(ClientOrderId(id), "A".parse().unwrap(), side, "1".parse().ok(), Quantity(1));
+            let order = NewOrder::new(
+                ClientOrderId(id),
+                "A".parse().unwrap(),
+                side,
+                "1".parse().ok(),
+                Quantity(1),
+            );
             let operation = &codec::encode(&Operation::New(order));
-            let command = Command { operation, token: id, options: RequestOptions::default() };
+            let command = Command {
+                operation,
+                token: id,
+                options: RequestOptions::default(),
+            };
             self.driver.get_client(0).submit(SESSION, command).unwrap();
             self.poll_until(|driver| driver.get_client(0).is_idle());
         }
@@ -83,7 +133,10 @@ fn relay_merges_the_replies_to_a_request() {
     fixture.servers[3] = None;
     trader.trade(100);
     let statistics = relay.stop();
-    assert!(statistics.writes_to_clients * 2 < statistics.frames_to_clients, "{statistics:?}");
+    assert!(
+        statistics.writes_to_clients * 2 < statistics.frames_to_clients,
+        "{statistics:?}"
+    );
 }
 
 #[test]
@@ -149,9 +202,15 @@ fn link_without_the_clients_key_receives_none_of_its_messages() {
     let fixture = Fixture::start(|_| {});
     let relay = start_relay(&fixture, None);
     let mut stranger = create_driver(&fixture, &[relay.address]);
-    stranger.add_client(ClientId(0), Arc::new(SecretKey::from_seed(&[9; 32])), Tuning::default());
+    stranger.add_client(
+        ClientId(0),
+        Arc::new(SecretKey::from_seed(&[9; 32])),
+        Tuning::default(),
+    );
     let mut poll_stranger = || {
-        stranger.poll(Duration::from_millis(2), |_, event| panic!("{event:?}")).unwrap();
+        stranger
+            .poll(Duration::from_millis(2), |_, event| panic!("{event:?}"))
+            .unwrap();
         assert_eq!(stranger.get_attached_replicas(0).get_count(), 0);
     };
     (0..50).for_each(|_| poll_stranger());
@@ -160,5 +219,8 @@ fn link_without_the_clients_key_receives_none_of_its_messages() {
         trader.trade(1);
         poll_stranger();
     }
-    assert!(relay.stop().dropped_frames > 0, "the relay has compared the stranger's MAC");
+    assert!(
+        relay.stop().dropped_frames > 0,
+        "the relay has compared the stranger's MAC"
+    );
 }

@@ -26,7 +26,10 @@ pub struct RelayThread {
 }
 
 impl RelayThread {
-    fn spawn(address: SocketAddr, mut run_step: impl FnMut() -> RelayStatistics + Send + 'static) -> Self {
+    fn spawn(
+        address: SocketAddr,
+        mut run_step: impl FnMut() -> RelayStatistics + Send + 'static,
+    ) -> Self {
         let is_stopping = Arc::new(AtomicBool::new(false));
         let flag = is_stopping.clone();
         let thread = thread::spawn(move || {
@@ -35,7 +38,11 @@ impl RelayThread {
             }
             run_step()
         });
-        Self { address, is_stopping, thread: Some(thread) }
+        Self {
+            address,
+            is_stopping,
+            thread: Some(thread),
+        }
     }
 
     /// Closes all its sockets.
@@ -58,7 +65,11 @@ fn find_free_address() -> SocketAddr {
 pub fn start_relay(fixture: &Fixture, address: Option<SocketAddr>) -> RelayThread {
     let listen_address = address.unwrap_or_else(find_free_address);
     let replica_addresses = fixture.config.replica_addresses.clone();
-    let options = RelayOptions { cluster: fixture.config.cluster.clone(), replica_addresses, listen_address };
+    let options = RelayOptions {
+        cluster: fixture.config.cluster.clone(),
+        replica_addresses,
+        listen_address,
+    };
     let mut relay = Relay::bind(options).unwrap();
     RelayThread::spawn(listen_address, move || {
         relay.run(STEP).unwrap();
@@ -80,13 +91,30 @@ pub enum Fault {
 
 /// Returns the frames that a relay with `fault` sends to the client in place of `frame`.
 fn alter_frame(fault: Fault, frame: &[u8]) -> Vec<Vec<u8>> {
-    let Ok(FromRelay::Deliver { replica, frame: inner }) = codec::decode(frame) else { return vec![frame.to_vec()] };
+    let Ok(FromRelay::Deliver {
+        replica,
+        frame: inner,
+    }) = codec::decode(frame)
+    else {
+        return vec![frame.to_vec()];
+    };
     let mut decoded: FromReplica = codec::decode(inner).unwrap();
-    let deliver = |replica, it: &FromReplica| codec::encode(&FromRelay::Deliver { replica, frame: &codec::encode(it) });
+    let deliver = |replica, it: &FromReplica| {
+        codec::encode(&FromRelay::Deliver {
+            replica,
+            frame: &codec::encode(it),
+        })
+    };
     match (fault, &mut decoded) {
         (Fault::Stall, _) => vec![],
         (Fault::SendMalformed, _) => vec![deliver(ReplicaId(999), &decoded), vec![0xff; 9]],
-        (Fault::AlterResults, FromReplica::Message { message: ToClient::Reply { body, .. }, .. }) => {
+        (
+            Fault::AlterResults,
+            FromReplica::Message {
+                message: ToClient::Reply { body, .. },
+                ..
+            },
+        ) => {
             let mut altered = body.0.to_vec();
             *altered.iter_mut().nth_back(2).unwrap() ^= 1;
             *body = ReplyBody(altered.into());
@@ -95,7 +123,11 @@ fn alter_frame(fault: Fault, frame: &[u8]) -> Vec<Vec<u8>> {
         (Fault::Impersonate, _) if replica.0 > 0 => vec![],
         (Fault::Impersonate, _) => {
             let impersonate = |id| {
-                if let FromReplica::Message { message: ToClient::Reply { vote, .. }, .. } = &mut decoded {
+                if let FromReplica::Message {
+                    message: ToClient::Reply { vote, .. },
+                    ..
+                } = &mut decoded
+                {
                     vote.signer = id;
                 }
                 deliver(id, &decoded)
@@ -107,24 +139,47 @@ fn alter_frame(fault: Fault, frame: &[u8]) -> Vec<Vec<u8>> {
 }
 
 /// Moves the frames of `source` to `destination`. `history` holds the earlier ones.
-fn forward_frames(source: &mut Link, destination: &mut Link, fault: Option<Fault>, history: &mut Vec<Vec<u8>>) {
+fn forward_frames(
+    source: &mut Link,
+    destination: &mut Link,
+    fault: Option<Fault>,
+    history: &mut Vec<Vec<u8>>,
+) {
     while let Ok(Some(frame)) = source.receive_frame() {
         let frames = match fault {
             None => vec![frame.to_vec()],
-            Some(Fault::Replay) => history.iter().rev().take(8).cloned().chain([frame.to_vec()]).collect(),
+            Some(Fault::Replay) => history
+                .iter()
+                .rev()
+                .take(8)
+                .cloned()
+                .chain([frame.to_vec()])
+                .collect(),
             Some(fault) => alter_frame(fault, frame),
         };
-        frames.iter().for_each(|frame| destination.queue_frame(frame).unwrap());
+        frames
+            .iter()
+            .for_each(|frame| destination.queue_frame(frame).unwrap());
         history.push(frame.to_vec());
     }
     _ = destination.flush();
 }
 
 /// Serves the latest client link through the relay at `relay_address`, correctly until the returned fault is set.
-pub fn start_faulty_relay(fixture: &Fixture, relay_address: SocketAddr) -> (RelayThread, Arc<OnceLock<Fault>>) {
+pub fn start_faulty_relay(
+    fixture: &Fixture,
+    relay_address: SocketAddr,
+) -> (RelayThread, Arc<OnceLock<Fault>>) {
     let (address, cluster_id) = (find_free_address(), fixture.config.cluster.id);
     let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(16));
-    let mut listener = Listener::bind(address, Identity::Relay, cluster_id, poll.registry(), Token(2)).unwrap();
+    let mut listener = Listener::bind(
+        address,
+        Identity::Relay,
+        cluster_id,
+        poll.registry(),
+        Token(2),
+    )
+    .unwrap();
     let mut links: Option<(Link, Dialer)> = None;
     let (mut requests, mut replies) = (Vec::new(), Vec::new());
     let active_fault = Arc::new(OnceLock::new());
@@ -141,13 +196,21 @@ pub fn start_faulty_relay(fixture: &Fixture, relay_address: SocketAddr) -> (Rela
         }
         if let Some(mut link) = accepted.pop() {
             link.register(poll.registry(), Token(0)).unwrap();
-            links = Some((link, Dialer::new(relay_address, Target::Relay, cluster_id, Token(1))));
+            links = Some((
+                link,
+                Dialer::new(relay_address, Target::Relay, cluster_id, Token(1)),
+            ));
         }
         if let Some((client_link, dialer)) = &mut links {
             dialer.poll(poll.registry(), Instant::now());
             if let Some(relay_link) = dialer.get_link() {
                 let fault = shared_fault.get().copied();
-                forward_frames(client_link, relay_link, fault.filter(|it| *it == Fault::Replay), &mut requests);
+                forward_frames(
+                    client_link,
+                    relay_link,
+                    fault.filter(|it| *it == Fault::Replay),
+                    &mut requests,
+                );
                 forward_frames(relay_link, client_link, fault, &mut replies);
             }
         }

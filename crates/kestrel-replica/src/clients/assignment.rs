@@ -15,12 +15,16 @@ pub struct Assignment {
 
 impl Assignment {
     pub fn new(thread_count: usize) -> Self {
-        Self { link_counts: (0..thread_count).map(|_| 0.into()).collect(), thread_masks: RwLock::default() }
+        Self {
+            link_counts: (0..thread_count).map(|_| 0.into()).collect(),
+            thread_masks: RwLock::default(),
+        }
     }
 
     /// Assigns a new link to the thread with the fewest links, and returns the index of that thread.
     pub fn add_link(&self) -> usize {
-        let thread_index = (0..self.link_counts.len()).min_by_key(|index| self.get_link_count(*index));
+        let thread_index =
+            (0..self.link_counts.len()).min_by_key(|index| self.get_link_count(*index));
         let thread_index = thread_index.expect("there is at least one client thread");
         self.link_counts[thread_index].fetch_add(1, Ordering::SeqCst);
         thread_index
@@ -50,6 +54,9 @@ impl Assignment {
     /// Returns one bit per thread that any of `clients` is attached to.
     pub fn compute_thread_mask(&self, clients: impl IntoIterator<Item = ClientId>) -> u32 {
         let masks = self.thread_masks.read();
-        clients.into_iter().filter_map(|client| masks.get(&client)).fold(0, |union, mask| union | mask)
+        clients
+            .into_iter()
+            .filter_map(|client| masks.get(&client))
+            .fold(0, |union, mask| union | mask)
     }
 }

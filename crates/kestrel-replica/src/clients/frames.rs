@@ -18,40 +18,67 @@ use crate::consensus::Input;
 const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_secs(1);
 
 impl ClientThread<'_> {
-    pub(super) fn handle_frame(&mut self, token: Token, frame: ToReplica, now: Instant) -> Result<(), Rejection> {
+    pub(super) fn handle_frame(
+        &mut self,
+        token: Token,
+        frame: ToReplica,
+        now: Instant,
+    ) -> Result<(), Rejection> {
         match frame {
             ToReplica::Attach { client, mac } => {
                 if !self.connections.attach(token, client, mac, now) {
-                    self.connections.queue_for_link(token, &FromReplica::AttachRefused { client });
+                    self.connections
+                        .queue_for_link(token, &FromReplica::AttachRefused { client });
                     return Err(Rejection::UnknownClient);
                 }
                 if let Some(view) = self.view {
-                    self.connections.queue_for_client(client, &ToClient::View(view), Some(token));
+                    self.connections
+                        .queue_for_client(client, &ToClient::View(view), Some(token));
                 }
             }
             ToReplica::Detach { client } => self.connections.detach(token, client),
-            ToReplica::Submit { view, submission } => self.handle_submission(token, view, submission, now)?,
-            ToReplica::Certificate { client, certificate } => {
+            ToReplica::Submit { view, submission } => {
+                self.handle_submission(token, view, submission, now)?
+            }
+            ToReplica::Certificate {
+                client,
+                certificate,
+            } => {
                 self.admit_frame(token, client, now)?;
                 self.admitted.push(Input::Certificate(client, certificate));
             }
-            ToReplica::Stream { client, request, mac } => {
-                self.handle_stream_request(token, client, request, mac, now)?
-            }
+            ToReplica::Stream {
+                client,
+                request,
+                mac,
+            } => self.handle_stream_request(token, client, request, mac, now)?,
             ToReplica::StatusRequest => {
                 let status = Box::new(self.shared.status.lock().clone());
-                self.connections.queue_for_link(token, &FromReplica::Status(status));
+                self.connections
+                    .queue_for_link(token, &FromReplica::Status(status));
             }
         }
         Ok(())
     }
 
-    fn admit_frame(&mut self, token: Token, client: ClientId, now: Instant) -> Result<(), Rejection> {
-        let attached = self.connections.get_attached(token, client).ok_or(Rejection::UnknownClient)?;
+    fn admit_frame(
+        &mut self,
+        token: Token,
+        client: ClientId,
+        now: Instant,
+    ) -> Result<(), Rejection> {
+        let attached = self
+            .connections
+            .get_attached(token, client)
+            .ok_or(Rejection::UnknownClient)?;
         if !self.shared.consensus.has_room_for_clients() {
             return Err(Rejection::QueueFull);
         }
-        if attached.budget.admit_frame(now) { Ok(()) } else { Err(Rejection::RateLimited) }
+        if attached.budget.admit_frame(now) {
+            Ok(())
+        } else {
+            Err(Rejection::RateLimited)
+        }
     }
 
     fn handle_submission(
@@ -62,20 +89,32 @@ impl ClientThread<'_> {
         now: Instant,
     ) -> Result<(), Rejection> {
         let client = submission.envelope.get_client();
-        let attached = self.connections.get_attached(token, client).ok_or(Rejection::UnknownClient)?;
+        let attached = self
+            .connections
+            .get_attached(token, client)
+            .ok_or(Rejection::UnknownClient)?;
         if !submission.is_well_formed(&self.shared.cluster) {
             return Err(Rejection::Malformed);
         }
-        if submission.envelope.compute_mac(&attached.keys.mac_key) != submission.macs[self.shared.id.to_index()] {
+        if submission.envelope.compute_mac(&attached.keys.mac_key)
+            != submission.macs[self.shared.id.to_index()]
+        {
             return Err(Rejection::InvalidSignature);
         }
         let is_throttled = now < attached.throttled_until;
-        let result = if is_throttled { Err(Rejection::QueueFull) } else { self.admit_frame(token, client, now) };
+        let result = if is_throttled {
+            Err(Rejection::QueueFull)
+        } else {
+            self.admit_frame(token, client, now)
+        };
         if result.is_ok() {
             self.admitted.push(Input::Submission(view, submission));
         } else if self.is_primary(view) {
-            let refusal = ToClient::RetryLater { envelope_digest: submission.envelope.get_digest() };
-            self.connections.queue_for_client(client, &refusal, Some(token));
+            let refusal = ToClient::RetryLater {
+                envelope_digest: submission.envelope.get_digest(),
+            };
+            self.connections
+                .queue_for_client(client, &refusal, Some(token));
         }
         result
     }
@@ -88,8 +127,16 @@ impl ClientThread<'_> {
         mac: Mac,
         now: Instant,
     ) -> Result<(), Rejection> {
-        let attached = self.connections.get_attached(token, client).ok_or(Rejection::UnknownClient)?;
-        if attached.keys.mac_key.compute_mac(Domain::FromClient, &[&request]) != mac {
+        let attached = self
+            .connections
+            .get_attached(token, client)
+            .ok_or(Rejection::UnknownClient)?;
+        if attached
+            .keys
+            .mac_key
+            .compute_mac(Domain::FromClient, &[&request])
+            != mac
+        {
             return Err(Rejection::InvalidSignature);
         }
         self.admit_frame(token, client, now)?;
@@ -116,19 +163,37 @@ impl ClientThread<'_> {
             if let Input::Submission(view, submission) = input
                 && self.is_primary(*view)
             {
-                let key = self.connections.clients[&submission.envelope.get_client()].keys.public_key;
+                let key = self.connections.clients[&submission.envelope.get_client()]
+                    .keys
+                    .public_key;
                 checks.push((submission, key));
             }
         }
         if !checks.is_empty() {
-            MutexGuard::unlocked(&mut self.connections, || Submission::verify_all(&self.shared.cluster, &mut checks));
-            self.shared.metrics.authentication_seconds.observe(received_at.elapsed().as_secs_f64());
+            MutexGuard::unlocked(&mut self.connections, || {
+                Submission::verify_all(&self.shared.cluster, &mut checks)
+            });
+            self.shared
+                .metrics
+                .authentication_seconds
+                .observe(received_at.elapsed().as_secs_f64());
         }
         inputs.retain(|input| match input {
-            Input::Submission(view, submission) if self.is_primary(*view) && !submission.is_verified() => {
-                let attached = self.connections.clients.entry(submission.envelope.get_client());
-                attached.and_modify(|attached| attached.budget.suspend_until(received_at + INVALID_SIGNATURE_PENALTY));
-                self.shared.metrics.record_result("client", Err(Rejection::InvalidSignature));
+            Input::Submission(view, submission)
+                if self.is_primary(*view) && !submission.is_verified() =>
+            {
+                let attached = self
+                    .connections
+                    .clients
+                    .entry(submission.envelope.get_client());
+                attached.and_modify(|attached| {
+                    attached
+                        .budget
+                        .suspend_until(received_at + INVALID_SIGNATURE_PENALTY)
+                });
+                self.shared
+                    .metrics
+                    .record_result("client", Err(Rejection::InvalidSignature));
                 false
             }
             _ => true,

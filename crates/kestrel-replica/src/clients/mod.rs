@@ -45,12 +45,24 @@ struct ClientThread<'a> {
 pub fn run(shared: &Shared, thread_index: usize, mut poll: Poll) -> Result<(), ServerError> {
     let queue = &shared.clients.threads[thread_index];
     let connections = queue.connections.lock();
-    let mut thread = ClientThread { shared, connections, readable: VecDeque::new(), view: None, admitted: vec![] };
+    let mut thread = ClientThread {
+        shared,
+        connections,
+        readable: VecDeque::new(),
+        view: None,
+        admitted: vec![],
+    };
     let mut events = Events::with_capacity(1024);
     let mut sweep_at = Instant::now() + SWEEP_INTERVAL;
     while !shared.is_stopping() {
-        let deadline = if thread.readable.is_empty() { sweep_at } else { shared.start_time };
-        MutexGuard::unlocked(&mut thread.connections, || queue.mailbox.wait(&mut poll, &mut events, Some(deadline)))?;
+        let deadline = if thread.readable.is_empty() {
+            sweep_at
+        } else {
+            shared.start_time
+        };
+        MutexGuard::unlocked(&mut thread.connections, || {
+            queue.mailbox.wait(&mut poll, &mut events, Some(deadline))
+        })?;
         let now = Instant::now();
         events.iter().for_each(|event| thread.handle_event(event));
         for command in queue.mailbox.take_all() {
@@ -70,7 +82,9 @@ pub fn run(shared: &Shared, thread_index: usize, mut poll: Poll) -> Result<(), S
 
 impl ClientThread<'_> {
     fn handle_event(&mut self, event: &Event) {
-        let Some(connection) = self.connections.links.get_mut(&event.token()) else { return };
+        let Some(connection) = self.connections.links.get_mut(&event.token()) else {
+            return;
+        };
         // A link is in `readable` exactly while it has input.
         let had_input = connection.link.has_input();
         connection.link.handle_event(event);
@@ -84,9 +98,14 @@ impl ClientThread<'_> {
 
     fn handle_command(&mut self, command: Command, registry: &Registry, now: Instant) {
         match command {
-            Command::Link(link) => self.readable.push_back(self.connections.insert(*link, registry, now)),
+            Command::Link(link) => self
+                .readable
+                .push_back(self.connections.insert(*link, registry, now)),
             Command::Throttle(client) => {
-                self.connections.clients.entry(client).and_modify(|it| it.throttled_until = now + THROTTLE_DURATION);
+                self.connections
+                    .clients
+                    .entry(client)
+                    .and_modify(|it| it.throttled_until = now + THROTTLE_DURATION);
             }
         }
     }
@@ -96,7 +115,8 @@ impl ClientThread<'_> {
         if let Some(view) = announced.filter(|_| announced != self.view) {
             self.view = announced;
             for client in self.connections.clients.keys().copied().collect::<Vec<_>>() {
-                self.connections.queue_for_client(client, &ToClient::View(view), None);
+                self.connections
+                    .queue_for_client(client, &ToClient::View(view), None);
             }
         }
     }
@@ -107,7 +127,9 @@ impl ClientThread<'_> {
         while frame_count < FRAMES_PER_ITERATION_MAX
             && let Some(token) = self.readable.pop_front()
         {
-            let turn_frame_count = (0..FRAMES_PER_TURN_MAX).take_while(|_| self.receive_frame(token, now)).count();
+            let turn_frame_count = (0..FRAMES_PER_TURN_MAX)
+                .take_while(|_| self.receive_frame(token, now))
+                .count();
             if turn_frame_count == FRAMES_PER_TURN_MAX {
                 self.readable.push_back(token);
             }
@@ -118,8 +140,14 @@ impl ClientThread<'_> {
 
     /// Handles the next frame of the link `token`, and returns whether there was one.
     fn receive_frame(&mut self, token: Token, now: Instant) -> bool {
-        let Some(connection) = self.connections.links.get_mut(&token) else { return false };
-        match connection.link.receive_frame().map(|frame| frame.map(codec::decode)) {
+        let Some(connection) = self.connections.links.get_mut(&token) else {
+            return false;
+        };
+        match connection
+            .link
+            .receive_frame()
+            .map(|frame| frame.map(codec::decode))
+        {
             Ok(None) => {}
             Ok(Some(Ok(frame))) => {
                 let result = self.handle_frame(token, frame, now);

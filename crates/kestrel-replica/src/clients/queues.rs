@@ -42,7 +42,10 @@ pub(super) struct ThreadQueue {
 
 impl ThreadQueue {
     fn has_durable_messages(&self, synced: WritePosition) -> bool {
-        self.gate.lock().get_first_position().is_some_and(|position| position <= synced)
+        self.gate
+            .lock()
+            .get_first_position()
+            .is_some_and(|position| position <= synced)
     }
 
     /// Sends the messages whose writes `synced` covers. `connections` are those of this thread.
@@ -63,44 +66,82 @@ pub struct ClientQueues {
 
 impl ClientQueues {
     /// Creates the queues of one thread per element of `polls`.
-    pub fn new(polls: &[Poll], directory: &ClientDirectory, metrics: &Arc<Metrics>) -> io::Result<Self> {
+    pub fn new(
+        polls: &[Poll],
+        directory: &ClientDirectory,
+        metrics: &Arc<Metrics>,
+    ) -> io::Result<Self> {
         let assignment = Arc::new(Assignment::new(polls.len()));
         let create_queue = |(thread_index, poll)| {
-            let connections = Connections::new(thread_index, assignment.clone(), directory.clone(), metrics.clone());
-            Ok(ThreadQueue { mailbox: Mailbox::new(poll)?, gate: Mutex::default(), connections: connections.into() })
+            let connections = Connections::new(
+                thread_index,
+                assignment.clone(),
+                directory.clone(),
+                metrics.clone(),
+            );
+            Ok(ThreadQueue {
+                mailbox: Mailbox::new(poll)?,
+                gate: Mutex::default(),
+                connections: connections.into(),
+            })
         };
-        Ok(Self { threads: polls.iter().enumerate().map(create_queue).collect::<io::Result<_>>()?, assignment })
+        Ok(Self {
+            threads: polls
+                .iter()
+                .enumerate()
+                .map(create_queue)
+                .collect::<io::Result<_>>()?,
+            assignment,
+        })
     }
 
     pub fn send_link(&self, link: Link) {
-        self.threads[self.assignment.add_link()].mailbox.send(Command::Link(Box::new(link)));
+        self.threads[self.assignment.add_link()]
+            .mailbox
+            .send(Command::Link(Box::new(link)));
     }
 
     /// Queues `messages`. No thread is woken before their write is durable.
     pub fn send_messages(&self, messages: Gated<Vec<(ClientId, ToClient)>>, log: &LogQueue) {
         let mut thread_mask = 0;
         let messages = messages.map(|messages| {
-            thread_mask = self.assignment.compute_thread_mask(messages.iter().map(|(client, _)| *client));
+            thread_mask = self
+                .assignment
+                .compute_thread_mask(messages.iter().map(|(client, _)| *client));
             Arc::new(messages)
         });
-        self.iter_threads(thread_mask).for_each(|thread| thread.gate.lock().push(messages.clone()));
+        self.iter_threads(thread_mask)
+            .for_each(|thread| thread.gate.lock().push(messages.clone()));
         let synced = log.get_synced_position();
-        if thread_mask != 0 && messages.get_position() <= synced && !(self.has_few_links() && log.wake_if_idle()) {
+        if thread_mask != 0
+            && messages.get_position() <= synced
+            && !(self.has_few_links() && log.wake_if_idle())
+        {
             self.wake_senders(synced);
         }
     }
 
     /// Wakes each thread that holds a message whose write `synced` covers.
     pub fn wake_senders(&self, synced: WritePosition) {
-        self.threads.iter().filter(|it| it.has_durable_messages(synced)).for_each(|thread| thread.mailbox.wake());
+        self.threads
+            .iter()
+            .filter(|it| it.has_durable_messages(synced))
+            .for_each(|thread| thread.mailbox.wake());
     }
 
     /// Sends the messages whose writes `synced` covers from the calling thread, which saves the client threads'
     /// wake-ups. It never waits for a client thread.
     pub fn send_durable_messages(&self, synced: WritePosition) {
         let has_few_links = self.has_few_links();
-        for thread in self.threads.iter().filter(|thread| thread.has_durable_messages(synced)) {
-            match has_few_links.then(|| thread.connections.try_lock()).flatten() {
+        for thread in self
+            .threads
+            .iter()
+            .filter(|thread| thread.has_durable_messages(synced))
+        {
+            match has_few_links
+                .then(|| thread.connections.try_lock())
+                .flatten()
+            {
                 Some(mut connections) => thread.send_durable_messages(&mut connections, synced),
                 None => thread.mailbox.wake(),
             }
@@ -109,7 +150,10 @@ impl ClientQueues {
 
     /// Sends `payload` as a `ToClient::Stream` on every link that `client` is attached to, or drops it.
     pub fn send_stream_message(&self, client: ClientId, payload: Bytes) {
-        let message = Gated::new(WritePosition(0), Arc::new(vec![(client, ToClient::Stream(payload))]));
+        let message = Gated::new(
+            WritePosition(0),
+            Arc::new(vec![(client, ToClient::Stream(payload))]),
+        );
         for thread in self.iter_threads(self.assignment.compute_thread_mask([client])) {
             if thread.gate.lock().len() < STREAM_ENTRY_COUNT_MAX {
                 thread.gate.lock().push(message.clone());
@@ -129,11 +173,19 @@ impl ClientQueues {
     }
 
     fn has_few_links(&self) -> bool {
-        let link_counts = (0..self.threads.len()).map(|thread_index| self.assignment.get_link_count(thread_index));
-        link_counts.sum::<usize>().max(self.assignment.get_client_count()) <= LOG_THREAD_LINK_COUNT_MAX
+        let link_counts = (0..self.threads.len())
+            .map(|thread_index| self.assignment.get_link_count(thread_index));
+        link_counts
+            .sum::<usize>()
+            .max(self.assignment.get_client_count())
+            <= LOG_THREAD_LINK_COUNT_MAX
     }
 
     fn iter_threads(&self, mask: u32) -> impl Iterator<Item = &ThreadQueue> {
-        self.threads.iter().enumerate().filter(move |(index, _)| mask >> index & 1 == 1).map(|(_, thread)| thread)
+        self.threads
+            .iter()
+            .enumerate()
+            .filter(move |(index, _)| mask >> index & 1 == 1)
+            .map(|(_, thread)| thread)
     }
 }

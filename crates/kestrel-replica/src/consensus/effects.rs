@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::environment::{Environment, Event, LedgerTask, Recipient, Suspicion, Urgency};
+use kestrel_protocol::environment::{
+    Environment, Event, LedgerTask, Recipient, Suspicion, Urgency,
+};
 use kestrel_protocol::gate::{Gate, Gated};
 use kestrel_protocol::ids::{ClientId, ReplicaId, View, WritePosition};
 use kestrel_protocol::message::client::ToClient;
@@ -62,7 +64,10 @@ impl<'a> Effects<'a> {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.sync_deadline.into_iter().chain(self.filter_deadline).min()
+        self.sync_deadline
+            .into_iter()
+            .chain(self.filter_deadline)
+            .min()
     }
 
     /// Queues the messages whose writes have become durable, and runs the timers.
@@ -72,11 +77,16 @@ impl<'a> Effects<'a> {
             match outgoing {
                 Outgoing::ToReplicas(recipient, message) => self.dispatch(recipient, message),
                 Outgoing::ToClients(messages) => {
-                    messages.into_iter().for_each(|(client, message)| self.route(Traffic::ToClient(client, message)));
+                    messages.into_iter().for_each(|(client, message)| {
+                        self.route(Traffic::ToClient(client, message))
+                    });
                 }
             }
         }
-        if self.sync_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+        if self
+            .sync_deadline
+            .is_some_and(|deadline| deadline <= Instant::now())
+        {
             self.request_sync();
         }
         if let Some(filter) = &mut self.filter {
@@ -92,7 +102,13 @@ impl<'a> Effects<'a> {
             Recipient::Replica(replica) => *peer == replica,
             Recipient::Others | Recipient::All => true,
         };
-        for peer in self.shared.cluster.iter_replicas().filter(is_recipient).filter(|peer| *peer != id) {
+        for peer in self
+            .shared
+            .cluster
+            .iter_replicas()
+            .filter(is_recipient)
+            .filter(|peer| *peer != id)
+        {
             if self.filter.is_some() {
                 self.route(Traffic::ToPeer(peer, message.clone()));
             } else {
@@ -110,7 +126,9 @@ impl<'a> Effects<'a> {
 
     /// Delivers `traffic` through the filter, if there is one.
     pub fn route(&mut self, traffic: Traffic) {
-        let Some(filter) = &mut self.filter else { return self.deliver(traffic) };
+        let Some(filter) = &mut self.filter else {
+            return self.deliver(traffic);
+        };
         let mut output = Vec::new();
         filter.filter_traffic(Instant::now(), traffic, &mut output);
         output.into_iter().for_each(|traffic| self.deliver(traffic));
@@ -122,7 +140,9 @@ impl<'a> Effects<'a> {
             Traffic::ToPeer(peer, message) => self.peers.queue(peer, &message),
             Traffic::ToClient(client, message) => {
                 let messages = Gated::new(WritePosition(0), vec![(client, message)]);
-                self.shared.clients.send_messages(messages, &self.shared.log);
+                self.shared
+                    .clients
+                    .send_messages(messages, &self.shared.log);
             }
         }
     }
@@ -136,7 +156,8 @@ impl<'a> Effects<'a> {
     /// Makes sure that the write at `position` is synced soon, because a message waits for it.
     fn schedule_sync(&mut self, position: WritePosition) {
         if position > self.requested_position {
-            self.sync_deadline.get_or_insert_with(|| Instant::now() + DEFERRED_SYNC_DELAY);
+            self.sync_deadline
+                .get_or_insert_with(|| Instant::now() + DEFERRED_SYNC_DELAY);
         }
     }
 }
@@ -157,7 +178,8 @@ impl Environment for Effects<'_> {
 
     fn send_to_replicas(&mut self, recipient: Recipient, message: Gated<PeerMessage>) {
         self.schedule_sync(message.get_position());
-        self.gate.push(message.map(|message| Outgoing::ToReplicas(recipient, message)));
+        self.gate
+            .push(message.map(|message| Outgoing::ToReplicas(recipient, message)));
         self.release_messages();
     }
 
@@ -166,7 +188,9 @@ impl Environment for Effects<'_> {
         if self.filter.is_some() {
             self.gate.push(messages.map(Outgoing::ToClients));
         } else {
-            self.shared.clients.send_messages(messages, &self.shared.log);
+            self.shared
+                .clients
+                .send_messages(messages, &self.shared.log);
         }
     }
 
@@ -195,7 +219,10 @@ impl Environment for Effects<'_> {
 /// Events that recur in normal operation, or whose rate a client controls, are logged at debug level.
 pub fn log_event(event: &Event) {
     match event {
-        Event::Suspected { reason: Suspicion::Rotation | Suspicion::Skipped | Suspicion::Joined, .. } => {
+        Event::Suspected {
+            reason: Suspicion::Rotation | Suspicion::Skipped | Suspicion::Joined,
+            ..
+        } => {
             tracing::debug!(?event);
         }
         Event::Suspected { .. } | Event::Fenced | Event::Diverged(_) => tracing::warn!(?event),

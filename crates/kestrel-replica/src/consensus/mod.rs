@@ -44,15 +44,28 @@ pub fn run<S: StateMachine>(
     filter: Option<Box<dyn MessageFilter>>,
 ) -> Result<(), ServerError> {
     let effects = Effects::new(shared, filter);
-    let mut consensus =
-        Consensus { shared, poll, replica, effects, status_due_at: Duration::ZERO, proposed_at: Duration::ZERO };
+    let mut consensus = Consensus {
+        shared,
+        poll,
+        replica,
+        effects,
+        status_due_at: Duration::ZERO,
+        proposed_at: Duration::ZERO,
+    };
     let mut events = Events::with_capacity(64);
-    consensus.replica.start(shared.read_clocks(), &mut consensus.effects);
+    consensus
+        .replica
+        .start(shared.read_clocks(), &mut consensus.effects);
     while !shared.is_stopping() {
         consensus.run_iteration();
         let deadline = consensus.prepare_wait();
-        shared.consensus.mailbox.wait(&mut consensus.poll, &mut events, Some(deadline))?;
-        events.iter().for_each(|event| consensus.effects.peers.handle_event(event));
+        shared
+            .consensus
+            .mailbox
+            .wait(&mut consensus.poll, &mut events, Some(deadline))?;
+        events
+            .iter()
+            .for_each(|event| consensus.effects.peers.handle_event(event));
     }
     Ok(())
 }
@@ -65,11 +78,14 @@ impl<S: StateMachine> Consensus<'_, S> {
             self.handle_input(started_at, input);
         }
         for (peer, is_connected) in mem::take(&mut self.effects.peers.changes) {
-            self.replica.handle_link_change(started_at, peer, is_connected, &mut self.effects);
+            self.replica
+                .handle_link_change(started_at, peer, is_connected, &mut self.effects);
         }
         self.handle_incoming(started_at);
         // The primary needs the votes first, to close the next batch.
-        self.effects.peers.flush(self.shared.cluster.get_primary(self.replica.get_view()));
+        self.effects
+            .peers
+            .flush(self.shared.cluster.get_primary(self.replica.get_view()));
         self.effects.peers.flush_all();
         for peer in self.shared.cluster.iter_replicas() {
             self.receive_from_peer(peer);
@@ -78,7 +94,8 @@ impl<S: StateMachine> Consensus<'_, S> {
         if self.replica.is_on_fast_path() {
             self.propose_if_due();
         }
-        self.replica.poll(self.shared.read_clocks(), &mut self.effects);
+        self.replica
+            .poll(self.shared.read_clocks(), &mut self.effects);
         self.propose_if_due();
         self.effects.peers.flush_all();
         self.publish_status(started_at);
@@ -88,28 +105,47 @@ impl<S: StateMachine> Consensus<'_, S> {
     fn prepare_wait(&self) -> Instant {
         let awaited_position = self.effects.get_awaited_position();
         self.shared.consensus.await_position(awaited_position);
-        let is_ready = awaited_position.is_some_and(|position| position <= self.shared.log.get_synced_position())
+        let is_ready = awaited_position
+            .is_some_and(|position| position <= self.shared.log.get_synced_position())
             || !self.effects.incoming.is_empty()
             || self.effects.peers.has_input()
             || self.is_batch_due(self.shared.read_clocks());
-        let deadline =
-            self.shared.start_time + if is_ready { Duration::ZERO } else { self.replica.get_next_deadline() };
+        let deadline = self.shared.start_time
+            + if is_ready {
+                Duration::ZERO
+            } else {
+                self.replica.get_next_deadline()
+            };
         let batch_deadline = Some(self.shared.start_time + self.proposed_at + BATCH_INTERVAL_MAX)
             .filter(|it| self.replica.get_queued_bytes() > 0 && *it > Instant::now());
-        self.effects.get_deadline().into_iter().chain(batch_deadline).fold(deadline, Instant::min)
+        self.effects
+            .get_deadline()
+            .into_iter()
+            .chain(batch_deadline)
+            .fold(deadline, Instant::min)
     }
 
     fn handle_input(&mut self, now: Now, input: Input) {
         match input {
             Input::Link(peer, link) => self.effects.peers.insert(peer, *link, self.poll.registry()),
-            Input::Submission(view, submission) => self.effects.route(Traffic::FromClient(view, submission)),
+            Input::Submission(view, submission) => {
+                self.effects.route(Traffic::FromClient(view, submission))
+            }
             Input::Certificate(client, certificate) => {
-                let result = self.replica.handle_client_certificate(now, client, certificate, &mut self.effects);
+                let result = self.replica.handle_client_certificate(
+                    now,
+                    client,
+                    certificate,
+                    &mut self.effects,
+                );
                 self.shared.metrics.record_result("client", result);
             }
-            Input::SendToPeer(peer, message) => self.effects.dispatch(Recipient::Replica(peer), message),
+            Input::SendToPeer(peer, message) => {
+                self.effects.dispatch(Recipient::Replica(peer), message)
+            }
             Input::CheckpointStored(manifest) => {
-                self.replica.handle_checkpoint_stored(now, manifest, &mut self.effects)
+                self.replica
+                    .handle_checkpoint_stored(now, manifest, &mut self.effects)
             }
         }
     }
@@ -117,7 +153,9 @@ impl<S: StateMachine> Consensus<'_, S> {
     fn receive_from_peer(&mut self, peer: ReplicaId) {
         let mut received_bytes = 0;
         for _ in 0..MESSAGES_PER_ITERATION_MAX {
-            let Some((message, size)) = self.effects.peers.receive(peer) else { break };
+            let Some((message, size)) = self.effects.peers.receive(peer) else {
+                break;
+            };
             self.effects.route(Traffic::FromPeer(peer, message));
             self.handle_incoming(self.shared.read_clocks());
             received_bytes += size;
@@ -131,18 +169,24 @@ impl<S: StateMachine> Consensus<'_, S> {
         while let Some(traffic) = self.effects.incoming.pop_front() {
             match traffic {
                 Traffic::FromPeer(peer, message) => {
-                    let result = self.replica.handle_peer_message(now, peer, message, &mut self.effects);
+                    let result =
+                        self.replica
+                            .handle_peer_message(now, peer, message, &mut self.effects);
                     self.shared.metrics.record_result("peer", result);
                 }
                 Traffic::FromClient(view, submission) => {
                     let client = submission.envelope.get_client();
-                    let result = self.replica.handle_submission(now, view, submission, &mut self.effects);
+                    let result =
+                        self.replica
+                            .handle_submission(now, view, submission, &mut self.effects);
                     if result == Err(Rejection::QueueFull) {
                         self.shared.clients.throttle(client);
                     }
                     self.shared.metrics.record_result("client", result);
                 }
-                Traffic::ToPeer(..) | Traffic::ToClient(..) => unreachable!("outgoing traffic is never queued here"),
+                Traffic::ToPeer(..) | Traffic::ToClient(..) => {
+                    unreachable!("outgoing traffic is never queued here")
+                }
             }
         }
     }
@@ -152,8 +196,11 @@ impl<S: StateMachine> Consensus<'_, S> {
     fn is_batch_due(&self, now: Now) -> bool {
         let is_log_idle = self.shared.log.get_synced_position() >= self.effects.voted_position;
         let is_full = self.replica.has_full_batch();
-        let is_quorum_ready = self.replica.is_tip_endorsed() || now.monotonic >= self.proposed_at + BATCH_INTERVAL_MAX;
-        ((is_log_idle && is_quorum_ready) || is_full) && self.replica.can_propose(now) && !self.effects.is_congested()
+        let is_quorum_ready = self.replica.is_tip_endorsed()
+            || now.monotonic >= self.proposed_at + BATCH_INTERVAL_MAX;
+        ((is_log_idle && is_quorum_ready) || is_full)
+            && self.replica.can_propose(now)
+            && !self.effects.is_congested()
     }
 
     fn propose_if_due(&mut self) {
@@ -161,13 +208,18 @@ impl<S: StateMachine> Consensus<'_, S> {
         if self.is_batch_due(now) && self.replica.propose(now, &mut self.effects) {
             self.proposed_at = now.monotonic;
             let duration = self.shared.start_time.elapsed() - now.monotonic;
-            self.shared.metrics.propose_seconds.observe(duration.as_secs_f64());
+            self.shared
+                .metrics
+                .propose_seconds
+                .observe(duration.as_secs_f64());
         }
     }
 
     fn publish_status(&mut self, started_at: Now) {
         let (metrics, now) = (&self.shared.metrics, self.shared.start_time.elapsed());
-        metrics.consensus_iteration_seconds.observe((now - started_at.monotonic).as_secs_f64());
+        metrics
+            .consensus_iteration_seconds
+            .observe((now - started_at.monotonic).as_secs_f64());
         if now < self.status_due_at {
             return;
         }
@@ -175,7 +227,9 @@ impl<S: StateMachine> Consensus<'_, S> {
         let status = self.replica.get_status();
         metrics.record_status(&status);
         *self.shared.status.lock() = status;
-        metrics.connected_peers.set(self.effects.peers.count_connected() as i64);
+        metrics
+            .connected_peers
+            .set(self.effects.peers.count_connected() as i64);
         metrics.record_queue_bytes([
             ("primary", self.replica.get_queued_bytes()),
             ("log", self.shared.log.get_unsynced_bytes()),

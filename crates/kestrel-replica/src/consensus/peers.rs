@@ -21,7 +21,11 @@ pub struct PeerLinks<'a> {
 
 impl<'a> PeerLinks<'a> {
     pub fn new(shared: &'a Shared) -> Self {
-        Self { shared, links: shared.cluster.iter_replicas().map(|_| None).collect(), changes: Vec::new() }
+        Self {
+            shared,
+            links: shared.cluster.iter_replicas().map(|_| None).collect(),
+            changes: Vec::new(),
+        }
     }
 
     /// Installs `link`. An earlier link to `peer` is half-open, since the peer has dialed again, and is dropped.
@@ -36,7 +40,12 @@ impl<'a> PeerLinks<'a> {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        if let Some(link) = event.token().0.checked_sub(1).and_then(|index| self.links[index].as_mut()) {
+        if let Some(link) = event
+            .token()
+            .0
+            .checked_sub(1)
+            .and_then(|index| self.links[index].as_mut())
+        {
             link.handle_event(event);
         }
     }
@@ -50,13 +59,22 @@ impl<'a> PeerLinks<'a> {
     }
 
     pub fn get_unsent_bytes(&self) -> usize {
-        self.links.iter().flatten().map(Link::get_unsent_bytes).sum()
+        self.links
+            .iter()
+            .flatten()
+            .map(Link::get_unsent_bytes)
+            .sum()
     }
 
     /// Returns the next message from `peer`, with its encoded size.
     pub fn receive(&mut self, peer: ReplicaId) -> Option<(PeerMessage, usize)> {
-        let link = self.links[peer.to_index()].as_mut().filter(|link| link.has_input())?;
-        match link.receive_frame().map(|frame| frame.map(|frame| (codec::decode(frame), frame.len()))) {
+        let link = self.links[peer.to_index()]
+            .as_mut()
+            .filter(|link| link.has_input())?;
+        match link
+            .receive_frame()
+            .map(|frame| frame.map(|frame| (codec::decode(frame), frame.len())))
+        {
             Ok(None) => {}
             Ok(Some((Ok(message), size))) => return Some((message, size)),
             Ok(Some((Err(error), _))) => self.close(peer, &error),
@@ -84,7 +102,10 @@ impl<'a> PeerLinks<'a> {
     }
 
     pub fn flush_all(&mut self) {
-        self.shared.cluster.iter_replicas().for_each(|peer| self.flush(peer));
+        self.shared
+            .cluster
+            .iter_replicas()
+            .for_each(|peer| self.flush(peer));
     }
 
     fn close(&mut self, peer: ReplicaId, error: &dyn Display) {

@@ -34,7 +34,11 @@ pub struct ConsensusQueue {
 
 impl ConsensusQueue {
     pub fn new(poll: &Poll) -> io::Result<Self> {
-        Ok(Self { mailbox: Mailbox::new(poll)?, client_input_count: 0.into(), awaited_position: u64::MAX.into() })
+        Ok(Self {
+            mailbox: Mailbox::new(poll)?,
+            client_input_count: 0.into(),
+            awaited_position: u64::MAX.into(),
+        })
     }
 
     pub fn send_link(&self, peer: ReplicaId, link: Link) {
@@ -46,7 +50,8 @@ impl ConsensusQueue {
     }
 
     pub fn send_client_inputs(&self, inputs: impl ExactSizeIterator<Item = Input>) {
-        self.client_input_count.fetch_add(inputs.len(), Ordering::Relaxed);
+        self.client_input_count
+            .fetch_add(inputs.len(), Ordering::Relaxed);
         self.mailbox.send_all(inputs);
     }
 
@@ -59,13 +64,20 @@ impl ConsensusQueue {
 
     /// The caller then checks the synced position once more, since the sync may have finished before this call.
     pub(super) fn await_position(&self, position: Option<WritePosition>) {
-        self.awaited_position.store(position.map_or(u64::MAX, |position| position.0), Ordering::SeqCst);
+        self.awaited_position.store(
+            position.map_or(u64::MAX, |position| position.0),
+            Ordering::SeqCst,
+        );
     }
 
     pub(super) fn take_inputs(&self) -> Vec<Input> {
         let inputs = self.mailbox.take_all();
-        let is_from_client = |input: &&Input| matches!(input, Input::Submission(..) | Input::Certificate(..));
-        self.client_input_count.fetch_sub(inputs.iter().filter(is_from_client).count(), Ordering::Relaxed);
+        let is_from_client =
+            |input: &&Input| matches!(input, Input::Submission(..) | Input::Certificate(..));
+        self.client_input_count.fetch_sub(
+            inputs.iter().filter(is_from_client).count(),
+            Ordering::Relaxed,
+        );
         inputs
     }
 }

@@ -31,11 +31,31 @@ impl<'a> RawClient<'a> {
     fn connect(fixture: &'a Fixture) -> Self {
         let cluster = &fixture.config.cluster;
         let replica_key = *cluster.get_replica_key(REPLICA).unwrap();
-        let address = fixture.config.replica_addresses[REPLICA.to_index()].resolve().unwrap();
-        let dialer = Dialer::new(address, Target::Replica { key: replica_key }, cluster.id, Token(0));
-        let key = fixture.directory.load_client_key(&fixture.config, CLIENT).unwrap();
-        let mac_key = cluster.derive_mac_key(&key.derive_shared_secret(&replica_key).unwrap(), CLIENT, REPLICA);
-        let mut client = Self { fixture, poll: Poll::new().unwrap(), dialer, key, mac_key };
+        let address = fixture.config.replica_addresses[REPLICA.to_index()]
+            .resolve()
+            .unwrap();
+        let dialer = Dialer::new(
+            address,
+            Target::Replica { key: replica_key },
+            cluster.id,
+            Token(0),
+        );
+        let key = fixture
+            .directory
+            .load_client_key(&fixture.config, CLIENT)
+            .unwrap();
+        let mac_key = cluster.derive_mac_key(
+            &key.derive_shared_secret(&replica_key).unwrap(),
+            CLIENT,
+            REPLICA,
+        );
+        let mut client = Self {
+            fixture,
+            poll: Poll::new().unwrap(),
+            dialer,
+            key,
+            mac_key,
+        };
         wait_until("the link is established", || {
             client.poll_events();
             client.dialer.is_connected()
@@ -45,8 +65,12 @@ impl<'a> RawClient<'a> {
 
     fn poll_events(&mut self) {
         let mut events = Events::with_capacity(4);
-        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
-        events.iter().for_each(|event| self.dialer.handle_event(event));
+        self.poll
+            .poll(&mut events, Some(Duration::from_millis(1)))
+            .unwrap();
+        events
+            .iter()
+            .for_each(|event| self.dialer.handle_event(event));
         self.dialer.poll(self.poll.registry(), Instant::now());
     }
 
@@ -75,38 +99,77 @@ impl<'a> RawClient<'a> {
 
     fn attach(&mut self) {
         let link_id = *self.get_link().get_id();
-        self.send(&ToReplica::Attach { client: CLIENT, mac: compute_attach_mac(&self.mac_key, &link_id) });
-        self.receive(|frame| matches!(frame, FromReplica::Message { message: ToClient::View(_), .. })).unwrap();
+        self.send(&ToReplica::Attach {
+            client: CLIENT,
+            mac: compute_attach_mac(&self.mac_key, &link_id),
+        });
+        self.receive(|frame| {
+            matches!(
+                frame,
+                FromReplica::Message {
+                    message: ToClient::View(_),
+                    ..
+                }
+            )
+        })
+        .unwrap();
     }
 
     /// Returns an empty envelope with valid MACs for a view that [`REPLICA`] leads, signed by `key`.
     fn create_submit(&self, key: &SecretKey) -> ToReplica {
-        let header = EnvelopeHeader { client: CLIENT, nonce: 1, needs_receipt: false };
+        let header = EnvelopeHeader {
+            client: CLIENT,
+            nonce: 1,
+            needs_receipt: false,
+        };
         let envelope = Envelope::sign(header, Bytes::new(), &self.fixture.config.cluster, key);
         let macs = vec![envelope.compute_mac(&self.mac_key); REPLICA_COUNT.into()];
-        ToReplica::Submit { view: View(REPLICA.0.into()), submission: Submission::new(envelope, macs) }
+        ToReplica::Submit {
+            view: View(REPLICA.0.into()),
+            submission: Submission::new(envelope, macs),
+        }
     }
 
     /// Returns once the replica has handled the earlier frames and counted a rejection with `reason`.
     fn expect_rejection(&mut self, reason: &str) {
         self.send(&ToReplica::StatusRequest);
-        self.receive(|frame| matches!(frame, FromReplica::Status(_))).unwrap();
+        self.receive(|frame| matches!(frame, FromReplica::Status(_)))
+            .unwrap();
         let series = format!("kestrel_rejections_total{{source=\"client\",reason=\"{reason}\"}}");
-        wait_until(&series, || self.fixture.get_server(REPLICA.0).encode_metrics().contains(&series));
+        wait_until(&series, || {
+            self.fixture
+                .get_server(REPLICA.0)
+                .encode_metrics()
+                .contains(&series)
+        });
     }
 }
 
 fn is_refusal(frame: &FromReplica) -> bool {
-    matches!(frame, FromReplica::Message { message: ToClient::RetryLater { .. }, .. })
+    matches!(
+        frame,
+        FromReplica::Message {
+            message: ToClient::RetryLater { .. },
+            ..
+        }
+    )
 }
 
 #[test]
 fn attach_needs_the_mac_of_this_link() {
     let fixture = Fixture::start(|_| ());
     let mut client = RawClient::connect(&fixture);
-    for mac in [Mac::default(), compute_attach_mac(&client.mac_key, &[0; 32])] {
-        client.send(&ToReplica::Attach { client: CLIENT, mac });
-        client.receive(|frame| *frame == FromReplica::AttachRefused { client: CLIENT }).unwrap();
+    for mac in [
+        Mac::default(),
+        compute_attach_mac(&client.mac_key, &[0; 32]),
+    ] {
+        client.send(&ToReplica::Attach {
+            client: CLIENT,
+            mac,
+        });
+        client
+            .receive(|frame| *frame == FromReplica::AttachRefused { client: CLIENT })
+            .unwrap();
     }
     client.attach();
 }
@@ -133,7 +196,8 @@ fn invalid_signature_suspends_the_client_and_keeps_the_link() {
 #[test]
 fn malformed_frame_closes_only_its_link() {
     let fixture = Fixture::start(|_| ());
-    let (mut client, mut other_client) = (RawClient::connect(&fixture), RawClient::connect(&fixture));
+    let (mut client, mut other_client) =
+        (RawClient::connect(&fixture), RawClient::connect(&fixture));
     client.get_link().queue_frame(&[0xff; 100]).unwrap();
     assert!(client.receive(|_| false).is_err());
     other_client.attach();
@@ -148,10 +212,20 @@ async fn flood_is_refused_and_other_clients_are_served() {
     // Certificates cost the client thread nothing, so they exhaust the budget however slow the machine is.
     let certificate = Certificate::from_genesis(&fixture.config.cluster);
     for _ in 0..2000 {
-        (0..15).for_each(|_| client.send(&ToReplica::Certificate { client: CLIENT, certificate: certificate.clone() }));
+        (0..15).for_each(|_| {
+            client.send(&ToReplica::Certificate {
+                client: CLIENT,
+                certificate: certificate.clone(),
+            })
+        });
         client.send(&submit);
     }
     client.receive(is_refusal).unwrap();
     let (_client, session) = fixture.open_session().await;
-    assert!(send_order(&session, Side::Buy).await.get_order_result().is_ok());
+    assert!(
+        send_order(&session, Side::Buy)
+            .await
+            .get_order_result()
+            .is_ok()
+    );
 }

@@ -5,9 +5,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use kestrel_book::{Book, ClientOrderId, NewOrder, Operation, Quantity, Side};
-use kestrel_client::{Acknowledgement, Client, ClientId, Endpoints, Options, Response, Session, SessionId};
+use kestrel_client::{
+    Acknowledgement, Client, ClientId, Endpoints, Options, Response, Session, SessionId,
+};
 use kestrel_config::{
-    ClusterConfig, ClusterDirectory, DevelopmentOptions, create_development_cluster, find_free_ports,
+    ClusterConfig, ClusterDirectory, DevelopmentOptions, create_development_cluster,
+    find_free_ports,
 };
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_replica::{Server, ServerError, ServerOptions};
@@ -38,15 +41,31 @@ impl Fixture {
             ..DevelopmentOptions::default()
         };
         let config = create_development_cluster(&directory, &options, |cluster, id, path| {
-            Ok(Store::new(Arc::new(RealDisk::new(path)), cluster.clone(), id, StorageOptions::default())
-                .initialize()?)
+            Ok(Store::new(
+                Arc::new(RealDisk::new(path)),
+                cluster.clone(),
+                id,
+                StorageOptions::default(),
+            )
+            .initialize()?)
         });
-        let mut fixture = Self { servers: Vec::new(), config: config.unwrap(), directory, _root: root };
-        fixture.servers = (0..REPLICA_COUNT).map(|id| Some(fixture.start_server(id, &mut adjust).unwrap())).collect();
+        let mut fixture = Self {
+            servers: Vec::new(),
+            config: config.unwrap(),
+            directory,
+            _root: root,
+        };
+        fixture.servers = (0..REPLICA_COUNT)
+            .map(|id| Some(fixture.start_server(id, &mut adjust).unwrap()))
+            .collect();
         fixture
     }
 
-    pub fn start_server(&self, id: u16, adjust: impl FnOnce(&mut ServerOptions)) -> Result<Server, ServerError> {
+    pub fn start_server(
+        &self,
+        id: u16,
+        adjust: impl FnOnce(&mut ServerOptions),
+    ) -> Result<Server, ServerError> {
         let settings = self.directory.load_settings(ReplicaId(id))?;
         let mut options = ServerOptions::load(&self.directory, ReplicaId(id), &settings)?;
         adjust(&mut options);
@@ -58,10 +77,26 @@ impl Fixture {
     }
 
     pub async fn open_session(&self) -> (Client, Session) {
-        let key = Arc::new(self.directory.load_client_key(&self.config, ClientId(0)).unwrap());
-        let options = Options { request_timeout: TIMEOUT, ..Options::default() };
-        let client = Client::connect(Endpoints::from_config(&self.config), ClientId(0), key, options).unwrap();
-        let session = client.open_session(SessionId(1), Acknowledgement::OnDelivery).await.unwrap();
+        let key = Arc::new(
+            self.directory
+                .load_client_key(&self.config, ClientId(0))
+                .unwrap(),
+        );
+        let options = Options {
+            request_timeout: TIMEOUT,
+            ..Options::default()
+        };
+        let client = Client::connect(
+            Endpoints::from_config(&self.config),
+            ClientId(0),
+            key,
+            options,
+        )
+        .unwrap();
+        let session = client
+            .open_session(SessionId(1), Acknowledgement::OnDelivery)
+            .await
+            .unwrap();
         (client, session)
     }
 }
@@ -69,14 +104,23 @@ impl Fixture {
 /// Sends a limit order for 10 at 100.
 pub async fn send_order(session: &Session, side: Side) -> Response {
     let id = ClientOrderId(session.get_next_number().0);
-    let order = NewOrder::new(id, "ACME".parse().unwrap(), side, Some("100".parse().unwrap()), Quantity(10));
+    let order = NewOrder::new(
+        id,
+        "ACME".parse().unwrap(),
+        side,
+        Some("100".parse().unwrap()),
+        Quantity(10),
+    );
     session.execute(&Operation::New(order)).await.unwrap()
 }
 
 pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !is_done() {
-        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        assert!(
+            Instant::now() < deadline,
+            "timed out waiting until {description}"
+        );
         thread::sleep(Duration::from_millis(5));
     }
 }

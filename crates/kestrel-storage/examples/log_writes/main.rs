@@ -57,10 +57,15 @@ fn sleep_until(deadline: Instant) {
 
 /// Writes whatever has arrived, repeatedly. Returns each write's end group and completion time. `cursor` holds the
 /// next group and the next offset of the log.
-fn run_writer(case: &Case, path: &Path, cursor: &Mutex<(usize, usize)>) -> io::Result<Vec<(usize, Instant)>> {
+fn run_writer(
+    case: &Case,
+    path: &Path,
+    cursor: &Mutex<(usize, usize)>,
+) -> io::Result<Vec<(usize, Instant)>> {
     let (mut writer, mut completions) = (Writer::open(path, case.method)?, Vec::new());
     let group_bytes =
-        case.get_setting("rate", 150_000) * REQUEST_BYTES * GROUP_INTERVAL.as_micros() as usize / 1_000_000;
+        case.get_setting("rate", 150_000) * REQUEST_BYTES * GROUP_INTERVAL.as_micros() as usize
+            / 1_000_000;
     loop {
         let mut guard = cursor.lock().expect("no holder of the lock panics");
         let (next_group, offset) = *guard;
@@ -68,9 +73,16 @@ fn run_writer(case: &Case, path: &Path, cursor: &Mutex<(usize, usize)>) -> io::R
             return Ok(completions);
         }
         sleep_until(case.get_arrival(next_group));
-        let end_group = (case.start.elapsed().as_micros() / GROUP_INTERVAL.as_micros()) as usize + 1;
-        let length = ((end_group - next_group) * group_bytes).next_multiple_of(BLOCK_BYTES).min(LOG_BYTES / 2);
-        let offset = if offset + length > LOG_BYTES { 0 } else { offset };
+        let end_group =
+            (case.start.elapsed().as_micros() / GROUP_INTERVAL.as_micros()) as usize + 1;
+        let length = ((end_group - next_group) * group_bytes)
+            .next_multiple_of(BLOCK_BYTES)
+            .min(LOG_BYTES / 2);
+        let offset = if offset + length > LOG_BYTES {
+            0
+        } else {
+            offset
+        };
         *guard = (end_group, offset + length);
         drop(guard);
         writer.write_durably(offset, length)?;
@@ -84,29 +96,44 @@ fn run_log(case: &Case, path: &Path) -> io::Result<Vec<Duration>> {
     let results: io::Result<Vec<_>> = thread::scope(|scope| {
         let spawn = |_| scope.spawn(|| run_writer(case, path, &cursor));
         let handles: Vec<_> = (0..case.get_setting("depth", 1)).map(spawn).collect();
-        handles.into_iter().map(|handle| handle.join().expect("a writer panicked")).collect()
+        handles
+            .into_iter()
+            .map(|handle| handle.join().expect("a writer panicked"))
+            .collect()
     });
     let mut completions = results?.concat();
     completions.sort_unstable();
     let (mut latencies, mut durable_at) = (Vec::new(), case.start);
     for (end_group, completed_at) in completions {
         durable_at = durable_at.max(completed_at);
-        latencies.extend((latencies.len()..end_group).map(|group| durable_at - case.get_arrival(group)));
+        latencies
+            .extend((latencies.len()..end_group).map(|group| durable_at - case.get_arrival(group)));
     }
     Ok(latencies)
 }
 
 /// Writes files as checkpoints and the archive do, until the case ends. Returns the bytes written.
 fn run_background(case: &Case, log_path: &Path) -> io::Result<usize> {
-    let (slice_bytes, file_bytes) = (case.get_setting("kib", 0) << 10, case.get_setting("file_mib", 100) << 20);
-    let method = if case.get_setting("cached", 0) == 1 { Method::Buffered } else { Method::Direct };
+    let (slice_bytes, file_bytes) = (
+        case.get_setting("kib", 0) << 10,
+        case.get_setting("file_mib", 100) << 20,
+    );
+    let method = if case.get_setting("cached", 0) == 1 {
+        Method::Buffered
+    } else {
+        Method::Direct
+    };
     let (path, mut written_bytes) = (log_path.with_extension("background"), 0);
     let is_running = || slice_bytes > 0 && Instant::now() < case.get_arrival(case.group_count);
     while is_running() {
         let mut writer = Writer::open(&path, method)?;
         sleep_until(case.start);
-        for offset in (0..file_bytes).step_by(slice_bytes).take_while(|_| is_running()) {
-            let deadline = Instant::now() + Duration::from_micros(case.get_setting("pause_us", 0) as u64);
+        for offset in (0..file_bytes)
+            .step_by(slice_bytes)
+            .take_while(|_| is_running())
+        {
+            let deadline =
+                Instant::now() + Duration::from_micros(case.get_setting("pause_us", 0) as u64);
             writer.write(offset, slice_bytes)?;
             written_bytes += slice_bytes;
             sleep_until(deadline);
@@ -125,15 +152,29 @@ fn run_background(case: &Case, log_path: &Path) -> io::Result<usize> {
 fn run_case(directory: &Path, seconds: f64, description: &str) -> io::Result<()> {
     let mut fields = description.split(',');
     let method = Method::parse(fields.next().unwrap_or_default())?;
-    let parse_setting = |field: &str| field.split_once('=').and_then(|(key, it)| Some((key.into(), it.parse().ok()?)));
-    let settings = fields.map(parse_setting).collect::<Option<_>>().ok_or(io::Error::other("expected KEY=NUMBER"))?;
+    let parse_setting = |field: &str| {
+        field
+            .split_once('=')
+            .and_then(|(key, it)| Some((key.into(), it.parse().ok()?)))
+    };
+    let settings = fields
+        .map(parse_setting)
+        .collect::<Option<_>>()
+        .ok_or(io::Error::other("expected KEY=NUMBER"))?;
     let group_count = (seconds / GROUP_INTERVAL.as_secs_f64()) as usize + WARMUP_GROUP_COUNT;
-    let mut case = Case { method, settings, start: Instant::now(), group_count };
-    let paths: Vec<_> =
-        (0..case.get_setting("writers", 7)).map(|index| directory.join(format!("{index}.log"))).collect();
+    let mut case = Case {
+        method,
+        settings,
+        start: Instant::now(),
+        group_count,
+    };
+    let paths: Vec<_> = (0..case.get_setting("writers", 7))
+        .map(|index| directory.join(format!("{index}.log")))
+        .collect();
     for path in &paths {
         writer::prewrite_file(path, LOG_BYTES)?;
-        let background_bytes = case.get_setting("overwrite", 0) * (case.get_setting("file_mib", 100) << 20);
+        let background_bytes =
+            case.get_setting("overwrite", 0) * (case.get_setting("file_mib", 100) << 20);
         writer::prewrite_file(&path.with_extension("background"), background_bytes)?;
     }
     case.start = Instant::now() + Duration::from_millis(200);
@@ -141,19 +182,32 @@ fn run_case(directory: &Path, seconds: f64, description: &str) -> io::Result<()>
     thread::scope(|scope| {
         let spawn = |path| {
             let case = &case;
-            (scope.spawn(move || run_log(case, path)), scope.spawn(move || run_background(case, path)))
+            (
+                scope.spawn(move || run_log(case, path)),
+                scope.spawn(move || run_background(case, path)),
+            )
         };
-        for (log, background) in paths.iter().map(PathBuf::as_path).map(spawn).collect::<Vec<_>>() {
+        for (log, background) in paths
+            .iter()
+            .map(PathBuf::as_path)
+            .map(spawn)
+            .collect::<Vec<_>>()
+        {
             let log_latencies = log.join().expect("a log panicked")?;
-            latencies.iter_mut().zip(log_latencies).for_each(|(slowest, latency)| *slowest = latency.max(*slowest));
+            latencies
+                .iter_mut()
+                .zip(log_latencies)
+                .for_each(|(slowest, latency)| *slowest = latency.max(*slowest));
             background_bytes += background.join().expect("a background writer panicked")?;
         }
         io::Result::Ok(())
     })?;
     let latencies = &mut latencies[WARMUP_GROUP_COUNT..];
     latencies.sort_unstable();
-    let [p50, p99, p999] = [500, 990, 999].map(|rank| latencies[latencies.len() * rank / 1000].as_micros());
-    let background_rate = background_bytes as f64 / 1e6 / case.start.elapsed().as_secs_f64() / paths.len() as f64;
+    let [p50, p99, p999] =
+        [500, 990, 999].map(|rank| latencies[latencies.len() * rank / 1000].as_micros());
+    let background_rate =
+        background_bytes as f64 / 1e6 / case.start.elapsed().as_secs_f64() / paths.len() as f64;
     println!("{description} {p50} {p99} {p999} {background_rate:.0}");
     Ok(())
 }
@@ -161,9 +215,16 @@ fn run_case(directory: &Path, seconds: f64, description: &str) -> io::Result<()>
 fn main() -> io::Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [parent, seconds, cases @ ..] = &arguments[..] else {
-        return Err(io::Error::other("usage: log_writes DIRECTORY SECONDS CASE..."));
+        return Err(io::Error::other(
+            "usage: log_writes DIRECTORY SECONDS CASE...",
+        ));
     };
-    let (directory, seconds) = (tempfile::tempdir_in(parent)?, seconds.parse().map_err(io::Error::other)?);
+    let (directory, seconds) = (
+        tempfile::tempdir_in(parent)?,
+        seconds.parse().map_err(io::Error::other)?,
+    );
     println!("case p50_us p99_us p999_us background_MB/s");
-    cases.iter().try_for_each(|case| run_case(directory.path(), seconds, case))
+    cases
+        .iter()
+        .try_for_each(|case| run_case(directory.path(), seconds, case))
 }

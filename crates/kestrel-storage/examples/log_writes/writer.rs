@@ -50,7 +50,9 @@ pub struct Writer {
 pub fn prewrite_file(path: &Path, length: usize) -> io::Result<()> {
     let mut writer = Writer::open(path, Method::Direct)?;
     writer.file.set_len(length as u64)?;
-    (0..length).step_by(PREWRITE_BYTES).try_for_each(|offset| writer.write(offset, PREWRITE_BYTES))?;
+    (0..length)
+        .step_by(PREWRITE_BYTES)
+        .try_for_each(|offset| writer.write(offset, PREWRITE_BYTES))?;
     writer.file.sync_all()
 }
 
@@ -61,9 +63,21 @@ impl Writer {
             Method::Direct | Method::Uring => libc::O_DIRECT,
             Method::Dsync | Method::UringDsync => libc::O_DIRECT | libc::O_DSYNC,
         };
-        let file = OpenOptions::new().write(true).create(true).truncate(false).custom_flags(flags).open(path)?;
-        let ring = matches!(method, Method::Uring | Method::UringDsync).then(|| IoUring::new(2)).transpose()?;
-        Ok(Self { file, method, ring, buffer: vec![1; LOG_BYTES / 2 + BLOCK_BYTES] })
+        let file = OpenOptions::new()
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .custom_flags(flags)
+            .open(path)?;
+        let ring = matches!(method, Method::Uring | Method::UringDsync)
+            .then(|| IoUring::new(2))
+            .transpose()?;
+        Ok(Self {
+            file,
+            method,
+            ring,
+            buffer: vec![1; LOG_BYTES / 2 + BLOCK_BYTES],
+        })
     }
 
     fn get_aligned_bytes(&self, length: usize) -> &[u8] {
@@ -71,18 +85,30 @@ impl Writer {
     }
 
     pub fn write(&mut self, offset: usize, length: usize) -> io::Result<()> {
-        self.file.write_all_at(self.get_aligned_bytes(length), offset as u64)
+        self.file
+            .write_all_at(self.get_aligned_bytes(length), offset as u64)
     }
 
     pub fn write_durably(&mut self, offset: usize, length: usize) -> io::Result<()> {
-        let (descriptor, data) = (types::Fd(self.file.as_raw_fd()), self.get_aligned_bytes(length).as_ptr());
+        let (descriptor, data) = (
+            types::Fd(self.file.as_raw_fd()),
+            self.get_aligned_bytes(length).as_ptr(),
+        );
         let Some(ring) = &mut self.ring else {
             self.write(offset, length)?;
-            return if self.method == Method::Dsync { Ok(()) } else { self.file.sync_data() };
+            return if self.method == Method::Dsync {
+                Ok(())
+            } else {
+                self.file.sync_data()
+            };
         };
-        let write = opcode::Write::new(descriptor, data, length as u32).offset(offset as u64).build();
+        let write = opcode::Write::new(descriptor, data, length as u32)
+            .offset(offset as u64)
+            .build();
         let entries = if self.method == Method::Uring {
-            let sync = opcode::Fsync::new(descriptor).flags(types::FsyncFlags::DATASYNC).build();
+            let sync = opcode::Fsync::new(descriptor)
+                .flags(types::FsyncFlags::DATASYNC)
+                .build();
             vec![write.flags(squeue::Flags::IO_LINK), sync]
         } else {
             vec![write]
@@ -90,9 +116,14 @@ impl Writer {
         // SAFETY: the file and the buffer outlive the entries, whose completions are awaited below.
         unsafe { ring.submission().push_multiple(&entries) }.map_err(io::Error::other)?;
         ring.submit_and_wait(entries.len())?;
-        let results: Vec<i32> = ring.completion().map(|completion| completion.result()).collect();
+        let results: Vec<i32> = ring
+            .completion()
+            .map(|completion| completion.result())
+            .collect();
         if results != [length as i32, 0][..entries.len()] {
-            return Err(io::Error::other(format!("io_uring returned {results:?} for a write of {length} bytes")));
+            return Err(io::Error::other(format!(
+                "io_uring returned {results:?} for a write of {length} bytes"
+            )));
         }
         Ok(())
     }

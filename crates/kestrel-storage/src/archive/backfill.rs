@@ -29,7 +29,14 @@ pub(crate) struct Backfill {
 impl Backfill {
     pub fn new(store: &Store) -> Self {
         let (store, peer) = (store.clone(), store.replica);
-        Self { store, peer, requested: None, attempt_count: 0, cursor: Sequence(0), deadline: Duration::ZERO }
+        Self {
+            store,
+            peer,
+            requested: None,
+            attempt_count: 0,
+            cursor: Sequence(0),
+            deadline: Duration::ZERO,
+        }
     }
 
     pub fn get_deadline(&self) -> Duration {
@@ -44,13 +51,20 @@ impl Backfill {
     }
 
     /// Returns the request to send, if one is due.
-    pub fn poll(&mut self, now: Duration, archive: &mut Archive) -> Result<Option<(ReplicaId, PeerMessage)>> {
+    pub fn poll(
+        &mut self,
+        now: Duration,
+        archive: &mut Archive,
+    ) -> Result<Option<(ReplicaId, PeerMessage)>> {
         if now < self.deadline {
             return Ok(None);
         }
         let replica_count = self.store.cluster.get_replica_count();
         let cursor = self.cursor;
-        let mut gaps = archive.find_gaps().into_iter().filter(|gap| gap.first >= cursor);
+        let mut gaps = archive
+            .find_gaps()
+            .into_iter()
+            .filter(|gap| gap.first >= cursor);
         if self.attempt_count >= replica_count - 1 {
             self.attempt_count = 0;
             self.cursor = gaps.next().map_or(self.cursor, |gap| gap.last.next());
@@ -62,12 +76,19 @@ impl Backfill {
             archive.seal_file(Source::Backfill)?;
             return Ok(None);
         };
-        let mut peers = self.store.cluster.iter_replicas().filter(|peer| *peer != self.store.replica);
+        let mut peers = self
+            .store
+            .cluster
+            .iter_replicas()
+            .filter(|peer| *peer != self.store.replica);
         let first_peer = ReplicaId(u16::from(self.store.replica == ReplicaId(0)));
         self.peer = peers.find(|peer| *peer > self.peer).unwrap_or(first_peer);
         self.attempt_count += 1;
         self.deadline = now + self.store.options.backfill_timeout;
-        Ok(Some((self.peer, PeerMessage::BackfillRequest { first_sequence })))
+        Ok(Some((
+            self.peer,
+            PeerMessage::BackfillRequest { first_sequence },
+        )))
     }
 
     /// Archives the valid prefix of `runs`. There is one final history, so a chain with a commit proof is part of it.
@@ -78,16 +99,26 @@ impl Backfill {
         runs: Vec<Arc<FinalRun>>,
         archive: &mut Archive,
     ) -> Result<()> {
-        if peer != self.peer || self.requested.take_if(|requested| *requested == first_sequence).is_none() {
+        if peer != self.peer
+            || self
+                .requested
+                .take_if(|requested| *requested == first_sequence)
+                .is_none()
+        {
             return Ok(());
         }
         self.deadline = now + self.store.options.backfill_interval;
-        let Some(mut gap) = archive.find_gaps().into_iter().find(|gap| gap.contains(first_sequence)) else {
+        let Some(mut gap) = archive
+            .find_gaps()
+            .into_iter()
+            .find(|gap| gap.contains(first_sequence))
+        else {
             return Ok(());
         };
         gap.first = first_sequence;
         for run in runs {
-            let is_next = gap.first <= gap.last && SequenceRange::from_run(&run).contains(gap.first);
+            let is_next =
+                gap.first <= gap.last && SequenceRange::from_run(&run).contains(gap.first);
             if !is_next || !run.is_valid(&self.store.cluster) {
                 break;
             }

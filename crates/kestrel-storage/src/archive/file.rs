@@ -29,7 +29,13 @@ pub struct SequenceRange {
 impl SequenceRange {
     pub(crate) fn from_run(run: &FinalRun) -> Self {
         let last = run.get_last_sequence();
-        Self { first: run.batches.first().map_or(last, |batch| batch.get_sequence()), last }
+        Self {
+            first: run
+                .batches
+                .first()
+                .map_or(last, |batch| batch.get_sequence()),
+            last,
+        }
     }
 
     pub fn contains(&self, sequence: Sequence) -> bool {
@@ -37,7 +43,10 @@ impl SequenceRange {
     }
 
     pub(crate) fn format_sealed_path(&self) -> String {
-        format!("{ARCHIVE_DIRECTORY}/{:012}-{:012}{SEALED_SUFFIX}", self.first.0, self.last.0)
+        format!(
+            "{ARCHIVE_DIRECTORY}/{:012}-{:012}{SEALED_SUFFIX}",
+            self.first.0, self.last.0
+        )
     }
 }
 
@@ -47,7 +56,11 @@ pub(crate) fn format_open_path(first: Sequence) -> String {
 
 /// Removes the batches before `first`. The commit proof covers what remains.
 pub(crate) fn trim_run(mut run: FinalRun, first: Sequence) -> FinalRun {
-    run.batches.drain(..run.batches.partition_point(|batch| batch.get_sequence() < first));
+    run.batches.drain(
+        ..run
+            .batches
+            .partition_point(|batch| batch.get_sequence() < first),
+    );
     run
 }
 
@@ -72,14 +85,21 @@ pub(crate) struct BlockEncoder {
 
 impl BlockEncoder {
     pub fn new() -> Self {
-        let compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid");
-        Self { compressor, encoded_run: Vec::new() }
+        let compressor =
+            zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid");
+        Self {
+            compressor,
+            encoded_run: Vec::new(),
+        }
     }
 
     pub fn encode_block(&mut self, store: &Store, run: &FinalRun) -> Vec<u8> {
         self.encoded_run.clear();
         codec::encode_into(run, &mut self.encoded_run);
-        let compressed = self.compressor.compress(&self.encoded_run).expect("the output has the worst-case size");
+        let compressed = self
+            .compressor
+            .compress(&self.encoded_run)
+            .expect("the output has the worst-case size");
         let header = BlockHeader {
             range: SequenceRange::from_run(run),
             compressed_bytes: compressed.len() as u32,
@@ -108,11 +128,18 @@ pub(crate) struct ArchiveFile {
 
 impl ArchiveFile {
     pub fn open(store: &Store, path: &str, first: Sequence) -> Result<Self> {
-        Ok(Self { file: store.open_file(path, OpenMode::Read)?, first, blocks: Vec::new(), next_offset: 0 })
+        Ok(Self {
+            file: store.open_file(path, OpenMode::Read)?,
+            first,
+            blocks: Vec::new(),
+            next_offset: 0,
+        })
     }
 
     fn get_next_sequence(&self) -> Sequence {
-        self.blocks.last().map_or(self.first, |block| block.header.range.last.next())
+        self.blocks
+            .last()
+            .map_or(self.first, |block| block.header.range.last.next())
     }
 
     fn read_next_header(&mut self, store: &Store) -> Result<()> {
@@ -120,19 +147,29 @@ impl ArchiveFile {
             store.read_container::<BlockHeader>(&self.file, self.next_offset, HEADER_BYTES_MAX)?;
         let SequenceRange { first, last } = header.range;
         if first != self.get_next_sequence() || last < first || header.alignment == 0 {
-            return Err(self.file.report_damage(format!("the block at offset {} is out of order", self.next_offset)));
+            return Err(self.file.report_damage(format!(
+                "the block at offset {} is out of order",
+                self.next_offset
+            )));
         }
-        self.next_offset =
-            (payload_offset + u64::from(header.compressed_bytes)).next_multiple_of(header.alignment.into());
-        self.blocks.push(Block { header, payload_offset });
+        self.next_offset = (payload_offset + u64::from(header.compressed_bytes))
+            .next_multiple_of(header.alignment.into());
+        self.blocks.push(Block {
+            header,
+            payload_offset,
+        });
         Ok(())
     }
 
     fn read_payload(&self, block: &Block) -> Result<Vec<u8>> {
-        let payload = self.file.read_range(block.payload_offset, block.header.compressed_bytes.into())?;
+        let payload = self
+            .file
+            .read_range(block.payload_offset, block.header.compressed_bytes.into())?;
         if compute_checksum(&payload) != block.header.checksum {
             let first = block.header.range.first;
-            return Err(self.file.report_damage(format!("the block from sequence {first} fails its checksum")));
+            return Err(self.file.report_damage(format!(
+                "the block from sequence {first} fails its checksum"
+            )));
         }
         Ok(payload)
     }
@@ -142,8 +179,16 @@ impl ArchiveFile {
         let mut range = None;
         loop {
             let index = self.blocks.len();
-            match self.read_next_header(store).and_then(|()| self.read_payload(&self.blocks[index])) {
-                Ok(_) => range = Some(SequenceRange { first: self.first, last: self.blocks[index].header.range.last }),
+            match self
+                .read_next_header(store)
+                .and_then(|()| self.read_payload(&self.blocks[index]))
+            {
+                Ok(_) => {
+                    range = Some(SequenceRange {
+                        first: self.first,
+                        last: self.blocks[index].header.range.last,
+                    })
+                }
                 Err(error) if error.is_damage() => return Ok(range),
                 Err(error) => return Err(error),
             }
@@ -152,18 +197,31 @@ impl ArchiveFile {
 
     /// Returns the run from `sequence`, which the file must hold, to the end of its block.
     pub fn read_run(&mut self, store: &Store, sequence: Sequence) -> Result<FinalRun> {
-        while self.blocks.last().is_none_or(|block| block.header.range.last < sequence) {
+        while self
+            .blocks
+            .last()
+            .is_none_or(|block| block.header.range.last < sequence)
+        {
             self.read_next_header(store)?;
         }
-        let block = &self.blocks[self.blocks.partition_point(|block| block.header.range.last < sequence)];
+        let block = &self.blocks[self
+            .blocks
+            .partition_point(|block| block.header.range.last < sequence)];
         let payload = self.read_payload(block)?;
         let mut encoded_run = Vec::with_capacity(3 * payload.len());
         zstd::Decoder::with_buffer(&payload[..])
-            .and_then(|decoder| decoder.take(PEER_MESSAGE_BYTES_MAX as u64).read_to_end(&mut encoded_run))
+            .and_then(|decoder| {
+                decoder
+                    .take(PEER_MESSAGE_BYTES_MAX as u64)
+                    .read_to_end(&mut encoded_run)
+            })
             .map_err(|error| self.file.report_damage(error))?;
-        let run: FinalRun = codec::decode(&encoded_run).map_err(|error| self.file.report_damage(error))?;
+        let run: FinalRun =
+            codec::decode(&encoded_run).map_err(|error| self.file.report_damage(error))?;
         if !run.is_chained() || SequenceRange::from_run(&run) != block.header.range {
-            return Err(self.file.report_damage(format!("the batches around sequence {sequence} form no chain")));
+            return Err(self.file.report_damage(format!(
+                "the batches around sequence {sequence} form no chain"
+            )));
         }
         Ok(trim_run(run, sequence))
     }
@@ -174,9 +232,16 @@ impl Store {
     pub(crate) fn list_sealed_ranges(&self) -> Result<Vec<SequenceRange>> {
         let parse_range = |name: &String| {
             let (first, last) = name.strip_suffix(SEALED_SUFFIX)?.split_once('-')?;
-            Some(SequenceRange { first: Sequence(first.parse().ok()?), last: Sequence(last.parse().ok()?) })
+            Some(SequenceRange {
+                first: Sequence(first.parse().ok()?),
+                last: Sequence(last.parse().ok()?),
+            })
         };
-        let mut ranges: Vec<_> = self.list_names(ARCHIVE_DIRECTORY)?.iter().filter_map(parse_range).collect();
+        let mut ranges: Vec<_> = self
+            .list_names(ARCHIVE_DIRECTORY)?
+            .iter()
+            .filter_map(parse_range)
+            .collect();
         ranges.sort_unstable();
         Ok(ranges)
     }

@@ -15,7 +15,11 @@ pub(crate) struct IndexEntry {
 
 impl IndexEntry {
     pub fn format_path(&self) -> String {
-        if self.is_sealed { self.range.format_sealed_path() } else { format_open_path(self.range.first) }
+        if self.is_sealed {
+            self.range.format_sealed_path()
+        } else {
+            format_open_path(self.range.first)
+        }
     }
 }
 
@@ -31,7 +35,13 @@ pub(crate) struct ArchiveIndex {
 impl ArchiveIndex {
     /// Lists the sealed files.
     pub fn load_sealed(store: &Store) -> Result<Self> {
-        let entries = store.list_sealed_ranges()?.into_iter().map(|range| IndexEntry { range, is_sealed: true });
+        let entries = store
+            .list_sealed_ranges()?
+            .into_iter()
+            .map(|range| IndexEntry {
+                range,
+                is_sealed: true,
+            });
         Ok(Self {
             entries: entries.collect(),
             base: store.list_checkpoints(ARCHIVE_DIRECTORY)?.pop(),
@@ -45,7 +55,12 @@ impl ArchiveIndex {
         let mut index = Self::load_sealed(store)?;
         for first in open_numbers.into_iter().map(Sequence) {
             let file = ArchiveFile::open(store, &format_open_path(first), first)?;
-            index.entries.extend(file.find_intact_range(store)?.map(|range| IndexEntry { range, is_sealed: false }));
+            index
+                .entries
+                .extend(file.find_intact_range(store)?.map(|range| IndexEntry {
+                    range,
+                    is_sealed: false,
+                }));
         }
         Ok(index)
     }
@@ -56,8 +71,16 @@ impl ArchiveIndex {
     }
 
     /// Returns the ranges of the files and `extra_ranges`, sorted, with adjacent and overlapping ones merged.
-    pub fn merge_ranges(&self, extra_ranges: impl IntoIterator<Item = SequenceRange>) -> Vec<SequenceRange> {
-        let mut ranges: Vec<_> = self.entries.iter().map(|entry| entry.range).chain(extra_ranges).collect();
+    pub fn merge_ranges(
+        &self,
+        extra_ranges: impl IntoIterator<Item = SequenceRange>,
+    ) -> Vec<SequenceRange> {
+        let mut ranges: Vec<_> = self
+            .entries
+            .iter()
+            .map(|entry| entry.range)
+            .chain(extra_ranges)
+            .collect();
         ranges.sort_unstable();
         ranges.dedup_by(|next, merged| {
             let is_connected = next.first <= merged.last.next();
@@ -71,15 +94,26 @@ impl ArchiveIndex {
 
     /// Returns the lowest sequence from `first` that no file holds.
     pub fn find_missing_sequence(&self, first: Sequence) -> Sequence {
-        self.merge_ranges([]).iter().find(|range| range.contains(first)).map_or(first, |range| range.last.next())
+        self.merge_ranges([])
+            .iter()
+            .find(|range| range.contains(first))
+            .map_or(first, |range| range.last.next())
     }
 
     pub fn find_entry(&self, sequence: Sequence) -> Option<IndexEntry> {
-        self.entries.iter().rfind(|entry| entry.range.contains(sequence)).copied()
+        self.entries
+            .iter()
+            .rfind(|entry| entry.range.contains(sequence))
+            .copied()
     }
 
     /// Returns the run from `sequence`, which `entry` holds, to the end of its block.
-    pub fn read_run(&mut self, store: &Store, entry: IndexEntry, sequence: Sequence) -> Result<FinalRun> {
+    pub fn read_run(
+        &mut self,
+        store: &Store,
+        entry: IndexEntry,
+        sequence: Sequence,
+    ) -> Result<FinalRun> {
         let path = entry.format_path();
         let mut file = match self.cached_file.take() {
             Some((cached_path, file)) if cached_path == path => file,

@@ -6,7 +6,9 @@ use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::peer::HISTORY_BYTES_TARGET;
 
-use super::file::{ArchiveFile, BlockEncoder, OPEN_EXTENSION, SequenceRange, format_open_path, trim_run};
+use super::file::{
+    ArchiveFile, BlockEncoder, OPEN_EXTENSION, SequenceRange, format_open_path, trim_run,
+};
 use super::index::{ArchiveIndex, IndexEntry};
 use crate::disk::OpenMode;
 use crate::error::Result;
@@ -36,7 +38,10 @@ struct Stream {
 
 impl Stream {
     fn iter_ranges(&self) -> impl Iterator<Item = SequenceRange> {
-        self.open_file.iter().map(|it| it.range).chain(self.pending_run.iter().map(SequenceRange::from_run))
+        self.open_file
+            .iter()
+            .map(|it| it.range)
+            .chain(self.pending_run.iter().map(SequenceRange::from_run))
     }
 }
 
@@ -54,7 +59,11 @@ pub(crate) struct Archive {
 impl Archive {
     /// Seals the intact part of the files that the last process left open. The newest checkpoint is at `checkpoint`.
     pub fn open(store: &Store, checkpoint: Sequence) -> Result<Self> {
-        for first in store.list_numbers(ARCHIVE_DIRECTORY, OPEN_EXTENSION)?.into_iter().map(Sequence) {
+        for first in store
+            .list_numbers(ARCHIVE_DIRECTORY, OPEN_EXTENSION)?
+            .into_iter()
+            .map(Sequence)
+        {
             let path = format_open_path(first);
             store.sync_before_reading(&path)?;
             match ArchiveFile::open(store, &path, first)?.find_intact_range(store)? {
@@ -85,11 +94,22 @@ impl Archive {
 
     /// Returns the final sequences that are neither held nor pruned.
     pub fn find_gaps(&self) -> Vec<SequenceRange> {
-        let end = SequenceRange { first: self.final_sequence.next(), last: Sequence(u64::MAX) };
+        let end = SequenceRange {
+            first: self.final_sequence.next(),
+            last: Sequence(u64::MAX),
+        };
         let (mut first, mut gaps) = (self.index.get_first_sequence(), Vec::new());
-        for range in self.index.merge_ranges(self.streams.iter().flat_map(Stream::iter_ranges).chain([end])) {
+        for range in self.index.merge_ranges(
+            self.streams
+                .iter()
+                .flat_map(Stream::iter_ranges)
+                .chain([end]),
+        ) {
             if first < range.first {
-                gaps.push(SequenceRange { first, last: Sequence(range.first.0 - 1) });
+                gaps.push(SequenceRange {
+                    first,
+                    last: Sequence(range.first.0 - 1),
+                });
             }
             first = first.max(range.last.next());
         }
@@ -99,8 +119,14 @@ impl Archive {
     pub fn append_run(&mut self, source: Source, run: &FinalRun) -> Result<()> {
         let (range, size) = (SequenceRange::from_run(run), run.get_size());
         let stream = &self.streams[source as usize];
-        let is_consecutive = stream.iter_ranges().last().is_none_or(|held| held.last.next() == range.first);
-        let is_full = stream.open_file.as_ref().is_some_and(|it| it.length >= self.store.options.archive_file_bytes);
+        let is_consecutive = stream
+            .iter_ranges()
+            .last()
+            .is_none_or(|held| held.last.next() == range.first);
+        let is_full = stream
+            .open_file
+            .as_ref()
+            .is_some_and(|it| it.length >= self.store.options.archive_file_bytes);
         if !is_consecutive || is_full {
             self.seal_file(source)?;
         } else if stream.pending_bytes + size > self.store.options.archive_block_bytes {
@@ -123,14 +149,22 @@ impl Archive {
 
     fn write_block(&mut self, source: Source) -> Result<()> {
         let stream = &mut self.streams[source as usize];
-        let Some(run) = stream.pending_run.take() else { return Ok(()) };
+        let Some(run) = stream.pending_run.take() else {
+            return Ok(());
+        };
         stream.pending_bytes = 0;
         let range = SequenceRange::from_run(&run);
         let open_file = match &mut stream.open_file {
             Some(open_file) => open_file,
             None => {
-                let file = self.store.open_file(&format_open_path(range.first), OpenMode::Create)?;
-                stream.open_file.insert(OpenFile { file, range, length: 0 })
+                let file = self
+                    .store
+                    .open_file(&format_open_path(range.first), OpenMode::Create)?;
+                stream.open_file.insert(OpenFile {
+                    file,
+                    range,
+                    length: 0,
+                })
             }
         };
         let block = self.encoder.encode_block(&self.store, &run);
@@ -143,7 +177,9 @@ impl Archive {
     /// Makes every run from `source` durable.
     pub fn sync_runs(&mut self, source: Source) -> Result<()> {
         self.write_block(source)?;
-        let Some(open_file) = &mut self.streams[source as usize].open_file else { return Ok(()) };
+        let Some(open_file) = &mut self.streams[source as usize].open_file else {
+            return Ok(());
+        };
         open_file.file.sync()?;
         self.store.sync_directory(ARCHIVE_DIRECTORY)
     }
@@ -151,9 +187,13 @@ impl Archive {
     /// Makes every run from `source` durable, and ends the file.
     pub fn seal_file(&mut self, source: Source) -> Result<()> {
         self.write_block(source)?;
-        if let Some(OpenFile { mut file, range, .. }) = self.streams[source as usize].open_file.take() {
+        if let Some(OpenFile {
+            mut file, range, ..
+        }) = self.streams[source as usize].open_file.take()
+        {
             file.sync()?;
-            self.store.rename_durably(&format_open_path(range.first), &range.format_sealed_path())?;
+            self.store
+                .rename_durably(&format_open_path(range.first), &range.format_sealed_path())?;
             self.index = ArchiveIndex::load_sealed(&self.store)?;
         }
         Ok(())
@@ -174,23 +214,39 @@ impl Archive {
 
     /// A damaged file is moved aside, which leaves a gap for the backfill.
     fn read_run(&mut self, sequence: Sequence) -> Result<Option<FinalRun>> {
-        let mut pending_runs = self.streams.iter().filter_map(|stream| stream.pending_run.as_ref());
-        if let Some(run) = pending_runs.find(|run| SequenceRange::from_run(run).contains(sequence)) {
+        let mut pending_runs = self
+            .streams
+            .iter()
+            .filter_map(|stream| stream.pending_run.as_ref());
+        if let Some(run) = pending_runs.find(|run| SequenceRange::from_run(run).contains(sequence))
+        {
             return Ok(Some(trim_run(run.clone(), sequence)));
         }
-        let mut open_ranges = self.streams.iter().filter_map(|stream| Some(stream.open_file.as_ref()?.range));
+        let mut open_ranges = self
+            .streams
+            .iter()
+            .filter_map(|stream| Some(stream.open_file.as_ref()?.range));
         let open_range = open_ranges.find(|range| range.contains(sequence));
-        let open_entry = open_range.map(|range| IndexEntry { range, is_sealed: false });
-        let Some(entry) = open_entry.or_else(|| self.index.find_entry(sequence)) else { return Ok(None) };
+        let open_entry = open_range.map(|range| IndexEntry {
+            range,
+            is_sealed: false,
+        });
+        let Some(entry) = open_entry.or_else(|| self.index.find_entry(sequence)) else {
+            return Ok(None);
+        };
         match self.index.read_run(&self.store, entry, sequence) {
             Ok(run) => return Ok(Some(run)),
             // Another process has pruned the file.
             Err(error) if error.is_not_found() => {}
             Err(error) if error.is_damage() => {
-                self.warnings.push(format!("{error}; it was moved aside and will be fetched from peers"));
+                self.warnings.push(format!(
+                    "{error}; it was moved aside and will be fetched from peers"
+                ));
                 self.store.move_aside(&entry.format_path())?;
                 for stream in &mut self.streams {
-                    stream.open_file.take_if(|open_file| Some(open_file.range) == open_range);
+                    stream
+                        .open_file
+                        .take_if(|open_file| Some(open_file.range) == open_range);
                 }
             }
             Err(error) => return Err(error),

@@ -40,23 +40,42 @@ pub(crate) fn format_proof_path(directory: &str, sequence: Sequence) -> String {
 impl Store {
     /// Returns the sequences of the checkpoints in `directory`, in increasing order.
     pub(crate) fn list_checkpoints(&self, directory: &str) -> Result<Vec<Sequence>> {
-        Ok(self.list_numbers(directory, CHECKPOINT_EXTENSION)?.into_iter().map(Sequence).collect())
+        Ok(self
+            .list_numbers(directory, CHECKPOINT_EXTENSION)?
+            .into_iter()
+            .map(Sequence)
+            .collect())
     }
 
     /// Returns the sequence of the newest checkpoint that has a proof.
     pub(crate) fn find_stable_sequence(&self) -> Result<Option<Sequence>> {
         let proofs = self.list_numbers(CHECKPOINT_DIRECTORY, PROOF_EXTENSION)?;
-        Ok(self.list_checkpoints(CHECKPOINT_DIRECTORY)?.into_iter().rfind(|sequence| proofs.contains(&sequence.0)))
+        Ok(self
+            .list_checkpoints(CHECKPOINT_DIRECTORY)?
+            .into_iter()
+            .rfind(|sequence| proofs.contains(&sequence.0)))
     }
 
     /// Opens a checkpoint and reads its manifest.
-    pub(crate) fn open_checkpoint(&self, directory: &str, sequence: Sequence) -> Result<(File, Manifest)> {
+    pub(crate) fn open_checkpoint(
+        &self,
+        directory: &str,
+        sequence: Sequence,
+    ) -> Result<(File, Manifest)> {
         let file = self.open_file(&format_checkpoint_path(directory, sequence), OpenMode::Read)?;
         let footer = file.read_range(file.get_length()?.saturating_sub(8), 8)?;
-        let snapshot_bytes = u64::from_le_bytes(footer.try_into().map_err(|_| file.report_damage("it is truncated"))?);
-        let chunk_count = snapshot_bytes.div_ceil(self.cluster.get_limits().checkpoint_chunk_bytes as u64);
-        let manifest_bytes_max = chunk_count.saturating_mul(ENCODED_DIGEST_BYTES).saturating_add(HEADER_BYTES_MAX);
-        let (manifest, _) = self.read_container::<Manifest>(&file, snapshot_bytes, manifest_bytes_max)?;
+        let snapshot_bytes = u64::from_le_bytes(
+            footer
+                .try_into()
+                .map_err(|_| file.report_damage("it is truncated"))?,
+        );
+        let chunk_count =
+            snapshot_bytes.div_ceil(self.cluster.get_limits().checkpoint_chunk_bytes as u64);
+        let manifest_bytes_max = chunk_count
+            .saturating_mul(ENCODED_DIGEST_BYTES)
+            .saturating_add(HEADER_BYTES_MAX);
+        let (manifest, _) =
+            self.read_container::<Manifest>(&file, snapshot_bytes, manifest_bytes_max)?;
         if manifest.point.sequence != sequence || manifest.snapshot_bytes != snapshot_bytes {
             return Err(file.report_damage("its manifest describes another checkpoint"));
         }
@@ -64,29 +83,52 @@ impl Store {
     }
 
     /// Reads and verifies a whole checkpoint.
-    pub(crate) fn read_checkpoint(&self, directory: &str, sequence: Sequence) -> Result<Checkpoint> {
-        self.verify_checkpoint(directory, sequence).or_else(|error| {
-            // A running replica may have recycled the file during the read. It is then missing, not damaged.
-            self.open_file(&format_checkpoint_path(directory, sequence), OpenMode::Read)?;
-            Err(error)
-        })
+    pub(crate) fn read_checkpoint(
+        &self,
+        directory: &str,
+        sequence: Sequence,
+    ) -> Result<Checkpoint> {
+        self.verify_checkpoint(directory, sequence)
+            .or_else(|error| {
+                // A running replica may have recycled the file during the read. It is then missing, not damaged.
+                self.open_file(&format_checkpoint_path(directory, sequence), OpenMode::Read)?;
+                Err(error)
+            })
     }
 
     fn verify_checkpoint(&self, directory: &str, sequence: Sequence) -> Result<Checkpoint> {
         let (file, manifest) = self.open_checkpoint(directory, sequence)?;
         let snapshot = file.read_range(0, manifest.snapshot_bytes)?;
-        if Manifest::new(manifest.point, &snapshot, self.cluster.get_limits().checkpoint_chunk_bytes) != manifest {
+        if Manifest::new(
+            manifest.point,
+            &snapshot,
+            self.cluster.get_limits().checkpoint_chunk_bytes,
+        ) != manifest
+        {
             return Err(file.report_damage("the snapshot does not match its manifest"));
         }
         Ok(Checkpoint { manifest, snapshot })
     }
 
     /// Reads and verifies one chunk of an open checkpoint. It is empty if `index` is out of range.
-    pub(crate) fn read_chunk(&self, file: &File, manifest: &Manifest, index: u32) -> Result<Vec<u8>> {
-        let Some(digest) = manifest.chunk_digests.get(index as usize) else { return Ok(Vec::new()) };
+    pub(crate) fn read_chunk(
+        &self,
+        file: &File,
+        manifest: &Manifest,
+        index: u32,
+    ) -> Result<Vec<u8>> {
+        let Some(digest) = manifest.chunk_digests.get(index as usize) else {
+            return Ok(Vec::new());
+        };
         let chunk_bytes = self.cluster.get_limits().checkpoint_chunk_bytes as u64;
         let offset = u64::from(index) * chunk_bytes;
-        let chunk = file.read_range(offset, manifest.snapshot_bytes.saturating_sub(offset).min(chunk_bytes))?;
+        let chunk = file.read_range(
+            offset,
+            manifest
+                .snapshot_bytes
+                .saturating_sub(offset)
+                .min(chunk_bytes),
+        )?;
         if compute_chunk_digest(&chunk) != *digest {
             return Err(file.report_damage(format!("chunk {index} does not match its digest")));
         }
@@ -94,7 +136,11 @@ impl Store {
     }
 
     /// Reads the proof of the checkpoint with `manifest`.
-    pub(crate) fn read_proof(&self, directory: &str, manifest: &Manifest) -> Result<CheckpointProof> {
+    pub(crate) fn read_proof(
+        &self,
+        directory: &str,
+        manifest: &Manifest,
+    ) -> Result<CheckpointProof> {
         let path = format_proof_path(directory, manifest.point.sequence);
         let proof: CheckpointProof = self.read_container_file(&path)?;
         if proof.body != manifest.to_vote() {
@@ -104,12 +150,24 @@ impl Store {
     }
 
     pub(crate) fn write_proof(&self, directory: &str, proof: &CheckpointProof) -> Result<()> {
-        self.write_atomically(&format_proof_path(directory, proof.body.point.sequence), &self.encode_container(proof))
+        self.write_atomically(
+            &format_proof_path(directory, proof.body.point.sequence),
+            &self.encode_container(proof),
+        )
     }
 
     /// Removes the proofs in `directory` of checkpoints other than `kept`.
-    pub(crate) fn remove_other_proofs(&self, directory: &str, kept: Option<Sequence>) -> Result<()> {
-        let sequences = self.list_numbers(directory, PROOF_EXTENSION)?.into_iter().map(Sequence);
-        sequences.filter(|it| Some(*it) != kept).try_for_each(|it| self.remove_file(&format_proof_path(directory, it)))
+    pub(crate) fn remove_other_proofs(
+        &self,
+        directory: &str,
+        kept: Option<Sequence>,
+    ) -> Result<()> {
+        let sequences = self
+            .list_numbers(directory, PROOF_EXTENSION)?
+            .into_iter()
+            .map(Sequence);
+        sequences
+            .filter(|it| Some(*it) != kept)
+            .try_for_each(|it| self.remove_file(&format_proof_path(directory, it)))
     }
 }

@@ -76,12 +76,20 @@ impl SegmentHeader {
 
     fn compute_checksum(&self, data: &[u8], position: u64) -> Checksum {
         truncate_hash(
-            blake3::Hasher::new_keyed(&self.checksum_key).update(data).update(&position.to_le_bytes()).finalize(),
+            blake3::Hasher::new_keyed(&self.checksum_key)
+                .update(data)
+                .update(&position.to_le_bytes())
+                .finalize(),
         )
     }
 
     /// Fills in the header at the front of `frame`, whose payload follows it, and pads the frame.
-    pub fn finish_frame(&self, header: &FrameHeader, position: u64, frame: &mut Vec<u8>) -> ChainEnd {
+    pub fn finish_frame(
+        &self,
+        header: &FrameHeader,
+        position: u64,
+        frame: &mut Vec<u8>,
+    ) -> ChainEnd {
         let (header_bytes, payload) = frame.split_at_mut(FRAME_HEADER_BYTES);
         let payload_bytes = payload.len();
         let fields = [
@@ -100,31 +108,69 @@ impl SegmentHeader {
         header_bytes[88..].copy_from_slice(&checksum);
         let offset = header.previous.offset + frame.len() as u64;
         frame.resize(self.compute_frame_bytes(payload_bytes) as usize, 0);
-        ChainEnd { offset, checksum, sequence_max: header.sequence_max }
+        ChainEnd {
+            offset,
+            checksum,
+            sequence_max: header.sequence_max,
+        }
     }
 
     /// Returns the frame at `position` of the segment's `contents` if its header is intact. The payload is unverified.
     pub fn parse_frame<'a>(&self, contents: &'a [u8], position: u64) -> Option<Frame<'a>> {
-        let (bytes, remainder) = contents.get(position as usize..)?.split_first_chunk::<FRAME_HEADER_BYTES>()?;
-        let get_checksum = |offset: usize| *bytes[offset..].first_chunk().expect("the header holds the checksum");
-        if !bytes.starts_with(FRAME_MAGIC) || self.compute_checksum(&bytes[..88], position) != get_checksum(88) {
+        let (bytes, remainder) = contents
+            .get(position as usize..)?
+            .split_first_chunk::<FRAME_HEADER_BYTES>()?;
+        let get_checksum = |offset: usize| {
+            *bytes[offset..]
+                .first_chunk()
+                .expect("the header holds the checksum")
+        };
+        if !bytes.starts_with(FRAME_MAGIC)
+            || self.compute_checksum(&bytes[..88], position) != get_checksum(88)
+        {
             return None;
         }
-        let [payload_bytes, offset, previous_sequence_max, synced_offset, incarnation, sequence_max] =
-            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[1 + index]));
-        let previous = ChainEnd { offset, checksum: get_checksum(56), sequence_max: Sequence(previous_sequence_max) };
+        let [
+            payload_bytes,
+            offset,
+            previous_sequence_max,
+            synced_offset,
+            incarnation,
+            sequence_max,
+        ] = std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[1 + index]));
+        let previous = ChainEnd {
+            offset,
+            checksum: get_checksum(56),
+            sequence_max: Sequence(previous_sequence_max),
+        };
         let sequence_max = Sequence(sequence_max);
-        let end_offset = offset.checked_add(payload_bytes)?.checked_add(FRAME_HEADER_BYTES as u64)?;
+        let end_offset = offset
+            .checked_add(payload_bytes)?
+            .checked_add(FRAME_HEADER_BYTES as u64)?;
         Some(Frame {
-            header: FrameHeader { previous, synced_offset, incarnation, sequence_max },
-            end: ChainEnd { offset: end_offset, checksum: get_checksum(88), sequence_max },
+            header: FrameHeader {
+                previous,
+                synced_offset,
+                incarnation,
+                sequence_max,
+            },
+            end: ChainEnd {
+                offset: end_offset,
+                checksum: get_checksum(88),
+                sequence_max,
+            },
             payload: remainder.get(..payload_bytes as usize).unwrap_or(remainder),
             payload_checksum: get_checksum(72),
         })
     }
 
     /// Returns the frame at `position` if it is intact and, unless it is the log's first, follows `previous`.
-    pub fn verify_frame<'a>(&self, contents: &'a [u8], position: u64, previous: Option<ChainEnd>) -> Option<Frame<'a>> {
+    pub fn verify_frame<'a>(
+        &self,
+        contents: &'a [u8],
+        position: u64,
+        previous: Option<ChainEnd>,
+    ) -> Option<Frame<'a>> {
         self.parse_frame(contents, position).filter(|frame| {
             previous.is_none_or(|previous| previous == frame.header.previous)
                 && self.compute_checksum(frame.payload, position) == frame.payload_checksum

@@ -9,7 +9,9 @@ use crate::disk::OpenMode;
 use crate::error::Result;
 use crate::options::StorageOptions;
 use crate::shared::Shared;
-use crate::store::{File, LOG_DIRECTORY, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, format_path};
+use crate::store::{
+    File, LOG_DIRECTORY, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, format_path,
+};
 
 /// A segment whose name, header and blocks are durable.
 pub(crate) struct Segment {
@@ -53,10 +55,23 @@ impl SegmentPool {
         store.remove_temporary_files(LOG_DIRECTORY)?;
         let mut retired = Vec::new();
         for number in store.list_numbers(LOG_DIRECTORY, RETIRED_EXTENSION)? {
-            retired.push((number, store.open_file(&format_retired_path(number), OpenMode::Read)?.get_length()?));
+            retired.push((
+                number,
+                store
+                    .open_file(&format_retired_path(number), OpenMode::Read)?
+                    .get_length()?,
+            ));
         }
-        let last_number = last_number.or(retired.last().map(|(number, _)| *number)).unwrap_or(0);
-        Ok(Self { store: store.clone(), shared, next_number: last_number + 1, retired, preparation: None })
+        let last_number = last_number
+            .or(retired.last().map(|(number, _)| *number))
+            .unwrap_or(0);
+        Ok(Self {
+            store: store.clone(),
+            shared,
+            next_number: last_number + 1,
+            retired,
+            preparation: None,
+        })
     }
 
     fn get_retired_bytes(&self) -> u64 {
@@ -65,26 +80,47 @@ impl SegmentPool {
 
     /// Returns the bytes of closed and retired segments, which measure how much the log needs between checkpoints.
     fn get_demand_bytes(&self) -> u64 {
-        self.get_retired_bytes() + self.shared.lock().closed_segments.iter().map(|it| it.length).sum::<u64>()
+        self.get_retired_bytes()
+            + self
+                .shared
+                .lock()
+                .closed_segments
+                .iter()
+                .map(|it| it.length)
+                .sum::<u64>()
     }
 
     pub fn get_spare_bytes(&self) -> u64 {
-        self.shared.lock().spare_segments.iter().map(|segment| segment.length).sum()
+        self.shared
+            .lock()
+            .spare_segments
+            .iter()
+            .map(|segment| segment.length)
+            .sum()
     }
 
     pub fn needs_spare(&self) -> bool {
         let options = &self.store.options;
-        self.get_spare_bytes() < self.get_demand_bytes().clamp(1, 2 * options.segment_bytes_max)
+        self.get_spare_bytes()
+            < self
+                .get_demand_bytes()
+                .clamp(1, 2 * options.segment_bytes_max)
     }
 
     /// Retires the oldest segment if a checkpoint at `released` covers it, and returns whether it did.
     pub fn retire_segment(&mut self, released: Sequence) -> Result<bool> {
-        let Some(closed) = self.shared.lock().closed_segments.pop_front_if(|it| it.sequence_max <= released) else {
+        let Some(closed) = self
+            .shared
+            .lock()
+            .closed_segments
+            .pop_front_if(|it| it.sequence_max <= released)
+        else {
             return Ok(false);
         };
         // Each rename is synced before the next, so that a power loss cannot leave a gap in the numbers.
         let path = format_retired_path(closed.number);
-        self.store.rename_durably(&format_segment_path(closed.number), &path)?;
+        self.store
+            .rename_durably(&format_segment_path(closed.number), &path)?;
         if self.get_retired_bytes() + closed.length <= self.store.options.recycled_bytes_max {
             self.retired.push((closed.number, closed.length));
         } else {
@@ -100,8 +136,11 @@ impl SegmentPool {
             None => self.begin_preparation()?,
         };
         if preparation.filled_bytes < preparation.length {
-            let length = (preparation.length - preparation.filled_bytes).min(self.store.options.slice_bytes as u64);
-            preparation.file.write_at(preparation.filled_bytes, &vec![0; length as usize])?;
+            let length = (preparation.length - preparation.filled_bytes)
+                .min(self.store.options.slice_bytes as u64);
+            preparation
+                .file
+                .write_at(preparation.filled_bytes, &vec![0; length as usize])?;
             preparation.filled_bytes += length;
             self.preparation = Some(preparation);
             return Ok(());
@@ -121,24 +160,49 @@ impl SegmentPool {
 
     fn begin_preparation(&mut self) -> Result<Preparation> {
         let (path, mode, filled_bytes, target_bytes) = match self.retired.pop() {
-            Some((number, length)) => (format_retired_path(number), OpenMode::Write, length, length),
+            Some((number, length)) => {
+                (format_retired_path(number), OpenMode::Write, length, length)
+            }
             None => {
                 let path = format_path(LOG_DIRECTORY, self.next_number, TEMPORARY_EXTENSION);
                 (path, OpenMode::Create, 0, self.get_demand_bytes() / 2)
             }
         };
         // Rounding down leaves out what a frame has added to a recycled segment, which would grow with each use.
-        let StorageOptions { segment_bytes_min, segment_bytes_max, block_bytes, .. } = self.store.options;
-        let length = (target_bytes - target_bytes % segment_bytes_min).clamp(segment_bytes_min, segment_bytes_max);
+        let StorageOptions {
+            segment_bytes_min,
+            segment_bytes_max,
+            block_bytes,
+            ..
+        } = self.store.options;
+        let length = (target_bytes - target_bytes % segment_bytes_min)
+            .clamp(segment_bytes_min, segment_bytes_max);
         let file = self.store.open_file(&path, mode)?;
-        Ok(Preparation { path, file, length: length.next_multiple_of(block_bytes), filled_bytes })
+        Ok(Preparation {
+            path,
+            file,
+            length: length.next_multiple_of(block_bytes),
+            filled_bytes,
+        })
     }
 
-    fn finish_preparation(&mut self, Preparation { path, mut file, length, .. }: Preparation) -> Result<Segment> {
+    fn finish_preparation(
+        &mut self,
+        Preparation {
+            path,
+            mut file,
+            length,
+            ..
+        }: Preparation,
+    ) -> Result<Segment> {
         let (store, number) = (&self.store, self.next_number);
         let checksum_key = blake3::keyed_hash(&store.options.seed, &number.to_le_bytes()).into();
-        let header =
-            SegmentHeader { replica: store.replica, number, block_bytes: store.options.block_bytes, checksum_key };
+        let header = SegmentHeader {
+            replica: store.replica,
+            number,
+            block_bytes: store.options.block_bytes,
+            checksum_key,
+        };
         let mut header_block = store.encode_container(&header);
         header_block.resize(header.get_first_position() as usize, 0);
         file.write_at(0, &header_block)?;
@@ -146,6 +210,10 @@ impl SegmentPool {
         let segment_path = format_segment_path(number);
         store.rename_durably(&path, &segment_path)?;
         self.next_number += 1;
-        Ok(Segment { header, file: store.open_file(&segment_path, OpenMode::Write)?, length })
+        Ok(Segment {
+            header,
+            file: store.open_file(&segment_path, OpenMode::Write)?,
+            length,
+        })
     }
 }

@@ -55,11 +55,16 @@ impl Store {
         // The header is read last: if another process recycles the segment meanwhile, the number shows it.
         let (header, _) = self.read_container::<SegmentHeader>(&file, 0, HEADER_BYTES_MAX)?;
         if header.replica != self.replica {
-            let detail = format!("it belongs to replica {}, not to replica {}", header.replica, self.replica);
+            let detail = format!(
+                "it belongs to replica {}, not to replica {}",
+                header.replica, self.replica
+            );
             return Err(self.report_unusable(&path, detail));
         }
         if header.number != number || !(1..=BLOCK_BYTES_MAX).contains(&header.block_bytes) {
-            return Err(file.report_damage(format!("its header describes segment {}", header.number)));
+            return Err(
+                file.report_damage(format!("its header describes segment {}", header.number))
+            );
         }
         Ok(header)
     }
@@ -74,14 +79,23 @@ impl Store {
         let mut numbers = self.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?;
         numbers.retain(|number| *number >= first_number);
         if let Some(pair) = numbers.windows(2).find(|pair| pair[0] + 1 != pair[1]) {
-            return Err(self.report_damage(LOG_DIRECTORY, format!("segment {} is missing", pair[0] + 1)));
+            return Err(
+                self.report_damage(LOG_DIRECTORY, format!("segment {} is missing", pair[0] + 1))
+            );
         }
-        let mut summary = LogSummary { used: Vec::new(), spare: Vec::new(), dropped_sequence_max: Sequence(0) };
+        let mut summary = LogSummary {
+            used: Vec::new(),
+            spare: Vec::new(),
+            dropped_sequence_max: Sequence(0),
+        };
         let (mut contents, mut end, mut synced_offset) = (Vec::new(), None, 0);
         for number in numbers {
             let header = self.read_segment(number, &mut contents)?;
             let (mut position, mut frames) = (header.get_first_position(), Vec::new());
-            while let Some(frame) = header.verify_frame(&contents, position, end).filter(|_| summary.spare.is_empty()) {
+            while let Some(frame) = header
+                .verify_frame(&contents, position, end)
+                .filter(|_| summary.spare.is_empty())
+            {
                 if end.replace(frame.end).is_none() {
                     summary.dropped_sequence_max = frame.header.previous.sequence_max;
                 }
@@ -90,14 +104,26 @@ impl Store {
             }
             let length = contents.len() as u64;
             let later_positions = (position..length).step_by(header.block_bytes as usize);
-            let later_frames = later_positions.filter_map(|position| header.parse_frame(&contents, position));
-            synced_offset = later_frames.map(|frame| frame.header.synced_offset).fold(synced_offset, u64::max);
-            let segment = ScannedSegment { header, length, position, end: end.unwrap_or_default() };
+            let later_frames =
+                later_positions.filter_map(|position| header.parse_frame(&contents, position));
+            synced_offset = later_frames
+                .map(|frame| frame.header.synced_offset)
+                .fold(synced_offset, u64::max);
+            let segment = ScannedSegment {
+                header,
+                length,
+                position,
+                end: end.unwrap_or_default(),
+            };
             if frames.is_empty() {
                 summary.spare.push(segment);
             } else {
                 summary.used.push(segment);
-                visit(SegmentFrames { number, contents: &contents[..position.min(length) as usize], frames })?;
+                visit(SegmentFrames {
+                    number,
+                    contents: &contents[..position.min(length) as usize],
+                    frames,
+                })?;
             }
         }
         let Some(last) = summary.used.last() else {
@@ -118,7 +144,10 @@ impl Store {
         let mut contents = Vec::new();
         for segment in std::iter::once(last).chain(next) {
             let header = self.read_segment(segment.header.number, &mut contents)?;
-            if header.verify_frame(&contents, segment.position, Some(last.end)).is_some() {
+            if header
+                .verify_frame(&contents, segment.position, Some(last.end))
+                .is_some()
+            {
                 return Ok(true);
             }
         }
@@ -134,14 +163,21 @@ impl Store {
     ) -> Result<()> {
         for frame in frames {
             let records = frame.decode_records();
-            let records = records.map_err(|error| self.report_unusable(&format_segment_path(number), error))?;
+            let records = records
+                .map_err(|error| self.report_unusable(&format_segment_path(number), error))?;
             records.into_iter().for_each(&mut visit);
         }
         Ok(())
     }
 
     /// Calls `visit` for each record from segment `first_number` on.
-    pub(crate) fn scan_records(&self, first_number: u64, mut visit: impl FnMut(Record)) -> Result<LogSummary> {
-        self.scan_log(first_number, |segment| self.visit_records(segment.number, segment.frames, &mut visit))
+    pub(crate) fn scan_records(
+        &self,
+        first_number: u64,
+        mut visit: impl FnMut(Record),
+    ) -> Result<LogSummary> {
+        self.scan_log(first_number, |segment| {
+            self.visit_records(segment.number, segment.frames, &mut visit)
+        })
     }
 }

@@ -90,12 +90,20 @@ impl Log {
         self.frame.resize(FRAME_HEADER_BYTES, 0);
         let is_full = self.position + self.segment.length / RESERVE_DIVISOR >= self.segment.length;
         // Without a spare segment, the current one grows. The log never waits for a segment to be prepared.
-        if is_full && let Some(spare) = self.shared.update(|queues| queues.spare_segments.pop_front()) {
+        if is_full
+            && let Some(spare) = self
+                .shared
+                .update(|queues| queues.spare_segments.pop_front())
+        {
             self.position = spare.header.get_first_position();
-            self.closing.push((std::mem::replace(&mut self.segment, spare), self.end));
+            self.closing
+                .push((std::mem::replace(&mut self.segment, spare), self.end));
         }
         if self.position == self.segment.header.get_first_position() {
-            codec::encode_into(&Record::State(Box::new(self.state.clone())), &mut self.frame);
+            codec::encode_into(
+                &Record::State(Box::new(self.state.clone())),
+                &mut self.frame,
+            );
         }
     }
 
@@ -111,7 +119,10 @@ impl Log {
                 incarnation: log.incarnation,
                 sequence_max: log.sequence_max,
             };
-            log.end = log.segment.header.finish_frame(&header, log.position, &mut log.frame);
+            log.end = log
+                .segment
+                .header
+                .finish_frame(&header, log.position, &mut log.frame);
             log.segment.file.write_at(log.position, &log.frame)?;
             log.position += log.frame.len() as u64;
             log.segment.length = log.segment.length.max(log.position);
@@ -130,14 +141,23 @@ impl Log {
     }
 
     fn sync_segments(&mut self) -> Result<()> {
-        for (segment, _) in self.closing.iter_mut().filter(|(_, end)| end.offset > self.synced_offset) {
+        for (segment, _) in self
+            .closing
+            .iter_mut()
+            .filter(|(_, end)| end.offset > self.synced_offset)
+        {
             segment.file.sync()?;
         }
         self.segment.file.sync()?;
         self.synced_offset = self.end.offset;
         for (Segment { header, length, .. }, end) in self.closing.drain(..) {
-            let closed = ClosedSegment { number: header.number, length, sequence_max: end.sequence_max };
-            self.shared.update(|queues| queues.closed_segments.push_back(closed));
+            let closed = ClosedSegment {
+                number: header.number,
+                length,
+                sequence_max: end.sequence_max,
+            };
+            self.shared
+                .update(|queues| queues.closed_segments.push_back(closed));
         }
         Ok(())
     }

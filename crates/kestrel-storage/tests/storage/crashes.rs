@@ -7,13 +7,20 @@ use kestrel_storage::{Disk, OpenMode, StorageError};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::fixture::{BATCH_COUNT, Node, Promises, check_final_runs, create_batch, create_store, get_point};
+use crate::fixture::{
+    BATCH_COUNT, Node, Promises, check_final_runs, create_batch, create_store, get_point,
+};
 
 /// Enough for several checkpoints and for recycled segments.
 const LAST_SEQUENCE: u64 = 72;
 
 /// Opens the disk, checks the recovery and appends through `last`.
-fn resume_workload(disk: &SimulatedDisk, seed: u64, last: u64, promises: &mut Promises) -> Result<(), StorageError> {
+fn resume_workload(
+    disk: &SimulatedDisk,
+    seed: u64,
+    last: u64,
+    promises: &mut Promises,
+) -> Result<(), StorageError> {
     let mut node = Node::open(create_store(disk, seed))?;
     node.check_recovery(promises);
     node.append_through(last, promises)
@@ -27,7 +34,11 @@ fn fail_each_operation(failure: DiskFailure, crash: impl Fn(&SimulatedDisk)) {
         disk.schedule_failure(failure, success_count);
         if resume_workload(&disk, 1, LAST_SEQUENCE, &mut promises).is_ok() {
             let retired = |(path, _): &(String, _)| path == "log/000000000002.wal";
-            assert!(success_count > 200 && promises.checkpoint > 50 && !disk.read_files().iter().any(retired));
+            assert!(
+                success_count > 200
+                    && promises.checkpoint > 50
+                    && !disk.read_files().iter().any(retired)
+            );
             return;
         }
         crash(&disk);
@@ -36,7 +47,10 @@ fn fail_each_operation(failure: DiskFailure, crash: impl Fn(&SimulatedDisk)) {
         disk.lose_power();
         resume_workload(&disk, 3, LAST_SEQUENCE + 3, &mut promises).unwrap();
         disk.lose_power();
-        assert_eq!(check_final_runs(&create_store(&disk, 4)).unwrap(), (0, LAST_SEQUENCE + 3));
+        assert_eq!(
+            check_final_runs(&create_store(&disk, 4)).unwrap(),
+            (0, LAST_SEQUENCE + 3)
+        );
     }
 }
 
@@ -63,13 +77,21 @@ fn repeated_crashes_never_bring_back_an_unsynced_frame() {
         create_store(&disk, 0).initialize().unwrap();
         let mut crash_count = 0;
         loop {
-            let failure = if random.gen_bool(0.8) { DiskFailure::Halt } else { DiskFailure::SyncError };
+            let failure = if random.gen_bool(0.8) {
+                DiskFailure::Halt
+            } else {
+                DiskFailure::SyncError
+            };
             disk.schedule_failure(failure, random.gen_range(0..50));
             if resume_workload(&disk, random.r#gen(), LAST_SEQUENCE, &mut promises).is_ok() {
                 break;
             }
             crash_count += 1;
-            if random.gen_bool(0.7) { disk.lose_power() } else { disk.kill_process() }
+            if random.gen_bool(0.7) {
+                disk.lose_power()
+            } else {
+                disk.kill_process()
+            }
         }
         assert!(crash_count > 3, "seed {seed} crashed {crash_count} times");
     }
@@ -96,14 +118,22 @@ fn interrupted_initialization_starts_at_genesis_or_fenced() {
 fn client_bytes_that_imitate_frames_do_not_turn_a_torn_tail_into_damage() {
     // A frame header of another log, which claims a high synced offset, at every alignment.
     let other_files = crate::fixture::create_filled_disk(LAST_SEQUENCE).read_files();
-    let mut blocks = other_files.iter().flat_map(|(_, contents)| contents.chunks(512));
-    let imitation = blocks.rfind(|block| block.starts_with(b"KSTLFRAM")).unwrap()[..105].repeat(512);
+    let mut blocks = other_files
+        .iter()
+        .flat_map(|(_, contents)| contents.chunks(512));
+    let imitation = blocks
+        .rfind(|block| block.starts_with(b"KSTLFRAM"))
+        .unwrap()[..105]
+        .repeat(512);
     let mut torn_count = 0;
     for seed in 0..20 {
         let disk = SimulatedDisk::new(seed);
         create_store(&disk, 10).initialize().unwrap();
         let mut node = Node::open(create_store(&disk, 11)).unwrap();
-        node.opened.log.append(&Record::Batch(create_batch(get_point(0), imitation.clone())));
+        node.opened.log.append(&Record::Batch(create_batch(
+            get_point(0),
+            imitation.clone(),
+        )));
         node.opened.log.write().unwrap();
         let written_files = disk.read_files();
         disk.lose_power();
@@ -121,7 +151,12 @@ fn log_refuses_every_sync_after_a_failed_one() {
     assert_eq!(log.sync().unwrap(), WritePosition(1));
     log.append(&Record::Fenced(true));
     disk.schedule_failure(DiskFailure::SyncError, 0);
-    assert!(log.sync().unwrap_err().to_string().starts_with("cannot sync log/"));
+    assert!(
+        log.sync()
+            .unwrap_err()
+            .to_string()
+            .starts_with("cannot sync log/")
+    );
     assert!(matches!(log.sync(), Err(StorageError::LogFailed)));
 }
 
@@ -139,7 +174,10 @@ fn log_stays_bounded_and_a_sync_is_one_write_and_one_flush() {
         assert_eq!(disk.get_operation_count() - operation_count, 2);
     }
     let (early_sizes, late_sizes) = log_sizes.split_at(log_sizes.len() / 3);
-    assert!(*late_sizes.iter().max().unwrap() < early_sizes.iter().max().unwrap() * 5 / 4, "{log_sizes:?}");
+    assert!(
+        *late_sizes.iter().max().unwrap() < early_sizes.iter().max().unwrap() * 5 / 4,
+        "{log_sizes:?}"
+    );
     assert!(node.store.inspect().unwrap().checkpoint_sequences.len() <= 3);
 }
 
@@ -152,10 +190,18 @@ fn filling_disk_gives_a_warning_and_then_a_clean_stop() {
         node.now += std::time::Duration::from_secs(1);
         node.append_through(last, &mut promises).err()
     });
-    assert!(matches!(error, Some(StorageError::DiskFull { .. })), "{error:?}");
-    assert!(node.warnings[0].contains("bytes free") && node.opened.background.get_status().is_space_low);
+    assert!(
+        matches!(error, Some(StorageError::DiskFull { .. })),
+        "{error:?}"
+    );
+    assert!(
+        node.warnings[0].contains("bytes free") && node.opened.background.get_status().is_space_low
+    );
     disk.kill_process();
-    assert!(matches!(Node::open(create_store(&disk, 2)), Err(StorageError::DiskFull { .. })));
+    assert!(matches!(
+        Node::open(create_store(&disk, 2)),
+        Err(StorageError::DiskFull { .. })
+    ));
     disk.set_capacity(1 << 30);
     resume_workload(&disk, 3, BATCH_COUNT, &mut promises).unwrap();
 }
@@ -167,8 +213,19 @@ fn disk_that_fills_between_two_checks_loses_nothing() {
         let mut node = Node::create(&disk);
         node.poll().unwrap();
         disk.set_capacity(disk.get_used_bytes() + free_bytes);
-        let error = node.append_through(LAST_SEQUENCE, &mut promises).unwrap_err();
-        assert!(matches!(error, StorageError::Io { action: "write", .. }), "{error}");
+        let error = node
+            .append_through(LAST_SEQUENCE, &mut promises)
+            .unwrap_err();
+        assert!(
+            matches!(
+                error,
+                StorageError::Io {
+                    action: "write",
+                    ..
+                }
+            ),
+            "{error}"
+        );
         disk.kill_process();
         disk.set_capacity(1 << 30);
         resume_workload(&disk, 2, LAST_SEQUENCE, &mut promises).unwrap();
@@ -181,19 +238,35 @@ fn stale_frame_does_not_continue_a_log_that_has_reached_its_offset_again() {
     const BODY_BYTES: usize = 350;
     let (disk, path) = (SimulatedDisk::new(0), "log/000000000001.wal");
     let mut log = Node::create(&disk).opened.log;
-    for record in [Record::Batch(create_batch(get_point(0), vec![0x77; BODY_BYTES])), Record::Fenced(true)] {
+    for record in [
+        Record::Batch(create_batch(get_point(0), vec![0x77; BODY_BYTES])),
+        Record::Fenced(true),
+    ] {
         log.append(&record);
         log.write().unwrap();
     }
     // The first frame, of two blocks, is torn, and the second reaches the disk.
-    let (_, contents) = disk.read_files().into_iter().find(|(other, _)| other == path).unwrap();
-    let body_offset = contents.windows(8).position(|bytes| bytes == [0x77; 8]).unwrap();
-    disk.open_file(path, OpenMode::Write).unwrap().write_at(body_offset as u64, &[0; 8]).unwrap();
+    let (_, contents) = disk
+        .read_files()
+        .into_iter()
+        .find(|(other, _)| other == path)
+        .unwrap();
+    let body_offset = contents
+        .windows(8)
+        .position(|bytes| bytes == [0x77; 8])
+        .unwrap();
+    disk.open_file(path, OpenMode::Write)
+        .unwrap()
+        .write_at(body_offset as u64, &[0; 8])
+        .unwrap();
     disk.kill_process();
     // Recovery's empty frame and this one take the same two blocks, and end at the same log offset.
     let mut log = Node::open(create_store(&disk, 2)).unwrap().opened.log;
     assert!(!log.get_state().is_fenced);
-    log.append(&Record::Batch(create_batch(get_point(0), vec![0x77; BODY_BYTES - FRAME_HEADER_BYTES])));
+    log.append(&Record::Batch(create_batch(
+        get_point(0),
+        vec![0x77; BODY_BYTES - FRAME_HEADER_BYTES],
+    )));
     log.sync().unwrap();
     disk.lose_power();
     assert!(!Node::open(create_store(&disk, 3)).unwrap().is_fenced());

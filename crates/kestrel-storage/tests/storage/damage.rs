@@ -7,7 +7,8 @@ use kestrel_protocol::ids::ReplicaId;
 use kestrel_storage::{Disk, StorageError, StorageOptions, Store};
 
 use crate::fixture::{
-    CLUSTER, Node, check_final_runs, create_cluster, create_filled_disk, create_options, create_store,
+    CLUSTER, Node, check_final_runs, create_cluster, create_filled_disk, create_options,
+    create_store,
 };
 
 const LAST_SEQUENCE: u64 = 60;
@@ -19,7 +20,11 @@ fn copy_disk(source: &SimulatedDisk, seed: u64) -> SimulatedDisk {
 }
 
 fn list_paths(disk: &SimulatedDisk, suffix: &str) -> Vec<String> {
-    disk.read_files().into_iter().map(|(path, _)| path).filter(|path| path.ends_with(suffix)).collect()
+    disk.read_files()
+        .into_iter()
+        .map(|(path, _)| path)
+        .filter(|path| path.ends_with(suffix))
+        .collect()
 }
 
 #[test]
@@ -27,7 +32,10 @@ fn empty_directory_starts_fenced_and_stays_fenced() {
     let disk = SimulatedDisk::new(0);
     let node = Node::open(create_store(&disk, 0)).unwrap();
     assert!(node.is_fenced());
-    assert_eq!(node.opened.report.fence_reason.as_deref(), Some("the data directory holds no log"));
+    assert_eq!(
+        node.opened.report.fence_reason.as_deref(),
+        Some("the data directory holds no log")
+    );
     disk.lose_power();
     assert!(Node::open(create_store(&disk, 1)).unwrap().is_fenced());
 }
@@ -40,16 +48,28 @@ fn flipped_bit_fences_or_changes_nothing() {
         for bit_index in (0..8 * contents.len()).step_by(211) {
             let disk = copy_disk(&original, 0);
             disk.flip_bit(&path, bit_index).unwrap();
-            let flipped = disk.read_files().into_iter().find(|(other, _)| *other == path).unwrap().1;
+            let flipped = disk
+                .read_files()
+                .into_iter()
+                .find(|(other, _)| *other == path)
+                .unwrap()
+                .1;
             let is_predicted = create_store(&disk, 2).inspect().unwrap().is_fenced;
             let node = Node::open(create_store(&disk, 2)).unwrap();
             assert_eq!(node.is_fenced(), is_predicted, "{path}, bit {bit_index}");
             if node.is_fenced() {
                 fenced_count += 1;
-                assert!(disk.read_files().contains(&(format!("{path}.damaged-1"), flipped)), "{path} was not kept");
+                assert!(
+                    disk.read_files()
+                        .contains(&(format!("{path}.damaged-1"), flipped)),
+                    "{path} was not kept"
+                );
                 continue;
             }
-            assert_eq!((node.get_voted_sequence(), node.get_final_sequence()), (LAST_SEQUENCE, LAST_SEQUENCE));
+            assert_eq!(
+                (node.get_voted_sequence(), node.get_final_sequence()),
+                (LAST_SEQUENCE, LAST_SEQUENCE)
+            );
             match check_final_runs(&node.store) {
                 Ok(range) => assert_eq!(range, (0, LAST_SEQUENCE)),
                 Err(_) => unreadable_count += 1,
@@ -57,7 +77,9 @@ fn flipped_bit_fences_or_changes_nothing() {
         }
         match path.split_once('/').unwrap().0 {
             "archive" => assert!(fenced_count == 0 && unreadable_count > 0, "{path}"),
-            _ if path.ends_with(".free") => assert_eq!((fenced_count, unreadable_count), (0, 0), "{path}"),
+            _ if path.ends_with(".free") => {
+                assert_eq!((fenced_count, unreadable_count), (0, 0), "{path}")
+            }
             "checkpoints" => assert_eq!(fenced_count, (8 * contents.len()).div_ceil(211), "{path}"),
             _ => assert!(unreadable_count == 0 && fenced_count > 0, "{path}"),
         }
@@ -69,12 +91,19 @@ fn missing_segment_or_checkpoint_fences() {
     let original = create_filled_disk(LAST_SEQUENCE + 9);
     let segment_paths = list_paths(&original, ".wal");
     let mut fenced_count = 0;
-    for path in segment_paths.iter().chain(&list_paths(&original, ".checkpoint")) {
+    for path in segment_paths
+        .iter()
+        .chain(&list_paths(&original, ".checkpoint"))
+    {
         let disk = copy_disk(&original, 0);
         disk.remove_file(path).unwrap();
         let node = Node::open(create_store(&disk, 2)).unwrap();
         // The last segment is a spare one.
-        assert_eq!(node.is_fenced(), Some(path) != segment_paths.last(), "{path}");
+        assert_eq!(
+            node.is_fenced(),
+            Some(path) != segment_paths.last(),
+            "{path}"
+        );
         assert!(node.is_fenced() || node.get_voted_sequence() == LAST_SEQUENCE + 9);
         fenced_count += usize::from(node.is_fenced());
     }
@@ -84,7 +113,9 @@ fn missing_segment_or_checkpoint_fences() {
 #[test]
 fn crash_at_every_operation_of_a_fenced_recovery_stays_fenced() {
     let original = create_filled_disk(LAST_SEQUENCE + 9);
-    let damaged_paths = [".wal", ".checkpoint", ".proof"].into_iter().flat_map(|suffix| list_paths(&original, suffix));
+    let damaged_paths = [".wal", ".checkpoint", ".proof"]
+        .into_iter()
+        .flat_map(|suffix| list_paths(&original, suffix));
     for path in damaged_paths {
         for success_count in 0.. {
             let disk = copy_disk(&original, success_count);
@@ -97,7 +128,10 @@ fn crash_at_every_operation_of_a_fenced_recovery_stays_fenced() {
             } else {
                 disk.lose_power()
             }
-            assert!(Node::open(create_store(&disk, 3)).unwrap().is_fenced(), "{path}, operation {success_count}");
+            assert!(
+                Node::open(create_store(&disk, 3)).unwrap().is_fenced(),
+                "{path}, operation {success_count}"
+            );
             disk.lose_power();
             assert!(Node::open(create_store(&disk, 4)).unwrap().is_fenced());
             if is_finished {
@@ -111,22 +145,46 @@ fn crash_at_every_operation_of_a_fenced_recovery_stays_fenced() {
 fn directory_of_another_replica_or_cluster_is_refused_unchanged() {
     let disk = create_filled_disk(LAST_SEQUENCE);
     let files = disk.read_files();
-    for (cluster, replica, expected) in
-        [(CLUSTER.clone(), 1, "belongs to replica 0"), (create_cluster("other"), 0, "does not belong to cluster")]
-    {
-        let store = Store::new(Arc::new(disk.clone()), cluster, ReplicaId(replica), create_options(2));
+    for (cluster, replica, expected) in [
+        (CLUSTER.clone(), 1, "belongs to replica 0"),
+        (create_cluster("other"), 0, "does not belong to cluster"),
+    ] {
+        let store = Store::new(
+            Arc::new(disk.clone()),
+            cluster,
+            ReplicaId(replica),
+            create_options(2),
+        );
         let error = Node::open(store).err().unwrap();
-        assert!(matches!(error, StorageError::Unusable { .. }) && error.to_string().contains(expected), "{error}");
+        assert!(
+            matches!(error, StorageError::Unusable { .. }) && error.to_string().contains(expected),
+            "{error}"
+        );
         assert!(disk.read_files() == files);
     }
-    assert!(create_store(&disk, 2).initialize().unwrap_err().to_string().contains("already holds"));
+    assert!(
+        create_store(&disk, 2)
+            .initialize()
+            .unwrap_err()
+            .to_string()
+            .contains("already holds")
+    );
 }
 
 #[test]
 fn parallel_recovery_equals_sequential_recovery_whichever_segment_is_damaged() {
     let recover = |disk: SimulatedDisk, is_recovery_parallel| {
-        let options = StorageOptions { is_recovery_parallel, ..create_options(2) };
-        let mut node = Node::open(Store::new(Arc::new(disk.clone()), CLUSTER.clone(), ReplicaId(0), options)).unwrap();
+        let options = StorageOptions {
+            is_recovery_parallel,
+            ..create_options(2)
+        };
+        let mut node = Node::open(Store::new(
+            Arc::new(disk.clone()),
+            CLUSTER.clone(),
+            ReplicaId(0),
+            options,
+        ))
+        .unwrap();
         node.poll_until_idle();
         let (replica, mut paths) = (&node.opened.replica, list_paths(&disk, ""));
         paths.sort();
@@ -135,18 +193,31 @@ fn parallel_recovery_equals_sequential_recovery_whichever_segment_is_damaged() {
             replica.get_status().final_sequence,
             node.opened.background.get_status().checkpoint_sequence,
         );
-        (node.is_fenced(), sequences, replica.get_durable_state().clone(), paths)
+        (
+            node.is_fenced(),
+            sequences,
+            replica.get_durable_state().clone(),
+            paths,
+        )
     };
     let mut fenced_count = 0;
     for last_sequence in LAST_SEQUENCE..LAST_SEQUENCE + 16 {
         let original = create_filled_disk(last_sequence);
-        for path in list_paths(&original, ".wal").into_iter().map(Some).chain([None]) {
+        for path in list_paths(&original, ".wal")
+            .into_iter()
+            .map(Some)
+            .chain([None])
+        {
             let [sequential, parallel] = [false, true].map(|is_parallel| {
                 let disk = copy_disk(&original, 0);
-                path.iter().for_each(|path| disk.flip_bit(path, 8 * 4200).unwrap());
+                path.iter()
+                    .for_each(|path| disk.flip_bit(path, 8 * 4200).unwrap());
                 recover(disk, is_parallel)
             });
-            assert_eq!(sequential, parallel, "{path:?} after sequence {last_sequence}");
+            assert_eq!(
+                sequential, parallel,
+                "{path:?} after sequence {last_sequence}"
+            );
             fenced_count += usize::from(parallel.0);
         }
     }

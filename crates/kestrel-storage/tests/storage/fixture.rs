@@ -13,7 +13,9 @@ use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::engine::Engine;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::environment::LedgerTask;
-use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View};
+use kestrel_protocol::ids::{
+    ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
+};
 use kestrel_protocol::message::consensus::{LocalCommit, Statement, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::record::Record;
@@ -73,69 +75,139 @@ pub fn create_cluster(name: &str) -> Arc<Cluster> {
     let get_key = |index| SimulatedKey::new(index).get_public_key();
     let genesis = Genesis {
         name: name.to_owned(),
-        members: (0..4).map(|index| Member { replica_key: get_key(index), firm_key: get_key(10 + index) }).collect(),
-        clients: vec![GenesisClient { id: ClientId(0), firm: ReplicaId(0), key: get_key(CLIENT_KEY_INDEX) }],
-        limits: Limits { checkpoint_log_bytes: 8000, checkpoint_chunk_bytes: 200, ..Limits::default() },
+        members: (0..4)
+            .map(|index| Member {
+                replica_key: get_key(index),
+                firm_key: get_key(10 + index),
+            })
+            .collect(),
+        clients: vec![GenesisClient {
+            id: ClientId(0),
+            firm: ReplicaId(0),
+            key: get_key(CLIENT_KEY_INDEX),
+        }],
+        limits: Limits {
+            checkpoint_log_bytes: 8000,
+            checkpoint_chunk_bytes: 200,
+            ..Limits::default()
+        },
         application: Vec::new(),
     };
     Arc::new(Cluster::new(genesis, Arc::new(SimulatedVerifier)).unwrap())
 }
 
 pub fn create_batch(parent: HistoryPoint, body: Vec<u8>) -> Arc<Batch> {
-    let header = EnvelopeHeader { client: ClientId(0), nonce: parent.sequence.0, needs_receipt: false };
-    let envelopes = vec![Envelope::sign(header, body.into(), &CLUSTER, &SimulatedKey::new(CLIENT_KEY_INDEX))];
-    Arc::new(BatchContent { parent, timestamp: Timestamp(1 + parent.sequence.0), started_view: None, envelopes }.into())
+    let header = EnvelopeHeader {
+        client: ClientId(0),
+        nonce: parent.sequence.0,
+        needs_receipt: false,
+    };
+    let envelopes = vec![Envelope::sign(
+        header,
+        body.into(),
+        &CLUSTER,
+        &SimulatedKey::new(CLIENT_KEY_INDEX),
+    )];
+    Arc::new(
+        BatchContent {
+            parent,
+            timestamp: Timestamp(1 + parent.sequence.0),
+            started_view: None,
+            envelopes,
+        }
+        .into(),
+    )
 }
 
 fn create_history() -> Vec<(Arc<Batch>, Statement)> {
     let mut engine = Engine::<Recorder>::create(CLUSTER.clone(), Mode::Speculative).unwrap();
     let mut random = StdRng::seed_from_u64(0);
     let execute_next = |index: u64| {
-        let operation: Vec<u8> = (0..random.gen_range(1..256)).map(|_| random.gen_range(b'a'..b'q')).collect();
+        let operation: Vec<u8> = (0..random.gen_range(1..256))
+            .map(|_| random.gen_range(b'a'..b'q'))
+            .collect();
         let request = Request {
             session: SessionId(0),
             epoch: Epoch(1),
             number: RequestNumber(index),
             acknowledged_through: RequestNumber(index.saturating_sub(1)),
             expiry: None,
-            action: if index == 0 { Action::Open { nonce: 1 } } else { Action::Execute(&operation) },
+            action: if index == 0 {
+                Action::Open { nonce: 1 }
+            } else {
+                Action::Execute(&operation)
+            },
         };
-        let batch = create_batch(engine.get_point(), codec::encode(&request).repeat(random.gen_range(1..5)));
+        let batch = create_batch(
+            engine.get_point(),
+            codec::encode(&request).repeat(random.gen_range(1..5)),
+        );
         let results_digest = engine.execute(&batch, &mut NoEvents).results_digest;
-        (batch, Statement { view: View(0), point: engine.get_point(), results_digest })
+        (
+            batch,
+            Statement {
+                view: View(0),
+                point: engine.get_point(),
+                results_digest,
+            },
+        )
     };
     (0..BATCH_COUNT).map(execute_next).collect()
 }
 
 pub fn sign_quorum<T: Signable + Copy>(body: T) -> Quorum<T> {
-    let sign = |id| (id, Signed::sign(body, &CLUSTER, id, &SimulatedKey::new(id.0.into())).signature);
-    Quorum { body, signatures: (0..3).map(ReplicaId).map(sign).collect() }
+    let sign = |id| {
+        (
+            id,
+            Signed::sign(body, &CLUSTER, id, &SimulatedKey::new(id.0.into())).signature,
+        )
+    };
+    Quorum {
+        body,
+        signatures: (0..3).map(ReplicaId).map(sign).collect(),
+    }
 }
 
 pub fn get_point(sequence: u64) -> HistoryPoint {
-    sequence.checked_sub(1).map_or(CLUSTER.get_genesis_point(), |index| HISTORY[index as usize].1.point)
+    sequence
+        .checked_sub(1)
+        .map_or(CLUSTER.get_genesis_point(), |index| {
+            HISTORY[index as usize].1.point
+        })
 }
 
 pub fn create_run(first: u64, last: u64) -> FinalRun {
     let entries = &HISTORY[first as usize - 1..last as usize];
     let proof = sign_quorum(LocalCommit(entries.last().unwrap().1));
-    FinalRun { batches: entries.iter().map(|(batch, _)| batch.clone()).collect(), proof }
+    FinalRun {
+        batches: entries.iter().map(|(batch, _)| batch.clone()).collect(),
+        proof,
+    }
 }
 
 /// Returns small sizes, at which a checkpoint takes several slices.
 pub fn create_options(seed: u64) -> StorageOptions {
-    StorageOptions { slice_bytes: 1024, ..StorageOptions::create_small(StdRng::seed_from_u64(seed).r#gen()) }
+    StorageOptions {
+        slice_bytes: 1024,
+        ..StorageOptions::create_small(StdRng::seed_from_u64(seed).r#gen())
+    }
 }
 
 pub fn create_store(disk: &(impl Disk + Clone + 'static), seed: u64) -> Store {
-    Store::new(Arc::new(disk.clone()), CLUSTER.clone(), ReplicaId(0), create_options(seed))
+    Store::new(
+        Arc::new(disk.clone()),
+        CLUSTER.clone(),
+        ReplicaId(0),
+        create_options(seed),
+    )
 }
 
 /// Returns a disk that holds `batch_count` batches and has been shut down cleanly.
 pub fn create_filled_disk(batch_count: u64) -> SimulatedDisk {
     let disk = SimulatedDisk::new(0);
     let mut node = Node::create(&disk);
-    node.append_through(batch_count, &mut Promises::default()).unwrap();
+    node.append_through(batch_count, &mut Promises::default())
+        .unwrap();
     node.shut_down();
     disk
 }
@@ -143,7 +215,10 @@ pub fn create_filled_disk(batch_count: u64) -> SimulatedDisk {
 /// Reads all final runs, checks them against the history, and returns the sequences of the base and the last batch.
 pub fn check_final_runs(store: &Store) -> Result<(u64, u64), StorageError> {
     let reader = store.read_final_runs()?;
-    let base = reader.base.as_ref().map_or(0, |base| base.manifest.point.sequence.0);
+    let base = reader
+        .base
+        .as_ref()
+        .map_or(0, |base| base.manifest.point.sequence.0);
     let (expected_last, mut last) = (reader.last_sequence.0, base);
     for run in reader {
         let run = run?;
@@ -191,11 +266,22 @@ impl Node {
         let opened = store.open(options, &mut NoEvents)?;
         let checkpoint = opened.report.checkpoint_sequence.0;
         let (sent, warnings) = Default::default();
-        Ok(Self { store, opened, now: Duration::ZERO, stable: None, sent, warnings, checkpoint })
+        Ok(Self {
+            store,
+            opened,
+            now: Duration::ZERO,
+            stable: None,
+            sent,
+            warnings,
+            checkpoint,
+        })
     }
 
     pub fn is_fenced(&self) -> bool {
-        assert_eq!(self.opened.replica.get_durable_state().is_fenced, self.opened.log.get_state().is_fenced);
+        assert_eq!(
+            self.opened.replica.get_durable_state().is_fenced,
+            self.opened.log.get_state().is_fenced
+        );
         self.opened.log.get_state().is_fenced
     }
 
@@ -226,7 +312,10 @@ impl Node {
 
     fn mark_stable(&mut self, manifest: Manifest) {
         self.checkpoint = manifest.point.sequence.0;
-        let stable = Arc::new(StableCheckpoint { proof: sign_quorum(manifest.to_vote()), manifest });
+        let stable = Arc::new(StableCheckpoint {
+            proof: sign_quorum(manifest.to_vote()),
+            manifest,
+        });
         self.run_task(LedgerTask::MarkStable(stable.clone()));
         self.stable = Some(stable);
     }
@@ -245,16 +334,26 @@ impl Node {
 
     /// Votes for the batches through `last`. As in a replica, the ledger gets a run before the log has synced it, and
     /// several frames can be written before a sync.
-    pub fn append_through(&mut self, last: u64, promises: &mut Promises) -> Result<(), StorageError> {
+    pub fn append_through(
+        &mut self,
+        last: u64,
+        promises: &mut Promises,
+    ) -> Result<(), StorageError> {
         let mut committed = promises.committed;
         for sequence in self.get_voted_sequence() + 1..=last {
             let (batch, statement) = &HISTORY[sequence as usize - 1];
             promises.appended = sequence;
             self.opened.log.append(&Record::Batch(batch.clone()));
-            self.opened.log.append(&Record::Voted { batch_digest: batch.get_digest() });
+            self.opened.log.append(&Record::Voted {
+                batch_digest: batch.get_digest(),
+            });
             if sequence % RUN_LENGTH == 0 {
-                self.opened.log.append(&Record::Certificate(sign_quorum(Vote(*statement))));
-                self.opened.log.append(&Record::Committed(sign_quorum(LocalCommit(*statement))));
+                self.opened
+                    .log
+                    .append(&Record::Certificate(sign_quorum(Vote(*statement))));
+                self.opened
+                    .log
+                    .append(&Record::Committed(sign_quorum(LocalCommit(*statement))));
                 committed = sequence;
                 let first = sequence.min(self.get_final_sequence() + 1);
                 self.run_task(LedgerTask::Finalize(Arc::new(create_run(first, sequence))));
@@ -274,14 +373,31 @@ impl Node {
     pub fn check_recovery(&self, promises: &mut Promises) {
         assert!(!self.is_fenced(), "{:?}", self.opened.report.fence_reason);
         let (voted, committed) = (self.get_voted_sequence(), self.get_final_sequence());
-        assert!((promises.voted..=promises.appended).contains(&voted), "recovered vote {voted}, {promises:?}");
-        assert!(committed >= promises.committed, "recovered final sequence {committed}, {promises:?}");
+        assert!(
+            (promises.voted..=promises.appended).contains(&voted),
+            "recovered vote {voted}, {promises:?}"
+        );
+        assert!(
+            committed >= promises.committed,
+            "recovered final sequence {committed}, {promises:?}"
+        );
         assert!(self.opened.report.checkpoint_sequence >= Sequence(promises.checkpoint));
-        assert_eq!(self.opened.replica.get_durable_state(), self.opened.log.get_state());
+        assert_eq!(
+            self.opened.replica.get_durable_state(),
+            self.opened.log.get_state()
+        );
         assert_eq!(self.opened.log.get_state().tip, get_point(voted));
-        assert_eq!(self.opened.ledger.get_engine().get_point(), get_point(committed));
+        assert_eq!(
+            self.opened.ledger.get_engine().get_point(),
+            get_point(committed)
+        );
         assert_eq!(self.opened.replica.get_status().final_sequence.0, committed);
         assert!(check_final_runs(&self.store).unwrap().1 >= committed);
-        *promises = Promises { voted, committed, checkpoint: self.checkpoint, appended: voted };
+        *promises = Promises {
+            voted,
+            committed,
+            checkpoint: self.checkpoint,
+            appended: voted,
+        };
     }
 }

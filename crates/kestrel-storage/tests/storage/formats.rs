@@ -18,9 +18,19 @@ fn get_sample_directory() -> PathBuf {
 
 fn read_sample_files() -> Vec<(String, Vec<u8>)> {
     let root = get_sample_directory();
-    let directories = fs::read_dir(&root).unwrap().map(|entry| fs::read_dir(entry.unwrap().path()).unwrap());
-    let read_file = |path: PathBuf| (path.strip_prefix(&root).unwrap().display().to_string(), fs::read(path).unwrap());
-    let mut files: Vec<_> = directories.flatten().map(|entry| read_file(entry.unwrap().path())).collect();
+    let directories = fs::read_dir(&root)
+        .unwrap()
+        .map(|entry| fs::read_dir(entry.unwrap().path()).unwrap());
+    let read_file = |path: PathBuf| {
+        (
+            path.strip_prefix(&root).unwrap().display().to_string(),
+            fs::read(path).unwrap(),
+        )
+    };
+    let mut files: Vec<_> = directories
+        .flatten()
+        .map(|entry| read_file(entry.unwrap().path()))
+        .collect();
     files.sort();
     files
 }
@@ -35,7 +45,11 @@ fn write_files(root: &Path, files: &[(String, Vec<u8>)]) {
 #[test]
 fn sample_data_directory_opens_and_matches_what_is_written() {
     let disk = create_filled_disk(LAST_SEQUENCE);
-    let base = create_store(&disk, 2).prune(Sequence(LAST_SEQUENCE)).unwrap().unwrap().base_sequence;
+    let base = create_store(&disk, 2)
+        .prune(Sequence(LAST_SEQUENCE))
+        .unwrap()
+        .unwrap()
+        .base_sequence;
     let written_files = disk.read_files();
     if std::env::var_os("KESTREL_UPDATE_GOLDEN").is_some() {
         fs::remove_dir_all(get_sample_directory()).ok();
@@ -45,16 +59,27 @@ fn sample_data_directory_opens_and_matches_what_is_written() {
     assert_eq!(sample_files.len(), written_files.len());
     for (sample, written) in sample_files.iter().zip(&written_files) {
         // Another zstd version may compress differently, so archive files only have to be readable.
-        let is_equal = sample.0 == written.0 && (sample.1 == written.1 || sample.0.ends_with(".runs"));
-        assert!(is_equal, "{} has changed; if that is intended, run with KESTREL_UPDATE_GOLDEN=1", sample.0);
+        let is_equal =
+            sample.0 == written.0 && (sample.1 == written.1 || sample.0.ends_with(".runs"));
+        assert!(
+            is_equal,
+            "{} has changed; if that is intended, run with KESTREL_UPDATE_GOLDEN=1",
+            sample.0
+        );
     }
 
     let directory = tempfile::tempdir().unwrap();
     write_files(directory.path(), &sample_files);
     let node = Node::open(create_store(&RealDisk::new(directory.path()), 3)).unwrap();
     assert!(!node.is_fenced());
-    assert_eq!((node.get_voted_sequence(), node.get_final_sequence()), (LAST_SEQUENCE, LAST_SEQUENCE));
-    assert_eq!(check_final_runs(&node.store).unwrap(), (base.0, LAST_SEQUENCE));
+    assert_eq!(
+        (node.get_voted_sequence(), node.get_final_sequence()),
+        (LAST_SEQUENCE, LAST_SEQUENCE)
+    );
+    assert_eq!(
+        check_final_runs(&node.store).unwrap(),
+        (base.0, LAST_SEQUENCE)
+    );
 }
 
 #[test]

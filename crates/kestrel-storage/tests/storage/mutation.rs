@@ -14,7 +14,9 @@ const LAST_SEQUENCE: u64 = 42;
 fn mutate_contents(contents: &mut Vec<u8>, donor: &[u8], random: &mut StdRng) {
     let alignment = *[1, 512].choose(random).unwrap();
     let start = random.gen_range(0..contents.len()) / alignment * alignment;
-    let end = contents.len().min(start + alignment * random.gen_range(1..4));
+    let end = contents
+        .len()
+        .min(start + alignment * random.gen_range(1..4));
     match random.gen_range(0..5) {
         0 => random.fill(&mut contents[start..end]),
         1 => contents[start..end].fill(*[0, 0xff].choose(random).unwrap()),
@@ -22,7 +24,10 @@ fn mutate_contents(contents: &mut Vec<u8>, donor: &[u8], random: &mut StdRng) {
         3 => contents.truncate(start),
         _ => {
             let donor_start = random.gen_range(0..donor.len()) / alignment * alignment;
-            contents[start..end].iter_mut().zip(&donor[donor_start..]).for_each(|(byte, other)| *byte = *other);
+            contents[start..end]
+                .iter_mut()
+                .zip(&donor[donor_start..])
+                .for_each(|(byte, other)| *byte = *other);
         }
     }
 }
@@ -34,16 +39,34 @@ fn mutated_file_never_yields_a_wrong_history() {
     let (mut fenced_count, mut unreadable_count) = (0, 0);
     for _ in 0..3000 {
         let (path, mut contents) = files.choose(&mut random).unwrap().clone();
-        mutate_contents(&mut contents, &files.choose(&mut random).unwrap().1, &mut random);
+        mutate_contents(
+            &mut contents,
+            &files.choose(&mut random).unwrap().1,
+            &mut random,
+        );
         let disk = SimulatedDisk::new(0);
         disk.restore_image(original.copy_image());
-        disk.open_file(&path, OpenMode::Create).unwrap().write_at(0, &contents).unwrap();
+        disk.open_file(&path, OpenMode::Create)
+            .unwrap()
+            .write_at(0, &contents)
+            .unwrap();
         unreadable_count += usize::from(check_final_runs(&create_store(&disk, 2)).is_err());
         let node = Node::open(create_store(&disk, 3)).unwrap();
         fenced_count += usize::from(node.is_fenced());
         // A log that loses its whole end is an old disk, which only peers can expose.
-        assert!(node.is_fenced() || node.get_voted_sequence() == LAST_SEQUENCE || path.ends_with(".wal"), "{path}");
-        assert_eq!(node.opened.ledger.get_engine().get_point(), crate::fixture::get_point(node.get_final_sequence()));
+        assert!(
+            node.is_fenced()
+                || node.get_voted_sequence() == LAST_SEQUENCE
+                || path.ends_with(".wal"),
+            "{path}"
+        );
+        assert_eq!(
+            node.opened.ledger.get_engine().get_point(),
+            crate::fixture::get_point(node.get_final_sequence())
+        );
     }
-    assert!(fenced_count > 500 && unreadable_count > 500, "{fenced_count} fenced, {unreadable_count} unreadable");
+    assert!(
+        fenced_count > 500 && unreadable_count > 500,
+        "{fenced_count} fenced, {unreadable_count} unreadable"
+    );
 }

@@ -10,7 +10,9 @@ use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::state_machine::Mode;
 use kestrel_storage::StorageError;
 
-use crate::fixture::{CLUSTER, Node, Promises, Recorder, check_final_runs, create_filled_disk, create_store};
+use crate::fixture::{
+    CLUSTER, Node, Promises, Recorder, check_final_runs, create_filled_disk, create_store,
+};
 
 const LAST_SEQUENCE: u64 = 90;
 
@@ -27,16 +29,33 @@ fn prune_keeps_what_follows_the_stable_checkpoint() {
         assert_eq!(node.store.prune(Sequence(sequence.0 - 1)).unwrap(), None);
         let report = node.store.prune(Sequence(last)).unwrap().unwrap();
         assert!(report.base_sequence == sequence && report.removed_file_count > 3);
-        assert_eq!(node.store.prune(Sequence(last)).unwrap().unwrap().removed_file_count, 0);
+        assert_eq!(
+            node.store
+                .prune(Sequence(last))
+                .unwrap()
+                .unwrap()
+                .removed_file_count,
+            0
+        );
         assert_eq!(check_final_runs(&node.store).unwrap(), (sequence.0, last));
         let reader = node.store.read_final_runs().unwrap();
         assert_eq!(reader.base_proof.as_ref(), Some(&stable.proof));
-        let engine = Engine::<Recorder>::restore(CLUSTER.clone(), &reader.base.unwrap().snapshot, Mode::Final);
+        let engine = Engine::<Recorder>::restore(
+            CLUSTER.clone(),
+            &reader.base.unwrap().snapshot,
+            Mode::Final,
+        );
         assert_eq!(engine.unwrap().get_point(), stable.manifest.point);
         for (first_sequence, is_held) in [(Sequence(1), false), (sequence, true)] {
-            node.run_task(LedgerTask::SendHistory { peer: ReplicaId(1), first_sequence, progress: Box::default() });
+            node.run_task(LedgerTask::SendHistory {
+                peer: ReplicaId(1),
+                first_sequence,
+                progress: Box::default(),
+            });
             node.poll().unwrap();
-            let Some((_, PeerMessage::History(history))) = node.sent.pop() else { panic!("no history") };
+            let Some((_, PeerMessage::History(history))) = node.sent.pop() else {
+                panic!("no history")
+            };
             assert_eq!(!history.runs.is_empty(), is_held);
         }
     }
@@ -52,7 +71,9 @@ fn power_loss_at_every_operation_of_a_prune_leaves_a_readable_archive() {
         let disk = SimulatedDisk::new(success_count);
         disk.restore_image(create_filled_disk(LAST_SEQUENCE).copy_image());
         disk.schedule_failure(DiskFailure::Halt, success_count);
-        let is_finished = create_store(&disk, 2).prune(Sequence(LAST_SEQUENCE)).is_ok();
+        let is_finished = create_store(&disk, 2)
+            .prune(Sequence(LAST_SEQUENCE))
+            .is_ok();
         disk.lose_power();
         let (base, last) = check_final_runs(&create_store(&disk, 3)).unwrap();
         assert_eq!(last, LAST_SEQUENCE);
@@ -66,10 +87,14 @@ fn power_loss_at_every_operation_of_a_prune_leaves_a_readable_archive() {
 fn restored_backup_holds_the_history_and_is_fenced_until_the_fence_is_lifted() {
     let [disk, backup, target] = [0, 1, 2].map(SimulatedDisk::new);
     let mut node = Node::create(&disk);
-    node.append_through(LAST_SEQUENCE, &mut Promises::default()).unwrap();
+    node.append_through(LAST_SEQUENCE, &mut Promises::default())
+        .unwrap();
     node.store.back_up(Arc::new(backup.clone())).unwrap();
     assert!(node.store.back_up(Arc::new(backup.clone())).is_err());
-    assert!(matches!(node.store.lift_fence(), Err(StorageError::Locked { .. })));
+    assert!(matches!(
+        node.store.lift_fence(),
+        Err(StorageError::Locked { .. })
+    ));
     backup.lose_power();
     assert!(create_store(&backup, 2).inspect().unwrap().is_fenced);
 
@@ -78,12 +103,20 @@ fn restored_backup_holds_the_history_and_is_fenced_until_the_fence_is_lifted() {
     assert!(Node::open(create_store(&target, 4)).unwrap().is_fenced());
     assert!(create_store(&target, 5).lift_fence().unwrap());
     target.lose_power();
-    let mut promises =
-        Promises { voted: LAST_SEQUENCE, committed: LAST_SEQUENCE, checkpoint: 1, appended: LAST_SEQUENCE };
+    let mut promises = Promises {
+        voted: LAST_SEQUENCE,
+        committed: LAST_SEQUENCE,
+        checkpoint: 1,
+        appended: LAST_SEQUENCE,
+    };
     let mut node = Node::open(create_store(&target, 6)).unwrap();
     node.check_recovery(&mut promises);
-    node.append_through(2 * LAST_SEQUENCE, &mut promises).unwrap();
-    assert_eq!(check_final_runs(&node.store).unwrap(), (0, 2 * LAST_SEQUENCE));
+    node.append_through(2 * LAST_SEQUENCE, &mut promises)
+        .unwrap();
+    assert_eq!(
+        check_final_runs(&node.store).unwrap(),
+        (0, 2 * LAST_SEQUENCE)
+    );
 }
 
 #[test]
@@ -97,7 +130,10 @@ fn power_loss_at_every_operation_of_a_restore_is_fenced() {
         disk.lose_power();
         let second_target = create_store(&SimulatedDisk::new(0), 3);
         if second_target.restore(Arc::new(disk.clone())).is_ok() {
-            assert_eq!(check_final_runs(&second_target).unwrap(), (0, LAST_SEQUENCE));
+            assert_eq!(
+                check_final_runs(&second_target).unwrap(),
+                (0, LAST_SEQUENCE)
+            );
         }
         assert!(Node::open(create_store(&disk, 4)).unwrap().is_fenced());
         if is_finished {

@@ -14,20 +14,26 @@ use kestrel_protocol::message::consensus::{Equivocation, Order};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::Signed;
 
-use crate::fixture::{CLUSTER, Node, Promises, check_final_runs, create_batch, create_run, create_store, get_point};
+use crate::fixture::{
+    CLUSTER, Node, Promises, check_final_runs, create_batch, create_run, create_store, get_point,
+};
 
 const LAST_SEQUENCE: u64 = 90;
 
 fn create_source() -> (SimulatedDisk, Node) {
     let disk = SimulatedDisk::new(0);
     let mut node = Node::create(&disk);
-    node.append_through(LAST_SEQUENCE, &mut Promises::default()).unwrap();
+    node.append_through(LAST_SEQUENCE, &mut Promises::default())
+        .unwrap();
     node.poll_until_idle();
     (disk, node)
 }
 
 fn deliver_message(node: &mut Node, peer: ReplicaId, message: PeerMessage) {
-    node.run_task(LedgerTask::HandleMessage { peer, message: Box::new(message) });
+    node.run_task(LedgerTask::HandleMessage {
+        peer,
+        message: Box::new(message),
+    });
     node.poll().unwrap();
 }
 
@@ -46,20 +52,35 @@ fn fetch_chunk(node: &mut Node, sequence: Sequence, index: u32) -> Vec<u8> {
 /// Returns a replica that holds the first batches, the stable checkpoint of `source` and the batches after it.
 fn create_rebuilt_node(disk: &SimulatedDisk, source: &mut Node) -> Node {
     let checkpoint = source.stable.clone().unwrap();
-    let Manifest { point, chunk_digests, .. } = &checkpoint.manifest;
-    let snapshot =
-        (0..chunk_digests.len() as u32).flat_map(|index| fetch_chunk(source, point.sequence, index)).collect();
+    let Manifest {
+        point,
+        chunk_digests,
+        ..
+    } = &checkpoint.manifest;
+    let snapshot = (0..chunk_digests.len() as u32)
+        .flat_map(|index| fetch_chunk(source, point.sequence, index))
+        .collect();
     let mut node = Node::create(disk);
     node.append_through(6, &mut Promises::default()).unwrap();
-    node.run_task(LedgerTask::Install { checkpoint: checkpoint.clone(), snapshot });
-    node.run_task(LedgerTask::Finalize(Arc::new(create_run(point.sequence.0, LAST_SEQUENCE))));
+    node.run_task(LedgerTask::Install {
+        checkpoint: checkpoint.clone(),
+        snapshot,
+    });
+    node.run_task(LedgerTask::Finalize(Arc::new(create_run(
+        point.sequence.0,
+        LAST_SEQUENCE,
+    ))));
     node.poll_until_idle();
     assert_eq!(node.stable, Some(checkpoint));
     node
 }
 
 /// Answers the node's backfill requests for `seconds` of virtual time, and returns their count.
-fn run_backfill(node: &mut Node, seconds: u64, mut answer: impl FnMut(ReplicaId, u64) -> Option<Vec<FinalRun>>) -> u64 {
+fn run_backfill(
+    node: &mut Node,
+    seconds: u64,
+    mut answer: impl FnMut(ReplicaId, u64) -> Option<Vec<FinalRun>>,
+) -> u64 {
     let (deadline, mut request_count) = (node.now + Duration::from_secs(seconds), 0);
     while node.now < deadline {
         node.poll().unwrap();
@@ -67,7 +88,14 @@ fn run_backfill(node: &mut Node, seconds: u64, mut answer: impl FnMut(ReplicaId,
             request_count += 1;
             if let Some(runs) = answer(peer, first_sequence.0) {
                 let runs = runs.into_iter().map(Arc::new).collect();
-                deliver_message(node, peer, PeerMessage::Backfill { first_sequence, runs });
+                deliver_message(
+                    node,
+                    peer,
+                    PeerMessage::Backfill {
+                        first_sequence,
+                        runs,
+                    },
+                );
             }
         }
     }
@@ -75,7 +103,10 @@ fn run_backfill(node: &mut Node, seconds: u64, mut answer: impl FnMut(ReplicaId,
 }
 
 fn answer_correctly(first: u64) -> Option<Vec<FinalRun>> {
-    Some(vec![create_run(first, first + 4), create_run(first + 5, first + 10)])
+    Some(vec![
+        create_run(first, first + 4),
+        create_run(first + 5, first + 10),
+    ])
 }
 
 #[test]
@@ -83,13 +114,30 @@ fn history_is_served_from_every_sequence() {
     let (_, mut node) = create_source();
     for first in 0..=LAST_SEQUENCE + 1 {
         let (peer, first_sequence) = (ReplicaId(2), Sequence(first));
-        node.run_task(LedgerTask::SendHistory { peer, first_sequence, progress: Box::default() });
+        node.run_task(LedgerTask::SendHistory {
+            peer,
+            first_sequence,
+            progress: Box::default(),
+        });
         node.poll().unwrap();
-        let Some((ReplicaId(2), PeerMessage::History(history))) = node.sent.pop() else { panic!("no history") };
+        let Some((ReplicaId(2), PeerMessage::History(history))) = node.sent.pop() else {
+            panic!("no history")
+        };
         assert!(history.runs.iter().all(|run| run.is_valid(&CLUSTER)));
-        let batches: Vec<_> = history.runs.iter().flat_map(|run| run.batches.clone()).collect();
+        let batches: Vec<_> = history
+            .runs
+            .iter()
+            .flat_map(|run| run.batches.clone())
+            .collect();
         let is_held = (1..=LAST_SEQUENCE).contains(&first);
-        assert_eq!(batches, if is_held { create_run(first, LAST_SEQUENCE).batches } else { Vec::new() });
+        assert_eq!(
+            batches,
+            if is_held {
+                create_run(first, LAST_SEQUENCE).batches
+            } else {
+                Vec::new()
+            }
+        );
     }
 }
 
@@ -100,7 +148,8 @@ fn missing_or_damaged_chunk_is_answered_with_no_data() {
     assert!(fetch_chunk(&mut node, sequence, u32::MAX).is_empty());
     assert!(fetch_chunk(&mut node, Sequence(u64::MAX), 0).is_empty());
     assert_eq!(fetch_chunk(&mut node, sequence, 0).len(), 200);
-    disk.flip_bit(&format!("checkpoints/{:012}.checkpoint", sequence.0), 9).unwrap();
+    disk.flip_bit(&format!("checkpoints/{:012}.checkpoint", sequence.0), 9)
+        .unwrap();
     assert!(fetch_chunk(&mut node, sequence, 0).is_empty());
     assert!(node.warnings[0].contains("chunk 0 does not match"));
 }
@@ -109,11 +158,16 @@ fn missing_or_damaged_chunk_is_answered_with_no_data() {
 fn flood_of_requests_from_one_peer_does_not_displace_another() {
     let (_, mut node) = create_source();
     for peer in std::iter::repeat_n(1, 1000).chain([2]).map(ReplicaId) {
-        let message = Box::new(PeerMessage::BackfillRequest { first_sequence: Sequence(1) });
+        let message = Box::new(PeerMessage::BackfillRequest {
+            first_sequence: Sequence(1),
+        });
         node.run_task(LedgerTask::HandleMessage { peer, message });
     }
     node.poll_until_idle();
-    assert_eq!((node.sent.len(), node.sent.last().unwrap().0), (17, ReplicaId(2)));
+    assert_eq!(
+        (node.sent.len(), node.sent.last().unwrap().0),
+        (17, ReplicaId(2))
+    );
 }
 
 #[test]
@@ -122,7 +176,12 @@ fn rebuilt_replica_backfills_past_a_liar_and_a_silent_peer() {
     let mut node = create_rebuilt_node(&disk, &mut create_source().1);
     node.opened.background.flush().unwrap();
     assert!(node.opened.background.get_status().missing_batch_count > 50);
-    assert!(check_final_runs(&node.store).unwrap_err().to_string().contains("lacks the batches from sequence 7"));
+    assert!(
+        check_final_runs(&node.store)
+            .unwrap_err()
+            .to_string()
+            .contains("lacks the batches from sequence 7")
+    );
     let mut lie_count = 0;
     run_backfill(&mut node, 5, |peer, first| match peer.0 {
         1 => {
@@ -152,9 +211,17 @@ fn backfill_slows_down_if_all_peers_have_pruned_and_a_prune_ends_it() {
     let disk = SimulatedDisk::new(0);
     let mut node = create_rebuilt_node(&disk, &mut create_source().1);
     assert!((12..=18).contains(&run_backfill(&mut node, 5, |_, _| Some(Vec::new()))));
-    let base = node.store.prune(Sequence(LAST_SEQUENCE)).unwrap().unwrap().base_sequence;
+    let base = node
+        .store
+        .prune(Sequence(LAST_SEQUENCE))
+        .unwrap()
+        .unwrap()
+        .base_sequence;
     node.opened.background.flush().unwrap();
-    assert_eq!(check_final_runs(&node.store).unwrap(), (base.0, LAST_SEQUENCE));
+    assert_eq!(
+        check_final_runs(&node.store).unwrap(),
+        (base.0, LAST_SEQUENCE)
+    );
     assert_eq!(run_backfill(&mut node, 5, |_, _| None), 0);
 }
 
@@ -164,28 +231,59 @@ fn damaged_archive_file_is_moved_aside_and_fetched_again() {
     disk.flip_bit(&disk.read_files()[0].0, 8 * 200).unwrap();
     let first_sequence = Sequence(1);
     let answer = request_answer(&mut node, PeerMessage::BackfillRequest { first_sequence });
-    assert_eq!(answer, PeerMessage::Backfill { first_sequence, runs: Vec::new() });
+    assert_eq!(
+        answer,
+        PeerMessage::Backfill {
+            first_sequence,
+            runs: Vec::new()
+        }
+    );
     run_backfill(&mut node, 3, |_, first| answer_correctly(first));
     assert_eq!(check_final_runs(&node.store).unwrap(), (0, LAST_SEQUENCE));
-    assert_eq!((node.warnings.len(), node.store.inspect().unwrap().moved_files.len()), (1, 1));
+    assert_eq!(
+        (
+            node.warnings.len(),
+            node.store.inspect().unwrap().moved_files.len()
+        ),
+        (1, 1)
+    );
 }
 
 #[test]
 fn evidence_is_durable_and_limited_per_replica() {
     let (disk, mut node) = create_source();
-    for view in (0..100).map(|cycle| 4 * cycle + 1).chain([402, 402]).map(View) {
+    for view in (0..100)
+        .map(|cycle| 4 * cycle + 1)
+        .chain([402, 402])
+        .map(View)
+    {
         let primary = CLUSTER.get_primary(view);
         let [first, second] = [1, 2].map(|byte| {
-            let order = Order { view, parent: get_point(0), batch_digest: Digest([byte; 32]) };
-            Signed::sign(order, &CLUSTER, primary, &SimulatedKey::new(primary.0.into()))
+            let order = Order {
+                view,
+                parent: get_point(0),
+                batch_digest: Digest([byte; 32]),
+            };
+            Signed::sign(
+                order,
+                &CLUSTER,
+                primary,
+                &SimulatedKey::new(primary.0.into()),
+            )
         });
-        node.run_task(LedgerTask::StoreEvidence(Box::new(Equivocation { first, second })));
+        node.run_task(LedgerTask::StoreEvidence(Box::new(Equivocation {
+            first,
+            second,
+        })));
     }
     node.poll().unwrap();
     disk.lose_power();
     let evidence = node.store.read_evidence().unwrap();
     assert!(evidence.iter().all(|evidence| evidence.is_valid(&CLUSTER)));
-    assert_eq!((evidence.len(), evidence[64].first.body.view), (65, View(402)));
+    assert_eq!(
+        (evidence.len(), evidence[64].first.body.view),
+        (65, View(402))
+    );
 }
 
 #[test]
@@ -193,7 +291,18 @@ fn checkpoint_is_not_recycled_while_a_peer_fetches_it() {
     let (_, mut node) = create_source();
     let sequence = node.stable.as_ref().unwrap().manifest.point.sequence;
     let expected = fetch_chunk(&mut node, sequence, 0);
-    node.append_through(2 * LAST_SEQUENCE, &mut Promises::default()).unwrap();
-    assert!(!node.store.inspect().unwrap().checkpoint_sequences.contains(&sequence));
-    assert_eq!((fetch_chunk(&mut node, sequence, 0), node.warnings), (expected, Vec::new()));
+    node.append_through(2 * LAST_SEQUENCE, &mut Promises::default())
+        .unwrap();
+    assert!(
+        !node
+            .store
+            .inspect()
+            .unwrap()
+            .checkpoint_sequences
+            .contains(&sequence)
+    );
+    assert_eq!(
+        (fetch_chunk(&mut node, sequence, 0), node.warnings),
+        (expected, Vec::new())
+    );
 }

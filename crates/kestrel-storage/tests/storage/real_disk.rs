@@ -14,7 +14,11 @@ fn second_opener_is_refused_until_every_part_is_dropped() {
     let disk = RealDisk::new(directory.path().join("replica-0/data"));
     let log = Node::create(&disk).opened.log;
     let error = Node::open(create_store(&disk, 2)).err().unwrap();
-    assert!(matches!(error, StorageError::Locked { .. }) && error.to_string().contains("replica-0/data"), "{error}");
+    assert!(
+        matches!(error, StorageError::Locked { .. })
+            && error.to_string().contains("replica-0/data"),
+        "{error}"
+    );
     drop(log);
     assert!(!Node::open(create_store(&disk, 3)).unwrap().is_fenced());
 }
@@ -24,7 +28,10 @@ fn default_options_recover_in_parallel_and_need_little_space() {
     let directory = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::new(directory.path()));
     let create_store = || {
-        let options = StorageOptions { free_bytes_min: 0, ..StorageOptions::default() };
+        let options = StorageOptions {
+            free_bytes_min: 0,
+            ..StorageOptions::default()
+        };
         Store::new(disk.clone(), CLUSTER.clone(), ReplicaId(0), options)
     };
     create_store().initialize().unwrap();
@@ -42,7 +49,10 @@ fn export_prune_and_backup_work_beside_a_running_replica() {
     let directory = tempfile::tempdir().unwrap();
     let disk = RealDisk::new(directory.path().join("data"));
     let mut node = Node::create(&disk);
-    let writer = thread::spawn(move || node.append_through(BATCH_COUNT, &mut Promises::default()).unwrap());
+    let writer = thread::spawn(move || {
+        node.append_through(BATCH_COUNT, &mut Promises::default())
+            .unwrap()
+    });
     let (store, mut previous_last) = (create_store(&disk, 2), 0);
     for index in 0.. {
         let is_finished = writer.is_finished();
@@ -70,13 +80,21 @@ fn checkpoints_reuse_files_but_not_the_base_of_the_archive() {
     let mut node = Node::create(&RealDisk::new(directory.path()));
     node.append_through(60, &mut Promises::default()).unwrap();
     node.poll_until_idle();
-    let base = node.store.prune(Sequence(60)).unwrap().unwrap().base_sequence;
+    let base = node
+        .store
+        .prune(Sequence(60))
+        .unwrap()
+        .unwrap()
+        .base_sequence;
     // A retired file that is longer than the next checkpoint.
     let retired_path = std::fs::read_dir(directory.path().join("checkpoints"))
         .unwrap()
         .map(|entry| entry.unwrap().path())
         .find(|path| path.extension().unwrap() == "free");
-    let retired_file = std::fs::File::options().write(true).open(retired_path.unwrap()).unwrap();
+    let retired_file = std::fs::File::options()
+        .write(true)
+        .open(retired_path.unwrap())
+        .unwrap();
     retired_file.set_len(1 << 20).unwrap();
     for last in (75..=180).step_by(15) {
         node.append_through(last, &mut Promises::default()).unwrap();

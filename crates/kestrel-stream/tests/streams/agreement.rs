@@ -19,29 +19,56 @@ fn create_recorded_fixture() -> Fixture {
 fn alter_last_byte(page: Page) -> StreamResponse {
     let mut events = page.events.to_vec();
     events.last_mut().into_iter().for_each(|byte| *byte ^= 1);
-    StreamResponse::Page(Page { events: events.into(), ..page })
+    StreamResponse::Page(Page {
+        events: events.into(),
+        ..page
+    })
 }
 
 fn omit_events(page: Page) -> StreamResponse {
-    StreamResponse::Page(Page { events: Vec::new().into(), ..page })
+    StreamResponse::Page(Page {
+        events: Vec::new().into(),
+        ..page
+    })
 }
 
 fn insert_event(page: Page) -> StreamResponse {
-    let events = [&codec::encode(&PageEvent { cursor: page.start, payload: b"forged" })[..], &page.events].concat();
-    StreamResponse::Page(Page { events: events.into(), ..page })
+    let events = [
+        &codec::encode(&PageEvent {
+            cursor: page.start,
+            payload: b"forged",
+        })[..],
+        &page.events,
+    ]
+    .concat();
+    StreamResponse::Page(Page {
+        events: events.into(),
+        ..page
+    })
 }
 
 fn claim_empty_future(_: Page) -> StreamResponse {
     let (start, end) = (Cursor::GENESIS, get_cursor(u64::MAX));
-    StreamResponse::Page(Page { start, end, timestamp: Timestamp(u64::MAX), events: Vec::new().into() })
+    StreamResponse::Page(Page {
+        start,
+        end,
+        timestamp: Timestamp(u64::MAX),
+        events: Vec::new().into(),
+    })
 }
 
 fn claim_gap(_: Page) -> StreamResponse {
-    StreamResponse::Gap { start: Cursor::GENESIS, end: get_cursor(u64::MAX) }
+    StreamResponse::Gap {
+        start: Cursor::GENESIS,
+        end: get_cursor(u64::MAX),
+    }
 }
 
 fn send_garbage(page: Page) -> StreamResponse {
-    StreamResponse::Page(Page { events: vec![0xff; 100].into(), ..page })
+    StreamResponse::Page(Page {
+        events: vec![0xff; 100].into(),
+        ..page
+    })
 }
 
 fn install_liars(fixture: &mut Fixture, liar_count: usize, lie: fn(Page) -> StreamResponse) {
@@ -63,17 +90,30 @@ fn each_topic_delivers_exactly_its_events() {
 fn resuming_within_a_batch_repeats_and_skips_nothing() {
     let mut fixture = create_recorded_fixture();
     let expected = fixture.list_expected_events(Topic::Private, 1..=220);
-    let index = expected.windows(2).position(|pair| pair[0].cursor.sequence == pair[1].cursor.sequence).unwrap();
+    let index = expected
+        .windows(2)
+        .position(|pair| pair[0].cursor.sequence == pair[1].cursor.sequence)
+        .unwrap();
     let cursor = expected[index].cursor.next().to_string().parse().unwrap();
     let mut subscriber = fixture.create_subscriber(Topic::Private, Start::At(cursor));
-    assert_eq!(fixture.read_events(&mut subscriber, 220).unwrap(), expected[index + 1..]);
+    assert_eq!(
+        fixture.read_events(&mut subscriber, 220).unwrap(),
+        expected[index + 1..]
+    );
 }
 
 #[test]
 fn two_colluding_liars_and_two_dead_replicas_change_nothing() {
     let mut fixture = create_recorded_fixture();
     (fixture.replicas[5], fixture.replicas[6]) = (None, None);
-    for lie in [alter_last_byte, omit_events, insert_event, claim_empty_future, claim_gap, send_garbage] {
+    for lie in [
+        alter_last_byte,
+        omit_events,
+        insert_event,
+        claim_empty_future,
+        claim_gap,
+        send_garbage,
+    ] {
         install_liars(&mut fixture, 2, lie);
         fixture.assert_stream(Topic::Private, 1..=220);
     }
@@ -99,7 +139,10 @@ fn two_replicas_prove_neither_events_nor_progress() {
     }
     fixture.restart_replica(2);
     fixture.record_batches([2], 201..=220);
-    assert_eq!(fixture.read_events(&mut subscriber, 220), Ok(fixture.list_expected_events(Topic::Public, 1..=220)));
+    assert_eq!(
+        fixture.read_events(&mut subscriber, 220),
+        Ok(fixture.list_expected_events(Topic::Public, 1..=220))
+    );
 }
 
 #[test]
@@ -119,10 +162,17 @@ fn lost_repeated_and_reordered_pages_cost_only_time() {
 #[test]
 fn liars_cannot_move_the_start_and_an_idle_stream_advances() {
     let mut fixture = create_recorded_fixture();
-    let lie = StreamResponse::Range { first: get_cursor(u64::MAX), end: get_cursor(u64::MAX) };
-    fixture.filter = Box::new(move |index, response| vec![if index < 2 { lie.clone() } else { response }]);
+    let lie = StreamResponse::Range {
+        first: get_cursor(u64::MAX),
+        end: get_cursor(u64::MAX),
+    };
+    fixture.filter =
+        Box::new(move |index, response| vec![if index < 2 { lie.clone() } else { response }]);
     let mut subscriber = fixture.create_subscriber(Topic::Private, Start::Earliest);
-    assert_eq!(fixture.read_events(&mut subscriber, 220), Ok(fixture.list_expected_events(Topic::Private, 1..=220)));
+    assert_eq!(
+        fixture.read_events(&mut subscriber, 220),
+        Ok(fixture.list_expected_events(Topic::Private, 1..=220))
+    );
 
     let mut subscriber = fixture.create_subscriber(Topic::Private, Start::Latest);
     let deadline = Instant::now() + TEST_TIMEOUT;

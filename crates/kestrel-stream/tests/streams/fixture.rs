@@ -11,7 +11,8 @@ use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey};
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
 use kestrel_protocol::stream::{
-    Cursor, Start, StreamError, StreamEvent, StreamResponse, Subscriber, SubscriptionId, Topic, Update,
+    Cursor, Start, StreamError, StreamEvent, StreamResponse, Subscriber, SubscriptionId, Topic,
+    Update,
 };
 use kestrel_storage::RealDisk;
 use kestrel_stream::{EventRecorder, StreamOptions, StreamService};
@@ -50,14 +51,19 @@ fn generate_mixed_events(sequence: u64) -> Vec<(Audience, Vec<u8>)> {
     let mut random = StdRng::seed_from_u64(sequence);
     let count = random.gen_range(0..12);
     let generate_event = |_| {
-        let payload = (0..random.gen_range(0..60)).map(|_| random.r#gen()).collect();
+        let payload = (0..random.gen_range(0..60))
+            .map(|_| random.r#gen())
+            .collect();
         (audiences[random.gen_range(0..audiences.len())], payload)
     };
     (0..count).map(generate_event).collect()
 }
 
 pub fn create_small_options() -> StreamOptions {
-    StreamOptions { block_bytes: 2 << 10, ..StreamOptions::default() }
+    StreamOptions {
+        block_bytes: 2 << 10,
+        ..StreamOptions::default()
+    }
 }
 
 pub fn get_cursor(sequence: u64) -> Cursor {
@@ -66,13 +72,20 @@ pub fn get_cursor(sequence: u64) -> Cursor {
 
 impl Fixture {
     pub fn new(options: StreamOptions) -> Self {
-        let create_key = |index| PublicKey { signing: [index; 32], exchange: [index; 32] };
-        let members = (0..7).map(|index| Member { replica_key: create_key(index), firm_key: create_key(index) });
-        let clients = [(CLIENT, 0), (PARTITION_PEER, 0), (RIVAL, 1)].map(|(id, firm)| GenesisClient {
-            id,
-            firm: ReplicaId(firm),
-            key: create_key(9),
+        let create_key = |index| PublicKey {
+            signing: [index; 32],
+            exchange: [index; 32],
+        };
+        let members = (0..7).map(|index| Member {
+            replica_key: create_key(index),
+            firm_key: create_key(index),
         });
+        let clients =
+            [(CLIENT, 0), (PARTITION_PEER, 0), (RIVAL, 1)].map(|(id, firm)| GenesisClient {
+                id,
+                firm: ReplicaId(firm),
+                key: create_key(9),
+            });
         let genesis = Genesis {
             name: "streams".into(),
             members: members.collect(),
@@ -102,14 +115,21 @@ impl Fixture {
         let disk = Arc::new(RealDisk::new(self.directories[index].path()));
         let sender = self.response_sender.clone();
         let send = move |client, payload| _ = sender.send((index, client, payload));
-        let (service, recorder) = StreamService::start(disk, &self.cluster, self.options.clone(), send).unwrap();
+        let (service, recorder) =
+            StreamService::start(disk, &self.cluster, self.options.clone(), send).unwrap();
         self.replicas[index] = Some((recorder, service));
     }
 
     /// Records the batches with `sequences` at each running replica of `indexes`. A batch's timestamp is its sequence.
-    pub fn record_batches(&mut self, indexes: impl IntoIterator<Item = usize>, sequences: RangeInclusive<u64>) {
+    pub fn record_batches(
+        &mut self,
+        indexes: impl IntoIterator<Item = usize>,
+        sequences: RangeInclusive<u64>,
+    ) {
         for index in indexes {
-            let Some((recorder, _)) = &mut self.replicas[index] else { continue };
+            let Some((recorder, _)) = &mut self.replicas[index] else {
+                continue;
+            };
             for sequence in sequences.clone() {
                 recorder.begin_batch(Sequence(sequence));
                 for (audience, payload) in (self.generate_events)(sequence) {
@@ -120,13 +140,25 @@ impl Fixture {
         }
     }
 
-    pub fn list_expected_events(&self, topic: Topic, sequences: RangeInclusive<u64>) -> Vec<StreamEvent> {
+    pub fn list_expected_events(
+        &self,
+        topic: Topic,
+        sequences: RangeInclusive<u64>,
+    ) -> Vec<StreamEvent> {
         let mut events = Vec::new();
         for sequence in sequences {
-            for (index, (audience, payload)) in (self.generate_events)(sequence).into_iter().enumerate() {
+            for (index, (audience, payload)) in
+                (self.generate_events)(sequence).into_iter().enumerate()
+            {
                 if audience == topic.to_audience(CLIENT) {
-                    let cursor = Cursor { sequence: Sequence(sequence), index: index as u32 };
-                    events.push(StreamEvent { cursor, payload: payload.into() });
+                    let cursor = Cursor {
+                        sequence: Sequence(sequence),
+                        index: index as u32,
+                    };
+                    events.push(StreamEvent {
+                        cursor,
+                        payload: payload.into(),
+                    });
                 }
             }
         }
@@ -135,7 +167,12 @@ impl Fixture {
 
     pub fn create_subscriber(&mut self, topic: Topic, start: Start) -> Subscriber {
         self.subscription_count += 1;
-        Subscriber::new(&self.cluster, SubscriptionId(self.subscription_count), topic, start)
+        Subscriber::new(
+            &self.cluster,
+            SubscriptionId(self.subscription_count),
+            topic,
+            start,
+        )
     }
 
     pub fn send_request(&self, index: usize, client: ClientId, request: &[u8]) {
@@ -145,17 +182,24 @@ impl Fixture {
     }
 
     /// Exchanges the messages of one subscriber of [`CLIENT`] for up to 10 ms.
-    pub fn poll_subscriber(&mut self, subscriber: &mut Subscriber) -> Result<Option<Update>, StreamError> {
+    pub fn poll_subscriber(
+        &mut self,
+        subscriber: &mut Subscriber,
+    ) -> Result<Option<Update>, StreamError> {
         let now = self.start_time.elapsed();
-        subscriber.send_requests(now, |replica, request| self.send_request(replica.to_index(), CLIENT, &request));
+        subscriber.send_requests(now, |replica, request| {
+            self.send_request(replica.to_index(), CLIENT, &request)
+        });
         if let Some(update) = subscriber.poll_update(now)? {
             return Ok(Some(update));
         }
-        if let Ok((index, client, payload)) = self.responses.recv_timeout(Duration::from_millis(10)) {
+        if let Ok((index, client, payload)) = self.responses.recv_timeout(Duration::from_millis(10))
+        {
             assert_eq!(client, CLIENT);
             let (id, response): (SubscriptionId, StreamResponse) = codec::decode(&payload).unwrap();
             for response in (self.filter)(index, response) {
-                subscriber.handle_response(ReplicaId(index as u16), &codec::encode(&(id, response)));
+                subscriber
+                    .handle_response(ReplicaId(index as u16), &codec::encode(&(id, response)));
             }
         }
         Ok(None)
@@ -169,7 +213,11 @@ impl Fixture {
     ) -> Result<Vec<StreamEvent>, StreamError> {
         let (mut events, deadline) = (Vec::new(), Instant::now() + TEST_TIMEOUT);
         loop {
-            assert!(Instant::now() < deadline, "the stream stalled at {:?}", subscriber.get_cursor());
+            assert!(
+                Instant::now() < deadline,
+                "the stream stalled at {:?}",
+                subscriber.get_cursor()
+            );
             if let Some(update) = self.poll_subscriber(subscriber)? {
                 events.extend(update.events);
                 if update.timestamp >= Timestamp(last_sequence) {
@@ -185,12 +233,20 @@ impl Fixture {
 
     /// Asserts that a new subscriber from the first of `sequences` receives exactly their events.
     pub fn assert_stream(&mut self, topic: Topic, sequences: RangeInclusive<u64>) {
-        let mut subscriber = self.create_subscriber(topic, Start::At(get_cursor(*sequences.start())));
+        let mut subscriber =
+            self.create_subscriber(topic, Start::At(get_cursor(*sequences.start())));
         let events = self.read_events(&mut subscriber, *sequences.end()).unwrap();
         let expected = self.list_expected_events(topic, sequences);
         assert!(!expected.is_empty());
-        assert!(events == expected, "{topic:?}: {} events differ from the {} expected", events.len(), expected.len());
-        subscriber.send_unsubscribe(|replica, request| self.send_request(replica.to_index(), CLIENT, &request));
+        assert!(
+            events == expected,
+            "{topic:?}: {} events differ from the {} expected",
+            events.len(),
+            expected.len()
+        );
+        subscriber.send_unsubscribe(|replica, request| {
+            self.send_request(replica.to_index(), CLIENT, &request)
+        });
     }
 
     pub fn get_file_path(&self, index: usize, name: &str) -> std::path::PathBuf {
@@ -198,6 +254,9 @@ impl Fixture {
     }
 
     pub fn get_block_file_bytes(&self, index: usize) -> u64 {
-        self.get_file_path(index, "blocks").metadata().unwrap().len()
+        self.get_file_path(index, "blocks")
+            .metadata()
+            .unwrap()
+            .len()
     }
 }

@@ -25,7 +25,10 @@ fn a_stream_continues_when_every_replica_restarts() {
     fixture.record_batches(0..2, 101..=180);
     fixture.record_batches(2..7, 51..=180);
     events.extend(fixture.read_events(&mut subscriber, 180).unwrap());
-    assert_eq!(events, fixture.list_expected_events(Topic::Private, 1..=180));
+    assert_eq!(
+        events,
+        fixture.list_expected_events(Topic::Private, 1..=180)
+    );
     (3..7).for_each(|index| fixture.replicas[index] = None);
     for topic in [Topic::Private, Topic::Public, Topic::PublicState] {
         fixture.assert_stream(topic, 1..=180);
@@ -38,7 +41,10 @@ fn state_transfer_leaves_a_reported_gap() {
     fixture.record_batches(0..7, 1..=70);
     fixture.record_batches(0..7, 151..=170);
     let mut subscriber = fixture.create_subscriber(Topic::Private, Start::At(Cursor::GENESIS));
-    let expected = StreamError::Expired { cursor: get_cursor(71), resume: get_cursor(151) };
+    let expected = StreamError::Expired {
+        cursor: get_cursor(71),
+        resume: get_cursor(151),
+    };
     assert_eq!(fixture.read_events(&mut subscriber, 170), Err(expected));
     fixture.assert_stream(Topic::Private, 151..=170);
 }
@@ -59,7 +65,10 @@ fn three_gaps_fail_the_stream_when_no_other_replica_serves_it() {
     fixture.record_batches(0..2, 1..=120);
     fixture.record_batches(2..5, 101..=120);
     let mut subscriber = fixture.create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
-    let expected = StreamError::Expired { cursor: Cursor::GENESIS, resume: get_cursor(101) };
+    let expected = StreamError::Expired {
+        cursor: Cursor::GENESIS,
+        resume: get_cursor(101),
+    };
     assert_eq!(fixture.read_events(&mut subscriber, 120), Err(expected));
 }
 
@@ -69,25 +78,46 @@ fn damaged_files_are_gaps_and_never_silence() {
     fixture.record_batches(0..7, 1..=100);
     for index in 0..7 {
         fixture.restart_replica(index);
-        for name in if index == 0 { &["manifest-0", "manifest-1"][..] } else { &["blocks"] } {
+        for name in if index == 0 {
+            &["manifest-0", "manifest-1"][..]
+        } else {
+            &["blocks"]
+        } {
             let path = fixture.get_file_path(index, name);
             let mut bytes = std::fs::read(&path).unwrap();
             // The byte at offset 12 of an extent is past the header, and before the padding of a record's first extent.
-            bytes.iter_mut().skip(12).step_by(128).for_each(|byte| *byte ^= 1);
+            bytes
+                .iter_mut()
+                .skip(12)
+                .step_by(128)
+                .for_each(|byte| *byte ^= 1);
             std::fs::write(path, bytes).unwrap();
         }
     }
     fixture.record_batches(0..7, 101..=120);
     let mut subscriber = fixture.create_subscriber(Topic::Private, Start::At(Cursor::GENESIS));
     let result = fixture.read_events(&mut subscriber, 120);
-    assert!(matches!(result, Err(StreamError::Expired { cursor: Cursor::GENESIS, .. })), "{result:?}");
+    assert!(
+        matches!(
+            result,
+            Err(StreamError::Expired {
+                cursor: Cursor::GENESIS,
+                ..
+            })
+        ),
+        "{result:?}"
+    );
     fixture.assert_stream(Topic::Private, 101..=120);
 }
 
 #[test]
 fn the_budget_holds_and_a_rival_cannot_evict_a_clients_events() {
     let disk_bytes_max = 64 << 10;
-    let mut fixture = Fixture::new(StreamOptions { disk_bytes_max, block_bytes: 8 << 10, ..StreamOptions::default() });
+    let mut fixture = Fixture::new(StreamOptions {
+        disk_bytes_max,
+        block_bytes: 8 << 10,
+        ..StreamOptions::default()
+    });
     fixture.generate_events = |sequence| {
         let payload = generate_incompressible_payload(sequence);
         vec![
@@ -98,7 +128,10 @@ fn the_budget_holds_and_a_rival_cannot_evict_a_clients_events() {
     };
     fixture.record_batches(0..7, 1..=200);
     let file_bytes = fixture.get_block_file_bytes(0);
-    assert!((disk_bytes_max / 2..=disk_bytes_max).contains(&file_bytes), "{file_bytes} bytes of files");
+    assert!(
+        (disk_bytes_max / 2..=disk_bytes_max).contains(&file_bytes),
+        "{file_bytes} bytes of files"
+    );
     fixture.assert_stream(Topic::Private, 1..=200);
     let mut subscriber = fixture.create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
     let Err(StreamError::Expired { resume, .. }) = fixture.read_events(&mut subscriber, 200) else {
@@ -109,9 +142,14 @@ fn the_budget_holds_and_a_rival_cannot_evict_a_clients_events() {
 
 #[test]
 fn overwritten_extents_leave_the_stored_index_valid() {
-    let options = StreamOptions { disk_bytes_max: 64 << 10, block_bytes: 2 << 10, ..StreamOptions::default() };
+    let options = StreamOptions {
+        disk_bytes_max: 64 << 10,
+        block_bytes: 2 << 10,
+        ..StreamOptions::default()
+    };
     let mut fixture = Fixture::new(options);
-    fixture.generate_events = |sequence| vec![(Audience::Public, generate_incompressible_payload(sequence))];
+    fixture.generate_events =
+        |sequence| vec![(Audience::Public, generate_incompressible_payload(sequence))];
     // The batches after the checkpoint at 200 evict and overwrite about half of the blocks that it lists.
     fixture.record_batches(0..7, 1..=225);
     fixture.assert_stream(Topic::Public, 220..=225);
@@ -120,8 +158,14 @@ fn overwritten_extents_leave_the_stored_index_valid() {
     let mut subscriber = fixture.create_subscriber(Topic::Public, Start::Earliest);
     let events = fixture.read_events(&mut subscriber, 201).unwrap();
     let first_sequence = events[0].cursor.sequence.0;
-    assert!((160..200).contains(&first_sequence), "the stream starts at {first_sequence}");
-    assert_eq!(events, fixture.list_expected_events(Topic::Public, first_sequence..=201));
+    assert!(
+        (160..200).contains(&first_sequence),
+        "the stream starts at {first_sequence}"
+    );
+    assert_eq!(
+        events,
+        fixture.list_expected_events(Topic::Public, first_sequence..=201)
+    );
 }
 
 #[test]
@@ -139,10 +183,21 @@ fn a_torn_manifest_falls_back_to_the_previous_checkpoint() {
 #[test]
 fn public_state_beyond_its_memory_is_dropped_and_not_written() {
     let mut fixture = Fixture::new(create_small_options());
-    fixture.generate_events = |sequence| vec![(Audience::PublicState, generate_incompressible_payload(sequence)); 2];
+    fixture.generate_events = |sequence| {
+        vec![
+            (
+                Audience::PublicState,
+                generate_incompressible_payload(sequence)
+            );
+            2
+        ]
+    };
     fixture.record_batches(0..7, 1..=100);
     assert_eq!(fixture.get_block_file_bytes(0), 0);
     fixture.assert_stream(Topic::PublicState, 80..=100);
     let mut subscriber = fixture.create_subscriber(Topic::PublicState, Start::At(Cursor::GENESIS));
-    assert!(matches!(fixture.read_events(&mut subscriber, 100), Err(StreamError::Expired { .. })));
+    assert!(matches!(
+        fixture.read_events(&mut subscriber, 100),
+        Err(StreamError::Expired { .. })
+    ));
 }

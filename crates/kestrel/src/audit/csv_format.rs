@@ -48,7 +48,10 @@ impl Field for Symbol {
     fn write_field(&self, output: &mut Vec<u8>) {
         let text = self.to_csv_field();
         // A spreadsheet may split at a semicolon or trim spaces.
-        if text.bytes().any(|byte| matches!(byte, b',' | b'"' | b';' | b' ')) {
+        if text
+            .bytes()
+            .any(|byte| matches!(byte, b',' | b'"' | b';' | b' '))
+        {
             output.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
         } else {
             output.extend_from_slice(text.as_bytes());
@@ -105,9 +108,16 @@ fn extract_terms(row: &OrderRow) -> Terms {
                 (true, SelfTradePrevention::CancelResting) => "post-only cancel-resting",
             },
         },
-        Operation::Cancel { original_client_order_id, .. } => {
-            Terms { action: "cancel", symbol, side, original_id: Some(original_client_order_id.0), ..Terms::default() }
-        }
+        Operation::Cancel {
+            original_client_order_id,
+            ..
+        } => Terms {
+            action: "cancel",
+            symbol,
+            side,
+            original_id: Some(original_client_order_id.0),
+            ..Terms::default()
+        },
         Operation::Replace(replacement) => Terms {
             action: "replace",
             symbol,
@@ -116,12 +126,24 @@ fn extract_terms(row: &OrderRow) -> Terms {
             quantity: Some(replacement.quantity.0),
             time_in_force: "",
             original_id: Some(replacement.original_client_order_id.0),
-            options: if replacement.includes_fills { "includes-fills" } else { "" },
+            options: if replacement.includes_fills {
+                "includes-fills"
+            } else {
+                ""
+            },
         }
         .convert_to_open_quantity(row),
-        Operation::MassCancel { symbol, side, start } => {
-            Terms { action: "mass_cancel", symbol, side, original_id: start.map(|id| id.0), ..Terms::default() }
-        }
+        Operation::MassCancel {
+            symbol,
+            side,
+            start,
+        } => Terms {
+            action: "mass_cancel",
+            symbol,
+            side,
+            original_id: start.map(|id| id.0),
+            ..Terms::default()
+        },
         _ => unreachable!("only trading operations have rows"),
     }
 }
@@ -130,8 +152,13 @@ impl Terms {
     /// Gives an accepted replace the open quantity that it set, as the order flow format defines the column.
     fn convert_to_open_quantity(self, row: &OrderRow) -> Self {
         let Ok(result) = row.result else { return self };
-        let quantity = result.filled_quantity.0 + result.open_quantity.0 + result.canceled_quantity.0;
-        Self { quantity: Some(quantity), options: "", ..self }
+        let quantity =
+            result.filled_quantity.0 + result.open_quantity.0 + result.canceled_quantity.0;
+        Self {
+            quantity: Some(quantity),
+            options: "",
+            ..self
+        }
     }
 }
 
@@ -146,7 +173,9 @@ impl OrderFormatter {
     /// Replaces the content of `buffer` with the lines of `rows.orders`, and returns it.
     pub fn format_orders<'a>(&mut self, rows: &Rows, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clear();
-        rows.orders.iter().for_each(|row| self.write_order(row, buffer));
+        rows.orders
+            .iter()
+            .for_each(|row| self.write_order(row, buffer));
         buffer
     }
 
@@ -186,7 +215,11 @@ pub fn format_trades<'a>(rows: &Rows, buffer: &'a mut Vec<u8>) -> &'a [u8] {
 }
 
 fn write_trade(row: &TradeRow, output: &mut Vec<u8>) {
-    let TradeRow { position, taker: (taker_client, taker), maker: (maker_client, maker) } = row;
+    let TradeRow {
+        position,
+        taker: (taker_client, taker),
+        maker: (maker_client, maker),
+    } = row;
     write_row!(output;
         taker.symbol,
         taker.price,

@@ -25,7 +25,10 @@ struct Marker {
 }
 
 fn get_marker_path(replica: &LocalReplica) -> PathBuf {
-    replica.directory.get_replica_directory(replica.id).join("exported.toml")
+    replica
+        .directory
+        .get_replica_directory(replica.id)
+        .join("exported.toml")
 }
 
 /// Returns the exported range. A marker of another version or cluster counts as no export.
@@ -35,12 +38,16 @@ pub fn read_exported_range(replica: &LocalReplica) -> anyhow::Result<Option<Expo
         return Ok(None);
     }
     let marker: Marker = kestrel_config::read_toml(&path)?;
-    let is_applicable = marker.version == MARKER_VERSION && marker.cluster_id == replica.config.cluster.id.to_string();
+    let is_applicable = marker.version == MARKER_VERSION
+        && marker.cluster_id == replica.config.cluster.id.to_string();
     Ok(is_applicable.then_some(marker.range))
 }
 
 /// Records `range`, joined with the recorded one if no batch lies between them.
-pub fn record_exported_range(replica: &LocalReplica, mut range: ExportedRange) -> anyhow::Result<()> {
+pub fn record_exported_range(
+    replica: &LocalReplica,
+    mut range: ExportedRange,
+) -> anyhow::Result<()> {
     if let Ok(Some(previous)) = read_exported_range(replica)
         && previous.last_sequence >= range.after_sequence
         && range.last_sequence >= previous.after_sequence
@@ -48,7 +55,11 @@ pub fn record_exported_range(replica: &LocalReplica, mut range: ExportedRange) -
         range.after_sequence = range.after_sequence.min(previous.after_sequence);
         range.last_sequence = range.last_sequence.max(previous.last_sequence);
     }
-    let marker = Marker { version: MARKER_VERSION, cluster_id: replica.config.cluster.id.to_string(), range };
+    let marker = Marker {
+        version: MARKER_VERSION,
+        cluster_id: replica.config.cluster.id.to_string(),
+        range,
+    };
     let mut file = OutputFile::create(&get_marker_path(replica))?;
     file.write_bytes(toml::to_string(&marker)?.as_bytes())?;
     file.finish()

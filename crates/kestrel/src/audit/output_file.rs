@@ -27,7 +27,9 @@ pub struct OutputFile {
 pub fn resolve_target(path: &Path) -> io::Result<Option<PathBuf>> {
     // `/dev/stdout` may lead to a file that the shell has opened, and that must not be replaced under it.
     let is_descriptor = path == Path::new("-")
-        || ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"].iter().any(|it| path.starts_with(it));
+        || ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"]
+            .iter()
+            .any(|it| path.starts_with(it));
     match path.metadata() {
         _ if is_descriptor => Ok(None),
         Ok(metadata) => metadata.is_file().then(|| path.canonicalize()).transpose(),
@@ -50,24 +52,39 @@ impl OutputFile {
             if path == Path::new("-") {
                 return Ok((io::stdout().as_fd().try_clone_to_owned()?.into(), None));
             }
-            let Some(target_path) = resolve_target(path)? else { return Ok((File::create(path)?, None)) };
+            let Some(target_path) = resolve_target(path)? else {
+                return Ok((File::create(path)?, None));
+            };
             let mut builder = tempfile::Builder::new();
-            builder.prefix(".kestrel-export-").permissions(Permissions::from_mode(FILE_MODE));
-            let directory = target_path.parent().expect("the absolute path of a file has a parent");
+            builder
+                .prefix(".kestrel-export-")
+                .permissions(Permissions::from_mode(FILE_MODE));
+            let directory = target_path
+                .parent()
+                .expect("the absolute path of a file has a parent");
             let (file, temporary_path) = builder.tempfile_in(directory)?.into_parts();
             Ok((file, Some((temporary_path, target_path))))
         };
         let (file, rename) = open().with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { path: path.to_owned(), writer: BufWriter::with_capacity(BUFFER_BYTES, file), rename })
+        Ok(Self {
+            path: path.to_owned(),
+            writer: BufWriter::with_capacity(BUFFER_BYTES, file),
+            rename,
+        })
     }
 
     /// Returns whether [`Self::finish`] leaves the content in a durable file.
     pub fn is_durable(&self) -> bool {
-        self.writer.get_ref().metadata().is_ok_and(|metadata| metadata.is_file())
+        self.writer
+            .get_ref()
+            .metadata()
+            .is_ok_and(|metadata| metadata.is_file())
     }
 
     pub fn write_bytes(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
-        self.writer.write_all(bytes).map_err(|error| convert_error(&self.path, error))
+        self.writer
+            .write_all(bytes)
+            .map_err(|error| convert_error(&self.path, error))
     }
 
     pub fn finish(mut self) -> anyhow::Result<()> {
@@ -77,7 +94,9 @@ impl OutputFile {
             if is_durable {
                 self.writer.get_ref().sync_all()?;
             }
-            let Some((temporary_path, target_path)) = self.rename else { return Ok(()) };
+            let Some((temporary_path, target_path)) = self.rename else {
+                return Ok(());
+            };
             temporary_path.persist(&target_path)?;
             kestrel_config::sync_parent_directory(&target_path)
         };

@@ -7,7 +7,8 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use kestrel_book::{
-    Book, Event, EventKind, Execution, Liquidity, Operation, OperationResult, OrderResult, RejectReason, Side, Symbol,
+    Book, Event, EventKind, Execution, Liquidity, Operation, OperationResult, OrderResult,
+    RejectReason, Side, Symbol,
 };
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::codec;
@@ -68,12 +69,20 @@ impl Recording {
         let execution = engine.execute_with_outcomes(batch, &mut Recorder(&recording), |outcome| {
             let mut recording = recording.borrow_mut();
             let first_public_event = recording.first_public_event.take();
-            let applied = outcome.applied.filter(|applied| applied.context.authority == Authority::Client);
+            let applied = outcome
+                .applied
+                .filter(|applied| applied.context.authority == Authority::Client);
             observe_request(applied.is_some());
             if let Some(applied) = applied {
-                let [operation, result] = [applied.operation, applied.result].map(|it| recording.append_bytes(it));
+                let [operation, result] =
+                    [applied.operation, applied.result].map(|it| recording.append_bytes(it));
                 let context = applied.context;
-                recording.requests.push(RecordedRequest { context, operation, result, first_public_event });
+                recording.requests.push(RecordedRequest {
+                    context,
+                    operation,
+                    result,
+                    first_public_event,
+                });
             }
         });
         execution.results_digest
@@ -86,15 +95,31 @@ impl Recording {
 
     pub fn decode_rows(&self) -> Rows {
         let mut orders = Vec::with_capacity(self.requests.len());
-        orders.extend(self.requests.iter().filter_map(|request| self.decode_order(request)));
+        orders.extend(
+            self.requests
+                .iter()
+                .filter_map(|request| self.decode_order(request)),
+        );
         let (mut trades, mut taker) = (Vec::new(), None);
         for (client, range) in &self.private_events {
-            let Event { position, kind: EventKind::Execution(execution) } = self.decode_event(range) else { continue };
+            let Event {
+                position,
+                kind: EventKind::Execution(execution),
+            } = self.decode_event(range)
+            else {
+                continue;
+            };
             match execution.liquidity {
                 Liquidity::Taker => taker = Some((*client, execution)),
                 Liquidity::Maker => {
-                    let taker = taker.take().expect("the taker's execution precedes the maker's");
-                    trades.push(TradeRow { position, taker, maker: (*client, execution) });
+                    let taker = taker
+                        .take()
+                        .expect("the taker's execution precedes the maker's");
+                    trades.push(TradeRow {
+                        position,
+                        taker,
+                        maker: (*client, execution),
+                    });
                 }
             }
         }
@@ -117,11 +142,18 @@ impl Recording {
             Some(EventKind::Depth(update)) => Some((update.symbol, update.side)),
             _ => None,
         };
-        let result = match codec::decode(&self.bytes[request.result.clone()]).expect("the book encoded the result") {
+        let result = match codec::decode(&self.bytes[request.result.clone()])
+            .expect("the book encoded the result")
+        {
             OperationResult::Rejected(reason) => Err(reason),
             result => Ok(result.get_quantities()),
         };
-        Some(OrderRow { context: request.context, operation, result, target })
+        Some(OrderRow {
+            context: request.context,
+            operation,
+            result,
+            target,
+        })
     }
 }
 

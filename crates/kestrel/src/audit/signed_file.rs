@@ -47,13 +47,17 @@ pub struct EntryWriter {
 impl EntryWriter {
     pub fn new(mut file: OutputFile, cluster: &Cluster) -> anyhow::Result<Self> {
         file.write_bytes(&[&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &cluster.id.0].concat())?;
-        Ok(Self { file, buffer: Vec::new() })
+        Ok(Self {
+            file,
+            buffer: Vec::new(),
+        })
     }
 
     pub fn write_entry(&mut self, entry: &Entry) -> anyhow::Result<()> {
         self.buffer.clear();
         codec::encode_into(entry, &mut self.buffer);
-        self.file.write_bytes(&(self.buffer.len() as u32).to_le_bytes())?;
+        self.file
+            .write_bytes(&(self.buffer.len() as u32).to_le_bytes())?;
         self.file.write_bytes(&self.buffer)
     }
 
@@ -77,18 +81,35 @@ impl EntryReader {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         let file_bytes = file.metadata()?.len();
         let reader = BufReader::with_capacity(BUFFER_BYTES, file);
-        let mut entries = Self { reader, buffer: Vec::new(), offset: 0, file_bytes };
-        entries.check_header(cluster).with_context(|| format!("cannot verify {}", path.display()))?;
+        let mut entries = Self {
+            reader,
+            buffer: Vec::new(),
+            offset: 0,
+            file_bytes,
+        };
+        entries
+            .check_header(cluster)
+            .with_context(|| format!("cannot verify {}", path.display()))?;
         Ok(entries)
     }
 
     fn check_header(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let has_magic = self.read_array().is_ok_and(|magic| magic == *MAGIC);
-        ensure!(has_magic, "it was not written by `kestrel audit export --log` or `--evidence`");
+        ensure!(
+            has_magic,
+            "it was not written by `kestrel audit export --log` or `--evidence`"
+        );
         let version = u16::from_le_bytes(self.read_array()?);
-        ensure!(version == FORMAT_VERSION, "it has format version {version}; this program reads {FORMAT_VERSION}");
+        ensure!(
+            version == FORMAT_VERSION,
+            "it has format version {version}; this program reads {FORMAT_VERSION}"
+        );
         let id = Digest(self.read_array()?);
-        ensure!(id == cluster.id, "it belongs to cluster {id}, and cluster.toml defines cluster {}", cluster.id);
+        ensure!(
+            id == cluster.id,
+            "it belongs to cluster {id}, and cluster.toml defines cluster {}",
+            cluster.id
+        );
         Ok(())
     }
 
@@ -100,7 +121,9 @@ impl EntryReader {
     fn fill_buffer(&mut self, length: usize) -> anyhow::Result<()> {
         self.buffer.resize(length, 0);
         match self.reader.read_exact(&mut self.buffer) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => bail!("the file ends before its end marker"),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                bail!("the file ends before its end marker")
+            }
             result => result?,
         }
         self.offset += length as u64;
@@ -110,16 +133,23 @@ impl EntryReader {
     /// Returns the next entry, or `None` at the end marker.
     pub fn read_entry(&mut self) -> anyhow::Result<Option<Entry>> {
         let offset = self.offset;
-        self.decode_entry().with_context(|| format!("the entry at byte {offset} is unreadable"))
+        self.decode_entry()
+            .with_context(|| format!("the entry at byte {offset} is unreadable"))
     }
 
     fn decode_entry(&mut self) -> anyhow::Result<Option<Entry>> {
         let length = u32::from_le_bytes(self.read_array()?);
-        ensure!(length <= ENTRY_BYTES_MAX, "its length {length} exceeds {ENTRY_BYTES_MAX} bytes");
+        ensure!(
+            length <= ENTRY_BYTES_MAX,
+            "its length {length} exceeds {ENTRY_BYTES_MAX} bytes"
+        );
         self.fill_buffer(length as usize)?;
         let entry = codec::decode(&self.buffer)?;
         if let Entry::End = entry {
-            ensure!(self.reader.read(&mut [0])? == 0, "bytes follow the end marker");
+            ensure!(
+                self.reader.read(&mut [0])? == 0,
+                "bytes follow the end marker"
+            );
             return Ok(None);
         }
         Ok(Some(entry))

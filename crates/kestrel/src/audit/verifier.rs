@@ -52,10 +52,17 @@ pub struct ReplayedRun {
 
 impl ReplayedRun {
     pub fn check_signatures(&self, cluster: &Cluster) -> Result<(), Defect> {
-        let Some(forged) = find_invalid_signature(cluster, &self.envelopes) else { return Ok(()) };
+        let Some(forged) = find_invalid_signature(cluster, &self.envelopes) else {
+            return Ok(());
+        };
         let client = forged.envelope.get_client();
-        let reason = format!("a quorum committed an envelope without a valid signature of client {client}");
-        Err(Defect { position: forged.first_position, sequence: forged.sequence, reason })
+        let reason =
+            format!("a quorum committed an envelope without a valid signature of client {client}");
+        Err(Defect {
+            position: forged.first_position,
+            sequence: forged.sequence,
+            reason,
+        })
     }
 }
 
@@ -79,8 +86,16 @@ pub struct LogVerifier {
 impl LogVerifier {
     pub fn new(cluster: Arc<Cluster>) -> anyhow::Result<Self> {
         let engine = Engine::create(cluster.clone(), Mode::Final)?;
-        let totals = Totals { first_sequence: Sequence(1), ..Totals::default() };
-        Ok(Self { cluster, engine, totals, recorded_digests: BTreeMap::new() })
+        let totals = Totals {
+            first_sequence: Sequence(1),
+            ..Totals::default()
+        };
+        Ok(Self {
+            cluster,
+            engine,
+            totals,
+            recorded_digests: BTreeMap::new(),
+        })
     }
 
     pub fn get_point(&self) -> HistoryPoint {
@@ -104,11 +119,16 @@ impl LogVerifier {
         loop {
             let entry = match reader.read_entry() {
                 Ok(entry) => entry,
-                Err(error) => return Err(self.locate_defect(&batches, batches.len(), format!("{error:#}"))),
+                Err(error) => {
+                    return Err(self.locate_defect(&batches, batches.len(), format!("{error:#}")));
+                }
             };
             match entry {
-                Some(Entry::Checkpoint(manifest, proof)) if parent.sequence == Sequence(0) && batches.is_empty() => {
-                    self.start_from_checkpoint(reader, &manifest, proof).context("invalid initial checkpoint")?;
+                Some(Entry::Checkpoint(manifest, proof))
+                    if parent.sequence == Sequence(0) && batches.is_empty() =>
+                {
+                    self.start_from_checkpoint(reader, &manifest, proof)
+                        .context("invalid initial checkpoint")?;
                     parent = manifest.point;
                     self.check_continuation(parent)?;
                 }
@@ -123,10 +143,19 @@ impl LogVerifier {
                     handle_run(run, reader.offset)?;
                 }
                 None if batches.is_empty() => break,
-                _ => return Err(self.locate_defect(&batches, 0, "no commit proof covers the batch".to_owned())),
+                _ => {
+                    return Err(self.locate_defect(
+                        &batches,
+                        0,
+                        "no commit proof covers the batch".to_owned(),
+                    ));
+                }
             }
         }
-        ensure!(parent == self.get_point(), "it ends before the previous --log; give the files oldest first");
+        ensure!(
+            parent == self.get_point(),
+            "it ends before the previous --log; give the files oldest first"
+        );
         Ok(())
     }
 
@@ -138,13 +167,23 @@ impl LogVerifier {
         proof: Option<CheckpointProof>,
     ) -> anyhow::Result<()> {
         let is_first_file = self.get_point().sequence == Sequence(0);
-        ensure!(proof.is_some() || !is_first_file, "it has no proof; give the earlier logs first");
-        let is_valid = |proof: CheckpointProof| proof.body == manifest.to_vote() && proof.is_valid(&self.cluster);
+        ensure!(
+            proof.is_some() || !is_first_file,
+            "it has no proof; give the earlier logs first"
+        );
+        let is_valid = |proof: CheckpointProof| {
+            proof.body == manifest.to_vote() && proof.is_valid(&self.cluster)
+        };
         ensure!(proof.is_none_or(is_valid), "a quorum did not sign it");
         let mut snapshot = Vec::new();
         for (index, digest) in manifest.chunk_digests.iter().enumerate() {
-            let Some(Entry::Chunk(chunk)) = reader.read_entry()? else { bail!("chunk {index} is missing") };
-            ensure!(compute_chunk_digest(&chunk) == *digest, "chunk {index} does not match its signed digest");
+            let Some(Entry::Chunk(chunk)) = reader.read_entry()? else {
+                bail!("chunk {index} is missing")
+            };
+            ensure!(
+                compute_chunk_digest(&chunk) == *digest,
+                "chunk {index} does not match its signed digest"
+            );
             if is_first_file {
                 snapshot.extend(chunk);
             }
@@ -161,11 +200,20 @@ impl LogVerifier {
     fn check_continuation(&self, point: HistoryPoint) -> anyhow::Result<()> {
         let verified = self.get_point();
         let reason = match point.sequence.cmp(&verified.sequence) {
-            std::cmp::Ordering::Greater => format!("the file continues only after batch {}", point.sequence),
-            std::cmp::Ordering::Equal if point != verified => "two files prove different histories".to_owned(),
+            std::cmp::Ordering::Greater => {
+                format!("the file continues only after batch {}", point.sequence)
+            }
+            std::cmp::Ordering::Equal if point != verified => {
+                "two files prove different histories".to_owned()
+            }
             _ => return Ok(()),
         };
-        Err(Defect { position: self.get_next_position(), sequence: verified.sequence.next(), reason }.into())
+        Err(Defect {
+            position: self.get_next_position(),
+            sequence: verified.sequence.next(),
+            reason,
+        }
+        .into())
     }
 
     fn verify_run(
@@ -175,7 +223,8 @@ impl LogVerifier {
         proof: &CommitProof,
     ) -> anyhow::Result<ReplayedRun> {
         if !proof.is_valid(&self.cluster) {
-            let reason = "the commit proof that covers the batch lacks a quorum of valid signatures";
+            let reason =
+                "the commit proof that covers the batch lacks a quorum of valid signatures";
             return Err(self.locate_defect(batches, 0, reason.to_owned()));
         }
         let statement = &proof.body.0;
@@ -195,8 +244,14 @@ impl LogVerifier {
         if let Some((position, results_digest)) = last_results {
             if results_digest != statement.results_digest {
                 run.check_signatures(&self.cluster)?;
-                let reason = "the replayed results differ from those that the quorum signed".to_owned();
-                return Err(Defect { position, sequence: statement.point.sequence, reason }.into());
+                let reason =
+                    "the replayed results differ from those that the quorum signed".to_owned();
+                return Err(Defect {
+                    position,
+                    sequence: statement.point.sequence,
+                    reason,
+                }
+                .into());
             }
             self.totals.proof_count += 1;
         }
@@ -208,14 +263,23 @@ impl LogVerifier {
     fn replay_batch(&mut self, batch: &Batch, run: &mut ReplayedRun) -> Digest {
         // The position that is next before each request, and after the last.
         let mut positions = vec![self.get_next_position()];
-        let results_digest = run.recording.replay_batch(&mut self.engine, batch, |has_position| {
-            positions.push(Position(positions[positions.len() - 1].0 + u64::from(has_position)));
-        });
+        let results_digest = run
+            .recording
+            .replay_batch(&mut self.engine, batch, |has_position| {
+                positions.push(Position(
+                    positions[positions.len() - 1].0 + u64::from(has_position),
+                ));
+            });
         let (sequence, mut request_index) = (batch.get_sequence(), 0);
         for envelope in &batch.envelopes {
             let key = self.engine.get_client_key(envelope.get_client());
             let first_position = positions[request_index];
-            run.envelopes.push(SignedEnvelope { envelope: envelope.clone(), key, sequence, first_position });
+            run.envelopes.push(SignedEnvelope {
+                envelope: envelope.clone(),
+                key,
+                sequence,
+                first_position,
+            });
             request_index += envelope.iter_requests().count();
         }
         if let Some(digest) = self.recorded_digests.get_mut(&sequence) {
@@ -226,21 +290,38 @@ impl LogVerifier {
 
     /// Returns the defect of the unproven run `batches`, whose batch `index` is invalid for `reason`. A client's
     /// signature may narrow it to one envelope. The replay leaves the engine unusable.
-    fn locate_defect(&mut self, batches: &[Arc<Batch>], index: usize, reason: String) -> anyhow::Error {
+    fn locate_defect(
+        &mut self,
+        batches: &[Arc<Batch>],
+        index: usize,
+        reason: String,
+    ) -> anyhow::Error {
         let proven_position = self.get_next_position();
-        let mut defect = Defect { position: proven_position, sequence: self.get_point().sequence.next(), reason };
+        let mut defect = Defect {
+            position: proven_position,
+            sequence: self.get_point().sequence.next(),
+            reason,
+        };
         let mut run = ReplayedRun::default();
         for (batch_index, batch) in batches.iter().enumerate().take(index + 1) {
             if batch.parent == self.get_point() {
                 self.replay_batch(batch, &mut run);
                 if batch_index < index {
-                    (defect.position, defect.sequence) = (self.get_next_position(), batch.get_sequence().next());
+                    (defect.position, defect.sequence) =
+                        (self.get_next_position(), batch.get_sequence().next());
                 }
             }
         }
         if let Some(altered) = find_invalid_signature(&self.cluster, &run.envelopes) {
-            let reason = format!("an envelope is altered: client {} did not sign it", altered.envelope.get_client());
-            defect = Defect { position: altered.first_position, sequence: altered.sequence, reason };
+            let reason = format!(
+                "an envelope is altered: client {} did not sign it",
+                altered.envelope.get_client()
+            );
+            defect = Defect {
+                position: altered.first_position,
+                sequence: altered.sequence,
+                reason,
+            };
         }
         defect.reason += &format!(". Commit proofs cover the positions below {proven_position}");
         defect.into()
@@ -248,8 +329,16 @@ impl LogVerifier {
 }
 
 /// Returns the index of the first batch that does not link `parent` to the proven history `end`, and the reason.
-fn find_broken_link(parent: HistoryPoint, batches: &[Arc<Batch>], end: HistoryPoint) -> Option<(usize, &'static str)> {
-    let get_actual = |index: usize| index.checked_sub(1).map_or(parent, |previous| batches[previous].get_point());
+fn find_broken_link(
+    parent: HistoryPoint,
+    batches: &[Arc<Batch>],
+    end: HistoryPoint,
+) -> Option<(usize, &'static str)> {
+    let get_actual = |index: usize| {
+        index
+            .checked_sub(1)
+            .map_or(parent, |previous| batches[previous].get_point())
+    };
     let get_expected = |index: usize| batches.get(index).map_or(end, |batch| batch.parent);
     let is_linked = |index: usize| get_actual(index) == get_expected(index);
     let index = (0..=batches.len()).find(|&index| !is_linked(index))?;
@@ -259,17 +348,33 @@ fn find_broken_link(parent: HistoryPoint, batches: &[Arc<Batch>], end: HistoryPo
         _ if get_actual(index).sequence != get_expected(index).sequence && is_next_intact => {
             (index, "batches are missing or repeated here")
         }
-        Some(previous) if is_next_intact => (previous, "the batch is altered: it breaks the hash chain"),
-        _ => (index, "the batch is altered or out of order: it does not extend the hash chain"),
+        Some(previous) if is_next_intact => {
+            (previous, "the batch is altered: it breaks the hash chain")
+        }
+        _ => (
+            index,
+            "the batch is altered or out of order: it does not extend the hash chain",
+        ),
     })
 }
 
 /// Returns the first envelope that its client did not sign.
-fn find_invalid_signature<'a>(cluster: &Cluster, envelopes: &'a [SignedEnvelope]) -> Option<&'a SignedEnvelope> {
+fn find_invalid_signature<'a>(
+    cluster: &Cluster,
+    envelopes: &'a [SignedEnvelope],
+) -> Option<&'a SignedEnvelope> {
     let are_valid = |group: &[SignedEnvelope]| {
-        let checks = group.iter().map(|it| Some(it.envelope.get_signature_check(cluster, it.key.as_ref()?)));
-        checks.collect::<Option<Vec<_>>>().is_some_and(|checks| cluster.verifier.verify_all(&checks))
+        let checks = group
+            .iter()
+            .map(|it| Some(it.envelope.get_signature_check(cluster, it.key.as_ref()?)));
+        checks
+            .collect::<Option<Vec<_>>>()
+            .is_some_and(|checks| cluster.verifier.verify_all(&checks))
     };
-    let group = envelopes.par_chunks(SIGNATURES_PER_TASK).find_first(|group| !are_valid(group))?;
-    group.iter().find(|envelope| !are_valid(std::slice::from_ref(envelope)))
+    let group = envelopes
+        .par_chunks(SIGNATURES_PER_TASK)
+        .find_first(|group| !are_valid(group))?;
+    group
+        .iter()
+        .find(|envelope| !are_valid(std::slice::from_ref(envelope)))
 }

@@ -61,21 +61,36 @@ struct Targets {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (replica, targets) = (arguments.data.load()?, &arguments.targets);
-    let history_paths: Vec<_> = [&targets.orders, &targets.trades, &targets.log].into_iter().flatten().collect();
-    let paths: Vec<_> = history_paths.iter().copied().chain(&targets.evidence).collect();
+    let history_paths: Vec<_> = [&targets.orders, &targets.trades, &targets.log]
+        .into_iter()
+        .flatten()
+        .collect();
+    let paths: Vec<_> = history_paths
+        .iter()
+        .copied()
+        .chain(&targets.evidence)
+        .collect();
     check_targets(&replica, &paths)?;
     let export = || {
-        targets.evidence.iter().try_for_each(|path| export_evidence(&replica, path))?;
+        targets
+            .evidence
+            .iter()
+            .try_for_each(|path| export_evidence(&replica, path))?;
         if history_paths.is_empty() {
             return Ok(());
         }
         let reader = open_reader(&replica)?;
-        let has_content = |path: &&&PathBuf| path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
-        if let (Some(base), Some(path), false) =
-            (&reader.base, history_paths.iter().find(has_content), arguments.overwrite)
-        {
+        let has_content =
+            |path: &&&PathBuf| path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+        if let (Some(base), Some(path), false) = (
+            &reader.base,
+            history_paths.iter().find(has_content),
+            arguments.overwrite,
+        ) {
             let (path, sequence) = (path.display(), base.manifest.point.sequence);
-            bail!("{path} exists, and may hold the pruned batches up to {sequence}; use another name or --overwrite");
+            bail!(
+                "{path} exists, and may hold the pruned batches up to {sequence}; use another name or --overwrite"
+            );
         }
         export_history(&replica, reader, targets)
     };
@@ -89,19 +104,30 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 /// Fails if two of `paths` name one file, or if one would replace a key, a configuration or the replica's data.
 fn check_targets(replica: &LocalReplica, paths: &[&PathBuf]) -> anyhow::Result<()> {
-    let data_directory = replica.directory.get_data_directory(replica.id).canonicalize();
+    let data_directory = replica
+        .directory
+        .get_data_directory(replica.id)
+        .canonicalize();
     let mut targets = BTreeSet::new();
     for path in paths {
-        let target = resolve_target(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let target =
+            resolve_target(path).with_context(|| format!("cannot create {}", path.display()))?;
         let target = target.unwrap_or_else(|| path.to_path_buf());
-        let is_protected = target.extension().is_some_and(|extension| extension == "key" || extension == "toml")
-            || data_directory.as_ref().is_ok_and(|directory| target.starts_with(directory));
+        let is_protected = target
+            .extension()
+            .is_some_and(|extension| extension == "key" || extension == "toml")
+            || data_directory
+                .as_ref()
+                .is_ok_and(|directory| target.starts_with(directory));
         ensure!(
             !is_protected,
             "{} names a key, a configuration or the replica's data; use another path",
             path.display()
         );
-        ensure!(targets.insert(target), "--orders, --trades, --log and --evidence must name different files");
+        ensure!(
+            targets.insert(target),
+            "--orders, --trades, --log and --evidence must name different files"
+        );
     }
     Ok(())
 }
@@ -109,24 +135,40 @@ fn check_targets(replica: &LocalReplica, paths: &[&PathBuf]) -> anyhow::Result<(
 fn export_evidence(replica: &LocalReplica, path: &Path) -> anyhow::Result<()> {
     let evidence = replica.store.read_evidence()?;
     let mut writer = EntryWriter::new(OutputFile::create(path)?, &replica.config.cluster)?;
-    evidence.iter().try_for_each(|equivocation| writer.write_entry(&Entry::Equivocation(Box::new(*equivocation))))?;
+    evidence.iter().try_for_each(|equivocation| {
+        writer.write_entry(&Entry::Equivocation(Box::new(*equivocation)))
+    })?;
     writer.close()?.finish()?;
-    print_notice!("Exported the evidence of {}.", format_count(evidence.len() as u64, "equivocation"));
+    print_notice!(
+        "Exported the evidence of {}.",
+        format_count(evidence.len() as u64, "equivocation")
+    );
     Ok(())
 }
 
 /// Returns a reader that, for a running replica, includes every batch that it had executed at the call.
 fn open_reader(replica: &LocalReplica) -> anyhow::Result<FinalReader> {
     let is_running = replica.directory.get_pid_path(replica.id).exists();
-    let status =
-        is_running.then(|| ClusterStatus::query_replicas(&replica.config, STATUS_TIMEOUT)).filter(|it| it.has_quorum());
-    let executed_sequence =
-        status.and_then(|it| Some(it.replicas[replica.id.to_index()].as_ref().ok()?.executed_sequence));
+    let status = is_running
+        .then(|| ClusterStatus::query_replicas(&replica.config, STATUS_TIMEOUT))
+        .filter(|it| it.has_quorum());
+    let executed_sequence = status.and_then(|it| {
+        Some(
+            it.replicas[replica.id.to_index()]
+                .as_ref()
+                .ok()?
+                .executed_sequence,
+        )
+    });
     let deadline = Instant::now() + FINALITY_TIMEOUT;
     loop {
         // A replica that has just rejoined may still be filling a gap in its archive, which is an error.
         let reader = replica.store.read_final_runs();
-        let includes = |sequence| reader.as_ref().is_ok_and(|reader| sequence <= reader.last_sequence);
+        let includes = |sequence| {
+            reader
+                .as_ref()
+                .is_ok_and(|reader| sequence <= reader.last_sequence)
+        };
         if executed_sequence.is_none_or(includes) || Instant::now() >= deadline {
             return Ok(reader?);
         }
@@ -134,25 +176,43 @@ fn open_reader(replica: &LocalReplica) -> anyhow::Result<FinalReader> {
     }
 }
 
-fn export_history(replica: &LocalReplica, mut reader: FinalReader, targets: &Targets) -> anyhow::Result<()> {
+fn export_history(
+    replica: &LocalReplica,
+    mut reader: FinalReader,
+    targets: &Targets,
+) -> anyhow::Result<()> {
     let cluster = &replica.config.cluster;
     let create_file = |path: &Option<PathBuf>| path.as_deref().map(OutputFile::create).transpose();
     let (mut orders, mut trades) = (create_file(&targets.orders)?, create_file(&targets.trades)?);
-    let mut log = create_file(&targets.log)?.map(|file| EntryWriter::new(file, cluster)).transpose()?;
+    let mut log = create_file(&targets.log)?
+        .map(|file| EntryWriter::new(file, cluster))
+        .transpose()?;
 
     let base = reader.base.take();
-    let after_sequence = base.as_ref().map_or(Sequence(0), |base| base.manifest.point.sequence);
-    let range = ExportedRange { after_sequence, last_sequence: reader.last_sequence };
+    let after_sequence = base
+        .as_ref()
+        .map_or(Sequence(0), |base| base.manifest.point.sequence);
+    let range = ExportedRange {
+        after_sequence,
+        last_sequence: reader.last_sequence,
+    };
     if let Some((log, base)) = log.as_mut().zip(base.as_ref()) {
-        log.write_entry(&Entry::Checkpoint(base.manifest.clone(), reader.base_proof.take()))?;
-        let mut chunks = base.snapshot.chunks(cluster.get_limits().checkpoint_chunk_bytes);
+        log.write_entry(&Entry::Checkpoint(
+            base.manifest.clone(),
+            reader.base_proof.take(),
+        ))?;
+        let mut chunks = base
+            .snapshot
+            .chunks(cluster.get_limits().checkpoint_chunk_bytes);
         chunks.try_for_each(|chunk| log.write_entry(&Entry::Chunk(chunk.to_vec())))?;
     }
     let engine = (orders.is_some() || trades.is_some()).then(|| match base {
         Some(base) => Engine::restore(cluster.clone(), &base.snapshot, Mode::Final),
         None => Engine::create(cluster.clone(), Mode::Final),
     });
-    let engine = engine.transpose().context("cannot restore the state before the first batch")?;
+    let engine = engine
+        .transpose()
+        .context("cannot restore the state before the first batch")?;
     let has_rows = engine.is_some();
 
     let (run_sender, run_receiver) = mpsc::sync_channel(QUEUE_LENGTH);
@@ -161,20 +221,41 @@ fn export_history(replica: &LocalReplica, mut reader: FinalReader, targets: &Tar
         let reading = scope.spawn(|| read_runs(reader, log.as_mut(), run_sender));
         scope.spawn(|| replay_runs(engine, run_receiver, recording_sender));
         let counts = write_rows(recording_receiver, range, orders.as_mut(), trades.as_mut());
-        reading.join().expect("the reader does not panic").and(counts)
+        reading
+            .join()
+            .expect("the reader does not panic")
+            .and(counts)
     })?;
 
     let log = log.map(EntryWriter::close).transpose()?;
-    let is_recorded = [&orders, &log].into_iter().flatten().any(OutputFile::is_durable);
-    [orders, trades, log].into_iter().flatten().try_for_each(OutputFile::finish)?;
+    let is_recorded = [&orders, &log]
+        .into_iter()
+        .flatten()
+        .any(OutputFile::is_durable);
+    [orders, trades, log]
+        .into_iter()
+        .flatten()
+        .try_for_each(OutputFile::finish)?;
     if is_recorded && let Err(error) = record_exported_range(replica, range) {
         print_notice!("warning: `kestrel audit prune` will not know of this export: {error:#}");
     }
-    let content = format!(": {} and {}", format_count(request_count, "request"), format_count(trade_count, "trade"));
-    let (batches, last) = (format_count(range.last_sequence.0 - after_sequence.0, "batch"), range.last_sequence);
-    print_notice!("Exported {batches} through sequence {last}{}.", if has_rows { &content } else { "" });
+    let content = format!(
+        ": {} and {}",
+        format_count(request_count, "request"),
+        format_count(trade_count, "trade")
+    );
+    let (batches, last) = (
+        format_count(range.last_sequence.0 - after_sequence.0, "batch"),
+        range.last_sequence,
+    );
+    print_notice!(
+        "Exported {batches} through sequence {last}{}.",
+        if has_rows { &content } else { "" }
+    );
     if after_sequence > Sequence(0) {
-        print_notice!("The batches up to {after_sequence} were pruned, and are in earlier exports.");
+        print_notice!(
+            "The batches up to {after_sequence} were pruned, and are in earlier exports."
+        );
     }
     Ok(())
 }
@@ -187,7 +268,9 @@ fn read_runs(
     for run in reader {
         let run = run?;
         if let Some(log) = &mut log {
-            run.batches.iter().try_for_each(|batch| log.write_entry(&Entry::Batch(batch.clone())))?;
+            run.batches
+                .iter()
+                .try_for_each(|batch| log.write_entry(&Entry::Batch(batch.clone())))?;
             log.write_entry(&Entry::Proof(run.proof.clone()))?;
         }
         // The receiver is gone only after a write error, which the writing thread reports.
@@ -224,8 +307,12 @@ fn write_rows(
     mut orders: Option<&mut OutputFile>,
     mut trades: Option<&mut OutputFile>,
 ) -> anyhow::Result<(u64, u64)> {
-    orders.iter_mut().try_for_each(|file| file.write_bytes(ORDERS_HEADER.as_bytes()))?;
-    trades.iter_mut().try_for_each(|file| file.write_bytes(TRADES_HEADER.as_bytes()))?;
+    orders
+        .iter_mut()
+        .try_for_each(|file| file.write_bytes(ORDERS_HEADER.as_bytes()))?;
+    trades
+        .iter_mut()
+        .try_for_each(|file| file.write_bytes(TRADES_HEADER.as_bytes()))?;
     let mut progress = Progress::new("exporting", range.last_sequence.0 - range.after_sequence.0);
     let (mut formatter, mut text) = (OrderFormatter::default(), Vec::new());
     let (mut request_count, mut trade_count) = (0, 0);

@@ -50,28 +50,43 @@ pub struct Arguments {
 
 /// It prints only after every check has passed, so that a closed pipe cannot hide a failure.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let directory_path = arguments.directory.as_ref().map(|root| ClusterDirectory::new(root).get_cluster_path());
-    let path = arguments.cluster.clone().or(directory_path).expect("one of the two arguments is required");
+    let directory_path = arguments
+        .directory
+        .as_ref()
+        .map(|root| ClusterDirectory::new(root).get_cluster_path());
+    let path = arguments
+        .cluster
+        .clone()
+        .or(directory_path)
+        .expect("one of the two arguments is required");
     let cluster = ClusterConfig::load(&path)?.cluster;
     let mut report = vec![format!("Cluster {}", cluster.id)];
     let mut verifier = LogVerifier::new(cluster.clone())?;
 
     let mut receipt_points = Vec::new();
     for path in &arguments.receipt {
-        let (point, summary) = verify_receipt(&cluster, path).with_context(|| format!("receipt {}", path.display()))?;
+        let (point, summary) = verify_receipt(&cluster, path)
+            .with_context(|| format!("receipt {}", path.display()))?;
         report.push(format!("Receipt {} is valid: {summary}", path.display()));
         verifier.recorded_digests.insert(point.sequence, None);
         receipt_points.push((path.display(), point));
     }
     for path in &arguments.evidence {
-        verify_evidence(&cluster, path, &mut report).with_context(|| format!("evidence {}", path.display()))?;
+        verify_evidence(&cluster, path, &mut report)
+            .with_context(|| format!("evidence {}", path.display()))?;
     }
     if !arguments.log.is_empty() {
         verify_logs(&cluster, &mut verifier, &arguments, &mut report)?;
         for (path, HistoryPoint { sequence, digest }) in receipt_points {
             let actual = verifier.recorded_digests[&sequence];
-            ensure!(actual.is_some(), "receipt {path} proves batch {sequence}, which the log lacks");
-            ensure!(actual == Some(digest), "receipt {path} and the log prove different histories at batch {sequence}");
+            ensure!(
+                actual.is_some(),
+                "receipt {path} proves batch {sequence}, which the log lacks"
+            );
+            ensure!(
+                actual == Some(digest),
+                "receipt {path} and the log prove different histories at batch {sequence}"
+            );
         }
     }
     print_line!("{}", report.join("\n"))
@@ -83,27 +98,58 @@ fn verify_logs(
     arguments: &Arguments,
     report: &mut Vec<String>,
 ) -> anyhow::Result<()> {
-    let mut orders = arguments.orders.as_ref().map(|path| CsvComparison::open(path, ORDERS_HEADER)).transpose()?;
-    let mut trades = arguments.trades.as_ref().map(|path| CsvComparison::open(path, TRADES_HEADER)).transpose()?;
+    let mut orders = arguments
+        .orders
+        .as_ref()
+        .map(|path| CsvComparison::open(path, ORDERS_HEADER))
+        .transpose()?;
+    let mut trades = arguments
+        .trades
+        .as_ref()
+        .map(|path| CsvComparison::open(path, TRADES_HEADER))
+        .transpose()?;
     let open_log = |path: &PathBuf| EntryReader::open(path, cluster);
-    let readers = arguments.log.iter().map(open_log).collect::<Result<Vec<_>, _>>()?;
-    let progress = Progress::new("verifying", readers.iter().map(|reader| reader.file_bytes).sum());
+    let readers = arguments
+        .log
+        .iter()
+        .map(open_log)
+        .collect::<Result<Vec<_>, _>>()?;
+    let progress = Progress::new(
+        "verifying",
+        readers.iter().map(|reader| reader.file_bytes).sum(),
+    );
     let (replayed_sender, replayed_receiver) = mpsc::sync_channel(QUEUE_LENGTH);
     let (verified_sender, verified_receiver) = mpsc::sync_channel(QUEUE_LENGTH);
     let (request_count, trade_count) = thread::scope(|scope| {
-        let comparing = scope.spawn(|| compare_rows(verified_receiver, orders.as_mut(), trades.as_mut(), progress));
-        let checking = scope.spawn(|| check_signatures(cluster, replayed_receiver, verified_sender));
-        let mut earlier_bytes = 0;
-        let result = readers.into_iter().zip(&arguments.log).try_for_each(|(mut reader, path)| {
-            let send_run = |run, offset| Ok(replayed_sender.send((run, earlier_bytes + offset))?);
-            verifier.verify_file(&mut reader, send_run).with_context(|| format!("log {}", path.display()))?;
-            earlier_bytes += reader.offset;
-            anyhow::Ok(())
+        let comparing = scope.spawn(|| {
+            compare_rows(
+                verified_receiver,
+                orders.as_mut(),
+                trades.as_mut(),
+                progress,
+            )
         });
+        let checking =
+            scope.spawn(|| check_signatures(cluster, replayed_receiver, verified_sender));
+        let mut earlier_bytes = 0;
+        let result = readers
+            .into_iter()
+            .zip(&arguments.log)
+            .try_for_each(|(mut reader, path)| {
+                let send_run =
+                    |run, offset| Ok(replayed_sender.send((run, earlier_bytes + offset))?);
+                verifier
+                    .verify_file(&mut reader, send_run)
+                    .with_context(|| format!("log {}", path.display()))?;
+                earlier_bytes += reader.offset;
+                anyhow::Ok(())
+            });
         drop(replayed_sender);
         // A later stage works on earlier runs, so its failure is the first.
         let counts = comparing.join().expect("the comparison does not panic")?;
-        checking.join().expect("the signature check does not panic")?;
+        checking
+            .join()
+            .expect("the signature check does not panic")?;
         result.map(|()| counts)
     })?;
     let (totals, point) = (&verifier.totals, verifier.get_point());
@@ -120,12 +166,20 @@ fn verify_logs(
         (totals.signature_count, "client signature"),
         (totals.proof_count, "commit proof"),
     ];
-    report.push(format!("  {}", counts.map(|(count, noun)| format_count(count, noun)).join(", ")));
+    report.push(format!(
+        "  {}",
+        counts
+            .map(|(count, noun)| format_count(count, noun))
+            .join(", ")
+    ));
     report.push(format!("  history digest {}", point.digest));
     for (file, name) in [(orders, "orders"), (trades, "trades")] {
         if let Some(mut file) = file {
             file.check_end()?;
-            report.push(format!("The {name} file matches the log: {}.", format_count(file.row_count, "row")));
+            report.push(format!(
+                "The {name} file matches the log: {}.",
+                format_count(file.row_count, "row")
+            ));
         }
     }
     Ok(())
@@ -154,8 +208,12 @@ fn compare_rows(
     let (mut request_count, mut trade_count) = (0, 0);
     for (run, read_bytes) in receiver {
         let rows = run.recording.decode_rows();
-        orders.iter_mut().try_for_each(|file| file.compare_rows(formatter.format_orders(&rows, &mut text)))?;
-        trades.iter_mut().try_for_each(|file| file.compare_rows(format_trades(&rows, &mut text)))?;
+        orders
+            .iter_mut()
+            .try_for_each(|file| file.compare_rows(formatter.format_orders(&rows, &mut text)))?;
+        trades
+            .iter_mut()
+            .try_for_each(|file| file.compare_rows(format_trades(&rows, &mut text)))?;
         request_count += rows.orders.len() as u64;
         trade_count += rows.trades.len() as u64;
         progress.update(read_bytes, request_count);
@@ -166,18 +224,27 @@ fn compare_rows(
 /// Returns the history that the receipt proves, and a description of its request and outcome.
 fn verify_receipt(cluster: &Cluster, path: &Path) -> anyhow::Result<(HistoryPoint, String)> {
     let mut bytes = Vec::new();
-    std::fs::File::open(path)?.take(FROM_REPLICA_BYTES_MAX as u64).read_to_end(&mut bytes)?;
+    std::fs::File::open(path)?
+        .take(FROM_REPLICA_BYTES_MAX as u64)
+        .read_to_end(&mut bytes)?;
     let receipt = Receipt::decode(&bytes)?;
     let verified = receipt.verify(cluster)?;
     let content = match (verified.request.action, verified.outcome) {
         (Action::Execute(operation), Outcome::Executed { position, result }) => {
-            let operation = codec::decode(operation).map_or("unknown operation".into(), |it| describe_operation(&it));
-            format!("position {position}, {operation} {}", describe_result(&codec::decode(result)?))
+            let operation = codec::decode(operation)
+                .map_or("unknown operation".into(), |it| describe_operation(&it));
+            format!(
+                "position {position}, {operation} {}",
+                describe_result(&codec::decode(result)?)
+            )
         }
         (action, outcome) => format!("{action:?} gave {outcome:?}"),
     };
     let (client, session) = (verified.client, verified.request.session);
-    Ok((verified.statement.point, format!("client {client}, session {session}, {content}")))
+    Ok((
+        verified.statement.point,
+        format!("client {client}, session {session}, {content}"),
+    ))
 }
 
 fn verify_evidence(cluster: &Cluster, path: &Path, report: &mut Vec<String>) -> anyhow::Result<()> {
@@ -185,11 +252,22 @@ fn verify_evidence(cluster: &Cluster, path: &Path, report: &mut Vec<String>) -> 
     let mut count = 0;
     while let Some(entry) = reader.read_entry()? {
         count += 1;
-        let Entry::Equivocation(equivocation) = entry else { bail!("entry {count} is not evidence; is it a --log?") };
-        ensure!(equivocation.is_valid(cluster), "entry {count} is not two conflicting orders that one primary signed");
+        let Entry::Equivocation(equivocation) = entry else {
+            bail!("entry {count} is not evidence; is it a --log?")
+        };
+        ensure!(
+            equivocation.is_valid(cluster),
+            "entry {count} is not two conflicting orders that one primary signed"
+        );
         let (replica, view) = (equivocation.first.signer, equivocation.first.body.view);
-        report.push(format!("Replica {replica} equivocated: it signed two conflicting orders in view {view}."));
+        report.push(format!(
+            "Replica {replica} equivocated: it signed two conflicting orders in view {view}."
+        ));
     }
-    report.push(format!("Evidence {} proves {}.", path.display(), format_count(count, "equivocation")));
+    report.push(format!(
+        "Evidence {} proves {}.",
+        path.display(),
+        format_count(count, "equivocation")
+    ));
     Ok(())
 }

@@ -25,21 +25,45 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let symbol = arguments.symbol;
-    let depth = read_depth(&resume_session(&arguments.client)?, symbol, arguments.levels as usize)?;
+    let depth = read_depth(
+        &resume_session(&arguments.client)?,
+        symbol,
+        arguments.levels as usize,
+    )?;
     if arguments.json {
         return print_line!("{}", serde_json::to_string(&depth)?);
     }
-    print_line!("{symbol} at position {}{}", depth.position, if depth.is_halted { " (halted)" } else { "" })?;
+    print_line!(
+        "{symbol} at position {}{}",
+        depth.position,
+        if depth.is_halted { " (halted)" } else { "" }
+    )?;
     let row_count = depth.bids.len().max(depth.asks.len());
     if row_count == 0 {
         return print_line!("No resting orders.");
     }
     let to_cells = |level: Option<&DepthLevel>| {
-        level.map(|it| [it.price.to_string(), it.quantity.to_string(), it.order_count.to_string()]).unwrap_or_default()
+        level
+            .map(|it| {
+                [
+                    it.price.to_string(),
+                    it.quantity.to_string(),
+                    it.order_count.to_string(),
+                ]
+            })
+            .unwrap_or_default()
     };
-    let to_row = |index| to_cells(depth.bids.get(index)).into_iter().rev().chain(to_cells(depth.asks.get(index)));
-    let rows: Vec<Vec<String>> = (0..row_count).map(|index| to_row(index).collect()).collect();
-    let columns = ["ORDERS", "QUANTITY", "BID", "ASK", "QUANTITY", "ORDERS"].map(|title| (title, Right));
+    let to_row = |index| {
+        to_cells(depth.bids.get(index))
+            .into_iter()
+            .rev()
+            .chain(to_cells(depth.asks.get(index)))
+    };
+    let rows: Vec<Vec<String>> = (0..row_count)
+        .map(|index| to_row(index).collect())
+        .collect();
+    let columns =
+        ["ORDERS", "QUANTITY", "BID", "ASK", "QUANTITY", "ORDERS"].map(|title| (title, Right));
     print_line!("{}", format_table(&columns, &rows))?;
     if depth.has_more_bids || depth.has_more_asks {
         print_line!("There are more levels; raise --levels to see them.")?;
@@ -48,10 +72,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Reads up to `level_count` levels per side. Pages after the first are read at later positions.
-fn read_depth(connection: &Connection, symbol: Symbol, level_count: usize) -> anyhow::Result<Depth> {
+fn read_depth(
+    connection: &Connection,
+    symbol: Symbol,
+    level_count: usize,
+) -> anyhow::Result<Depth> {
     let read_page = |bids: &[DepthLevel], asks: &[DepthLevel]| {
-        let [bids_below, asks_above] = [bids, asks].map(|levels| levels.last().map(|level| level.price));
-        match connection.query_book(&Operation::GetDepth { symbol, bids_below, asks_above })? {
+        let [bids_below, asks_above] =
+            [bids, asks].map(|levels| levels.last().map(|level| level.price));
+        match connection.query_book(&Operation::GetDepth {
+            symbol,
+            bids_below,
+            asks_above,
+        })? {
             OperationResult::Depth(depth) => Ok(*depth),
             result => bail!("the read of {symbol} was {}", describe_result(&result)),
         }

@@ -29,7 +29,11 @@ pub struct Arguments {
 
 /// Every list is sorted, so that the same inputs in any order give the same bytes.
 pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
-    let mut replicas = arguments.firm_files.iter().map(|path| read_firm_file(path)).collect::<Result<Vec<_>, _>>()?;
+    let mut replicas = arguments
+        .firm_files
+        .iter()
+        .map(|path| read_firm_file(path))
+        .collect::<Result<Vec<_>, _>>()?;
     replicas.sort_by_key(|replica| replica.id);
     arguments.symbols.sort_unstable();
     arguments.symbols.dedup();
@@ -39,11 +43,17 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
         name: arguments.name,
         relays: arguments.relays,
         limits: Default::default(),
-        book: BookConfiguration { accepts_any_symbol: false, symbols: arguments.symbols, ..Default::default() },
+        book: BookConfiguration {
+            accepts_any_symbol: false,
+            symbols: arguments.symbols,
+            ..Default::default()
+        },
         replicas,
         clients: Vec::new(),
     };
-    let config = file.to_config().map_err(|reason| anyhow!("the firm files do not define a cluster: {reason}"))?;
+    let config = file
+        .to_config()
+        .map_err(|reason| anyhow!("the firm files do not define a cluster: {reason}"))?;
     let path = arguments.directory.get_directory().get_cluster_path();
     file.write(&path)?;
     print_line!(

@@ -1,6 +1,8 @@
 //! `kestrel cluster init`: a development cluster with every key in one directory.
 
-use kestrel_config::{Address, ClusterConfig, ClusterDirectory, DEFAULT_BASE_PORT, DevelopmentOptions};
+use kestrel_config::{
+    Address, ClusterConfig, ClusterDirectory, DEFAULT_BASE_PORT, DevelopmentOptions,
+};
 
 use crate::arguments::DirectoryArgument;
 use crate::output::format_count;
@@ -41,8 +43,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ..Default::default()
     };
     let config = create_cluster(&directory, &options)?;
-    let (root, clients) = (directory.get_root().display(), format_count(options.client_count.into(), "client key"));
-    print_line!("Created a development cluster in {root}: {} replicas, {clients}.", options.replica_count)?;
+    let (root, clients) = (
+        directory.get_root().display(),
+        format_count(options.client_count.into(), "client key"),
+    );
+    print_line!(
+        "Created a development cluster in {root}: {} replicas, {clients}.",
+        options.replica_count
+    )?;
     if options.hosts.is_empty() {
         return print_line!("Start it with: kestrel cluster up --dir {root}");
     }
@@ -53,8 +61,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn create_cluster(directory: &ClusterDirectory, options: &DevelopmentOptions) -> anyhow::Result<ClusterConfig> {
-    Ok(kestrel_config::create_development_cluster(directory, options, |cluster, replica, _| {
-        Ok(super::data::initialize_data(directory, cluster, replica)?)
-    })?)
+pub fn create_cluster(
+    directory: &ClusterDirectory,
+    options: &DevelopmentOptions,
+) -> anyhow::Result<ClusterConfig> {
+    Ok(kestrel_config::create_development_cluster(
+        directory,
+        options,
+        |cluster, replica, _| Ok(super::data::initialize_data(directory, cluster, replica)?),
+    )?)
 }

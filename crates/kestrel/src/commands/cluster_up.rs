@@ -27,7 +27,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (cluster, root) = (&config.cluster, directory.get_root().display());
     let signal = StopSignal::register()?;
     let mut processes = ReplicaProcesses::start(&directory, cluster.iter_replicas())?;
-    print_notice!("Started {} replicas. Their logs are {root}/replica-N/replica.log.", cluster.get_replica_count());
+    print_notice!(
+        "Started {} replicas. Their logs are {root}/replica-N/replica.log.",
+        cluster.get_replica_count()
+    );
 
     let mut next_notice_time = Instant::now() + NOTICE_INTERVAL;
     let mut is_ready = false;
@@ -44,18 +47,27 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             );
             let status = ClusterStatus::query_replicas(&config, STATUS_TIMEOUT);
             // The replicas of another `cluster up` of this directory answer at the same addresses.
-            let own_replicas = status.iter_replicas_in(ReplicaState::Active).filter(|id| processes.has_started(*id));
+            let own_replicas = status
+                .iter_replicas_in(ReplicaState::Active)
+                .filter(|id| processes.has_started(*id));
             is_ready = own_replicas.count() >= status.quorum_size;
             if is_ready {
                 print_notice!(
                     "The cluster is ready; Ctrl-C stops it. In another terminal: kestrel status --dir {root}"
                 );
             } else if Instant::now() >= next_notice_time {
-                print_notice!("Not ready: {}. See: kestrel status --dir {root}", status.describe_quorum());
+                print_notice!(
+                    "Not ready: {}. See: kestrel status --dir {root}",
+                    status.describe_quorum()
+                );
                 next_notice_time = Instant::now() + NOTICE_INTERVAL;
             }
         }
-        thread::sleep(if is_ready { POLL_INTERVAL } else { QUERY_INTERVAL });
+        thread::sleep(if is_ready {
+            POLL_INTERVAL
+        } else {
+            QUERY_INTERVAL
+        });
     }
     drop(processes);
     print_notice!("Stopped the replicas.");

@@ -71,34 +71,62 @@ pub enum Command {
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(data) => {
-            let LocalReplica { id, directory, config, .. } = data.load()?;
+            let LocalReplica {
+                id,
+                directory,
+                config,
+                ..
+            } = data.load()?;
             directory.load_replica_key(&config, id)?;
             initialize_data(&directory, &config.cluster, id)?;
-            print_line!("Initialized {} for cluster {}.", directory.get_data_directory(id).display(), config.cluster.id)
+            print_line!(
+                "Initialized {} for cluster {}.",
+                directory.get_data_directory(id).display(),
+                config.cluster.id
+            )
         }
-        Command::Inspect { data, json, archive } => {
+        Command::Inspect {
+            data,
+            json,
+            archive,
+        } => {
             let replica = data.load()?;
             inspect_data(&replica, json)?;
-            if archive { check_archive(&replica.store) } else { Ok(()) }
+            if archive {
+                check_archive(&replica.store)
+            } else {
+                Ok(())
+            }
         }
         Command::Backup { data, to } => {
             let replica = data.load()?;
             print_notice!("Copying replica {} to {}", replica.id, to.display());
             replica.store.back_up(Arc::new(RealDisk::new(&to)))?;
             let copy = create_store(replica.config.cluster.clone(), replica.id, &to);
-            check_archive(&copy).context("the backup is written, but a part of its trade record is unreadable")?;
-            print_line!("Backed up replica {} to {}. The backup holds no private key.", replica.id, to.display())
+            check_archive(&copy)
+                .context("the backup is written, but a part of its trade record is unreadable")?;
+            print_line!(
+                "Backed up replica {} to {}. The backup holds no private key.",
+                replica.id,
+                to.display()
+            )
         }
         Command::Restore { data, from } => restore_data(&data.load()?, &from),
-        Command::Recover { data, accept_data_loss, ignore_peers } => {
-            recover_replica(&data.load()?, accept_data_loss, ignore_peers)
-        }
+        Command::Recover {
+            data,
+            accept_data_loss,
+            ignore_peers,
+        } => recover_replica(&data.load()?, accept_data_loss, ignore_peers),
     }
 }
 
 /// Writes the genesis record. A file beside the key keeps this from being repeated on a replaced disk, where it would
 /// let the replica vote as if it had never promised anything.
-pub fn initialize_data(directory: &ClusterDirectory, cluster: &Arc<Cluster>, replica: ReplicaId) -> anyhow::Result<()> {
+pub fn initialize_data(
+    directory: &ClusterDirectory,
+    cluster: &Arc<Cluster>,
+    replica: ReplicaId,
+) -> anyhow::Result<()> {
     let marker_path = directory.get_replica_directory(replica).join("initialized");
     let marker = format!("{}\n", cluster.id);
     ensure!(
@@ -106,20 +134,40 @@ pub fn initialize_data(directory: &ClusterDirectory, cluster: &Arc<Cluster>, rep
         "replica {replica} was already initialized, as {} records. After a lost disk, just start it: it rejoins by itself",
         marker_path.display()
     );
-    create_store(cluster.clone(), replica, directory.get_data_directory(replica)).initialize()?;
+    create_store(
+        cluster.clone(),
+        replica,
+        directory.get_data_directory(replica),
+    )
+    .initialize()?;
     Ok(write_public_file(&marker_path, &marker)?)
 }
 
 fn restore_data(replica: &LocalReplica, backup_directory: &Path) -> anyhow::Result<()> {
-    print_notice!("Copying {} to replica {}", backup_directory.display(), replica.id);
-    replica.store.restore(Arc::new(RealDisk::new(backup_directory)))?;
-    print_line!("Restored replica {}. It starts fenced, and votes again once it has caught up.", replica.id)
+    print_notice!(
+        "Copying {} to replica {}",
+        backup_directory.display(),
+        replica.id
+    );
+    replica
+        .store
+        .restore(Arc::new(RealDisk::new(backup_directory)))?;
+    print_line!(
+        "Restored replica {}. It starts fenced, and votes again once it has caught up.",
+        replica.id
+    )
 }
 
 fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
     let inspection = replica.store.inspect()?;
-    let printed =
-        print_line!("{}", if is_json { serde_json::to_string(&inspection)? } else { format_inspection(&inspection) });
+    let printed = print_line!(
+        "{}",
+        if is_json {
+            serde_json::to_string(&inspection)?
+        } else {
+            format_inspection(&inspection)
+        }
+    );
     let problems = format_count(inspection.problems.len() as u64, "problem");
     ensure!(
         inspection.problems.is_empty(),
@@ -130,8 +178,7 @@ fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
 
 /// Reads all final runs, and fails on a damaged block. A gap is only a warning, because the replica fills it by itself.
 fn check_archive(store: &Store) -> anyhow::Result<()> {
-    const REMEDY: &str =
-        "stop the replica, remove its copy of that file and start it; it fetches the batches from its peers";
+    const REMEDY: &str = "stop the replica, remove its copy of that file and start it; it fetches the batches from its peers";
     let reader = match store.read_final_runs() {
         Err(error @ StorageError::Unusable { .. }) => {
             print_notice!("warning: the archive is not checked: {error}");
@@ -141,49 +188,105 @@ fn check_archive(store: &Store) -> anyhow::Result<()> {
     };
     let mut progress = Progress::new("checking the archive", reader.last_sequence.0);
     for run in reader {
-        progress.update(run.map_err(|error| anyhow!("{error}. To repair it, {REMEDY}"))?.get_last_sequence().0, 0);
+        progress.update(
+            run.map_err(|error| anyhow!("{error}. To repair it, {REMEDY}"))?
+                .get_last_sequence()
+                .0,
+            0,
+        );
     }
     Ok(())
 }
 
 fn format_inspection(inspection: &Inspection) -> String {
-    let join = |items: Vec<String>| if items.is_empty() { "none".to_owned() } else { items.join(", ") };
-    let join_sequences = |sequences: &[Sequence]| join(sequences.iter().map(Sequence::to_string).collect());
-    let ranges = inspection.archived_ranges.iter().map(|range| format!("{} to {}", range.first, range.last));
-    let [log, checkpoints, archive] =
-        [inspection.log_bytes, inspection.checkpoint_bytes, inspection.archive_bytes].map(HumanBytes);
+    let join = |items: Vec<String>| {
+        if items.is_empty() {
+            "none".to_owned()
+        } else {
+            items.join(", ")
+        }
+    };
+    let join_sequences =
+        |sequences: &[Sequence]| join(sequences.iter().map(Sequence::to_string).collect());
+    let ranges = inspection
+        .archived_ranges
+        .iter()
+        .map(|range| format!("{} to {}", range.first, range.last));
+    let [log, checkpoints, archive] = [
+        inspection.log_bytes,
+        inspection.checkpoint_bytes,
+        inspection.archive_bytes,
+    ]
+    .map(HumanBytes);
     let lines = [
         ("replica", inspection.replica.to_string()),
-        ("fenced", if inspection.is_fenced { "yes" } else { "no" }.to_owned()),
+        (
+            "fenced",
+            if inspection.is_fenced { "yes" } else { "no" }.to_owned(),
+        ),
         ("view", inspection.view.to_string()),
         ("voted through", inspection.voted_sequence.to_string()),
-        ("certified through", inspection.certified_sequence.to_string()),
-        ("checkpoints", join_sequences(&inspection.checkpoint_sequences)),
-        ("stable checkpoint", join_sequences(inspection.stable_sequence.as_slice())),
-        ("pruned through", join_sequences(inspection.base_sequence.as_slice())),
+        (
+            "certified through",
+            inspection.certified_sequence.to_string(),
+        ),
+        (
+            "checkpoints",
+            join_sequences(&inspection.checkpoint_sequences),
+        ),
+        (
+            "stable checkpoint",
+            join_sequences(inspection.stable_sequence.as_slice()),
+        ),
+        (
+            "pruned through",
+            join_sequences(inspection.base_sequence.as_slice()),
+        ),
         ("archived batches", join(ranges.collect())),
         ("equivocations", inspection.evidence_count.to_string()),
-        ("size", format!("log {log}, checkpoints {checkpoints}, archive {archive}")),
+        (
+            "size",
+            format!("log {log}, checkpoints {checkpoints}, archive {archive}"),
+        ),
         ("moved aside", join(inspection.moved_files.clone())),
         ("problems", join(inspection.problems.clone())),
     ];
-    lines.map(|(name, value)| format!("{name:<19}{value}")).join("\n")
+    lines
+        .map(|(name, value)| format!("{name:<19}{value}"))
+        .join("\n")
 }
 
-fn recover_replica(replica: &LocalReplica, is_accepted: bool, ignores_peers: bool) -> anyhow::Result<()> {
+fn recover_replica(
+    replica: &LocalReplica,
+    is_accepted: bool,
+    ignores_peers: bool,
+) -> anyhow::Result<()> {
     let id = replica.id;
     let status = ClusterStatus::query_replicas(&replica.config, STATUS_TIMEOUT);
-    ensure!(status.replicas[id.to_index()].is_err(), "replica {id} is running; stop it first");
-    let inspection = replica.store.inspect().context("start the replica once, so that it follows the log")?;
-    ensure!(inspection.is_fenced, "replica {id} is not fenced, so there is nothing to recover");
+    ensure!(
+        status.replicas[id.to_index()].is_err(),
+        "replica {id} is running; stop it first"
+    );
+    let inspection = replica
+        .store
+        .inspect()
+        .context("start the replica once, so that it follows the log")?;
+    ensure!(
+        inspection.is_fenced,
+        "replica {id} is not fenced, so there is nothing to recover"
+    );
     if !ignores_peers {
-        check_peers(&status, inspection.certified_sequence).context("refused (--ignore-peers overrides this)")?;
+        check_peers(&status, inspection.certified_sequence)
+            .context("refused (--ignore-peers overrides this)")?;
     }
     print_notice!(
         "Replica {id} holds certified history through batch {}.\n{RECOVERY_WARNING}",
         inspection.certified_sequence
     );
-    ensure!(is_accepted, "nothing was changed; repeat the command with --accept-data-loss to lift the fence");
+    ensure!(
+        is_accepted,
+        "nothing was changed; repeat the command with --accept-data-loss to lift the fence"
+    );
     replica.store.lift_fence()?;
     print_line!("Lifted the fence of replica {id}. Start it again.")
 }
@@ -191,14 +294,20 @@ fn recover_replica(replica: &LocalReplica, is_accepted: bool, ignores_peers: boo
 /// Fails unless the peers show that recovery is needed, and that they hold no certificate past `certified_sequence`.
 fn check_peers(status: &ClusterStatus, certified_sequence: Sequence) -> anyhow::Result<()> {
     let peers: Vec<_> = status.replicas.iter().flatten().collect();
-    let unfenced_count = peers.iter().filter(|peer| peer.state != ReplicaState::Fenced).count();
+    let unfenced_count = peers
+        .iter()
+        .filter(|peer| peer.state != ReplicaState::Fenced)
+        .count();
     ensure!(
         unfenced_count < status.quorum_size,
         "{unfenced_count} peers are not fenced; start the replica, and it rejoins safely"
     );
     let silent_count = status.replicas.len() - 1 - peers.len();
     let silent_peers = format_count(silent_count as u64, "peer");
-    ensure!(silent_count == 0, "{silent_peers} did not answer and may hold later history; start every other replica");
+    ensure!(
+        silent_count == 0,
+        "{silent_peers} did not answer and may hold later history; start every other replica"
+    );
     for peer in peers {
         ensure!(
             peer.certified_sequence <= certified_sequence,

@@ -83,44 +83,83 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Register { target, public_key } => {
             let client = ClientId(target.client);
-            let path = public_key.unwrap_or_else(|| target.firm.get_directory().get_client_public_path(client));
+            let path = public_key
+                .unwrap_or_else(|| target.firm.get_directory().get_client_public_path(client));
             let key = kestrel_config::parse_public_key(&kestrel_config::read_text(&path)?);
             let key = key.map_err(|reason| anyhow!("{} is invalid: {reason}", path.display()))?;
-            execute_admin_operation(&target.firm.connect()?, &AdminOperation::RegisterClient { client, key })?;
+            execute_admin_operation(
+                &target.firm.connect()?,
+                &AdminOperation::RegisterClient { client, key },
+            )?;
             print_line!("registered client {client}")
         }
-        Command::Revoke { target, keep_orders } => {
+        Command::Revoke {
+            target,
+            keep_orders,
+        } => {
             let (connection, client) = (target.firm.connect()?, ClientId(target.client));
             execute_admin_operation(&connection, &AdminOperation::RevokeClient { client })?;
             print_notice!("revoked client {client}");
-            if keep_orders { Ok(()) } else { cancel_orders(&connection, client) }
+            if keep_orders {
+                Ok(())
+            } else {
+                cancel_orders(&connection, client)
+            }
         }
-        Command::SetLimits { target, order_quantity_max, open_orders_max } => {
-            let operation = Operation::SetClientLimits(ClientLimits { order_quantity_max, open_orders_max });
-            check_applied(&execute_for_client(&target.firm.connect()?, ClientId(target.client), &operation)?)?;
+        Command::SetLimits {
+            target,
+            order_quantity_max,
+            open_orders_max,
+        } => {
+            let operation = Operation::SetClientLimits(ClientLimits {
+                order_quantity_max,
+                open_orders_max,
+            });
+            check_applied(&execute_for_client(
+                &target.firm.connect()?,
+                ClientId(target.client),
+                &operation,
+            )?)?;
             let client = target.client;
             print_line!(
                 "client {client} has order_quantity_max {order_quantity_max}, open_orders_max {open_orders_max}"
             )
         }
-        Command::CancelOrders(target) => cancel_orders(&target.firm.connect()?, ClientId(target.client)),
+        Command::CancelOrders(target) => {
+            cancel_orders(&target.firm.connect()?, ClientId(target.client))
+        }
         Command::Approve(arguments) => process_symbols(&arguments, approve_change),
-        Command::Withdraw(arguments) => process_symbols(&arguments, |connection, change, symbol| {
-            execute_admin_operation(
-                connection,
-                &AdminOperation::Withdraw { operation: &encode_change(change, symbol) },
-            )?;
-            Ok("withdrawn".to_owned())
-        }),
-        Command::Approvals(arguments) => process_symbols(&arguments, |connection, change, symbol| {
-            Ok(describe_approvals(connection, &read_approvals(connection, &encode_change(change, symbol))?.1))
-        }),
+        Command::Withdraw(arguments) => {
+            process_symbols(&arguments, |connection, change, symbol| {
+                execute_admin_operation(
+                    connection,
+                    &AdminOperation::Withdraw {
+                        operation: &encode_change(change, symbol),
+                    },
+                )?;
+                Ok("withdrawn".to_owned())
+            })
+        }
+        Command::Approvals(arguments) => {
+            process_symbols(&arguments, |connection, change, symbol| {
+                Ok(describe_approvals(
+                    connection,
+                    &read_approvals(connection, &encode_change(change, symbol))?.1,
+                ))
+            })
+        }
     }
 }
 
 /// Executes `operation`, and turns a refusal into an error that holds the [`AdminError`].
-fn execute_admin_operation(connection: &Connection, operation: &AdminOperation<'_>) -> anyhow::Result<AdminResult> {
-    match connection.execute(operation, RequestOptions::default())?.decode()? {
+fn execute_admin_operation(
+    connection: &Connection,
+    operation: &AdminOperation<'_>,
+) -> anyhow::Result<AdminResult> {
+    match connection
+        .execute(operation, RequestOptions::default())?
+        .decode()?
+    {
         AdminResult::Refused(error) => Err(anyhow::Error::new(error).context("refused")),
         result => Ok(result),
     }
@@ -134,7 +173,11 @@ fn execute_for_client(
     let operation = &codec::encode(operation);
     match execute_admin_operation(
         connection,
-        &AdminOperation::ExecuteForClient { client, session: SessionId(0), operation },
+        &AdminOperation::ExecuteForClient {
+            client,
+            session: SessionId(0),
+            operation,
+        },
     )? {
         AdminResult::Executed { result } => Ok(codec::decode(&result)?),
         result => bail!("unexpected result {result:?}"),
@@ -142,12 +185,21 @@ fn execute_for_client(
 }
 
 fn check_applied(result: &OperationResult) -> anyhow::Result<()> {
-    if result.is_accepted() { Ok(()) } else { bail!(describe_result(result)) }
+    if result.is_accepted() {
+        Ok(())
+    } else {
+        bail!(describe_result(result))
+    }
 }
 
 fn cancel_orders(connection: &Connection, client: ClientId) -> anyhow::Result<()> {
-    let count = cancel_in_pages(|_| execute_for_client(connection, client, &Operation::CancelClientOrders))?;
-    print_line!("canceled {} of client {client}", format_count(count, "order"))
+    let count = cancel_in_pages(|_| {
+        execute_for_client(connection, client, &Operation::CancelClientOrders)
+    })?;
+    print_line!(
+        "canceled {} of client {client}",
+        format_count(count, "order")
+    )
 }
 
 /// Calls `process` for each symbol, and prints the state that it returns.
@@ -156,10 +208,14 @@ fn process_symbols(
     process: impl Fn(&Connection, Change, Symbol) -> anyhow::Result<String>,
 ) -> anyhow::Result<()> {
     let connection = arguments.firm.connect()?;
-    let verb = clap::ValueEnum::to_possible_value(&arguments.change).expect("no variant is skipped");
+    let verb =
+        clap::ValueEnum::to_possible_value(&arguments.change).expect("no variant is skipped");
     for &symbol in &arguments.symbols {
         let title = format!("{} {symbol}", verb.get_name());
-        print_line!("{title}: {}", process(&connection, arguments.change, symbol).context(title.clone())?)?;
+        print_line!(
+            "{title}: {}",
+            process(&connection, arguments.change, symbol).context(title.clone())?
+        )?;
     }
     Ok(())
 }
@@ -173,7 +229,10 @@ fn encode_change(change: Change, symbol: Symbol) -> Vec<u8> {
 }
 
 /// Returns the current round of `operation`, and the firms that have approved it in that round.
-fn read_approvals(connection: &Connection, operation: &[u8]) -> anyhow::Result<(u64, Vec<ReplicaId>)> {
+fn read_approvals(
+    connection: &Connection,
+    operation: &[u8],
+) -> anyhow::Result<(u64, Vec<ReplicaId>)> {
     match execute_admin_operation(connection, &AdminOperation::GetApprovals { operation })? {
         AdminResult::Pending { round, firms } => Ok((round, firms)),
         result => bail!("unexpected result {result:?}"),
@@ -182,16 +241,30 @@ fn read_approvals(connection: &Connection, operation: &[u8]) -> anyhow::Result<(
 
 fn describe_approvals(connection: &Connection, firms: &[ReplicaId]) -> String {
     let (count, quorum_size) = (firms.len(), connection.config.cluster.get_quorum_size());
-    format!("pending, {count} of {quorum_size} approvals, from firms {:?}", Vec::from_iter(firms.iter().map(|it| it.0)))
+    format!(
+        "pending, {count} of {quorum_size} approvals, from firms {:?}",
+        Vec::from_iter(firms.iter().map(|it| it.0))
+    )
 }
 
 /// Sends no approval of a change that is in effect, because it would count toward a later repetition. The round is
 /// read before the symbol's state, so that a quorum between the two reads makes the approval fail.
-fn approve_change(connection: &Connection, change: Change, symbol: Symbol) -> anyhow::Result<String> {
+fn approve_change(
+    connection: &Connection,
+    change: Change,
+    symbol: Symbol,
+) -> anyhow::Result<String> {
     const IN_EFFECT: &str = "already in effect";
     let operation = &encode_change(change, symbol);
     let (round, _) = read_approvals(connection, operation)?;
-    match (connection.query_book(&Operation::GetDepth { symbol, bids_below: None, asks_above: None })?, change) {
+    match (
+        connection.query_book(&Operation::GetDepth {
+            symbol,
+            bids_below: None,
+            asks_above: None,
+        })?,
+        change,
+    ) {
         (OperationResult::Rejected(RejectReason::UnknownSymbol), Change::List) => {}
         (OperationResult::Depth(depth), Change::Halt) if !depth.is_halted => {}
         (OperationResult::Depth(depth), Change::Resume) if depth.is_halted => {}
@@ -200,9 +273,13 @@ fn approve_change(connection: &Connection, change: Change, symbol: Symbol) -> an
     }
     match execute_admin_operation(connection, &AdminOperation::Approve { round, operation }) {
         Ok(AdminResult::Pending { firms, .. }) => Ok(describe_approvals(connection, &firms)),
-        Ok(AdminResult::Executed { result }) => check_applied(&codec::decode(&result)?).map(|()| "applied".to_owned()),
+        Ok(AdminResult::Executed { result }) => {
+            check_applied(&codec::decode(&result)?).map(|()| "applied".to_owned())
+        }
         Ok(result) => bail!("unexpected result {result:?}"),
-        Err(error) if matches!(error.downcast_ref(), Some(AdminError::WrongRound { .. })) => Ok(IN_EFFECT.to_owned()),
+        Err(error) if matches!(error.downcast_ref(), Some(AdminError::WrongRound { .. })) => {
+            Ok(IN_EFFECT.to_owned())
+        }
         Err(error) => Err(error),
     }
 }

@@ -26,7 +26,11 @@ pub struct Arguments {
 /// Nothing leaves the gateway before its journal holds the cause, so a signal may end it at any time.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.log.install_subscriber();
-    let default_path = arguments.directory.get_directory().get_root().join("gateway.toml");
+    let default_path = arguments
+        .directory
+        .get_directory()
+        .get_root()
+        .join("gateway.toml");
     let gateway_config = GatewayConfig::load(&arguments.config.unwrap_or(default_path))?;
     if arguments.echo {
         return Ok(Server::bind(gateway_config, None)?.run(Echo::default())?);

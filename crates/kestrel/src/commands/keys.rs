@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use kestrel_config::{Address, ConfigError, ReplicaEntry, format_public_key, generate_key_file, write_public_file};
+use kestrel_config::{
+    Address, ConfigError, ReplicaEntry, format_public_key, generate_key_file, write_public_file,
+};
 use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
@@ -45,7 +47,11 @@ struct FirmFile {
 }
 
 pub fn read_firm_file(path: &Path) -> anyhow::Result<ReplicaEntry> {
-    ensure!(path.extension().is_none_or(|it| it != "key"), "{} is a private key, not a public file", path.display());
+    ensure!(
+        path.extension().is_none_or(|it| it != "key"),
+        "{} is a private key, not a public file",
+        path.display()
+    );
     let FirmFile { version, replica } = kestrel_config::read_toml(path)?;
     ensure!(
         version == FIRM_FILE_VERSION,
@@ -57,22 +63,43 @@ pub fn read_firm_file(path: &Path) -> anyhow::Result<ReplicaEntry> {
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Firm { directory, id, address } => {
+        Command::Firm {
+            directory,
+            id,
+            address,
+        } => {
             let (directory, id) = (directory.get_directory(), ReplicaId(id));
-            let (replica_path, firm_path) = (directory.get_replica_key_path(id), directory.get_firm_key_path(id));
+            let (replica_path, firm_path) = (
+                directory.get_replica_key_path(id),
+                directory.get_firm_key_path(id),
+            );
             let public_path = directory.get_firm_public_path(id);
             check_absent(&[&replica_path, &firm_path, &public_path])?;
             let replica_key = generate_key_file(&replica_path)?.get_public_key();
             let firm_key = generate_key_file(&firm_path)?.get_public_key();
-            let file =
-                FirmFile { version: FIRM_FILE_VERSION, replica: ReplicaEntry { id, address, replica_key, firm_key } };
+            let file = FirmFile {
+                version: FIRM_FILE_VERSION,
+                replica: ReplicaEntry {
+                    id,
+                    address,
+                    replica_key,
+                    firm_key,
+                },
+            };
             write_public_file(&public_path, &toml::to_string(&file)?)?;
-            print_line!("Private keys: {} and {}", replica_path.display(), firm_path.display())?;
+            print_line!(
+                "Private keys: {} and {}",
+                replica_path.display(),
+                firm_path.display()
+            )?;
             print_line!("Send the other firms only: {}", public_path.display())
         }
         Command::Client { directory, id } => {
             let (directory, id) = (directory.get_directory(), ClientId(id));
-            let (key_path, public_path) = (directory.get_client_key_path(id), directory.get_client_public_path(id));
+            let (key_path, public_path) = (
+                directory.get_client_key_path(id),
+                directory.get_client_public_path(id),
+            );
             check_absent(&[&key_path, &public_path])?;
             let key = generate_key_file(&key_path)?.get_public_key();
             write_public_file(&public_path, &format!("{}\n", format_public_key(&key)))?;
@@ -84,5 +111,10 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
 
 /// Refuses before the first file is written, so that a refusal leaves no partial set.
 fn check_absent(paths: &[&PathBuf]) -> Result<(), ConfigError> {
-    paths.iter().find(|path| path.exists()).map_or(Ok(()), |path| Err(ConfigError::AlreadyExists(path.to_path_buf())))
+    paths
+        .iter()
+        .find(|path| path.exists())
+        .map_or(Ok(()), |path| {
+            Err(ConfigError::AlreadyExists(path.to_path_buf()))
+        })
 }

@@ -84,8 +84,12 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(arguments) => demo::run_command(arguments),
         Command::Cluster(ClusterCommand::Init(arguments)) => cluster_init::run_command(arguments),
         Command::Cluster(ClusterCommand::Up(arguments)) => cluster_up::run_command(arguments),
-        Command::Cluster(ClusterCommand::Assemble(arguments)) => cluster_assemble::run_command(arguments),
-        Command::Cluster(ClusterCommand::Digest(arguments)) => cluster_digest::run_command(arguments),
+        Command::Cluster(ClusterCommand::Assemble(arguments)) => {
+            cluster_assemble::run_command(arguments)
+        }
+        Command::Cluster(ClusterCommand::Digest(arguments)) => {
+            cluster_digest::run_command(arguments)
+        }
         Command::Replica(arguments) => replica::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Order(command) => order::run_command(command),

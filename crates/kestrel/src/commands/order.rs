@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use kestrel_book::{
-    ClientOrderId, NewOrder, Operation, OperationResult, Price, Quantity, Replacement, SelfTradePrevention, Side,
-    Symbol, TimeInForce,
+    ClientOrderId, NewOrder, Operation, OperationResult, Price, Quantity, Replacement,
+    SelfTradePrevention, Side, Symbol, TimeInForce,
 };
 use kestrel_client::{Path, RequestOptions, Response};
 use serde_json::json;
@@ -96,7 +96,12 @@ pub struct NewArguments {
     #[arg(long)]
     post_only: bool,
     /// On reaching an order of the same session: off (trade), cancel-incoming or cancel-resting
-    #[arg(long, value_name = "MODE", default_value = "off", visible_alias = "stp")]
+    #[arg(
+        long,
+        value_name = "MODE",
+        default_value = "off",
+        visible_alias = "stp"
+    )]
     self_trade_prevention: SelfTradePrevention,
     #[command(flatten)]
     request: RequestArguments,
@@ -106,11 +111,18 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Buy(arguments) => enter_order(Side::Buy, &arguments),
         Command::Sell(arguments) => enter_order(Side::Sell, &arguments),
-        Command::Cancel { order_id, request } => send_request(&request, |client_order_id| Operation::Cancel {
-            client_order_id,
-            original_client_order_id: order_id,
-        }),
-        Command::Replace { order_id, quantity, price, request } => send_request(&request, |client_order_id| {
+        Command::Cancel { order_id, request } => {
+            send_request(&request, |client_order_id| Operation::Cancel {
+                client_order_id,
+                original_client_order_id: order_id,
+            })
+        }
+        Command::Replace {
+            order_id,
+            quantity,
+            price,
+            request,
+        } => send_request(&request, |client_order_id| {
             let original_client_order_id = order_id;
             let includes_fills = false;
             Operation::Replace(Replacement {
@@ -121,7 +133,11 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 includes_fills,
             })
         }),
-        Command::MassCancel { symbol, side, session } => cancel_orders(symbol, side, &session),
+        Command::MassCancel {
+            symbol,
+            side,
+            session,
+        } => cancel_orders(symbol, side, &session),
         Command::List(session) => list_orders(&session),
     }
 }
@@ -132,7 +148,9 @@ pub fn resume_session(arguments: &ClientArguments) -> anyhow::Result<Connection>
     for response in connection.session.get_recovered() {
         if let (Some(position), Ok(result)) = (response.position, response.decode()) {
             let (number, result) = (response.number, describe_result(&result));
-            print_notice!("note: the earlier request {number} completed at position {position}: {result}");
+            print_notice!(
+                "note: the earlier request {number} completed at position {position}: {result}"
+            );
         }
     }
     Ok(connection)
@@ -144,7 +162,13 @@ fn enter_order(side: Side, arguments: &NewArguments) -> anyhow::Result<()> {
             time_in_force: arguments.time_in_force,
             is_post_only: arguments.post_only,
             self_trade_prevention: arguments.self_trade_prevention,
-            ..NewOrder::new(id, arguments.symbol, side, arguments.price, arguments.quantity)
+            ..NewOrder::new(
+                id,
+                arguments.symbol,
+                side,
+                arguments.price,
+                arguments.quantity,
+            )
         })
     })
 }
@@ -154,38 +178,76 @@ fn send_request(
     create_operation: impl FnOnce(ClientOrderId) -> Operation,
 ) -> anyhow::Result<()> {
     let connection = resume_session(&arguments.session.client)?;
-    let id = arguments.id.unwrap_or(ClientOrderId(connection.session.get_next_number().0));
+    let id = arguments
+        .id
+        .unwrap_or(ClientOrderId(connection.session.get_next_number().0));
     let operation = create_operation(id);
     // The file is created first, because a receipt cannot be requested after the request has completed.
     let receipt_file = arguments.receipt.as_ref().map(|path| {
-        let file = File::create_new(path).with_context(|| format!("cannot create receipt {}", path.display()))?;
+        let file = File::create_new(path)
+            .with_context(|| format!("cannot create receipt {}", path.display()))?;
         anyhow::Ok((file, path))
     });
     let receipt_file = receipt_file.transpose().context("nothing was sent")?;
-    let options = RequestOptions { needs_receipt: receipt_file.is_some(), ..Default::default() };
+    let options = RequestOptions {
+        needs_receipt: receipt_file.is_some(),
+        ..Default::default()
+    };
     let response = connection.execute(&operation, options).inspect_err(|_| {
-        arguments.receipt.iter().for_each(|path| drop(std::fs::remove_file(path)));
+        arguments
+            .receipt
+            .iter()
+            .for_each(|path| drop(std::fs::remove_file(path)));
     })?;
     let receipt_result = receipt_file.map(|(file, path)| {
-        let receipt = response.receipt.as_ref().context("the response has no receipt")?;
+        let receipt = response
+            .receipt
+            .as_ref()
+            .context("the response has no receipt")?;
         let result = kestrel_config::write_durably(file, path, &receipt.encode());
-        result.with_context(|| format!("the request completed, but cannot write receipt {}", path.display()))
+        result.with_context(|| {
+            format!(
+                "the request completed, but cannot write receipt {}",
+                path.display()
+            )
+        })
     });
     let report_result = report_response(id, &operation, &response, arguments.session.json);
     receipt_result.transpose()?;
     report_result
 }
 
-fn report_response(id: ClientOrderId, operation: &Operation, response: &Response, is_json: bool) -> anyhow::Result<()> {
+fn report_response(
+    id: ClientOrderId,
+    operation: &Operation,
+    response: &Response,
+    is_json: bool,
+) -> anyhow::Result<()> {
     let result: OperationResult = response.decode()?;
     let position = response.position.context("the response has no position")?;
-    let path = if response.path == Some(Path::Fast) { "fast" } else { "commit" };
-    let summary = format!("{} {}", describe_operation(operation), describe_result(&result));
-    let reject_reason = if let OperationResult::Rejected(reason) = result { Some(reason) } else { None };
+    let path = if response.path == Some(Path::Fast) {
+        "fast"
+    } else {
+        "commit"
+    };
+    let summary = format!(
+        "{} {}",
+        describe_operation(operation),
+        describe_result(&result)
+    );
+    let reject_reason = if let OperationResult::Rejected(reason) = result {
+        Some(reason)
+    } else {
+        None
+    };
     let printed = if is_json {
         let mut object = json!(result.get_quantities());
         object["client_order_id"] = json!(id);
-        object["status"] = json!(if result.is_accepted() { "accepted" } else { "rejected" });
+        object["status"] = json!(if result.is_accepted() {
+            "accepted"
+        } else {
+            "rejected"
+        });
         object["reject_reason"] = json!(reject_reason);
         object["position"] = json!(position);
         object["path"] = json!(path);
@@ -199,9 +261,19 @@ fn report_response(id: ClientOrderId, operation: &Operation, response: &Response
     printed
 }
 
-fn cancel_orders(symbol: Option<Symbol>, side: Option<Side>, arguments: &SessionArguments) -> anyhow::Result<()> {
+fn cancel_orders(
+    symbol: Option<Symbol>,
+    side: Option<Side>,
+    arguments: &SessionArguments,
+) -> anyhow::Result<()> {
     let connection = resume_session(&arguments.client)?;
-    let total = cancel_in_pages(|start| connection.query_book(&Operation::MassCancel { symbol, side, start }))?;
+    let total = cancel_in_pages(|start| {
+        connection.query_book(&Operation::MassCancel {
+            symbol,
+            side,
+            start,
+        })
+    })?;
     if arguments.json {
         return print_line!("{}", json!({ "canceled_count": total }));
     }
@@ -214,15 +286,24 @@ pub fn cancel_in_pages(
 ) -> anyhow::Result<u64> {
     let (mut start, mut total) = (None, 0);
     loop {
-        match cancel_page(start).with_context(|| format!("stopped after {}", format_count(total, "order")))? {
-            OperationResult::MassCanceled { canceled_count, next } => {
+        match cancel_page(start)
+            .with_context(|| format!("stopped after {}", format_count(total, "order")))?
+        {
+            OperationResult::MassCanceled {
+                canceled_count,
+                next,
+            } => {
                 (start, total) = (next, total + u64::from(canceled_count));
                 if next.is_none() {
                     return Ok(total);
                 }
             }
             // The first order of the page was filled meanwhile.
-            OperationResult::Rejected(kestrel_book::RejectReason::UnknownOrder) if start.is_some() => start = None,
+            OperationResult::Rejected(kestrel_book::RejectReason::UnknownOrder)
+                if start.is_some() =>
+            {
+                start = None
+            }
             result => bail!("mass cancel {}", describe_result(&result)),
         }
     }
@@ -240,7 +321,9 @@ fn list_orders(arguments: &SessionArguments) -> anyhow::Result<()> {
                 start = Some(next);
             }
             // The first order of the page was filled meanwhile, so the listing resumes at the one before it.
-            OperationResult::Rejected(kestrel_book::RejectReason::UnknownOrder) if start.is_some() => {
+            OperationResult::Rejected(kestrel_book::RejectReason::UnknownOrder)
+                if start.is_some() =>
+            {
                 start = orders.pop().map(|order| order.client_order_id);
             }
             result => bail!("listing {}", describe_result(&result)),
@@ -263,7 +346,16 @@ fn list_orders(arguments: &SessionArguments) -> anyhow::Result<()> {
         ];
         cells.map(ToString::to_string).to_vec()
     };
-    let columns =
-        [("ORDER", Right), ("SYMBOL", Left), ("SIDE", Left), ("PRICE", Right), ("OPEN", Right), ("FILLED", Right)];
-    print_line!("{}", format_table(&columns, &orders.iter().map(to_row).collect::<Vec<_>>()))
+    let columns = [
+        ("ORDER", Right),
+        ("SYMBOL", Left),
+        ("SIDE", Left),
+        ("PRICE", Right),
+        ("OPEN", Right),
+        ("FILLED", Right),
+    ];
+    print_line!(
+        "{}",
+        format_table(&columns, &orders.iter().map(to_row).collect::<Vec<_>>())
+    )
 }

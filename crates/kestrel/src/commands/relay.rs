@@ -27,8 +27,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.log.install_subscriber();
     let (_, config) = arguments.directory.load()?;
     let (replica_addresses, listen_address) = (config.replica_addresses, arguments.listen_address);
-    let mut relay = Relay::bind(RelayOptions { cluster: config.cluster, replica_addresses, listen_address })
-        .with_context(|| format!("cannot listen on {listen_address}"))?;
+    let mut relay = Relay::bind(RelayOptions {
+        cluster: config.cluster,
+        replica_addresses,
+        listen_address,
+    })
+    .with_context(|| format!("cannot listen on {listen_address}"))?;
     tracing::info!(address = %relay.get_address()?, "relaying");
     loop {
         relay.run(STATISTICS_INTERVAL)?;

@@ -40,20 +40,39 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (_, config) = arguments.directory.load()?;
-    let required_count = if arguments.all { config.replica_addresses.len() } else { config.cluster.get_quorum_size() };
+    let required_count = if arguments.all {
+        config.replica_addresses.len()
+    } else {
+        config.cluster.get_quorum_size()
+    };
     loop {
         let status = wait_for_status(&config, required_count, arguments.wait.unwrap_or_default());
         let printed = if arguments.json {
             print_line!("{}", create_json(&config, &status))
         } else {
-            let prefix = if arguments.watch && std::io::stdout().is_terminal() { CLEAR_SCREEN } else { "" };
+            let prefix = if arguments.watch && std::io::stdout().is_terminal() {
+                CLEAR_SCREEN
+            } else {
+                ""
+            };
             print_line!("{prefix}{}", format_report(&config, &status))
         };
         if !arguments.watch {
             let is_running = status.replicas.iter().any(Result::is_ok);
-            ensure!(is_running, "no replica answers; start them with `kestrel cluster up` or `kestrel replica`");
-            ensure!(status.has_quorum(), "no quorum: {}", status.describe_quorum());
-            ensure!(status.count_active() >= required_count, "--all is not met: {}", status.describe_quorum());
+            ensure!(
+                is_running,
+                "no replica answers; start them with `kestrel cluster up` or `kestrel replica`"
+            );
+            ensure!(
+                status.has_quorum(),
+                "no quorum: {}",
+                status.describe_quorum()
+            );
+            ensure!(
+                status.count_active() >= required_count,
+                "--all is not met: {}",
+                status.describe_quorum()
+            );
             return printed;
         }
         printed?;
@@ -62,13 +81,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Queries until `required_count` replicas are active and no view change is under way, or until `timeout`.
-fn wait_for_status(config: &ClusterConfig, required_count: usize, timeout: Duration) -> ClusterStatus {
+fn wait_for_status(
+    config: &ClusterConfig,
+    required_count: usize,
+    timeout: Duration,
+) -> ClusterStatus {
     let deadline = Instant::now() + timeout;
     let mut view_change_deadline = None;
     loop {
         let status = ClusterStatus::query_replicas(config, STATUS_TIMEOUT);
         let now = Instant::now();
-        let is_changing_view = status.iter_replicas_in(ReplicaState::ChangingView).next().is_some()
+        let is_changing_view = status
+            .iter_replicas_in(ReplicaState::ChangingView)
+            .next()
+            .is_some()
             && now < *view_change_deadline.get_or_insert(now + VIEW_CHANGE_TIMEOUT);
         if !is_changing_view && (status.count_active() >= required_count || now >= deadline) {
             return status;
@@ -108,12 +134,21 @@ fn create_json(config: &ClusterConfig, status: &ClusterStatus) -> Value {
 
 fn format_report(config: &ClusterConfig, status: &ClusterStatus) -> String {
     let mut rows = Vec::new();
-    for (id, (entry, address)) in status.replicas.iter().zip(&config.replica_addresses).enumerate() {
+    for (id, (entry, address)) in status
+        .replicas
+        .iter()
+        .zip(&config.replica_addresses)
+        .enumerate()
+    {
         let mut row = vec![id.to_string(), address.to_string()];
         let note = match entry {
             Ok(replica) => {
                 let state = json!(replica.state).as_str().unwrap_or_default().to_owned();
-                row.extend([state, get_role(id, replica).to_owned(), replica.view.to_string()]);
+                row.extend([
+                    state,
+                    get_role(id, replica).to_owned(),
+                    replica.view.to_string(),
+                ]);
                 let sequences = [
                     replica.executed_sequence,
                     replica.certified_sequence,
@@ -121,7 +156,11 @@ fn format_report(config: &ClusterConfig, status: &ClusterStatus) -> String {
                     replica.stable_sequence,
                 ];
                 row.extend(sequences.map(|sequence| sequence.to_string()));
-                replica.waiting_for.as_ref().map(|need| format!("waiting for {need}")).unwrap_or_default()
+                replica
+                    .waiting_for
+                    .as_ref()
+                    .map(|need| format!("waiting for {need}"))
+                    .unwrap_or_default()
             }
             Err(error) => {
                 row.extend(["unreachable", "-", "-", "-", "-", "-", "-"].map(String::from));
@@ -143,6 +182,14 @@ fn format_report(config: &ClusterConfig, status: &ClusterStatus) -> String {
         ("STABLE", Right),
         ("", Left),
     ];
-    let view = status.view.zip(status.primary).map(|(view, primary)| format!(" View {view} has primary {primary}."));
-    format!("{}\n\n{}.{}", format_table(&columns, &rows), status.describe_quorum(), view.unwrap_or_default())
+    let view = status
+        .view
+        .zip(status.primary)
+        .map(|(view, primary)| format!(" View {view} has primary {primary}."));
+    format!(
+        "{}\n\n{}.{}",
+        format_table(&columns, &rows),
+        status.describe_quorum(),
+        view.unwrap_or_default()
+    )
 }

@@ -61,28 +61,45 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Stream::Trades => Topic::Public,
         Stream::Depth => Topic::PublicState,
     };
-    let default_start = if arguments.from_start { Start::Earliest } else { Start::Latest };
-    let start = arguments.after.map_or(default_start, |cursor| Start::At(cursor.next()));
-    tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(async {
-        let stream = client.subscribe(topic, start).await;
-        let stream = stream.with_context(|| format!("cannot subscribe as client {id}; see `kestrel status`"))?;
-        let result = print_events(stream, &arguments).await;
-        client.close().await;
-        result
-    })
+    let default_start = if arguments.from_start {
+        Start::Earliest
+    } else {
+        Start::Latest
+    };
+    let start = arguments
+        .after
+        .map_or(default_start, |cursor| Start::At(cursor.next()));
+    tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .build()?
+        .block_on(async {
+            let stream = client.subscribe(topic, start).await;
+            let stream = stream.with_context(|| {
+                format!("cannot subscribe as client {id}; see `kestrel status`")
+            })?;
+            let result = print_events(stream, &arguments).await;
+            client.close().await;
+            result
+        })
 }
 
 async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow::Result<()> {
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
     while remaining_count > 0 {
         let Ok(update) = tokio::time::timeout(STALL_TIMEOUT, stream.next()).await else {
-            print_notice!("warning: the stream has not advanced for {STALL_TIMEOUT:?}; see `kestrel status`");
+            print_notice!(
+                "warning: the stream has not advanced for {STALL_TIMEOUT:?}; see `kestrel status`"
+            );
             continue;
         };
         let mut lines = String::new();
         for event in update?.events {
-            let line = Line { cursor: event.cursor.to_string(), event: event.decode()? };
-            let is_selected = arguments.symbols.is_empty() || arguments.symbols.contains(&get_symbol(&line.event));
+            let line = Line {
+                cursor: event.cursor.to_string(),
+                event: event.decode()?,
+            };
+            let is_selected = arguments.symbols.is_empty()
+                || arguments.symbols.contains(&get_symbol(&line.event));
             if is_selected && remaining_count > 0 {
                 lines.extend([serde_json::to_string(&line)?.as_str(), "\n"]);
                 remaining_count -= 1;

@@ -44,7 +44,9 @@ impl Exported {
     fn create() -> Self {
         let mut fixture = Fixture::create_cluster(4).start();
         for index in 0..ORDER_COUNT {
-            fixture.run(&format!("order sell SYMBOL-{index} 10 --price 5 --receipt receipt-{index}"));
+            fixture.run(&format!(
+                "order sell SYMBOL-{index} 10 --price 5 --receipt receipt-{index}"
+            ));
         }
         fixture.run("order buy SYMBOL-0 4 --price 5 --client 1");
         fixture.run("audit export --replica 0 --log log --orders orders.csv --trades trades.csv --evidence evidence");
@@ -56,13 +58,20 @@ impl Exported {
             entries.push(codec::decode(entry).unwrap());
             remainder = rest;
         }
-        Self { fixture, bytes, entries }
+        Self {
+            fixture,
+            bytes,
+            entries,
+        }
     }
 
     /// Returns the index of the entry that holds the order at `position`.
     fn find_batch(&self, position: u64) -> usize {
         let symbol = format!("SYMBOL-{position}");
-        self.entries.iter().position(|entry| find_bytes(&codec::encode(entry), symbol.as_bytes()).is_some()).unwrap()
+        self.entries
+            .iter()
+            .position(|entry| find_bytes(&codec::encode(entry), symbol.as_bytes()).is_some())
+            .unwrap()
     }
 
     fn write_entries(&self, name: &str, entries: &[Entry]) {
@@ -76,33 +85,58 @@ impl Exported {
     #[track_caller]
     fn expect_defect(&self, entries: &[Entry], expected: &[&str]) {
         self.write_entries("altered", entries);
-        expected.iter().for_each(|text| self.fixture.expect_failure("audit verify --log altered", text));
+        expected.iter().for_each(|text| {
+            self.fixture
+                .expect_failure("audit verify --log altered", text)
+        });
     }
 
     fn sign<T: Signable>(&self, body: T, signer: u16) -> Signed<T> {
         let config = self.fixture.load_config();
-        let key = self.fixture.get_directory().load_replica_key(&config, ReplicaId(signer)).unwrap();
-        Signed::sign(body, &config.cluster, ReplicaId(signer), &key as &dyn Signer)
+        let key = self
+            .fixture
+            .get_directory()
+            .load_replica_key(&config, ReplicaId(signer))
+            .unwrap();
+        Signed::sign(
+            body,
+            &config.cluster,
+            ReplicaId(signer),
+            &key as &dyn Signer,
+        )
     }
 
     fn sign_proof(&self, proof: &mut CommitProof) {
-        proof.signatures = (0..3).map(|signer| (ReplicaId(signer), self.sign(proof.body, signer).signature)).collect();
+        proof.signatures = (0..3)
+            .map(|signer| (ReplicaId(signer), self.sign(proof.body, signer).signature))
+            .collect();
     }
 
     /// Returns a log that ends with the batch at `index`, changed by `alter`, under a proof with an arbitrary results
     /// digest that replicas 0 to 2 sign.
     fn forge_log(&self, index: usize, alter: impl FnOnce(&mut BatchContent)) -> Vec<Entry> {
-        let Entry::Batch(mut content) = self.entries[index].clone() else { panic!("expected a batch") };
+        let Entry::Batch(mut content) = self.entries[index].clone() else {
+            panic!("expected a batch")
+        };
         alter(&mut content);
-        let Entry::Proof(mut proof) = self.entries[self.entries.len() - 2].clone() else { panic!("expected a proof") };
-        (proof.body.0.point, proof.body.0.results_digest) = (Batch::from(content.clone()).get_point(), Digest([7; 32]));
+        let Entry::Proof(mut proof) = self.entries[self.entries.len() - 2].clone() else {
+            panic!("expected a proof")
+        };
+        (proof.body.0.point, proof.body.0.results_digest) =
+            (Batch::from(content.clone()).get_point(), Digest([7; 32]));
         self.sign_proof(&mut proof);
-        [&self.entries[..index], &[Entry::Batch(content), Entry::Proof(proof), Entry::End]].concat()
+        [
+            &self.entries[..index],
+            &[Entry::Batch(content), Entry::Proof(proof), Entry::End],
+        ]
+        .concat()
     }
 }
 
 fn find_bytes(bytes: &[u8], pattern: &[u8]) -> Option<usize> {
-    bytes.windows(pattern.len()).position(|window| window == pattern)
+    bytes
+        .windows(pattern.len())
+        .position(|window| window == pattern)
 }
 
 fn write_flipped(fixture: &Fixture, name: &str, bytes: &[u8], offset: usize) {
@@ -113,33 +147,67 @@ fn write_flipped(fixture: &Fixture, name: &str, bytes: &[u8], offset: usize) {
 
 #[test]
 fn verify_needs_only_the_cluster_file_and_names_an_altered_position() {
-    let exported @ Exported { fixture, bytes, entries } = &Exported::create();
-    for name in ["replica-0", "replica-1", "replica-2", "replica-3", "clients", "firms"] {
+    let exported @ Exported {
+        fixture,
+        bytes,
+        entries,
+    } = &Exported::create();
+    for name in [
+        "replica-0",
+        "replica-1",
+        "replica-2",
+        "replica-3",
+        "clients",
+        "firms",
+    ] {
         fs::remove_dir_all(fixture.get_path(name)).unwrap();
     }
-    let report = fixture.run("audit verify --cluster cluster.toml --log log --orders orders.csv --trades trades.csv");
+    let report = fixture.run(
+        "audit verify --cluster cluster.toml --log log --orders orders.csv --trades trades.csv",
+    );
     assert_contains(&report, "7 requests, 1 trade");
 
     for position in 0..ORDER_COUNT {
-        write_flipped(fixture, "altered", bytes, find_bytes(bytes, format!("SYMBOL-{position}").as_bytes()).unwrap());
-        fixture.expect_failure("audit verify --log altered", &format!("fails at position {position} "));
+        write_flipped(
+            fixture,
+            "altered",
+            bytes,
+            find_bytes(bytes, format!("SYMBOL-{position}").as_bytes()).unwrap(),
+        );
+        fixture.expect_failure(
+            "audit verify --log altered",
+            &format!("fails at position {position} "),
+        );
     }
     let index = exported.find_batch(3);
     let alter_batch = |alter: fn(&mut BatchContent)| {
         let mut entries = entries.clone();
-        let Entry::Batch(content) = &mut entries[index] else { panic!("expected a batch") };
+        let Entry::Batch(content) = &mut entries[index] else {
+            panic!("expected a batch")
+        };
         alter(content);
         exported.expect_defect(&entries, &["at position 3 ", "hash chain"]);
     };
     alter_batch(|content| content.timestamp.0 += 1);
     alter_batch(|content| content.envelopes.clear());
     alter_batch(|content| content.parent.digest.0[0] ^= 1);
-    exported.expect_defect(&[&entries[..index], &entries[index + 1..]].concat(), &["at position 3 ", "missing"]);
-    exported.expect_defect(&entries[..entries.len() - 1], &["ends before its end marker"]);
-    exported.expect_defect(&[&entries[..=index], &[Entry::End]].concat(), &["no commit proof"]);
+    exported.expect_defect(
+        &[&entries[..index], &entries[index + 1..]].concat(),
+        &["at position 3 ", "missing"],
+    );
+    exported.expect_defect(
+        &entries[..entries.len() - 1],
+        &["ends before its end marker"],
+    );
+    exported.expect_defect(
+        &[&entries[..=index], &[Entry::End]].concat(),
+        &["no commit proof"],
+    );
 
     let mut weakened = entries.clone();
-    let Entry::Proof(proof) = &mut weakened[entries.len() - 2] else { panic!("expected a proof") };
+    let Entry::Proof(proof) = &mut weakened[entries.len() - 2] else {
+        panic!("expected a proof")
+    };
     proof.signatures[1] = proof.signatures[0];
     exported.expect_defect(&weakened, &["lacks a quorum of valid signatures"]);
 
@@ -148,20 +216,34 @@ fn verify_needs_only_the_cluster_file_and_names_an_altered_position() {
         fixture.expect_failure("audit verify --log altered", "error:");
     }
     let other = Fixture::create_cluster(4);
-    other.expect_failure(&format!("audit verify --log {}", fixture.get_path("log").display()), "belongs to cluster");
+    other.expect_failure(
+        &format!("audit verify --log {}", fixture.get_path("log").display()),
+        "belongs to cluster",
+    );
 }
 
 #[test]
 fn verify_detects_what_a_lying_quorum_has_signed() {
     let exported = Exported::create();
     let index = exported.find_batch(2);
-    exported.expect_defect(&exported.forge_log(index, |_| {}), &["at position 2 ", "replayed results differ"]);
+    exported.expect_defect(
+        &exported.forge_log(index, |_| {}),
+        &["at position 2 ", "replayed results differ"],
+    );
     let forged = exported.forge_log(index, |content| {
-        let (envelope, mut signature) = (&content.envelopes[0], *content.envelopes[0].get_signature());
+        let (envelope, mut signature) =
+            (&content.envelopes[0], *content.envelopes[0].get_signature());
         signature.0[0] ^= 1;
-        content.envelopes[0] = Envelope::from((*envelope.get_header(), envelope.get_body().clone(), signature));
+        content.envelopes[0] = Envelope::from((
+            *envelope.get_header(),
+            envelope.get_body().clone(),
+            signature,
+        ));
     });
-    exported.expect_defect(&forged, &["at position 2 ", "without a valid signature of client 0"]);
+    exported.expect_defect(
+        &forged,
+        &["at position 2 ", "without a valid signature of client 0"],
+    );
 
     // The same batch with its true results: only the signature is wrong.
     let cluster = exported.fixture.load_config().cluster;
@@ -171,7 +253,9 @@ fn verify_detects_what_a_lying_quorum_has_signed() {
         match entry {
             Entry::Batch(content) => {
                 let batch = Batch::from(content.clone());
-                results_digest = engine.execute_with_outcomes(&batch, &mut NoEvents, |_| {}).results_digest;
+                results_digest = engine
+                    .execute_with_outcomes(&batch, &mut NoEvents, |_| {})
+                    .results_digest;
             }
             Entry::Proof(proof) => {
                 proof.body.0.results_digest = results_digest;
@@ -180,7 +264,10 @@ fn verify_detects_what_a_lying_quorum_has_signed() {
             _ => {}
         }
     }
-    exported.expect_defect(&forged, &["at position 2 ", "without a valid signature of client 0"]);
+    exported.expect_defect(
+        &forged,
+        &["at position 2 ", "without a valid signature of client 0"],
+    );
 }
 
 #[test]
@@ -193,48 +280,114 @@ fn verify_checks_csv_files_receipts_and_evidence() {
             orders.replace("SYMBOL-4,sell,5.0", "SYMBOL-4,sell,6.0"),
             "position 4: line 6 of altered has price \"6.0000\"",
         ),
-        ([&lines[..3], &lines[4..]].concat().concat(), "position 2: line 4 of altered has position \"3\""),
-        (lines[..7].concat(), "position 6: line 8 of altered is missing"),
-        (orders.clone() + lines[1], "line 9 of altered is not in the log"),
-        (orders.replace(',', ";"), "no comma-separated column time_us"),
+        (
+            [&lines[..3], &lines[4..]].concat().concat(),
+            "position 2: line 4 of altered has position \"3\"",
+        ),
+        (
+            lines[..7].concat(),
+            "position 6: line 8 of altered is missing",
+        ),
+        (
+            orders.clone() + lines[1],
+            "line 9 of altered is not in the log",
+        ),
+        (
+            orders.replace(',', ";"),
+            "no comma-separated column time_us",
+        ),
         (orders.replace('\n', ",price\n"), "added or repeated column"),
-        (orders.replacen("price,quantity", "quantity,price", 1), "position 0: line 2 of altered has price \"10\""),
+        (
+            orders.replacen("price,quantity", "quantity,price", 1),
+            "position 0: line 2 of altered has price \"10\"",
+        ),
     ] {
         fs::write(fixture.get_path("altered"), text).unwrap();
         fixture.expect_failure("audit verify --log log --orders altered", expected);
     }
     let reverse_columns = |line: &str| line.rsplit(',').collect::<Vec<_>>().join(",") + "\r\n";
-    let saved: String =
-        orders.replace("5.0000", "5").replace("symbol", " Symbol").lines().map(reverse_columns).collect();
-    fs::write(fixture.get_path("saved"), format!("\u{feff}{saved},,,\r\n\r\n")).unwrap();
+    let saved: String = orders
+        .replace("5.0000", "5")
+        .replace("symbol", " Symbol")
+        .lines()
+        .map(reverse_columns)
+        .collect();
+    fs::write(
+        fixture.get_path("saved"),
+        format!("\u{feff}{saved},,,\r\n\r\n"),
+    )
+    .unwrap();
     fixture.run("audit verify --log log --orders saved");
-    fs::write(fixture.get_path("altered"), fixture.read_file("trades.csv").replace(",4,buy", ",5,buy")).unwrap();
-    fixture.expect_failure("audit verify --log log --trades altered", "position 6: line 2 of altered has quantity");
+    fs::write(
+        fixture.get_path("altered"),
+        fixture.read_file("trades.csv").replace(",4,buy", ",5,buy"),
+    )
+    .unwrap();
+    fixture.expect_failure(
+        "audit verify --log log --trades altered",
+        "position 6: line 2 of altered has quantity",
+    );
 
     assert_contains(
         &fixture.run("audit verify --receipt receipt-3 --log log"),
         "position 3, order 4 (sell 10 SYMBOL-3",
     );
     let receipt = fs::read(fixture.get_path("receipt-3")).unwrap();
-    for offset in [0, find_bytes(&receipt, b"SYMBOL").unwrap(), receipt.len() - 1] {
+    for offset in [
+        0,
+        find_bytes(&receipt, b"SYMBOL").unwrap(),
+        receipt.len() - 1,
+    ] {
         write_flipped(fixture, "altered", &receipt, offset);
         fixture.expect_failure("audit verify --receipt altered", "receipt altered");
     }
     exported.write_entries("empty", &[Entry::End]);
-    fixture.expect_failure("audit verify --receipt receipt-3 --log empty", "which the log lacks");
+    fixture.expect_failure(
+        "audit verify --receipt receipt-3 --log empty",
+        "which the log lacks",
+    );
 
-    assert_contains(&fixture.run("audit verify --evidence evidence"), "proves 0 equivocations");
+    assert_contains(
+        &fixture.run("audit verify --evidence evidence"),
+        "proves 0 equivocations",
+    );
     let parent = fixture.load_config().cluster.get_genesis_point();
-    let sign_order =
-        |byte, signer| exported.sign(Order { view: View(1), parent, batch_digest: Digest([byte; 32]) }, signer);
+    let sign_order = |byte, signer| {
+        exported.sign(
+            Order {
+                view: View(1),
+                parent,
+                batch_digest: Digest([byte; 32]),
+            },
+            signer,
+        )
+    };
     let write_evidence = |first, second| {
-        exported.write_entries("forged", &[Entry::Equivocation(Box::new(Equivocation { first, second })), Entry::End]);
+        exported.write_entries(
+            "forged",
+            &[
+                Entry::Equivocation(Box::new(Equivocation { first, second })),
+                Entry::End,
+            ],
+        );
     };
     write_evidence(sign_order(1, 1), sign_order(2, 1));
-    assert_contains(&fixture.run("audit verify --evidence forged"), "Replica 1 equivocated");
-    for second in [sign_order(1, 1), Signed { signer: ReplicaId(1), ..sign_order(2, 0) }] {
+    assert_contains(
+        &fixture.run("audit verify --evidence forged"),
+        "Replica 1 equivocated",
+    );
+    for second in [
+        sign_order(1, 1),
+        Signed {
+            signer: ReplicaId(1),
+            ..sign_order(2, 0)
+        },
+    ] {
         write_evidence(sign_order(1, 1), second);
-        fixture.expect_failure("audit verify --evidence forged", "not two conflicting orders");
+        fixture.expect_failure(
+            "audit verify --evidence forged",
+            "not two conflicting orders",
+        );
     }
 }
 
@@ -242,23 +395,47 @@ fn verify_checks_csv_files_receipts_and_evidence() {
 fn export_follows_links_and_destroys_nothing() {
     let fixture = Fixture::create_cluster(4);
     symlink("replica-0/replica.key", fixture.get_path("key-link")).unwrap();
-    for path in ["cluster.toml", "replica-0/replica.key", "key-link", "replica-0/data/log/orders.csv"] {
-        fixture.expect_failure(&format!("audit export --replica 0 --orders {path}"), "use another path");
+    for path in [
+        "cluster.toml",
+        "replica-0/replica.key",
+        "key-link",
+        "replica-0/data/log/orders.csv",
+    ] {
+        fixture.expect_failure(
+            &format!("audit export --replica 0 --orders {path}"),
+            "use another path",
+        );
     }
     symlink("orders.csv", fixture.get_path("latest")).unwrap();
-    fixture.expect_failure("audit export --replica 0 --orders latest --trades orders.csv", "different files");
+    fixture.expect_failure(
+        "audit export --replica 0 --orders latest --trades orders.csv",
+        "different files",
+    );
     fixture.run("audit export --replica 0 --orders latest");
     assert!(fixture.get_path("latest").is_symlink());
     assert_contains(&fixture.read_file("orders.csv"), "time_us,");
 
     let (_, closed_pipe) = std::io::pipe().unwrap();
-    let output = fixture.create_command("audit export --replica 0 --orders - --log log").stdout(closed_pipe).output();
-    assert_eq!((output.unwrap().status.code(), fixture.get_path("log").exists()), (Some(1), false));
+    let output = fixture
+        .create_command("audit export --replica 0 --orders - --log log")
+        .stdout(closed_pipe)
+        .output();
+    assert_eq!(
+        (
+            output.unwrap().status.code(),
+            fixture.get_path("log").exists()
+        ),
+        (Some(1), false)
+    );
 }
 
 /// Trades until replica 0 has stored a stable checkpoint after `sequence`, and returns the new one.
 pub fn trade_past_checkpoint(fixture: &Fixture, sequence: u64) -> u64 {
-    let read_stable = || fixture.read_json("data inspect --replica 0")["stable_sequence"].as_u64().unwrap_or(0);
+    let read_stable = || {
+        fixture.read_json("data inspect --replica 0")["stable_sequence"]
+            .as_u64()
+            .unwrap_or(0)
+    };
     wait_until("a checkpoint is stable", || {
         fixture.run("order sell ACME 2 --price 5");
         fixture.run("order buy ACME 1 --price 5 --client 1");
@@ -275,14 +452,21 @@ fn prune_drops_only_exported_history_and_export_continues() {
     fixture.run("audit export --replica 0 --trades trades-0.csv --orders /dev/null");
     fixture.expect_failure("audit prune --replica 0", "nothing has been exported");
     fixture.run("audit export --replica 0 --log log-0");
-    let executed_sequence = fixture.read_json("status")["replicas"][0]["executed_sequence"].as_u64().unwrap();
+    let executed_sequence = fixture.read_json("status")["replicas"][0]["executed_sequence"]
+        .as_u64()
+        .unwrap();
     trade_past_checkpoint(&fixture, executed_sequence);
-    fixture.expect_failure("audit prune --replica 0", "newer than the last exported batch");
+    fixture.expect_failure(
+        "audit prune --replica 0",
+        "newer than the last exported batch",
+    );
 
     fixture.stop_replica(0);
     fixture.run("audit export --replica 0 --log log-1");
     fixture.run("audit prune --replica 0");
-    let base_sequence = fixture.read_json("data inspect --replica 0")["base_sequence"].as_u64().unwrap();
+    let base_sequence = fixture.read_json("data inspect --replica 0")["base_sequence"]
+        .as_u64()
+        .unwrap();
     fixture.start_replica(0);
     fixture.wait_for_all();
     trade_past_checkpoint(&fixture, base_sequence);
@@ -292,16 +476,34 @@ fn prune_drops_only_exported_history_and_export_continues() {
     fixture.run("audit export --replica 0 --log log-2 --orders orders-2.csv --trades trades-2.csv");
     fixture.run("audit export --replica 1 --orders all.csv");
 
-    let [pruned, all] =
-        ["orders-2.csv", "all.csv"].map(|name| fixture.read_columns(name, "position,side,open_quantity"));
-    assert!(!pruned.is_empty() && pruned.len() < all.len() && all.ends_with(&pruned), "{pruned:?} of {all:?}");
+    let [pruned, all] = ["orders-2.csv", "all.csv"]
+        .map(|name| fixture.read_columns(name, "position,side,open_quantity"));
+    assert!(
+        !pruned.is_empty() && pruned.len() < all.len() && all.ends_with(&pruned),
+        "{pruned:?} of {all:?}"
+    );
     assert_eq!(fixture.read_columns("trades-2.csv", "maker_id")[0], "999");
-    let report = fixture.run("audit verify --log log-2 --orders orders-2.csv --trades trades-2.csv");
+    let report =
+        fixture.run("audit verify --log log-2 --orders orders-2.csv --trades trades-2.csv");
     assert_contains(&report, &format!("valid from batch {} ", base_sequence + 1));
-    assert_contains(&fixture.run("audit verify --log log-0 log-1 log-2 --orders all.csv"), "valid from batch 1 ");
-    fixture.expect_failure("audit verify --log log-0 log-2", "continues only after batch");
+    assert_contains(
+        &fixture.run("audit verify --log log-0 log-1 log-2 --orders all.csv"),
+        "valid from batch 1 ",
+    );
+    fixture.expect_failure(
+        "audit verify --log log-0 log-2",
+        "continues only after batch",
+    );
     fixture.expect_failure("audit verify --log log-2 log-0", "oldest first");
     let bytes = fs::read(fixture.get_path("log-2")).unwrap();
-    write_flipped(&fixture, "altered", &bytes, find_bytes(&bytes, b"ACME").unwrap());
-    fixture.expect_failure("audit verify --log altered", "does not match its signed digest");
+    write_flipped(
+        &fixture,
+        "altered",
+        &bytes,
+        find_bytes(&bytes, b"ACME").unwrap(),
+    );
+    fixture.expect_failure(
+        "audit verify --log altered",
+        "does not match its signed digest",
+    );
 }

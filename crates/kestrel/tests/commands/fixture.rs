@@ -41,14 +41,18 @@ pub fn send_signal(process_id: u32, signal: i32) {
 
 /// Returns whether the process exists and is not a zombie.
 pub fn is_running(process_id: u32) -> bool {
-    fs::read_to_string(format!("/proc/{process_id}/stat")).is_ok_and(|status| !status.contains(") Z "))
+    fs::read_to_string(format!("/proc/{process_id}/stat"))
+        .is_ok_and(|status| !status.contains(") Z "))
 }
 
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
     while !condition() {
-        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
         thread::sleep(Duration::from_millis(50));
     }
 }
@@ -70,14 +74,19 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn create_empty() -> Self {
-        Self { replicas: Vec::new(), root: TempDir::new().unwrap() }
+        Self {
+            replicas: Vec::new(),
+            root: TempDir::new().unwrap(),
+        }
     }
 
     /// Runs `kestrel cluster init`.
     pub fn create_cluster(replica_count: u16) -> Self {
         let fixture = Self::create_empty();
         let base_port = find_free_ports(replica_count).unwrap();
-        fixture.run(&format!("cluster init --replicas {replica_count} --clients 3 --base-port {base_port}"));
+        fixture.run(&format!(
+            "cluster init --replicas {replica_count} --clients 3 --base-port {base_port}"
+        ));
         fixture
     }
 
@@ -88,13 +97,23 @@ impl Fixture {
             replica_count: 4,
             client_count: 3,
             base_port: find_free_ports(4).unwrap(),
-            limits: Limits { checkpoint_interval_us: 200_000, ..Limits::default() },
+            limits: Limits {
+                checkpoint_interval_us: 200_000,
+                ..Limits::default()
+            },
             ..Default::default()
         };
-        kestrel_config::create_development_cluster(&fixture.get_directory(), &options, |cluster, id, path| {
-            let disk = Arc::new(RealDisk::new(path));
-            Ok(Store::new(disk, cluster.clone(), id, StorageOptions::default()).initialize()?)
-        })
+        kestrel_config::create_development_cluster(
+            &fixture.get_directory(),
+            &options,
+            |cluster, id, path| {
+                let disk = Arc::new(RealDisk::new(path));
+                Ok(
+                    Store::new(disk, cluster.clone(), id, StorageOptions::default())
+                        .initialize()?,
+                )
+            },
+        )
         .unwrap();
         fixture
     }
@@ -107,8 +126,12 @@ impl Fixture {
     }
 
     pub fn start_replica(&mut self, id: usize) {
-        let process = self.spawn(&format!("replica --id {id}"), &format!("replica-{id}/test.log"));
-        self.replicas.resize_with(self.replicas.len().max(id + 1), || None);
+        let process = self.spawn(
+            &format!("replica --id {id}"),
+            &format!("replica-{id}/test.log"),
+        );
+        self.replicas
+            .resize_with(self.replicas.len().max(id + 1), || None);
         self.replicas[id] = Some(process);
     }
 
@@ -116,7 +139,11 @@ impl Fixture {
     pub fn stop_replica(&mut self, id: usize) {
         let mut process = self.replicas[id].take().unwrap();
         process.send_signal(libc::SIGTERM);
-        assert!(process.0.wait().unwrap().success(), "{}", self.read_file(&format!("replica-{id}/test.log")));
+        assert!(
+            process.0.wait().unwrap().success(),
+            "{}",
+            self.read_file(&format!("replica-{id}/test.log"))
+        );
     }
 
     pub fn remove_data(&self, id: usize) {
@@ -150,20 +177,38 @@ impl Fixture {
     }
 
     pub fn read_process_id(&self, id: u16) -> u32 {
-        fs::read_to_string(self.get_directory().get_pid_path(ReplicaId(id))).unwrap().trim().parse().unwrap()
+        fs::read_to_string(self.get_directory().get_pid_path(ReplicaId(id)))
+            .unwrap()
+            .trim()
+            .parse()
+            .unwrap()
     }
 
     /// Returns the command with the space-separated `arguments`.
     pub fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
-        command.args(arguments.split(' ')).current_dir(self.get_root()).env("KESTREL_DIR", ".").stdin(Stdio::null());
+        command
+            .args(arguments.split(' '))
+            .current_dir(self.get_root())
+            .env("KESTREL_DIR", ".")
+            .stdin(Stdio::null());
         command
     }
 
     /// Starts a command whose output goes to the file `log_name`.
     pub fn spawn(&self, arguments: &str, log_name: &str) -> Process {
-        let log = File::options().create(true).append(true).open(self.get_path(log_name)).unwrap();
-        Process(self.create_command(arguments).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.get_path(log_name))
+            .unwrap();
+        Process(
+            self.create_command(arguments)
+                .stdout(log.try_clone().unwrap())
+                .stderr(log)
+                .spawn()
+                .unwrap(),
+        )
     }
 
     pub fn collect_output(&self, arguments: &str) -> Output {
@@ -174,7 +219,11 @@ impl Fixture {
     #[track_caller]
     pub fn run(&self, arguments: &str) -> String {
         let output = self.collect_output(arguments);
-        assert!(output.status.success(), "kestrel {arguments} failed:\n{}", join_output(&output));
+        assert!(
+            output.status.success(),
+            "kestrel {arguments} failed:\n{}",
+            join_output(&output)
+        );
         join_output(&output)
     }
 
@@ -183,7 +232,11 @@ impl Fixture {
     pub fn expect_failure(&self, arguments: &str, expected: &str) {
         let output = self.collect_output(arguments);
         let text = join_output(&output);
-        assert!(matches!(output.status.code(), Some(1..=3)), "kestrel {arguments}: {}\n{text}", output.status);
+        assert!(
+            matches!(output.status.code(), Some(1..=3)),
+            "kestrel {arguments}: {}\n{text}",
+            output.status
+        );
         assert_contains(&text, expected);
     }
 
@@ -191,7 +244,8 @@ impl Fixture {
     #[track_caller]
     pub fn read_json(&self, arguments: &str) -> Value {
         let output = self.collect_output(&format!("{arguments} --json"));
-        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("not JSON: {}", join_output(&output)))
+        serde_json::from_slice(&output.stdout)
+            .unwrap_or_else(|_| panic!("not JSON: {}", join_output(&output)))
     }
 
     /// Returns the given comma-separated `columns` of each row of the CSV file `name`.
@@ -200,7 +254,13 @@ impl Fixture {
         let header = reader.headers().unwrap().clone();
         let find_index = |column| header.iter().position(|title| title == column).unwrap();
         let indices: Vec<usize> = columns.split(',').map(find_index).collect();
-        let select = |row: csv::StringRecord| indices.iter().map(|&index| &row[index]).collect::<Vec<_>>().join(",");
+        let select = |row: csv::StringRecord| {
+            indices
+                .iter()
+                .map(|&index| &row[index])
+                .collect::<Vec<_>>()
+                .join(",")
+        };
         reader.records().map(|row| select(row.unwrap())).collect()
     }
 }
@@ -209,9 +269,13 @@ impl Drop for Fixture {
     fn drop(&mut self) {
         if thread::panicking() {
             for id in 0..self.replicas.len() {
-                let log = fs::read_to_string(self.get_path(&format!("replica-{id}/test.log"))).unwrap_or_default();
+                let log = fs::read_to_string(self.get_path(&format!("replica-{id}/test.log")))
+                    .unwrap_or_default();
                 let lines: Vec<_> = log.lines().collect();
-                eprintln!("replica {id}:\n{}", lines[lines.len().saturating_sub(20)..].join("\n"));
+                eprintln!(
+                    "replica {id}:\n{}",
+                    lines[lines.len().saturating_sub(20)..].join("\n")
+                );
             }
         }
     }

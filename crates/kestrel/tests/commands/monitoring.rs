@@ -11,15 +11,27 @@ use crate::fixture::{Fixture, Process, assert_contains, join_output, wait_until}
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
 fn run_promtool(arguments: &[&str]) -> Result<String, String> {
-    let output = Command::new("promtool").args(arguments).output().expect("promtool is installed");
-    if output.status.success() { Ok(join_output(&output)) } else { Err(join_output(&output)) }
+    let output = Command::new("promtool")
+        .args(arguments)
+        .output()
+        .expect("promtool is installed");
+    if output.status.success() {
+        Ok(join_output(&output))
+    } else {
+        Err(join_output(&output))
+    }
 }
 
 #[test]
 #[ignore = "needs prometheus and promtool; .ci/run includes it"]
 fn alert_rules_pass_their_unit_tests() {
     assert_contains(
-        &run_promtool(&["test", "rules", &format!("{DEPLOY_DIRECTORY}/alerts.test.yml")]).unwrap(),
+        &run_promtool(&[
+            "test",
+            "rules",
+            &format!("{DEPLOY_DIRECTORY}/alerts.test.yml"),
+        ])
+        .unwrap(),
         "SUCCESS",
     );
 }
@@ -30,34 +42,63 @@ fn prometheus_scrapes_every_metric_of_the_rules_and_notices_a_stopped_replica() 
     let fixture = Fixture::create_empty();
     let base_port = find_free_ports(9).unwrap();
     let (metrics_port, web_address) = (base_port + 4, format!("127.0.0.1:{}", base_port + 8));
-    fixture.run(&format!("cluster init --replicas 4 --base-port {base_port} --metrics-base-port {metrics_port}"));
+    fixture.run(&format!(
+        "cluster init --replicas 4 --base-port {base_port} --metrics-base-port {metrics_port}"
+    ));
     let mut fixture = fixture.start();
-    let targets: Vec<_> = (0..4).map(|id| format!("127.0.0.1:{}", metrics_port + id)).collect();
+    let targets: Vec<_> = (0..4)
+        .map(|id| format!("127.0.0.1:{}", metrics_port + id))
+        .collect();
     let configuration = serde_json::json!({
         "global": { "scrape_interval": "1s", "evaluation_interval": "1s" },
         "rule_files": [format!("{DEPLOY_DIRECTORY}/alerts.yml")],
         "scrape_configs": [{ "job_name": "kestrel", "static_configs": [{ "targets": targets }] }],
     });
-    fs::write(fixture.get_path("prometheus.yml"), configuration.to_string()).unwrap();
+    fs::write(
+        fixture.get_path("prometheus.yml"),
+        configuration.to_string(),
+    )
+    .unwrap();
     let mut command = Command::new("prometheus");
-    command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=series", "--web.listen-address", &web_address]);
-    let _prometheus = Process(command.current_dir(fixture.get_root()).stderr(Stdio::null()).spawn().unwrap());
+    command.args([
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=series",
+        "--web.listen-address",
+        &web_address,
+    ]);
+    let _prometheus = Process(
+        command
+            .current_dir(fixture.get_root())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap(),
+    );
     let wait_for_series = |query: &str| {
         let arguments = ["query", "instant", &format!("http://{web_address}"), query];
-        wait_until(query, || run_promtool(&arguments).is_ok_and(|text| text.contains("=>")));
+        wait_until(query, || {
+            run_promtool(&arguments).is_ok_and(|text| text.contains("=>"))
+        });
     };
 
-    wait_for_series("count(kestrel_state{state=\"active\"} == 1) == 4 and count(kestrel_connected_peers == 3) == 4");
+    wait_for_series(
+        "count(kestrel_state{state=\"active\"} == 1) == 4 and count(kestrel_connected_peers == 3) == 4",
+    );
     let rules = fs::read_to_string(format!("{DEPLOY_DIRECTORY}/alerts.yml")).unwrap();
-    let words = rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    let words =
+        rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let names: BTreeSet<_> = words.filter(|word| word.starts_with("kestrel_")).collect();
     assert!(names.len() > 5);
     names.into_iter().for_each(wait_for_series);
-    wait_for_series("count(count by (stage) (kestrel_sequence{stage=~\"final|stable|checkpoint\"})) == 3");
+    wait_for_series(
+        "count(count by (stage) (kestrel_sequence{stage=~\"final|stable|checkpoint\"})) == 3",
+    );
     wait_for_series("kestrel_stage_seconds_bucket{stage=\"sync\"}");
 
     fixture.stop_replica(3);
-    wait_for_series(&format!("ALERTS{{alertname=\"KestrelReplicaDown\", instance=\"{}\"}}", targets[3]));
+    wait_for_series(&format!(
+        "ALERTS{{alertname=\"KestrelReplicaDown\", instance=\"{}\"}}",
+        targets[3]
+    ));
     wait_for_series("count(ALERTS{alertname=\"KestrelPeerMissing\"}) == 3");
 }
 
@@ -65,11 +106,27 @@ fn prometheus_scrapes_every_metric_of_the_rules_and_notices_a_stopped_replica() 
 fn command_of_the_systemd_unit_logs_json_and_stops_cleanly() {
     let fixture = Fixture::create_cluster(4);
     let unit = fs::read_to_string(format!("{DEPLOY_DIRECTORY}/kestrel-replica@.service")).unwrap();
-    let arguments = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/kestrel ")).unwrap();
-    let mut replica = fixture.spawn(&arguments.replace("/var/lib/kestrel", ".").replace("%i", "2"), "log");
-    wait_until("the replica has started", || fixture.get_path("replica-2/pid").exists());
+    let arguments = unit
+        .lines()
+        .find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/kestrel "))
+        .unwrap();
+    let mut replica = fixture.spawn(
+        &arguments
+            .replace("/var/lib/kestrel", ".")
+            .replace("%i", "2"),
+        "log",
+    );
+    wait_until("the replica has started", || {
+        fixture.get_path("replica-2/pid").exists()
+    });
     replica.send_signal(libc::SIGTERM);
     assert!(replica.0.wait().unwrap().success());
     let parse_line = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
-    assert!(fixture.read_file("log").lines().map(parse_line).any(|event| event["message"] == "stopping"));
+    assert!(
+        fixture
+            .read_file("log")
+            .lines()
+            .map(parse_line)
+            .any(|event| event["message"] == "stopping")
+    );
 }

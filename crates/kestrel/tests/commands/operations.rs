@@ -26,19 +26,41 @@ struct Load {
 impl Load {
     fn start(fixture: &Fixture) -> Self {
         let config = fixture.load_config();
-        let key = Arc::new(fixture.get_directory().load_client_key(&config, ClientId(2)).unwrap());
-        let options = Options { request_timeout: TIMEOUT, ..Default::default() };
-        let client = Client::connect(Endpoints::from_config(&config), ClientId(2), key, options).unwrap();
-        let mut load = Self { is_stopped: Arc::default(), completed_count: Arc::default(), thread: None };
-        let trading = send_orders(client, load.is_stopped.clone(), load.completed_count.clone());
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let key = Arc::new(
+            fixture
+                .get_directory()
+                .load_client_key(&config, ClientId(2))
+                .unwrap(),
+        );
+        let options = Options {
+            request_timeout: TIMEOUT,
+            ..Default::default()
+        };
+        let client =
+            Client::connect(Endpoints::from_config(&config), ClientId(2), key, options).unwrap();
+        let mut load = Self {
+            is_stopped: Arc::default(),
+            completed_count: Arc::default(),
+            thread: None,
+        };
+        let trading = send_orders(
+            client,
+            load.is_stopped.clone(),
+            load.completed_count.clone(),
+        );
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build()
+            .unwrap();
         load.thread = Some(thread::spawn(move || runtime.block_on(trading)));
         load
     }
 
     fn wait_for_completions(&self) {
         let expected = self.completed_count.load(Ordering::Relaxed) + 5 * ORDERS_IN_FLIGHT;
-        wait_until("more orders complete", || self.completed_count.load(Ordering::Relaxed) >= expected);
+        wait_until("more orders complete", || {
+            self.completed_count.load(Ordering::Relaxed) >= expected
+        });
     }
 
     /// Stops the load, and checks that the export of `replica` holds exactly its completed orders and their results.
@@ -50,7 +72,10 @@ impl Load {
             fixture.collect_output(&export).status.success()
                 && fixture.read_file("orders.csv").lines().count() > expected.len()
         });
-        assert_eq!(fixture.read_columns("orders.csv", "client_order_id,position,filled_quantity"), expected);
+        assert_eq!(
+            fixture.read_columns("orders.csv", "client_order_id,position,filled_quantity"),
+            expected
+        );
         fixture.run("audit verify --log log --orders orders.csv");
     }
 }
@@ -62,8 +87,15 @@ impl Drop for Load {
 }
 
 /// Returns `client_order_id,position,filled_quantity` for each order.
-async fn send_orders(client: Client, is_stopped: Arc<AtomicBool>, completed_count: Arc<AtomicU64>) -> Vec<String> {
-    let session = client.open_session(SessionId(0), Acknowledgement::OnDelivery).await.unwrap();
+async fn send_orders(
+    client: Client,
+    is_stopped: Arc<AtomicBool>,
+    completed_count: Arc<AtomicU64>,
+) -> Vec<String> {
+    let session = client
+        .open_session(SessionId(0), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
     let mut results = Vec::new();
     while !is_stopped.load(Ordering::Relaxed) {
         let submit_order = |id| {
@@ -73,10 +105,16 @@ async fn send_orders(client: Client, is_stopped: Arc<AtomicBool>, completed_coun
             (id, session.submit(&Operation::New(order)).unwrap())
         };
         let first_id = results.len() as u64;
-        for (id, mut pending) in (first_id..first_id + ORDERS_IN_FLIGHT).map(submit_order).collect::<Vec<_>>() {
+        for (id, mut pending) in (first_id..first_id + ORDERS_IN_FLIGHT)
+            .map(submit_order)
+            .collect::<Vec<_>>()
+        {
             let response = pending.wait(TIMEOUT).await.unwrap();
             let filled_quantity = response.get_order_result().unwrap().filled_quantity;
-            results.push(format!("{id},{},{filled_quantity}", response.position.unwrap()));
+            results.push(format!(
+                "{id},{},{filled_quantity}",
+                response.position.unwrap()
+            ));
         }
         completed_count.store(results.len() as u64, Ordering::Relaxed);
         tokio::time::sleep(LOAD_PAUSE).await;
@@ -105,17 +143,30 @@ fn backup_of_a_running_replica_restores_fenced_and_catches_up() {
     fixture.run("data backup --replica 1 --to backup");
     fixture.expect_failure("data backup --replica 1 --to backup", "already holds");
     for name in ["backup", "replica-1/data"] {
-        assert_eq!(fixture.get_path(name).metadata().unwrap().mode() & 0o007, 0, "other users can access {name}");
+        assert_eq!(
+            fixture.get_path(name).metadata().unwrap().mode() & 0o007,
+            0,
+            "other users can access {name}"
+        );
     }
     fixture.expect_failure("data restore --replica 1 --from backup", "locked");
     load.wait_for_completions();
     fixture.stop_replica(1);
-    assert_eq!(fixture.read_json("data inspect --replica 1")["is_fenced"], false);
+    assert_eq!(
+        fixture.read_json("data inspect --replica 1")["is_fenced"],
+        false
+    );
     fixture.expect_failure("data restore --replica 1 --from backup", "already holds");
     fixture.remove_data(1);
     fixture.run("data restore --replica 1 --from backup");
-    assert_eq!(fixture.read_json("data inspect --replica 1")["is_fenced"], true);
-    fixture.expect_failure("data recover --replica 1 --accept-data-loss", "rejoins safely");
+    assert_eq!(
+        fixture.read_json("data inspect --replica 1")["is_fenced"],
+        true
+    );
+    fixture.expect_failure(
+        "data recover --replica 1 --accept-data-loss",
+        "rejoins safely",
+    );
     fixture.start_replica(1);
     fixture.wait_for_all();
     load.compare_with_export(&fixture, 1);
@@ -127,7 +178,10 @@ fn inspect_reports_a_damaged_log() {
     fixture.run("order buy FINDME 1 --price 1");
     fixture.run("order buy ACME 1 --price 1");
     fixture.stop_replica(0);
-    assert_contains(&fixture.run("data inspect --replica 0"), "problems           none");
+    assert_contains(
+        &fixture.run("data inspect --replica 0"),
+        "problems           none",
+    );
     for entry in fs::read_dir(fixture.get_path("replica-0/data/log")).unwrap() {
         let path = entry.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();
@@ -149,25 +203,41 @@ fn three_lost_disks_stall_until_an_operator_recovers_one() {
     for id in [1, 3, 5] {
         fixture.remove_data(id);
     }
-    fixture.expect_failure("data recover --replica 1 --accept-data-loss", "start the replica once");
+    fixture.expect_failure(
+        "data recover --replica 1 --accept-data-loss",
+        "start the replica once",
+    );
     for id in [1, 3, 5] {
         fixture.start_replica(id);
     }
     wait_until("the fenced replicas hold the highest certificate", || {
         let replicas = fixture.read_json("status")["replicas"].clone();
-        let has_caught_up = |id: usize| replicas[id]["certified_sequence"] == replicas[1]["certified_sequence"];
-        [1, 3, 5].iter().all(|&id| replicas[id]["state"] == "fenced") && (0..7).all(has_caught_up)
+        let has_caught_up =
+            |id: usize| replicas[id]["certified_sequence"] == replicas[1]["certified_sequence"];
+        [1, 3, 5]
+            .iter()
+            .all(|&id| replicas[id]["state"] == "fenced")
+            && (0..7).all(has_caught_up)
     });
     fixture.expect_failure("order list --timeout 1", "a quorum is 5");
-    fixture.expect_failure("data recover --replica 1 --accept-data-loss", "stop it first");
+    fixture.expect_failure(
+        "data recover --replica 1 --accept-data-loss",
+        "stop it first",
+    );
 
     fixture.stop_replica(1);
     fixture.expect_failure("data recover --replica 1", "cannot guarantee");
-    assert_eq!(fixture.read_json("data inspect --replica 1")["is_fenced"], true);
+    assert_eq!(
+        fixture.read_json("data inspect --replica 1")["is_fenced"],
+        true
+    );
     fixture.run("data recover --replica 1 --accept-data-loss");
     fixture.start_replica(1);
     fixture.wait_for_all();
-    assert_contains(&fixture.run("order buy ACME 4 --price 5 --client 1"), "filled 4");
+    assert_contains(
+        &fixture.run("order buy ACME 4 --price 5 --client 1"),
+        "filled 4",
+    );
 }
 
 #[test]
@@ -176,7 +246,9 @@ fn damaged_archive_is_reported_and_fetched_again_after_its_removal() {
     trade_past_checkpoint(&fixture, 0);
     fixture.stop_replica(0);
     fixture.run("data inspect --replica 0 --archive");
-    let paths = fs::read_dir(fixture.get_path("replica-0/data/archive")).unwrap().map(|entry| entry.unwrap().path());
+    let paths = fs::read_dir(fixture.get_path("replica-0/data/archive"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
     let path = paths.min().unwrap();
     let mut bytes = fs::read(&path).unwrap();
     bytes[200] ^= 1;
@@ -188,7 +260,13 @@ fn damaged_archive_is_reported_and_fetched_again_after_its_removal() {
     fs::remove_file(path).unwrap();
     fixture.start_replica(0);
     wait_until("the archive is complete", || {
-        fixture.collect_output("audit export --replica 0 --log log").status.success()
+        fixture
+            .collect_output("audit export --replica 0 --log log")
+            .status
+            .success()
     });
-    assert_contains(&fixture.run("audit verify --log log"), "valid from batch 1 ");
+    assert_contains(
+        &fixture.run("audit verify --log log"),
+        "valid from batch 1 ",
+    );
 }

@@ -9,21 +9,48 @@ use crate::fixture::{Fixture, assert_contains};
 #[test]
 fn orders_trade_and_are_exported_in_order() {
     let mut fixture = Fixture::create_cluster(4).start();
-    assert_contains(&fixture.run("order sell ACME 100 --price 10.5 --id 7"), "filled 0, open 100");
-    assert_contains(&fixture.run("order buy ACME 30 --market --client 1 --session 5 --id 1"), "filled 30, open 0");
-    assert_contains(&fixture.run("order replace 7 50 --price 10.05 --id 8"), "open 50");
-    fixture.expect_failure("order buy ACME 1 --price 11 --post-only --id 9", "would trade");
-    assert_contains(&fixture.run("order buy ACME 5 --price 11 --stp cancel-incoming --id 10"), "canceled 5");
-    assert_contains(&fixture.run("order buy ACME 51 --price 11 --tif FOK --id 11"), "filled 0");
+    assert_contains(
+        &fixture.run("order sell ACME 100 --price 10.5 --id 7"),
+        "filled 0, open 100",
+    );
+    assert_contains(
+        &fixture.run("order buy ACME 30 --market --client 1 --session 5 --id 1"),
+        "filled 30, open 0",
+    );
+    assert_contains(
+        &fixture.run("order replace 7 50 --price 10.05 --id 8"),
+        "open 50",
+    );
+    fixture.expect_failure(
+        "order buy ACME 1 --price 11 --post-only --id 9",
+        "would trade",
+    );
+    assert_contains(
+        &fixture.run("order buy ACME 5 --price 11 --stp cancel-incoming --id 10"),
+        "canceled 5",
+    );
+    assert_contains(
+        &fixture.run("order buy ACME 51 --price 11 --tif FOK --id 11"),
+        "filled 0",
+    );
     assert_eq!(
         fixture.read_json("book ACME")["asks"],
         json!([{ "price": "10.0500", "quantity": 50, "order_count": 1 }])
     );
-    assert_contains(&fixture.run("order list"), "8  ACME    sell  10.0500    50      30");
+    assert_contains(
+        &fixture.run("order list"),
+        "8  ACME    sell  10.0500    50      30",
+    );
     fixture.run("order cancel 8 --id 12");
-    assert_eq!(fixture.read_json("order cancel 8 --id 13")["reject_reason"], "unknown_order");
+    assert_eq!(
+        fixture.read_json("order cancel 8 --id 13")["reject_reason"],
+        "unknown_order"
+    );
     fixture.run("order buy =A1,\"B\" 1 --price 0.0001 --id 14");
-    assert_contains(&fixture.run("order mass-cancel --side buy"), "canceled 1 order");
+    assert_contains(
+        &fixture.run("order mass-cancel --side buy"),
+        "canceled 1 order",
+    );
 
     fixture.run("audit export --replica 2 --orders orders.csv --trades trades.csv");
     let columns = "session,action,client_order_id,symbol,side,price,quantity,time_in_force,original_client_order_id,\
@@ -42,11 +69,17 @@ fn orders_trade_and_are_exported_in_order() {
     ];
     assert_eq!(fixture.read_columns("orders.csv", columns), expected);
     let columns = "symbol,price,quantity,taker_side,taker_session,taker_id,maker_session,maker_id";
-    assert_eq!(fixture.read_columns("trades.csv", columns), ["ACME,10.5000,30,buy,5,1,1000000000,7"]);
+    assert_eq!(
+        fixture.read_columns("trades.csv", columns),
+        ["ACME,10.5000,30,buy,5,1,1000000000,7"]
+    );
 
     fixture.stop_replica(2);
     fixture.run("audit export --replica 2 --orders stopped.csv");
-    assert_eq!(fixture.read_file("stopped.csv"), fixture.read_file("orders.csv"));
+    assert_eq!(
+        fixture.read_file("stopped.csv"),
+        fixture.read_file("orders.csv")
+    );
 }
 
 #[test]
@@ -58,9 +91,15 @@ fn concurrent_commands_share_the_session_and_reads_span_pages() {
             scope.spawn(move || fixture.run(&format!("order buy ACME 1 --price {price}")));
         }
     });
-    assert_eq!(fixture.read_json("order list").as_array().unwrap().len(), 25);
+    assert_eq!(
+        fixture.read_json("order list").as_array().unwrap().len(),
+        25
+    );
     let book = fixture.read_json("book ACME --levels 24");
-    assert_eq!((&book["bids"][23]["price"], &book["has_more_bids"]), (&json!("2.0000"), &json!(true)));
+    assert_eq!(
+        (&book["bids"][23]["price"], &book["has_more_bids"]),
+        (&json!("2.0000"), &json!(true))
+    );
     assert_eq!(fixture.read_json("order mass-cancel")["canceled_count"], 25);
     assert_contains(&fixture.run("book ACME"), "No resting orders");
 }
@@ -72,14 +111,29 @@ fn firm_registers_limits_and_revokes_only_its_own_client() {
     fixture.expect_failure("keys client --id 2000001", "already exists");
     fixture.expect_failure("order list --client 2000001 --timeout 1", "client 2000001");
     fixture.expect_failure("firm register 2000001 --firm 0", "outside the firm's range");
-    fixture.expect_failure("firm register 2000001 --firm 1 --public-key clients/client-2000001.key", "public key");
+    fixture.expect_failure(
+        "firm register 2000001 --firm 1 --public-key clients/client-2000001.key",
+        "public key",
+    );
     fixture.run("firm register 2000001 --firm 1");
     fixture.run("firm set-limits 2000001 --firm 1 --order-quantity-max 10 --open-orders-max 1");
-    fixture.expect_failure("order buy ACME 11 --price 1 --client 2000001", "order_quantity_max");
+    fixture.expect_failure(
+        "order buy ACME 11 --price 1 --client 2000001",
+        "order_quantity_max",
+    );
     fixture.run("order buy ACME 10 --price 1 --client 2000001");
-    fixture.expect_failure("order buy ACME 1 --price 1 --client 2000001", "open_orders_max");
-    fixture.expect_failure("firm revoke 2000001 --firm 0", "not one of the firm's clients");
-    assert_contains(&fixture.run("firm revoke 2000001 --firm 1"), "canceled 1 order");
+    fixture.expect_failure(
+        "order buy ACME 1 --price 1 --client 2000001",
+        "open_orders_max",
+    );
+    fixture.expect_failure(
+        "firm revoke 2000001 --firm 0",
+        "not one of the firm's clients",
+    );
+    assert_contains(
+        &fixture.run("firm revoke 2000001 --firm 1"),
+        "canceled 1 order",
+    );
     fixture.expect_failure("order buy ACME 1 --price 1 --client 2000001", "revoked");
     assert_contains(&fixture.run("book ACME"), "No resting orders");
 }
@@ -88,14 +142,23 @@ fn firm_registers_limits_and_revokes_only_its_own_client() {
 fn halt_takes_five_firms_and_a_late_approval_does_not_carry_over() {
     let fixture = Fixture::create_cluster(7).start();
     for firm in [0, 1, 2, 3, 3] {
-        assert_contains(&fixture.run(&format!("firm approve halt ACME --firm {firm}")), "pending");
+        assert_contains(
+            &fixture.run(&format!("firm approve halt ACME --firm {firm}")),
+            "pending",
+        );
     }
     fixture.run("firm withdraw halt ACME --firm 0");
-    assert_contains(&fixture.run("firm approve halt ACME --firm 4"), "4 of 5 approvals, from firms [1, 2, 3, 4]");
+    assert_contains(
+        &fixture.run("firm approve halt ACME --firm 4"),
+        "4 of 5 approvals, from firms [1, 2, 3, 4]",
+    );
     fixture.run("order buy ACME 1 --price 1");
     assert_contains(&fixture.run("firm approve halt ACME --firm 5"), "applied");
     fixture.expect_failure("order buy ACME 1 --price 1", "halted");
-    assert_contains(&fixture.run("firm approve halt ACME --firm 6"), "already in effect");
+    assert_contains(
+        &fixture.run("firm approve halt ACME --firm 6"),
+        "already in effect",
+    );
     assert_contains(&fixture.run("firm approvals halt ACME --firm 6"), "0 of 5");
     for firm in 0..5 {
         fixture.run(&format!("firm approve resume ACME --firm {firm}"));
@@ -107,21 +170,39 @@ fn halt_takes_five_firms_and_a_late_approval_does_not_carry_over() {
 fn firms_assemble_identical_cluster_files() {
     let fixture = Fixture::create_empty();
     for id in 0..4 {
-        fixture.run(&format!("keys firm --dir {id} --id {id} --address 127.0.0.1:{}", 7400 + id));
+        fixture.run(&format!(
+            "keys firm --dir {id} --id {id} --address 127.0.0.1:{}",
+            7400 + id
+        ));
     }
     let assemble = |directory: &str, symbols: &str, ids: &[u16]| {
-        let files: Vec<_> = ids.iter().map(|id| format!("{id}/public/firm-{id}.toml")).collect();
-        format!("cluster assemble --dir {directory} --name venue --symbols {symbols} {}", files.join(" "))
+        let files: Vec<_> = ids
+            .iter()
+            .map(|id| format!("{id}/public/firm-{id}.toml"))
+            .collect();
+        format!(
+            "cluster assemble --dir {directory} --name venue --symbols {symbols} {}",
+            files.join(" ")
+        )
     };
     fixture.run(&assemble("0", "A,B", &[0, 1, 2, 3]));
     fixture.run(&assemble("1", "B,A", &[3, 1, 0, 2]));
     fixture.run(&assemble("2", "A,C", &[0, 1, 2, 3]));
     fixture.expect_failure(&assemble("3", "A,B", &[0, 1, 1, 3]), "expected id 2");
     fixture.expect_failure(&assemble("3", "A,B", &[0, 1, 2]), "3f + 1");
-    assert_eq!(fixture.read_file("0/cluster.toml"), fixture.read_file("1/cluster.toml"));
+    assert_eq!(
+        fixture.read_file("0/cluster.toml"),
+        fixture.read_file("1/cluster.toml")
+    );
     let digest = fixture.run("cluster digest --dir 0");
-    fixture.run(&format!("cluster digest --dir 1 --expect {}", digest.trim()));
-    fixture.expect_failure(&format!("cluster digest --dir 2 --expect {}", digest.trim()), "has digest");
+    fixture.run(&format!(
+        "cluster digest --dir 1 --expect {}",
+        digest.trim()
+    ));
+    fixture.expect_failure(
+        &format!("cluster digest --dir 2 --expect {}", digest.trim()),
+        "has digest",
+    );
 
     fixture.run("data init --dir 0 --replica 0");
     std::fs::remove_dir_all(fixture.get_path("0/replica-0/data")).unwrap();

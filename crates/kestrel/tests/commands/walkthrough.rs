@@ -13,16 +13,25 @@ const WALKTHROUGH: &str = include_str!("../../../../docs/walkthrough.md");
 
 fn extract_blocks(language: &str) -> String {
     let blocks = WALKTHROUGH.split("```").skip(1).step_by(2);
-    blocks.filter_map(|block| block.strip_prefix(language)).collect()
+    blocks
+        .filter_map(|block| block.strip_prefix(language))
+        .collect()
 }
 
 #[test]
 fn commands_succeed_and_print_the_documented_output() {
     let fixture = Fixture::create_empty();
-    let search_path = format!("{}:{}", Path::new(PROGRAM).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let search_path = format!(
+        "{}:{}",
+        Path::new(PROGRAM).parent().unwrap().display(),
+        std::env::var("PATH").unwrap()
+    );
     let log = File::create(fixture.get_path("output")).unwrap();
     // The trap stops the shell's process group, which holds only the processes that the commands started.
-    let script = format!("trap 'trap \"\" TERM; kill 0' EXIT\n{}", extract_blocks("bash"));
+    let script = format!(
+        "trap 'trap \"\" TERM; kill 0' EXIT\n{}",
+        extract_blocks("bash")
+    );
     let status = Command::new("bash")
         .args(["-euo", "pipefail", "-c", &script])
         .current_dir(fixture.get_root())
@@ -37,5 +46,7 @@ fn commands_succeed_and_print_the_documented_output() {
     assert!(status.unwrap().success(), "{output}");
     let expected = extract_blocks("text");
     assert!(!expected.trim().is_empty());
-    expected.lines().for_each(|line| assert_contains(&output, line));
+    expected
+        .lines()
+        .for_each(|line| assert_contains(&output, line));
 }

@@ -14,7 +14,11 @@ type RequestIndexes = HashMap<ClientOrderId, usize>;
 /// Checks that each request executed once, unchanged and in order, and that each ClOrdID got exactly the reports that
 /// the final order implies. Returns the session's history, for the check of real-time order among all clients.
 pub fn check_record(record: &Record, log: &ClientLog) -> anyhow::Result<Vec<Row>> {
-    let executions: Vec<_> = log.executions.iter().filter(|execution| execution.session == record.session).collect();
+    let executions: Vec<_> = log
+        .executions
+        .iter()
+        .filter(|execution| execution.session == record.session)
+        .collect();
     let indexes = match_executions(record, &executions)?;
     let mut received = vec![Vec::new(); executions.len()];
     for report in &record.reports {
@@ -26,8 +30,14 @@ pub fn check_record(record: &Record, log: &ClientLog) -> anyhow::Result<Vec<Row>
     }
     let expected = list_expected_reports(record, &executions, &indexes, &log.events)?;
     let create_row = |(index, execution): (usize, &&Execution)| {
-        let (reports, expected) = (Vec::from_iter(received[index].iter().map(|it| it.report)), &expected[index]);
-        ensure!(reports == *expected, "ClOrdID {index} has the reports {reports:?}; expected {expected:?}");
+        let (reports, expected) = (
+            Vec::from_iter(received[index].iter().map(|it| it.report)),
+            &expected[index],
+        );
+        ensure!(
+            reports == *expected,
+            "ClOrdID {index} has the reports {reports:?}; expected {expected:?}"
+        );
         let quantities = execution.result.get_quantities();
         // The reports have just been shown to agree with the result, and FIX shows neither the position nor the path.
         let completion = Completion {
@@ -39,13 +49,21 @@ pub fn check_record(record: &Record, log: &ClientLog) -> anyhow::Result<Vec<Row>
             open_quantity: quantities.open_quantity.0,
         };
         let (session, sent_ns) = (record.session.0, record.requests[index].sent_ns);
-        Ok(Row { session, client_order_id: get_id(execution).0, sent_ns, status: Status::Completed(completion) })
+        Ok(Row {
+            session,
+            client_order_id: get_id(execution).0,
+            sent_ns,
+            status: Status::Completed(completion),
+        })
     };
     executions.iter().enumerate().map(create_row).collect()
 }
 
 fn get_id(execution: &Execution) -> ClientOrderId {
-    execution.operation.and_then(|operation| operation.get_client_order_id()).unwrap_or_default()
+    execution
+        .operation
+        .and_then(|operation| operation.get_client_order_id())
+        .unwrap_or_default()
 }
 
 /// Checks that the executions are the requests, one to one.
@@ -54,11 +72,19 @@ fn match_executions(record: &Record, executions: &[&Execution]) -> anyhow::Resul
     for (index, (request, execution)) in record.requests.iter().zip(executions).enumerate() {
         indexes.insert(get_id(execution), index);
         let (position, sent) = (execution.position, request.operation);
-        let executed = execution.operation.and_then(|operation| translate_ids(operation, &indexes));
-        ensure!(executed == Some(sent), "position {position} executes {executed:?}; expected {sent:?}");
+        let executed = execution
+            .operation
+            .and_then(|operation| translate_ids(operation, &indexes));
+        ensure!(
+            executed == Some(sent),
+            "position {position} executes {executed:?}; expected {sent:?}"
+        );
     }
     let (sent_count, executed_count) = (record.requests.len(), executions.len());
-    ensure!(executed_count == sent_count, "{executed_count} requests executed; expected {sent_count}");
+    ensure!(
+        executed_count == sent_count,
+        "{executed_count} requests executed; expected {sent_count}"
+    );
     Ok(indexes)
 }
 
@@ -66,10 +92,14 @@ fn match_executions(record: &Record, executions: &[&Execution]) -> anyhow::Resul
 fn translate_ids(operation: Operation, indexes: &RequestIndexes) -> Option<Operation> {
     let translate = |id| Some(ClientOrderId(*indexes.get(&id)? as u64));
     Some(match operation {
-        Operation::New(order) => {
-            Operation::New(NewOrder { client_order_id: translate(order.client_order_id)?, ..order })
-        }
-        Operation::Cancel { client_order_id, original_client_order_id } => Operation::Cancel {
+        Operation::New(order) => Operation::New(NewOrder {
+            client_order_id: translate(order.client_order_id)?,
+            ..order
+        }),
+        Operation::Cancel {
+            client_order_id,
+            original_client_order_id,
+        } => Operation::Cancel {
             client_order_id: translate(client_order_id)?,
             original_client_order_id: translate(original_client_order_id)?,
         },
@@ -89,12 +119,17 @@ fn list_expected_reports(
     indexes: &RequestIndexes,
     events: &[EventKind],
 ) -> anyhow::Result<Vec<Vec<Report>>> {
-    let mut reports: Vec<_> = executions.iter().map(|execution| vec![compute_answer(execution)]).collect();
+    let mut reports: Vec<_> = executions
+        .iter()
+        .map(|execution| vec![compute_answer(execution)])
+        .collect();
     for event in events {
         if let EventKind::Execution(fill) = event
             && fill.session == record.session
         {
-            let index = indexes.get(&fill.client_order_id).with_context(|| format!("{fill:?} has no request"))?;
+            let index = indexes
+                .get(&fill.client_order_id)
+                .with_context(|| format!("{fill:?} has no request"))?;
             reports[*index].push(Report::Trade {
                 price: fill.price,
                 quantity: fill.quantity.0,
@@ -105,8 +140,12 @@ fn list_expected_reports(
     }
     for (reports, execution) in reports.iter_mut().zip(executions) {
         let quantities = execution.result.get_quantities();
-        if matches!(execution.operation, Some(Operation::New(_))) && quantities.canceled_quantity.0 > 0 {
-            reports.push(Report::Canceled { cumulative_quantity: quantities.cumulative_quantity.0 });
+        if matches!(execution.operation, Some(Operation::New(_)))
+            && quantities.canceled_quantity.0 > 0
+        {
+            reports.push(Report::Canceled {
+                cumulative_quantity: quantities.cumulative_quantity.0,
+            });
         }
     }
     Ok(reports)
@@ -118,10 +157,15 @@ fn compute_answer(execution: &Execution) -> Report {
     match (execution.operation, &execution.result) {
         (Some(Operation::New(_)), OperationResult::Rejected(_)) => Report::Rejected,
         (_, OperationResult::Rejected(_)) => Report::CancelRejected,
-        (Some(Operation::New(order)), _) => Report::New { leaves_quantity: order.quantity.0 },
-        (Some(Operation::Replace(replacement)), _) => {
-            Report::Replaced { cumulative_quantity, leaves_quantity: replacement.quantity.0 - cumulative_quantity }
-        }
-        _ => Report::Canceled { cumulative_quantity },
+        (Some(Operation::New(order)), _) => Report::New {
+            leaves_quantity: order.quantity.0,
+        },
+        (Some(Operation::Replace(replacement)), _) => Report::Replaced {
+            cumulative_quantity,
+            leaves_quantity: replacement.quantity.0 - cumulative_quantity,
+        },
+        _ => Report::Canceled {
+            cumulative_quantity,
+        },
     }
 }

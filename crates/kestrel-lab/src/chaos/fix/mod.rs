@@ -32,10 +32,22 @@ struct Request {
 /// The checked fields of an ExecutionReport or an OrderCancelReject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Report {
-    New { leaves_quantity: u64 },
-    Replaced { cumulative_quantity: u64, leaves_quantity: u64 },
-    Trade { price: Price, quantity: u64, cumulative_quantity: u64, leaves_quantity: u64 },
-    Canceled { cumulative_quantity: u64 },
+    New {
+        leaves_quantity: u64,
+    },
+    Replaced {
+        cumulative_quantity: u64,
+        leaves_quantity: u64,
+    },
+    Trade {
+        price: Price,
+        quantity: u64,
+        cumulative_quantity: u64,
+        leaves_quantity: u64,
+    },
+    Canceled {
+        cumulative_quantity: u64,
+    },
     Rejected,
     CancelRejected,
 }
@@ -68,7 +80,11 @@ pub(super) fn iter_sessions() -> impl Iterator<Item = SessionId> {
 
 /// Writes the gateway's configuration into the cluster's `directory`. A session's id is also its comp_id.
 pub(super) fn write_gateway_config(directory: &Path, client: ClientId) -> std::io::Result<()> {
-    let format_session = |id| format!("[[session]]\ncomp_id = '{id}'\nid = {id}\nallow_unauthenticated = true\n");
+    let format_session =
+        |id| format!("[[session]]\ncomp_id = '{id}'\nid = {id}\nallow_unauthenticated = true\n");
     let sessions: String = iter_sessions().map(format_session).collect();
-    fs::write(directory.join(GATEWAY_CONFIG_NAME), format!("client = {client}\n{sessions}"))
+    fs::write(
+        directory.join(GATEWAY_CONFIG_NAME),
+        format!("client = {client}\n{sessions}"),
+    )
 }

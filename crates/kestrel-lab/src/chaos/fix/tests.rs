@@ -22,42 +22,106 @@ const PRICE: Price = Price(100);
 fn create_operations(first_id: u64) -> [Operation; 3] {
     let [sell_id, buy_id, cancel_id] = [0, 1, 2].map(|index| ClientOrderId(first_id + index));
     let create_order = |id, side, quantity| {
-        Operation::New(NewOrder::new(id, "ACME".parse().unwrap(), side, Some(PRICE), Quantity(quantity)))
+        Operation::New(NewOrder::new(
+            id,
+            "ACME".parse().unwrap(),
+            side,
+            Some(PRICE),
+            Quantity(quantity),
+        ))
     };
-    let cancel = Operation::Cancel { client_order_id: cancel_id, original_client_order_id: sell_id };
-    [create_order(sell_id, Side::Sell, 10), create_order(buy_id, Side::Buy, 4), cancel]
+    let cancel = Operation::Cancel {
+        client_order_id: cancel_id,
+        original_client_order_id: sell_id,
+    };
+    [
+        create_order(sell_id, Side::Sell, 10),
+        create_order(buy_id, Side::Buy, 4),
+        cancel,
+    ]
 }
 
 fn execute_operations(operations: &[Operation]) -> ClientLog {
-    let (client, session, mut book) = (ClientId(0), SessionId(1), ReferenceBook::new(BookConfiguration::default()));
-    let mut log = ClientLog { client, executions: Vec::new(), events: Vec::new() };
+    let (client, session, mut book) = (
+        ClientId(0),
+        SessionId(1),
+        ReferenceBook::new(BookConfiguration::default()),
+    );
+    let mut log = ClientLog {
+        client,
+        executions: Vec::new(),
+        events: Vec::new(),
+    };
     for (position, operation) in (0..).zip(operations) {
         let (authority, timestamp) = (Authority::Client, Timestamp(1));
-        let context = Context { client, session, authority, position: Position(position), timestamp };
-        let mut log_event = |audience, event| log.events.extend((audience != Audience::Public).then_some(event));
+        let context = Context {
+            client,
+            session,
+            authority,
+            position: Position(position),
+            timestamp,
+        };
+        let mut log_event = |audience, event| {
+            log.events
+                .extend((audience != Audience::Public).then_some(event))
+        };
         let result = book.execute(&context, operation, &mut log_event);
         let operation = Some(*operation);
-        log.executions.push(Execution { position, client, session, epoch: Epoch(1), operation, result });
+        log.executions.push(Execution {
+            position,
+            client,
+            session,
+            epoch: Epoch(1),
+            operation,
+            result,
+        });
     }
     log
 }
 
 fn create_fill(price: Price, leaves_quantity: u64) -> Report {
-    Report::Trade { price, quantity: 4, cumulative_quantity: 4, leaves_quantity }
+    Report::Trade {
+        price,
+        quantity: 4,
+        cumulative_quantity: 4,
+        leaves_quantity,
+    }
 }
 
 fn create_record() -> Record {
     let reports = [
-        (0, Report::New { leaves_quantity: 10 }),
+        (
+            0,
+            Report::New {
+                leaves_quantity: 10,
+            },
+        ),
         (1, Report::New { leaves_quantity: 4 }),
         (1, create_fill(PRICE, 0)),
         (0, create_fill(PRICE, 6)),
-        (2, Report::Canceled { cumulative_quantity: 4 }),
+        (
+            2,
+            Report::Canceled {
+                cumulative_quantity: 4,
+            },
+        ),
     ];
     Record {
         session: SessionId(1),
-        requests: create_operations(0).map(|operation| Request { operation, side: Side::Sell, sent_ns: 1 }).into(),
-        reports: reports.map(|(request_index, report)| ReceivedReport { request_index, report, received_ns: 2 }).into(),
+        requests: create_operations(0)
+            .map(|operation| Request {
+                operation,
+                side: Side::Sell,
+                sent_ns: 1,
+            })
+            .into(),
+        reports: reports
+            .map(|(request_index, report)| ReceivedReport {
+                request_index,
+                report,
+                received_ns: 2,
+            })
+            .into(),
     }
 }
 
@@ -65,61 +129,135 @@ fn create_record() -> Record {
 fn expect_error(alter: impl FnOnce(&mut Record, &mut Vec<Operation>), expected: &str) {
     let (mut record, mut operations) = (create_record(), create_operations(500).to_vec());
     alter(&mut record, &mut operations);
-    let error = check_record(&record, &execute_operations(&operations)).unwrap_err().to_string();
+    let error = check_record(&record, &execute_operations(&operations))
+        .unwrap_err()
+        .to_string();
     assert!(error.starts_with(expected), "{error}");
 }
 
 #[test]
 fn correct_record_yields_one_row_per_request() {
-    let rows = check_record(&create_record(), &execute_operations(&create_operations(500))).unwrap();
-    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.client_order_id)), [500, 501, 502]);
+    let rows = check_record(
+        &create_record(),
+        &execute_operations(&create_operations(500)),
+    )
+    .unwrap();
+    assert_eq!(
+        Vec::from_iter(rows.iter().map(|row| row.client_order_id)),
+        [500, 501, 502]
+    );
 }
 
 #[test]
 fn lost_doubled_reordered_and_altered_requests_are_caught() {
-    expect_error(|_, operations| operations.truncate(2), "2 requests executed; expected 3");
-    expect_error(|_, operations| operations.push(operations[2]), "4 requests executed; expected 3");
-    expect_error(|_, operations| operations.insert(1, operations[0]), "position 1 executes");
+    expect_error(
+        |_, operations| operations.truncate(2),
+        "2 requests executed; expected 3",
+    );
+    expect_error(
+        |_, operations| operations.push(operations[2]),
+        "4 requests executed; expected 3",
+    );
+    expect_error(
+        |_, operations| operations.insert(1, operations[0]),
+        "position 1 executes",
+    );
     expect_error(|_, operations| operations.swap(0, 1), "position 0 executes");
     let [_, buy_id, client_order_id] = [500, 501, 502].map(ClientOrderId);
-    let wrong_cancel = Operation::Cancel { client_order_id, original_client_order_id: buy_id };
-    expect_error(|_, operations| operations[2] = wrong_cancel, "position 2 executes");
+    let wrong_cancel = Operation::Cancel {
+        client_order_id,
+        original_client_order_id: buy_id,
+    };
+    expect_error(
+        |_, operations| operations[2] = wrong_cancel,
+        "position 2 executes",
+    );
 }
 
 #[test]
 fn lost_doubled_reordered_and_wrong_reports_are_caught() {
-    expect_error(|record, _| _ = record.reports.remove(3), "ClOrdID 0 has the reports");
-    expect_error(|record, _| record.reports.push(record.reports[2].clone()), "ClOrdID 1 has the reports");
-    expect_error(|record, _| record.reports.swap(1, 2), "ClOrdID 1 has the reports");
-    expect_error(|record, _| record.reports[3].report = create_fill(Price(101), 6), "ClOrdID 0 has the reports");
-    expect_error(|record, _| record.reports[4].report = Report::CancelRejected, "ClOrdID 2 has the reports");
-    expect_error(|record, _| record.reports[4].request_index = 3, "ClOrdID 3 has a report and was never sent");
+    expect_error(
+        |record, _| _ = record.reports.remove(3),
+        "ClOrdID 0 has the reports",
+    );
+    expect_error(
+        |record, _| record.reports.push(record.reports[2].clone()),
+        "ClOrdID 1 has the reports",
+    );
+    expect_error(
+        |record, _| record.reports.swap(1, 2),
+        "ClOrdID 1 has the reports",
+    );
+    expect_error(
+        |record, _| record.reports[3].report = create_fill(Price(101), 6),
+        "ClOrdID 0 has the reports",
+    );
+    expect_error(
+        |record, _| record.reports[4].report = Report::CancelRejected,
+        "ClOrdID 2 has the reports",
+    );
+    expect_error(
+        |record, _| record.reports[4].request_index = 3,
+        "ClOrdID 3 has a report and was never sent",
+    );
 }
 
 /// Returns the error of a trader whose gateway sends these MsgTypes and MsgSeqNums.
 fn run_trader_against(messages: &[(u8, u64)]) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let (trader, address, mut output) = (Trader::new(SessionId(1)), listener.local_addr().unwrap(), Vec::new());
+    let (trader, address, mut output) = (
+        Trader::new(SessionId(1)),
+        listener.local_addr().unwrap(),
+        Vec::new(),
+    );
     for &(message_type, number) in messages {
         let (sender, target, time) = ("KESTREL", "1", Timestamp(0));
-        Header { message_type, number, sender, target, time, original_time: None }.write_message(&[], &mut output);
+        Header {
+            message_type,
+            number,
+            sender,
+            target,
+            time,
+            original_time: None,
+        }
+        .write_message(&[], &mut output);
     }
     thread::scope(|scope| {
-        let session = scope.spawn(|| trader.run_session(address, Clock::default(), 0, std::iter::empty()));
+        let session =
+            scope.spawn(|| trader.run_session(address, Clock::default(), 0, std::iter::empty()));
         let (mut socket, _) = listener.accept().unwrap();
         socket.write_all(&output).unwrap();
         // The trader closes the connection when it fails.
-        socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        socket
+            .set_read_timeout(Some(Duration::from_secs(20)))
+            .unwrap();
         socket.read_to_end(&mut Vec::new()).ok();
         trader.is_stopped.store(true, Relaxed);
-        session.join().unwrap().unwrap_err().root_cause().to_string()
+        session
+            .join()
+            .unwrap()
+            .unwrap_err()
+            .root_cause()
+            .to_string()
     })
 }
 
 #[test]
 fn broken_session_rules_are_caught() {
-    assert_eq!(run_trader_against(&[(b'A', 1), (b'0', 2), (b'0', 2)]), "MsgSeqNum is reused; expected 3");
-    assert_eq!(run_trader_against(&[(b'0', 1)]), "the first message must be a Logon");
-    assert_eq!(run_trader_against(&[(b'A', 1), (b'3', 2)]), "a Reject or Logout is unexpected");
-    assert_eq!(run_trader_against(&[(b'A', 1), (b'j', 2)]), "expected an ExecutionReport or an OrderCancelReject");
+    assert_eq!(
+        run_trader_against(&[(b'A', 1), (b'0', 2), (b'0', 2)]),
+        "MsgSeqNum is reused; expected 3"
+    );
+    assert_eq!(
+        run_trader_against(&[(b'0', 1)]),
+        "the first message must be a Logon"
+    );
+    assert_eq!(
+        run_trader_against(&[(b'A', 1), (b'3', 2)]),
+        "a Reject or Logout is unexpected"
+    );
+    assert_eq!(
+        run_trader_against(&[(b'A', 1), (b'j', 2)]),
+        "expected an ExecutionReport or an OrderCancelReject"
+    );
 }

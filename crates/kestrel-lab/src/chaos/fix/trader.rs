@@ -48,8 +48,15 @@ struct Session<'a> {
 
 impl Trader {
     pub fn new(session: SessionId) -> Self {
-        let record = Mutex::new(Record { session, requests: Vec::new(), reports: Vec::new() });
-        Self { record, is_stopped: AtomicBool::new(false) }
+        let record = Mutex::new(Record {
+            session,
+            requests: Vec::new(),
+            reports: Vec::new(),
+        });
+        Self {
+            record,
+            is_stopped: AtomicBool::new(false),
+        }
     }
 
     /// Sends one request at each Unix time in `schedule`, and records reports until `is_stopped` is set. It fails if
@@ -63,15 +70,30 @@ impl Trader {
     ) -> anyhow::Result<()> {
         let id = self.record.lock().expect("no thread panics").session;
         let (record, comp_id) = (&self.record, id.to_string());
-        let mut session = Session { record, comp_id, clock, sent: Vec::new(), expected_number: 1, output: Vec::new() };
-        let (mut random, mut schedule) = (SmallRng::seed_from_u64(seed ^ u64::from(id.0) << 32), schedule.peekable());
+        let mut session = Session {
+            record,
+            comp_id,
+            clock,
+            sent: Vec::new(),
+            expected_number: 1,
+            output: Vec::new(),
+        };
+        let (mut random, mut schedule) = (
+            SmallRng::seed_from_u64(seed ^ u64::from(id.0) << 32),
+            schedule.peekable(),
+        );
         let mut connection = None;
         while !self.is_stopped.load(Relaxed) {
-            while schedule.next_if(|due_ns| *due_ns <= clock.get_unix_ns()).is_some() {
+            while schedule
+                .next_if(|due_ns| *due_ns <= clock.get_unix_ns())
+                .is_some()
+            {
                 session.add_request(&mut random);
             }
             connection = match connection {
-                Some(connection) => session.exchange_messages(connection).with_context(|| format!("session {id}"))?,
+                Some(connection) => session
+                    .exchange_messages(connection)
+                    .with_context(|| format!("session {id}"))?,
                 None => session.connect_socket(address),
             };
         }
@@ -80,10 +102,29 @@ impl Trader {
 }
 
 impl Session<'_> {
-    fn write_message(&mut self, (message_type, fields): (u8, Fields), number: usize, original_ns: Option<u64>) {
-        let (time, original_time) = (Timestamp(self.clock.get_unix_ns() / 1000), original_ns.map(|ns| ns / 1000));
-        let (number, sender, original_time) = (number as u64, &self.comp_id[..], original_time.map(Timestamp));
-        let header = Header { message_type, number, sender, target: "KESTREL", time, original_time };
+    fn write_message(
+        &mut self,
+        (message_type, fields): (u8, Fields),
+        number: usize,
+        original_ns: Option<u64>,
+    ) {
+        let (time, original_time) = (
+            Timestamp(self.clock.get_unix_ns() / 1000),
+            original_ns.map(|ns| ns / 1000),
+        );
+        let (number, sender, original_time) = (
+            number as u64,
+            &self.comp_id[..],
+            original_time.map(Timestamp),
+        );
+        let header = Header {
+            message_type,
+            number,
+            sender,
+            target: "KESTREL",
+            time,
+            original_time,
+        };
         header.write_message(&fields.0, &mut self.output);
     }
 
@@ -105,19 +146,40 @@ impl Session<'_> {
         thread::sleep(10 * POLL_INTERVAL);
         let socket = TcpStream::connect(address).ok()?;
         socket.set_nodelay(true).ok()?;
-        socket.set_read_timeout(Some(POLL_INTERVAL)).and(socket.set_write_timeout(Some(WRITE_TIMEOUT))).ok()?;
-        let logon = Fields::default().add_value(tag::ENCRYPT_METHOD, 0).add_value(tag::HEART_BT_INT, 0);
+        socket
+            .set_read_timeout(Some(POLL_INTERVAL))
+            .and(socket.set_write_timeout(Some(WRITE_TIMEOUT)))
+            .ok()?;
+        let logon = Fields::default()
+            .add_value(tag::ENCRYPT_METHOD, 0)
+            .add_value(tag::HEART_BT_INT, 0);
         self.send_message((b'A', logon), None);
-        Some(Connection { socket, input: Vec::new(), is_logged_on: false, has_requested_resend: false })
+        Some(Connection {
+            socket,
+            input: Vec::new(),
+            is_logged_on: false,
+            has_requested_resend: false,
+        })
     }
 
     /// Returns `None` if the connection has closed.
-    fn exchange_messages(&mut self, mut connection: Connection) -> anyhow::Result<Option<Connection>> {
+    fn exchange_messages(
+        &mut self,
+        mut connection: Connection,
+    ) -> anyhow::Result<Option<Connection>> {
         let mut buffer = [0; 1 << 16];
         let output = std::mem::take(&mut self.output);
-        let length = match connection.socket.write_all(&output).map(|()| connection.socket.read(&mut buffer)) {
+        let length = match connection
+            .socket
+            .write_all(&output)
+            .map(|()| connection.socket.read(&mut buffer))
+        {
             Ok(Ok(length @ 1..)) => length,
-            Ok(Err(error)) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => 0,
+            Ok(Err(error))
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) =>
+            {
+                0
+            }
             _ => return Ok(None),
         };
         let (mut input, mut offset) = (std::mem::take(&mut connection.input), 0);
@@ -133,8 +195,16 @@ impl Session<'_> {
         Ok(Some(connection))
     }
 
-    fn handle_message(&mut self, message: &Message<'_>, connection: &mut Connection) -> anyhow::Result<()> {
-        let get_number = |tag| message.get_number(tag).with_context(|| format!("tag {tag} is missing"));
+    fn handle_message(
+        &mut self,
+        message: &Message<'_>,
+        connection: &mut Connection,
+    ) -> anyhow::Result<()> {
+        let get_number = |tag| {
+            message
+                .get_number(tag)
+                .with_context(|| format!("tag {tag} is missing"))
+        };
         let (number, expected_number) = (get_number(tag::MSG_SEQ_NUM)?, self.expected_number);
         connection.is_logged_on |= message.get_type() == b"A";
         ensure!(connection.is_logged_on, "the first message must be a Logon");
@@ -144,7 +214,10 @@ impl Session<'_> {
             _ => {}
         }
         if number < expected_number {
-            ensure!(message.is_flag_set(tag::POSS_DUP_FLAG), "MsgSeqNum is reused; expected {expected_number}");
+            ensure!(
+                message.is_flag_set(tag::POSS_DUP_FLAG),
+                "MsgSeqNum is reused; expected {expected_number}"
+            );
         } else if number > expected_number {
             if !std::mem::replace(&mut connection.has_requested_resend, true) {
                 let range = Fields::default().add_value(tag::BEGIN_SEQ_NO, expected_number);
@@ -157,7 +230,11 @@ impl Session<'_> {
                 b"4" => self.expected_number = get_number(tag::NEW_SEQ_NO)?,
                 _ => {
                     let report = decode_report(message, self.clock.get_unix_ns())?;
-                    self.record.lock().expect("no thread panics").reports.push(report);
+                    self.record
+                        .lock()
+                        .expect("no thread panics")
+                        .reports
+                        .push(report);
                 }
             }
         }
@@ -166,11 +243,17 @@ impl Session<'_> {
 
     /// Repeats every request from `first_number`, and sends a gap fill for each session message.
     fn resend_messages(&mut self, first_number: usize) -> anyhow::Result<()> {
-        ensure!((1..=self.sent.len()).contains(&first_number), "BeginSeqNo must be from 1 to {}", self.sent.len());
+        ensure!(
+            (1..=self.sent.len()).contains(&first_number),
+            "BeginSeqNo must be from 1 to {}",
+            self.sent.len()
+        );
         let requests = &self.record.lock().expect("no thread panics").requests;
         for number in first_number..=self.sent.len() {
             match self.sent[number - 1].map(|index| &requests[index]) {
-                Some(request) => self.write_message(encode_request(request), number, Some(request.sent_ns)),
+                Some(request) => {
+                    self.write_message(encode_request(request), number, Some(request.sent_ns))
+                }
                 None => {
                     let fields = Fields::default().add_value(tag::GAP_FILL_FLAG, 'Y');
                     let gap_fill = (b'4', fields.add_value(tag::NEW_SEQ_NO, number + 1));

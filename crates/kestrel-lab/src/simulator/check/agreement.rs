@@ -58,7 +58,9 @@ impl AgreementChecker {
     }
 
     pub fn record_batch(&mut self, batch: &Arc<Batch>) {
-        self.batches.entry(batch.get_point().digest).or_insert_with(|| Arc::clone(batch));
+        self.batches
+            .entry(batch.get_point().digest)
+            .or_insert_with(|| Arc::clone(batch));
     }
 
     pub fn get_binding_sequence(&self) -> Sequence {
@@ -67,19 +69,25 @@ impl AgreementChecker {
 
     /// Iterates over the batches of the longest binding history.
     pub fn iter_binding_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
-        self.binding_points[1..].iter().map(|point| &self.batches[&point.digest])
+        self.binding_points[1..]
+            .iter()
+            .map(|point| &self.batches[&point.digest])
     }
 
     /// Returns whether `statement` confirms a start history, which completes nothing.
     pub fn is_confirm_vote(&self, statement: &Statement) -> bool {
-        self.batches.get(&statement.point.digest).is_some_and(|batch| batch.started_view.is_some())
+        self.batches
+            .get(&statement.point.digest)
+            .is_some_and(|batch| batch.started_view.is_some())
     }
 
     /// Returns whether one of the histories is a prefix of the other.
     pub fn are_on_one_chain(&self, first: HistoryPoint, second: HistoryPoint) -> bool {
         let (shorter, mut longer) = (first.min(second), first.max(second));
         while longer.sequence > shorter.sequence {
-            let Some(batch) = self.batches.get(&longer.digest) else { return false };
+            let Some(batch) = self.batches.get(&longer.digest) else {
+                return false;
+            };
             longer = batch.parent;
         }
         longer == shorter
@@ -89,26 +97,35 @@ impl AgreementChecker {
         if self.is_confirm_vote(statement) {
             return Ok(());
         }
-        let senders = self.senders.entry((statement.view, statement.point)).or_default();
+        let senders = self
+            .senders
+            .entry((statement.view, statement.point))
+            .or_default();
         senders.voters.insert(signer);
         self.bind_if_completable(statement.view, statement.point)
     }
 
     pub fn record_local_commit(&mut self, signer: ReplicaId, statement: &Statement) -> CheckResult {
-        self.senders.entry((statement.view, statement.point)).or_default().committers.insert(signer);
+        self.senders
+            .entry((statement.view, statement.point))
+            .or_default()
+            .committers
+            .insert(signer);
         self.bind_if_completable(statement.view, statement.point)
     }
 
     /// Counts every statement again, for replicas that have been marked as faulty since.
     pub fn recount_senders(&mut self) -> CheckResult {
         let keys = Vec::from_iter(self.senders.keys().copied());
-        keys.into_iter().try_for_each(|(view, point)| self.bind_if_completable(view, point))
+        keys.into_iter()
+            .try_for_each(|(view, point)| self.bind_if_completable(view, point))
     }
 
     fn bind_if_completable(&mut self, view: View, point: HistoryPoint) -> CheckResult {
         let Senders { voters, committers } = self.senders[&(view, point)];
-        let count_with_liars =
-            |senders: ReplicaSet| senders.subtract(self.faulty).get_count() + self.faulty.get_count();
+        let count_with_liars = |senders: ReplicaSet| {
+            senders.subtract(self.faulty).get_count() + self.faulty.get_count()
+        };
         if count_with_liars(voters) == self.cluster.get_replica_count() {
             self.bind_history(point, "can complete on the fast path")
         } else if count_with_liars(committers) >= self.cluster.get_quorum_size() {
@@ -121,15 +138,27 @@ impl AgreementChecker {
     /// Requires that the certificates of one view lie on one chain.
     pub fn record_certificate(&mut self, Statement { view, point, .. }: Statement) -> CheckResult {
         let previous = *self.certified_points.entry(view).or_insert(point);
-        require!(self.are_on_one_chain(previous, point), Agreement, "view {view} certified {previous:?} and {point:?}");
+        require!(
+            self.are_on_one_chain(previous, point),
+            Agreement,
+            "view {view} certified {previous:?} and {point:?}"
+        );
         self.certified_points.insert(view, previous.max(point));
         Ok(())
     }
 
     pub fn record_checkpoint(&mut self, manifest: &Manifest) -> CheckResult {
         self.bind_history(manifest.point, "is a checkpoint")?;
-        let first = self.manifests.entry(manifest.point.sequence).or_insert_with(|| manifest.clone());
-        require!(first == manifest, StateAgreement, "the checkpoints at {:?} differ", manifest.point);
+        let first = self
+            .manifests
+            .entry(manifest.point.sequence)
+            .or_insert_with(|| manifest.clone());
+        require!(
+            first == manifest,
+            StateAgreement,
+            "the checkpoints at {:?} differ",
+            manifest.point
+        );
         Ok(())
     }
 
@@ -137,12 +166,20 @@ impl AgreementChecker {
     pub fn bind_history(&mut self, point: HistoryPoint, reason: &str) -> CheckResult {
         let (mut ancestor, mut extension) = (point, Vec::new());
         while ancestor.sequence > self.get_binding_sequence() {
-            require!(self.batches.contains_key(&ancestor.digest), Agreement, "no replica has stored {ancestor:?}");
+            require!(
+                self.batches.contains_key(&ancestor.digest),
+                Agreement,
+                "no replica has stored {ancestor:?}"
+            );
             extension.push(ancestor);
             ancestor = self.batches[&ancestor.digest].parent;
         }
         let binding = self.binding_points[ancestor.sequence.0 as usize];
-        require!(binding == ancestor, Agreement, "{point:?} {reason}, and conflicts with {binding:?}");
+        require!(
+            binding == ancestor,
+            Agreement,
+            "{point:?} {reason}, and conflicts with {binding:?}"
+        );
         self.binding_points.extend(extension.into_iter().rev());
         Ok(())
     }

@@ -24,12 +24,20 @@ struct SignedChains(BTreeMap<View, HistoryPoint>);
 
 impl SignedChains {
     /// Adds `point`, or returns the earlier history of `view` that conflicts with it.
-    fn extend(&mut self, view: View, point: HistoryPoint, tree: &AgreementChecker) -> Result<(), HistoryPoint> {
+    fn extend(
+        &mut self,
+        view: View,
+        point: HistoryPoint,
+        tree: &AgreementChecker,
+    ) -> Result<(), HistoryPoint> {
         let previous = self.0.get(&view).copied();
-        if let Some(conflicting) = previous.filter(|previous| !tree.are_on_one_chain(*previous, point)) {
+        if let Some(conflicting) =
+            previous.filter(|previous| !tree.are_on_one_chain(*previous, point))
+        {
             return Err(conflicting);
         }
-        self.0.insert(view, previous.map_or(point, |previous| previous.max(point)));
+        self.0
+            .insert(view, previous.map_or(point, |previous| previous.max(point)));
         Ok(())
     }
 }
@@ -84,24 +92,41 @@ impl PromiseChecker {
     }
 
     /// Starts a new process from `recovered`. It fails if that is not fenced and lacks something that was synced.
-    pub fn record_recovery(&mut self, recovered: &DurableState, final_sequence: Sequence) -> CheckResult {
+    pub fn record_recovery(
+        &mut self,
+        recovered: &DurableState,
+        final_sequence: Sequence,
+    ) -> CheckResult {
         self.synced = recovered.clone();
         (self.appended, self.final_sequence) = (recovered.clone(), final_sequence);
         self.unsynced_records.clear();
         self.synced_position = WritePosition(0);
         let (expected, actual) = (self.highest_marks, self.record_synced_state());
         let is_covered = actual.0 >= expected.0 && actual.1 >= expected.1 && actual.2 >= expected.2;
-        require!(recovered.is_fenced || is_covered, Recovery, "synced {expected:?}, and recovered {actual:?}");
+        require!(
+            recovered.is_fenced || is_covered,
+            Recovery,
+            "synced {expected:?}, and recovered {actual:?}"
+        );
         Ok(())
     }
 
     /// Returns the marks of the synced state.
     fn record_synced_state(&mut self) -> (View, Rank, Rank) {
         let (certified, highest) = (self.synced.get_certified(), self.highest_marks);
-        let marks = (self.synced.get_view(), certified.get_rank(), self.synced.get_vote_mark());
-        self.certified_points.insert(certified.view, certified.point);
+        let marks = (
+            self.synced.get_view(),
+            certified.get_rank(),
+            self.synced.get_vote_mark(),
+        );
+        self.certified_points
+            .insert(certified.view, certified.point);
         if !self.synced.is_fenced {
-            self.highest_marks = (highest.0.max(marks.0), highest.1.max(marks.1), highest.2.max(marks.2));
+            self.highest_marks = (
+                highest.0.max(marks.0),
+                highest.1.max(marks.1),
+                highest.2.max(marks.2),
+            );
         }
         marks
     }
@@ -112,7 +137,9 @@ impl PromiseChecker {
 
     /// Returns the number of batches that the replica has voted for past its commit proof or its certificate.
     pub fn count_speculative_batches(&self) -> u64 {
-        let base = self.final_sequence.min(self.appended.get_certified().point.sequence);
+        let base = self
+            .final_sequence
+            .min(self.appended.get_certified().point.sequence);
         self.appended.tip.sequence.0 - base.0
     }
 
@@ -124,27 +151,44 @@ impl PromiseChecker {
         }
         if matches!(record, Record::Voted { .. }) {
             let batch_count = self.count_speculative_batches();
-            require!(batch_count <= self.speculation_window, Bounds, "voted for {batch_count} speculative batches");
+            require!(
+                batch_count <= self.speculation_window,
+                Bounds,
+                "voted for {batch_count} speculative batches"
+            );
         }
         Ok(())
     }
 
     pub fn record_sync(&mut self, position: WritePosition) {
         for _ in self.synced_position.0..position.0 {
-            self.synced.apply(&self.unsynced_records.pop_front().expect("only appended records are synced"));
+            self.synced.apply(
+                &self
+                    .unsynced_records
+                    .pop_front()
+                    .expect("only appended records are synced"),
+            );
             self.record_synced_state();
         }
         self.synced_position = position;
     }
 
     /// Checks a message as it leaves, to a peer or to the replica itself.
-    pub fn check_peer_message(&mut self, message: &PeerMessage, tree: &AgreementChecker) -> CheckResult {
+    pub fn check_peer_message(
+        &mut self,
+        message: &PeerMessage,
+        tree: &AgreementChecker,
+    ) -> CheckResult {
         match message {
             PeerMessage::OrderRequest { order, .. } => {
                 let (view, point) = (order.body.view, order.body.compute_point());
                 self.check_view(view, "an order")?;
                 let result = self.orders.extend(view, point, tree);
-                require!(result.is_ok(), NoEquivocation, "ordered {point:?} and {result:?} in view {view}");
+                require!(
+                    result.is_ok(),
+                    NoEquivocation,
+                    "ordered {point:?} and {result:?} in view {view}"
+                );
             }
             PeerMessage::Vote(vote) => self.check_vote(&vote.body.0, tree)?,
             PeerMessage::LocalCommit(local_commit) => {
@@ -155,81 +199,163 @@ impl PromiseChecker {
             PeerMessage::ViewChange(view_change) => self.check_report(&view_change.body, tree)?,
             PeerMessage::NewView(new_view) => {
                 let size = codec::encode(new_view).len();
-                require!(size <= VIEW_CHANGE_BYTES_MAX, Bounds, "a new-view message has {size} bytes");
+                require!(
+                    size <= VIEW_CHANGE_BYTES_MAX,
+                    Bounds,
+                    "a new-view message has {size} bytes"
+                );
             }
             _ => {}
         }
         Ok(())
     }
 
-    pub fn check_client_message(&mut self, message: &ToClient, tree: &AgreementChecker) -> CheckResult {
+    pub fn check_client_message(
+        &mut self,
+        message: &ToClient,
+        tree: &AgreementChecker,
+    ) -> CheckResult {
         match message {
             ToClient::Reply { vote, .. } => {
                 let (view, active_view) = (vote.body.0.view, self.synced.get_certified().view);
-                require!(view <= active_view, DurableBeforeSend, "replied in view {view} without its certificate");
+                require!(
+                    view <= active_view,
+                    DurableBeforeSend,
+                    "replied in view {view} without its certificate"
+                );
                 self.check_vote(&vote.body.0, tree)
             }
             ToClient::LocalCommit(rank) => self.check_local_commit(*rank),
-            ToClient::ReceiptPart { local_commit, .. } => self.check_local_commit(local_commit.body.0.get_rank()),
+            ToClient::ReceiptPart { local_commit, .. } => {
+                self.check_local_commit(local_commit.body.0.get_rank())
+            }
             _ => Ok(()),
         }
     }
 
     fn check_view(&self, view: View, kind: &str) -> CheckResult {
         let synced_view = self.synced.get_view();
-        require!(view <= synced_view, DurableBeforeSend, "sent {kind} of view {view} from synced view {synced_view}");
+        require!(
+            view <= synced_view,
+            DurableBeforeSend,
+            "sent {kind} of view {view} from synced view {synced_view}"
+        );
         Ok(())
     }
 
     fn check_endorsement(&mut self, statement: &Statement, tree: &AgreementChecker) -> CheckResult {
-        let Err(previous) = self.endorsements.extend(statement.view, statement.point, tree) else { return Ok(()) };
+        let Err(previous) = self
+            .endorsements
+            .extend(statement.view, statement.point, tree)
+        else {
+            return Ok(());
+        };
         // After an equivocation, the earlier chain can no longer be certified once another one is.
-        let follows_certificate = self.certified_points.get(&statement.view).is_some_and(|certified| {
-            tree.are_on_one_chain(*certified, statement.point) && !tree.are_on_one_chain(*certified, previous)
-        });
-        require!(follows_certificate, NoEquivocation, "signed {statement:?} after {previous:?} in the same view");
+        let follows_certificate =
+            self.certified_points
+                .get(&statement.view)
+                .is_some_and(|certified| {
+                    tree.are_on_one_chain(*certified, statement.point)
+                        && !tree.are_on_one_chain(*certified, previous)
+                });
+        require!(
+            follows_certificate,
+            NoEquivocation,
+            "signed {statement:?} after {previous:?} in the same view"
+        );
         self.endorsements.0.insert(statement.view, statement.point);
         Ok(())
     }
 
     fn check_vote(&mut self, vote: &Statement, tree: &AgreementChecker) -> CheckResult {
-        let (rank, mark, reported_view) = (vote.get_rank(), self.synced.get_vote_mark(), self.reported_view);
-        require!(rank <= mark, DurableBeforeSend, "sent a vote at {rank:?} with synced votes through {mark:?}");
+        let (rank, mark, reported_view) = (
+            vote.get_rank(),
+            self.synced.get_vote_mark(),
+            self.reported_view,
+        );
+        require!(
+            rank <= mark,
+            DurableBeforeSend,
+            "sent a vote at {rank:?} with synced votes through {mark:?}"
+        );
         let is_late = rank > self.highest_vote && rank.view < reported_view;
-        require!(!is_late, NoEquivocation, "voted at {rank:?} after its report for view {reported_view}");
+        require!(
+            !is_late,
+            NoEquivocation,
+            "voted at {rank:?} after its report for view {reported_view}"
+        );
         self.highest_vote = self.highest_vote.max(rank);
-        if !tree.is_confirm_vote(vote) && self.highest_speculative_vote.is_none_or(|it| it.get_rank() < rank) {
+        if !tree.is_confirm_vote(vote)
+            && self
+                .highest_speculative_vote
+                .is_none_or(|it| it.get_rank() < rank)
+        {
             self.highest_speculative_vote = Some(*vote);
         }
         self.check_endorsement(vote, tree)
     }
 
     fn check_local_commit(&mut self, rank: Rank) -> CheckResult {
-        let (certified, reported_view) = (self.synced.get_certified().get_rank(), self.reported_view);
-        require!(rank <= certified, DurableBeforeSend, "sent a local commit at {rank:?}, and synced {certified:?}");
+        let (certified, reported_view) =
+            (self.synced.get_certified().get_rank(), self.reported_view);
+        require!(
+            rank <= certified,
+            DurableBeforeSend,
+            "sent a local commit at {rank:?}, and synced {certified:?}"
+        );
         let is_late = rank > self.highest_local_commit && rank.view < reported_view;
-        require!(!is_late, NoEquivocation, "sent a local commit at {rank:?} after its report for {reported_view}");
+        require!(
+            !is_late,
+            NoEquivocation,
+            "sent a local commit at {rank:?} after its report for {reported_view}"
+        );
         self.highest_local_commit = self.highest_local_commit.max(rank);
         Ok(())
     }
 
-    fn check_report(&mut self, ViewChange { view, report }: &ViewChange, tree: &AgreementChecker) -> CheckResult {
+    fn check_report(
+        &mut self,
+        ViewChange { view, report }: &ViewChange,
+        tree: &AgreementChecker,
+    ) -> CheckResult {
         self.check_view(*view, "a report")?;
-        let (certified, digest_count) = (report.certificate.body.0, report.batch_digests.len() as u64);
-        require!(digest_count <= self.speculation_window, Bounds, "a report holds {digest_count} batches");
+        let (certified, digest_count) =
+            (report.certificate.body.0, report.batch_digests.len() as u64);
+        require!(
+            digest_count <= self.speculation_window,
+            Bounds,
+            "a report holds {digest_count} batches"
+        );
         let committed = self.highest_local_commit;
         let hides_local_commit = committed.view < *view && certified.get_rank() < committed;
-        require!(!hides_local_commit, NoEquivocation, "the report for view {view} is below its commit {committed:?}");
-        if let Some(vote) = self.highest_speculative_vote.filter(|vote| (certified.view..*view).contains(&vote.view)) {
-            let tip = report.batch_digests.iter().fold(certified.point, |point, digest| point.extend(digest));
+        require!(
+            !hides_local_commit,
+            NoEquivocation,
+            "the report for view {view} is below its commit {committed:?}"
+        );
+        if let Some(vote) = self
+            .highest_speculative_vote
+            .filter(|vote| (certified.view..*view).contains(&vote.view))
+        {
+            let tip = report
+                .batch_digests
+                .iter()
+                .fold(certified.point, |point, digest| point.extend(digest));
             let is_contained = tip >= vote.point && tree.are_on_one_chain(tip, vote.point);
             let is_superseded = !tree.are_on_one_chain(certified.point, vote.point);
             let is_covered = vote.view == certified.view && (is_contained || is_superseded);
-            require!(is_covered, NoEquivocation, "the report for view {view} omits its vote {vote:?}");
+            require!(
+                is_covered,
+                NoEquivocation,
+                "the report for view {view} omits its vote {vote:?}"
+            );
         }
         // A crash can come between a sync and its messages. Sending them later contradicts nothing in the report.
         let sequence = Sequence(certified.point.sequence.0 + digest_count);
-        self.highest_vote = self.highest_vote.max(Rank { view: certified.view, sequence });
+        self.highest_vote = self.highest_vote.max(Rank {
+            view: certified.view,
+            sequence,
+        });
         self.highest_local_commit = committed.max(certified.get_rank());
         self.reported_view = self.reported_view.max(*view);
         Ok(())
