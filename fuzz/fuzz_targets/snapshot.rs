@@ -9,7 +9,7 @@ use kestrel_book::{
     Book, BookConfiguration, ClientOrderId, NewOrder, Operation, Price, Quantity, Side,
 };
 use kestrel_lab::simulator::signature::{SimulatedKey, SimulatedVerifier};
-use kestrel_protocol::batch::BatchContent;
+use kestrel_protocol::batch::{BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
@@ -56,7 +56,7 @@ static ORIGINAL: LazyLock<(Arc<Cluster>, Vec<u8>)> = LazyLock::new(|| {
     let content = BatchContent {
         parent: engine.get_point(),
         timestamp: Timestamp(1),
-        started_view: None,
+        kind: BatchKind::PROPOSED,
         envelopes,
     };
     engine.execute(&content.into(), &mut NoEvents);

@@ -10,7 +10,7 @@ use kestrel_book::{
     OperationResult, Price, Quantity, Side,
 };
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ClientId, Position, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{Authority, Context, Mode, NoEvents, StateMachine};
 
 const REQUEST_COUNT_MAX: u64 = 200;
@@ -22,6 +22,8 @@ fn time_operation(
 ) -> anyhow::Result<(OperationResult, Duration)> {
     let (client, session) = (ClientId(session as u32 % 16), SessionId(session as u32));
     let context = Context {
+        firm: ReplicaId(0),
+        rules_version: RulesVersion::CURRENT,
         client,
         session,
         authority: Authority::Client,

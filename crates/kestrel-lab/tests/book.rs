@@ -3,7 +3,7 @@
 use kestrel_book::*;
 use kestrel_lab::reference_book::ReferenceBook;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{
     Audience, Authority, Context, EventSink, Mode, StateMachine,
 };
@@ -47,6 +47,8 @@ impl Books {
         };
         let (client, session) = (ClientId(owner / 2), SessionId(owner % 2));
         let context = Context {
+            firm: ReplicaId(0),
+            rules_version: RulesVersion::CURRENT,
             client,
             session,
             authority,
@@ -475,6 +477,8 @@ fn damaged_snapshot_is_refused_or_gives_a_usable_book() {
             let (authority, position, timestamp) =
                 (Authority::Firm(ReplicaId(0)), Position(0), Timestamp(0));
             let context = Context {
+                firm: ReplicaId(0),
+                rules_version: RulesVersion::CURRENT,
                 client,
                 session: SessionId(0),
                 authority,

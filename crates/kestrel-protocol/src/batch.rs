@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::Cluster;
 use crate::crypto::{Digest, Domain};
 use crate::envelope::Envelope;
-use crate::ids::{Sequence, Timestamp, View};
+use crate::ids::{RulesVersion, Sequence, Timestamp, View};
 use crate::message::consensus::CommitProof;
 
 /// Upper bound of the encoded size of a batch without its envelopes.
@@ -33,13 +33,37 @@ impl HistoryPoint {
     }
 }
 
+/// What a batch is for. The order of the variants is part of the stored formats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BatchKind {
+    /// Requests under [`RulesVersion::INITIAL`]. Such a batch is adopted from a stored history, and never proposed.
+    InitialRequests,
+    /// The empty batch that ends the start history of a view (rule V4). It keeps the rules of its parent.
+    ViewStart(View),
+    /// Requests under the given rules. The first batch of a higher version switches the state to it (rule O9).
+    Requests(RulesVersion),
+}
+
+impl BatchKind {
+    /// The kind of every proposed batch.
+    pub const PROPOSED: Self = Self::Requests(RulesVersion::CURRENT);
+
+    /// Returns the rules under which the batch's requests execute, or `None` if it cannot hold requests.
+    pub fn get_rules_version(self) -> Option<RulesVersion> {
+        match self {
+            Self::InitialRequests => Some(RulesVersion::INITIAL),
+            Self::ViewStart(_) => None,
+            Self::Requests(version) => Some(version),
+        }
+    }
+}
+
 /// The encoded fields of a [`Batch`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchContent {
     pub parent: HistoryPoint,
     pub timestamp: Timestamp,
-    /// Set only in the empty batch that ends a view's start history (rule V4).
-    pub started_view: Option<View>,
+    pub kind: BatchKind,
     pub envelopes: Vec<Envelope>,
 }
 
@@ -62,7 +86,7 @@ impl Serialize for Batch {
 impl From<BatchContent> for Batch {
     fn from(content: BatchContent) -> Self {
         let mut input = Vec::with_capacity(96 * content.envelopes.len() + 32);
-        crate::codec::encode_into(&(content.timestamp, content.started_view), &mut input);
+        crate::codec::encode_into(&(content.timestamp, content.kind), &mut input);
         for envelope in &content.envelopes {
             input.extend_from_slice(&envelope.get_digest().0);
             input.extend_from_slice(&envelope.get_signature().0);

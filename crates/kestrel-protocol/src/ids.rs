@@ -68,6 +68,18 @@ define_number!(
     WritePosition(u64)
 );
 
+define_number!(
+    /// Selects the rules by which a batch executes. Signed results stay reproducible, because a batch names its own.
+    RulesVersion(u16)
+);
+
+impl RulesVersion {
+    /// The rules of release 0.1.0, and of the genesis state.
+    pub const INITIAL: Self = Self(1);
+    /// The rules of the batches that this release proposes and votes for.
+    pub const CURRENT: Self = Self(2);
+}
+
 impl ReplicaId {
     /// Returns the id as an index into per-replica arrays.
     pub const fn to_index(self) -> usize {

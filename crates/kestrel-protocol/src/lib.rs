@@ -6,6 +6,7 @@
 #![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 pub mod batch;
+pub mod batch_tree;
 pub mod checkpoint;
 pub mod client;
 pub mod cluster;
@@ -18,7 +19,9 @@ pub mod environment;
 pub mod gate;
 pub mod ids;
 pub mod message;
+pub mod recent_runs;
 pub mod record;
+pub mod replay;
 pub mod replica;
 pub mod request;
 pub mod signed;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::DecodeError;
-use crate::ids::{ClientId, Position, ReplicaId, Sequence, SessionId, Timestamp};
+use crate::ids::{ClientId, Position, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp};
 
 /// On whose authority an operation executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,10 +19,14 @@ pub enum Authority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Context {
     pub client: ClientId,
+    /// The firm that owns `client`.
+    pub firm: ReplicaId,
     pub session: SessionId,
     pub authority: Authority,
     pub position: Position,
     pub timestamp: Timestamp,
+    /// The rules of the batch.
+    pub rules_version: RulesVersion,
 }
 
 /// Who may read an event.

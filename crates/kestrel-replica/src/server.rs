@@ -11,7 +11,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::replica::{ReplicaOptions, Timing};
+use kestrel_protocol::replica::{Replica, ReplicaOptions, Timing};
 use kestrel_protocol::state_machine::StateMachine;
 use kestrel_protocol::status::ReplicaStatus;
 use kestrel_storage::{Disk, Opened, RealDisk, StorageOptions, Store};
@@ -130,18 +130,18 @@ impl Server {
         let store = Store::new(options.disk, Arc::clone(&cluster), id, options.storage);
         let recovery_start = Instant::now();
         let Opened {
-            replica,
+            state,
             log,
             ledger,
             background,
             report,
-        } = store.open::<S>(replica_options, &mut events)?;
+        } = store.open::<S>(&mut events)?;
+        let replica = Replica::new(replica_options, state);
         tracing::info!(record_count = report.record_count, duration = ?recovery_start.elapsed(), "recovered");
         report
             .fence_reason
             .iter()
             .for_each(|reason| tracing::warn!(%reason, "the replica starts fenced"));
-        report.events.iter().for_each(consensus::log_event);
 
         let shared = Arc::new(Shared {
             cluster: Arc::clone(&cluster),

@@ -1,17 +1,13 @@
-//! Recovers a data directory into a replica. The server and the simulator both start through [`Store::open`].
+//! Recovers a data directory. The server and the simulator both start through [`Store::open`].
 
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::engine::Engine;
-use kestrel_protocol::environment::{Environment, Event, LedgerTask, Recipient, Urgency};
-use kestrel_protocol::gate::Gated;
-use kestrel_protocol::ids::{ClientId, Sequence, View};
-use kestrel_protocol::message::client::ToClient;
-use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::record::Record;
-use kestrel_protocol::replica::{Replica, ReplicaOptions};
+use kestrel_protocol::environment::LedgerTask;
+use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::replay::RecoveredState;
 use kestrel_protocol::state_machine::{EventSink, Mode, StateMachine};
 
 use crate::archive::writer::Archive;
@@ -30,10 +26,9 @@ const REPLAY_SEGMENT_COUNT_MAX: usize = 8;
 /// Ledger tasks that wait during a parallel replay: a few seconds of log at the reference load.
 const REPLAY_TASK_COUNT_MAX: usize = 4096;
 
-/// A recovered replica with its storage. The data directory stays locked until the three storage parts are dropped.
+/// A recovered state with its storage. The data directory stays locked until the three storage parts are dropped.
 pub struct Opened<S: StateMachine> {
-    /// It has replayed the log, and the caller starts it.
-    pub replica: Replica<S>,
+    pub state: RecoveredState<S>,
     pub log: Log,
     pub ledger: Ledger<S>,
     pub background: Background,
@@ -46,45 +41,6 @@ pub struct RecoveryReport {
     pub fence_reason: Option<String>,
     pub checkpoint_sequence: Sequence,
     pub record_count: u64,
-    /// What the replica reported during the replay.
-    pub events: Vec<Event>,
-}
-
-/// Passes ledger tasks on, and drops messages: the replica sends what is still needed when it starts.
-struct ReplayEnvironment<'a, F> {
-    submit_task: F,
-    report: &'a mut RecoveryReport,
-}
-
-impl<F: FnMut(LedgerTask)> ReplayEnvironment<'_, F> {
-    fn replay_into(&mut self, replica: &mut Replica<impl StateMachine>, record: Record) {
-        self.report.record_count += 1;
-        replica.replay_record(record, self);
-    }
-}
-
-impl<F: FnMut(LedgerTask)> Environment for ReplayEnvironment<'_, F> {
-    fn append_record(&mut self, record: Record, _: Urgency) {
-        panic!("the replica appended {record:?} during the replay");
-    }
-
-    fn send_to_replicas(&mut self, _: Recipient, _: Gated<PeerMessage>) {}
-
-    fn send_to_clients(&mut self, _: Gated<Vec<(ClientId, ToClient)>>) {}
-
-    fn announce_view(&mut self, _: View) {}
-
-    fn submit_ledger_task(&mut self, task: LedgerTask) {
-        (self.submit_task)(task);
-    }
-
-    fn is_congested(&self) -> bool {
-        false
-    }
-
-    fn report_event(&mut self, event: Event) {
-        self.report.events.push(event);
-    }
 }
 
 fn join_thread<T>(handle: thread::ScopedJoinHandle<'_, T>) -> T {
@@ -95,7 +51,6 @@ fn join_thread<T>(handle: thread::ScopedJoinHandle<'_, T>) -> T {
 
 /// The state from which a replay starts.
 struct ReplayBase {
-    options: ReplicaOptions,
     shared: Arc<Shared>,
     checkpoint: Option<Checkpoint>,
     stable: Option<Arc<StableCheckpoint>>,
@@ -111,7 +66,7 @@ impl ReplayBase {
 
 /// The parts that a replay advances.
 struct Replay<S: StateMachine> {
-    replica: Replica<S>,
+    state: RecoveredState<S>,
     ledger: Ledger<S>,
     archive: Archive,
     report: RecoveryReport,
@@ -123,18 +78,13 @@ impl Store {
     /// may have received those of the intact part, and the ledger repeats them later.
     ///
     /// The replica is fenced if the directory is empty or missing, or if synced data in it is damaged.
-    pub fn open<S: StateMachine>(
-        &self,
-        options: ReplicaOptions,
-        events: &mut (impl EventSink + Send),
-    ) -> Result<Opened<S>> {
+    pub fn open<S: StateMachine>(&self, events: &mut (impl EventSink + Send)) -> Result<Opened<S>> {
         let mut recovery = Recovery::begin(self, Shared::new(self.lock()?))?;
         let (checkpoint, stable) = (
             recovery.recover_checkpoint()?,
             recovery.recover_stable_checkpoint()?,
         );
         let base = ReplayBase {
-            options,
             shared: recovery.shared.clone(),
             checkpoint,
             stable,
@@ -166,7 +116,7 @@ impl Store {
             self.replay_sequentially(replay_number, &mut replay, events)?;
         }
         let Replay {
-            replica,
+            state,
             ledger,
             archive,
             report,
@@ -178,7 +128,7 @@ impl Store {
             ..report
         };
         Ok(Opened {
-            replica,
+            state,
             log,
             ledger,
             background,
@@ -211,8 +161,8 @@ impl Store {
         );
         let unarchived_sequence = archive.find_missing_sequence(sequence.next());
         Ok(Replay {
-            replica: Replica::new(
-                base.options.clone(),
+            state: RecoveredState::new(
+                &self.cluster,
                 speculative_engine?,
                 manifest,
                 base.stable.clone(),
@@ -232,7 +182,7 @@ impl Store {
         &self,
         first_number: u64,
         Replay {
-            replica,
+            state,
             ledger,
             report,
             ..
@@ -240,12 +190,9 @@ impl Store {
         events: &mut impl EventSink,
     ) -> Result<()> {
         let mut tasks = Vec::new();
-        let mut environment = ReplayEnvironment {
-            submit_task: |task| tasks.push(task),
-            report,
-        };
         self.scan_records(first_number, |record| {
-            environment.replay_into(replica, record)
+            report.record_count += 1;
+            tasks.extend(state.apply_record(record).map(LedgerTask::Finalize));
         })?;
         tasks
             .into_iter()
@@ -280,7 +227,7 @@ impl Store {
                 })
             });
             let Replay {
-                mut replica,
+                mut state,
                 mut ledger,
                 archive,
                 mut report,
@@ -292,20 +239,17 @@ impl Store {
                     .try_for_each(|task| ledger.run_task(task, events))
                     .map(|()| ledger)
             });
-            let submit_task = move |task| drop(task_sender.send(task));
-            let mut environment = ReplayEnvironment {
-                submit_task,
-                report: &mut report,
-            };
-            segments
-                .into_iter()
-                .flatten()
-                .for_each(|record| environment.replay_into(&mut replica, record));
-            drop(environment);
+            for record in segments.into_iter().flatten() {
+                report.record_count += 1;
+                if let Some(run) = state.apply_record(record) {
+                    drop(task_sender.send(LedgerTask::Finalize(run)));
+                }
+            }
+            drop(task_sender);
             Ok((
                 join_thread(verifier),
                 Replay {
-                    replica,
+                    state,
                     ledger: join_thread(executor)?,
                     archive,
                     report,

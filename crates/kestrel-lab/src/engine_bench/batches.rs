@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kestrel_book::BookConfiguration;
-use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, Signature};
@@ -184,7 +184,7 @@ impl BatchSource {
         let batch = Batch::from(BatchContent {
             parent: self.point,
             timestamp: self.timestamp,
-            started_view: None,
+            kind: BatchKind::PROPOSED,
             envelopes,
         });
         self.point = batch.get_point();

@@ -1,7 +1,7 @@
 //! Worked examples. The property tests compare the reference book with `kestrel-book` on random operations.
 
 use kestrel_book::{NewOrder, Replacement, TimeInForce};
-use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::ids::{Position, ReplicaId, RulesVersion, Timestamp};
 
 use super::*;
 
@@ -22,6 +22,8 @@ fn execute_operation(
     operation: Operation,
 ) -> (OperationResult, Vec<u64>) {
     let context = Context {
+        firm: ReplicaId(0),
+        rules_version: RulesVersion::CURRENT,
         client: ClientId(0),
         session: SessionId(session),
         authority: Authority::Client,

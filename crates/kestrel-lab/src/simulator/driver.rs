@@ -168,7 +168,7 @@ impl Driver<'_> {
         let Some(keys) = self
             .process
             .directory
-            .get_keys(client)
+            .get_entry(client)
             .filter(|_| is_connected)
         else {
             self.process.attached_clients.remove(&client);

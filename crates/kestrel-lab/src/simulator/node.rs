@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::replica::ReplicaOptions;
+use kestrel_protocol::replica::{Replica, ReplicaOptions};
 use kestrel_protocol::state_machine::NoEvents;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 use kestrel_storage::{StorageError, StorageOptions, Store};
@@ -17,6 +17,7 @@ use super::coverage::Counter;
 use super::disk::SimulatedDisk;
 use super::driver::Driver;
 use super::network::Packet;
+use super::process::Parts;
 use super::process::{Process, TimerKind};
 use crate::liars::LyingReplica;
 
@@ -167,7 +168,14 @@ impl Node {
             directory: directory.clone(),
             nonce: context.random.r#gen(),
         };
-        let parts = store.open(options, &mut NoEvents)?;
+        let opened = store.open(&mut NoEvents)?;
+        let parts = Parts {
+            replica: Replica::new(options, opened.state),
+            log: opened.log,
+            ledger: opened.ledger,
+            background: opened.background,
+            report: opened.report,
+        };
         let (state, status) = (parts.log.get_state(), parts.replica.get_status());
         context.write_trace(format_args!(
             "node {}: recovered {:?} {status:?}",

@@ -12,7 +12,8 @@ use kestrel_protocol::ids::{ClientId, View, WritePosition};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::record::Record;
-use kestrel_storage::Opened;
+use kestrel_protocol::replica::Replica;
+use kestrel_storage::{Background, Ledger, Log, RecoveryReport};
 
 use super::context::Timer;
 use super::node::NodeInput;
@@ -92,7 +93,7 @@ pub(super) enum TimerKind {
 }
 
 pub(super) struct Process {
-    pub parts: Opened<Book>,
+    pub parts: Parts,
     pub directory: ClientDirectory,
     pub effects: Effects,
     pub log_queue: LogQueue,
@@ -109,7 +110,7 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(parts: Opened<Book>, directory: ClientDirectory, now: Duration) -> Self {
+    pub fn new(parts: Parts, directory: ClientDirectory, now: Duration) -> Self {
         Self {
             parts,
             directory,
@@ -124,4 +125,12 @@ impl Process {
             paused_input: None,
         }
     }
+}
+
+pub(super) struct Parts {
+    pub replica: Replica<Book>,
+    pub log: Log,
+    pub ledger: Ledger<Book>,
+    pub background: Background,
+    pub report: RecoveryReport,
 }

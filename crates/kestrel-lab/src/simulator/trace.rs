@@ -38,7 +38,7 @@ impl Display for Brief<'_, Batch> {
             "{} after {} {digests:?} {:?}",
             Brief(&point),
             Brief(&parent),
-            self.0.started_view
+            self.0.kind
         )
     }
 }

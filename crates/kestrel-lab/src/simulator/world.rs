@@ -248,7 +248,7 @@ impl World {
                 forward.is_connected
                     || process
                         .directory
-                        .get_keys(self.clients[client].id)
+                        .get_entry(self.clients[client].id)
                         .is_some()
             }
         }

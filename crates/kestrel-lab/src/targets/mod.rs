@@ -217,8 +217,8 @@ fn run_plan(plan: &Plan, seed: u64, arguments: &Arguments, is_interrupted: &Atom
 fn flush_file_system(directory: &Path) -> anyhow::Result<()> {
     let file = File::open(directory)
         .with_context(|| format!("cannot open --work-directory {}", directory.display()))?;
-    // SAFETY: the call takes only a descriptor, which `file` keeps open.
     ensure!(
+        // SAFETY: the call takes only a descriptor, which `file` keeps open.
         unsafe { libc::syncfs(file.as_raw_fd()) } == 0,
         "syncfs failed: {}",
         io::Error::last_os_error()

@@ -7,7 +7,7 @@ use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::state_machine::{Authority, Context};
 
 pub(super) struct Registration {
-    firm: ReplicaId,
+    pub firm: ReplicaId,
     pub is_revoked: bool,
 }
 
@@ -125,7 +125,7 @@ impl Registry {
                 ));
             }
             AdminOperation::Withdraw { operation } => {
-                drop(self.firms[firm.to_index()].approvals.remove(operation))
+                self.firms[firm.to_index()].approvals.remove(operation);
             }
             _ => {}
         }

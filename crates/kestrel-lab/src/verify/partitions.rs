@@ -245,6 +245,7 @@ fn run_partition(
 mod tests {
     use kestrel_book::{NewOrder, Price, Quantity, Replacement, Side};
     use kestrel_protocol::ids::{Epoch, Position, Timestamp};
+    use kestrel_protocol::ids::{ReplicaId, RulesVersion};
     use kestrel_protocol::state_machine::{Authority, Context};
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
@@ -295,6 +296,8 @@ mod tests {
         };
         let (client, session) = (ClientId(0), SessionId(random.gen_range(0..2)));
         let context = Context {
+            firm: ReplicaId(0),
+            rules_version: RulesVersion::CURRENT,
             client,
             session,
             authority: Authority::Client,

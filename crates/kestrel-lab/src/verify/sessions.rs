@@ -8,7 +8,7 @@ use kestrel_book::{BookConfiguration, EventKind, Operation, OperationResult, Rej
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ClientId, Epoch, Position, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, Epoch, Position, SessionId};
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 use serde::{Deserialize, Serialize};
@@ -167,9 +167,7 @@ impl SessionRules {
     pub fn admit_batch(&mut self, batch: &Batch, handle_step: &mut impl FnMut(Step<'_>)) {
         for envelope in &batch.envelopes {
             for request in envelope.iter_requests() {
-                if let Some(step) =
-                    self.admit_request(envelope.get_client(), &request, batch.timestamp)
-                {
+                if let Some(step) = self.admit_request(envelope.get_client(), &request, batch) {
                     handle_step(step);
                 }
             }
@@ -180,9 +178,12 @@ impl SessionRules {
         &mut self,
         client: ClientId,
         request: &Request<'a>,
-        timestamp: Timestamp,
+        batch: &Batch,
     ) -> Option<Step<'a>> {
-        let is_revoked = self.registry.find_client(client)?.is_revoked;
+        let timestamp = batch.timestamp;
+        let registration = self.registry.find_client(client)?;
+        let firm = registration.firm;
+        let is_revoked = registration.is_revoked;
         let is_admitted = self.clients.entry(client).or_default().admit_request(
             request,
             is_revoked,
@@ -193,6 +194,8 @@ impl SessionRules {
         }
         let position = Position(self.next_position);
         let context = Context {
+            firm,
+            rules_version: batch.kind.get_rules_version()?,
             client,
             session: request.session,
             authority: Authority::Client,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_book::{BookConfiguration, ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
-use kestrel_protocol::batch::{Batch, BatchContent, FinalRun, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Ed25519Verifier, SecretKey, Signer};
@@ -100,7 +100,7 @@ fn create_batch(cluster: &Cluster, parent: HistoryPoint, requests: &[Vec<u8>]) -
     Batch::from(BatchContent {
         parent,
         timestamp: Timestamp(1),
-        started_view: None,
+        kind: BatchKind::PROPOSED,
         envelopes,
     })
 }

@@ -1,7 +1,7 @@
 use std::collections::{HashMap, HashSet};
 
 use kestrel_book::{BookConfiguration, ClientOrderId, EventKind, Price, TimeInForce};
-use kestrel_protocol::ids::{ClientId, Position, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{Authority, Context};
 
 use super::*;
@@ -94,6 +94,8 @@ fn book_stays_near_its_preloaded_size_and_sweeps_fill_thousands() {
         let (mut rejected_count, mut fill_count_max) = (0, 0);
         for request in preload.iter().chain(&timed) {
             let context = Context {
+                firm: ReplicaId(0),
+                rules_version: RulesVersion::CURRENT,
                 client: ClientId(0),
                 session: SessionId(request.session),
                 authority: Authority::Client,

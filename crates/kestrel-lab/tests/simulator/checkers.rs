@@ -9,7 +9,7 @@ use kestrel_lab::simulator::{
     CheckResult, Configuration, Crash, DriverDefect, Endpoint, Property, World, create_replica_key,
     run_seed,
 };
-use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
@@ -100,7 +100,7 @@ impl Fixture {
         let create_batch = |timestamp| BatchContent {
             parent,
             timestamp,
-            started_view: None,
+            kind: BatchKind::PROPOSED,
             envelopes: Vec::new(),
         };
         let batches =

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kestrel_lab::simulator::{
     CheckResult, Endpoint, MessageKind, Packet, Payload, Verdict, Violation, World,
 };
-use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::ids::{ReplicaId, View};
 use kestrel_protocol::message::client::ToReplica;
 use kestrel_protocol::message::consensus::{
@@ -98,7 +98,7 @@ fn certify_fork(
         let batch = Arc::new(Batch::from(BatchContent {
             parent,
             timestamp: world.get_wall_time(),
-            started_view: None,
+            kind: BatchKind::PROPOSED,
             envelopes,
         }));
         let order = world.sign_as(
@@ -417,7 +417,7 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
         let content = BatchContent {
             parent: prefix,
             timestamp,
-            started_view: None,
+            kind: BatchKind::PROPOSED,
             envelopes: Vec::new(),
         };
         let batch = Arc::new(Batch::from(content));

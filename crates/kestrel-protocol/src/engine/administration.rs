@@ -116,6 +116,8 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 if !std::mem::replace(&mut self.state.clients[index].registration.is_revoked, true)
                 {
                     self.undo.record_change(Change::ClientRevoked(index));
+                    self.changed_clients
+                        .push(self.state.clients[index].registration.to_profile());
                 }
                 Ok(AdminResult::Revoked)
             }
@@ -124,14 +126,14 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 session,
                 operation,
             } => {
-                self.find_own_client(firm, client)?;
-                self.apply_operation(client, session, Authority::Firm(firm), operation);
+                let index = self.find_own_client(firm, client)?;
+                self.apply_operation(index, session, Authority::Firm(firm), operation);
                 Ok(AdminResult::Executed {
                     result: self.result.clone(),
                 })
             }
             AdminOperation::Approve { round, operation } => {
-                self.approve_operation(firm, session, round, operation)
+                self.approve_operation(sender, session, round, operation)
             }
             AdminOperation::Withdraw { operation } => {
                 let existed = self.state.approvals.remove_approval(
@@ -194,24 +196,26 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         {
             return Err(AdminError::TooManyClients);
         }
-        self.state.clients.push_client(Registration {
+        let registration = Registration {
             id,
             firm,
             key,
             is_revoked: false,
-        });
+        };
+        self.state.clients.push_client(registration);
         self.undo.record_change(Change::ClientRegistered);
-        self.registered.push((id, key));
+        self.changed_clients.push(registration.to_profile());
         Ok(AdminResult::Registered)
     }
 
     fn approve_operation(
         &mut self,
-        firm: ReplicaId,
+        sender: ClientIndex,
         session: SessionId,
         round: u64,
         operation: &'a [u8],
     ) -> Result<AdminResult, AdminError> {
+        let firm = self.state.clients[sender].registration.firm;
         let (digest, now) = (
             compute_operation_digest(operation),
             self.state.counters.timestamp,
@@ -229,12 +233,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             return Ok(AdminResult::Pending { round, firms });
         }
         approvals.end_round(digest, self.undo);
-        self.apply_operation(
-            ClientId::from_firm(firm),
-            session,
-            Authority::Quorum,
-            operation,
-        );
+        self.apply_operation(sender, session, Authority::Quorum, operation);
         Ok(AdminResult::Executed {
             result: self.result.clone(),
         })

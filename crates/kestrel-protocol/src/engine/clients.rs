@@ -29,6 +29,37 @@ pub(super) struct Registration {
     pub is_revoked: bool,
 }
 
+impl Registration {
+    pub fn to_profile(self) -> ClientProfile {
+        ClientProfile {
+            id: self.id,
+            firm: self.firm,
+            key: self.key,
+            status: if self.is_revoked {
+                ClientStatus::Revoked
+            } else {
+                ClientStatus::Active
+            },
+        }
+    }
+}
+
+/// What the code outside the engine needs in order to authenticate and admit a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClientProfile {
+    pub id: ClientId,
+    pub firm: ReplicaId,
+    pub key: PublicKey,
+    pub status: ClientStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClientStatus {
+    Active,
+    /// Its firm has revoked the key. It can still read the cached outcomes of its earlier requests.
+    Revoked,
+}
+
 pub(super) struct Client {
     pub registration: Registration,
     pub session_count: u32,

@@ -5,12 +5,12 @@ use super::encoding::{decode_request, encode_executed};
 use super::reply::ReplyWriter;
 use super::sessions::SessionHint;
 use super::undo::UndoLog;
-use super::{Applied, Engine, Execution, RequestOutcome, State};
+use super::{Applied, ClientProfile, Engine, Execution, RequestOutcome, State};
 use crate::batch::Batch;
 use crate::cluster::Cluster;
 use crate::codec;
-use crate::crypto::PublicKey;
-use crate::ids::{ClientId, Epoch, RequestNumber, SessionId};
+
+use crate::ids::{ClientId, Epoch, RequestNumber, RulesVersion, SessionId};
 use crate::message::consensus::compute_results_digest;
 use crate::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
 use crate::state_machine::{Authority, Context, EventSink, StateMachine};
@@ -55,7 +55,8 @@ pub(super) struct Executor<'a, S: StateMachine, E> {
     pub replies: &'a mut ReplyWriter,
     /// The result of the latest administrative operation of the state machine.
     pub result: Vec<u8>,
-    pub registered: Vec<(ClientId, PublicKey)>,
+    pub changed_clients: Vec<ClientProfile>,
+    pub rules_version: RulesVersion,
     events: &'a mut E,
     /// The operations of the current group.
     operations: [S::Prepared; GROUP_SIZE],
@@ -89,14 +90,18 @@ impl<S: StateMachine> Engine<S> {
             undo: &mut self.undo,
             replies: &mut self.reply_writer,
             result: Vec::new(),
-            registered: Vec::new(),
+            changed_clients: Vec::new(),
+            rules_version: batch
+                .kind
+                .get_rules_version()
+                .unwrap_or(RulesVersion::INITIAL),
             events,
             operations: std::array::from_fn(|_| S::Prepared::default()),
             applied: None,
         };
         executor.execute_requests(batch, observer);
         let mut execution = Execution {
-            registered: executor.registered,
+            changed_clients: executor.changed_clients,
             is_checkpoint,
             ..Execution::default()
         };
@@ -221,7 +226,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     #[inline(always)]
     fn begin_operation(
         &mut self,
-        (client, session): (ClientId, SessionId),
+        (client, session): (ClientIndex, SessionId),
         authority: Authority,
         operation: &'a [u8],
     ) -> Context {
@@ -229,8 +234,11 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             self.state.counters.next_position,
             self.state.counters.timestamp,
         );
+        let registration = &self.state.clients[client].registration;
         let context = Context {
-            client,
+            client: registration.id,
+            firm: registration.firm,
+            rules_version: self.rules_version,
             session,
             authority,
             position,
@@ -242,12 +250,9 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
 
     /// Executes the `operation` of `step` at the next position, consumes that position and writes the outcome.
     #[inline(always)]
-    pub fn execute_operation(&mut self, step: &Step<'a>, operation: &'a [u8]) {
-        let context = self.begin_operation(
-            (step.client_id, step.request.session),
-            Authority::Client,
-            operation,
-        );
+    pub fn execute_operation(&mut self, step: &Step<'a>, client: ClientIndex, operation: &'a [u8]) {
+        let context =
+            self.begin_operation((client, step.request.session), Authority::Client, operation);
         self.state.counters.next_position = context.position.next();
         let prepared = &self.operations[step.operation_index];
         encode_executed(context.position, self.replies.get_output(), |result| {
@@ -264,7 +269,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     /// Executes `operation` at the next position, without consuming it, and stores the result in `self.result`.
     pub fn apply_operation(
         &mut self,
-        client: ClientId,
+        client: ClientIndex,
         session: SessionId,
         authority: Authority,
         operation: &'a [u8],

@@ -22,6 +22,7 @@ pub use self::administration::{AdminError, AdminOperation, AdminResult};
 use self::approvals::Approvals;
 pub use self::approvals::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX};
 use self::clients::ClientRegistry;
+pub use self::clients::{ClientProfile, ClientStatus};
 use self::reply::ReplyWriter;
 use self::sessions::SessionTable;
 use self::undo::UndoLog;
@@ -45,8 +46,8 @@ pub struct Execution {
     pub replies: Vec<ClientReply>,
     /// All zeros from [`Engine::execute`] in [`Mode::Final`].
     pub results_digest: Digest,
-    /// The clients that this batch registered.
-    pub registered: Vec<(ClientId, PublicKey)>,
+    /// The new profile of each client that this batch registered or changed, in order of the changes.
+    pub changed_clients: Vec<ClientProfile>,
     /// A checkpoint is due after this batch.
     pub is_checkpoint: bool,
 }
@@ -228,11 +229,11 @@ impl<S: StateMachine> Engine<S> {
     }
 
     /// Iterates over all clients in order of registration, the firms' own and revoked ones included.
-    pub fn iter_clients(&self) -> impl Iterator<Item = (ClientId, PublicKey)> {
+    pub fn iter_clients(&self) -> impl Iterator<Item = ClientProfile> {
         self.state
             .clients
             .iter_registrations()
-            .map(|registration| (registration.id, registration.key))
+            .map(|registration| registration.to_profile())
     }
 
     pub fn get_state_machine(&self) -> &S {

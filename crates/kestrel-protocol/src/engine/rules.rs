@@ -213,7 +213,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             Action::Execute(_) | Action::Administer(_) if is_expired => {
                 self.replies.write_outcome(&Outcome::Expired)
             }
-            Action::Execute(operation) => self.execute_operation(step, operation),
+            Action::Execute(operation) => self.execute_operation(step, client, operation),
             Action::Administer(operation) => {
                 let result = self
                     .administer(client, request.session, operation)

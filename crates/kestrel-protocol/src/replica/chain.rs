@@ -1,77 +1,62 @@
 //! The tree of batches that are not final, the branch that the engine has executed, and the latest final runs.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use crate::batch::{Batch, FinalRun, HistoryPoint};
+use crate::batch_tree::BatchTree;
+pub(super) use crate::batch_tree::PathError;
 use crate::cluster::Limits;
-use crate::crypto::{Digest, PublicKey};
-use crate::engine::{ClientReply, Engine};
-use crate::ids::{ClientId, Sequence, Timestamp};
+use crate::crypto::Digest;
+use crate::engine::{ClientProfile, ClientReply, Engine};
+use crate::ids::{Sequence, Timestamp};
 use crate::message::consensus::CommitProof;
+use crate::recent_runs::RecentRuns;
 use crate::state_machine::{NoEvents, StateMachine};
-
-/// Final runs kept in memory for lagging peers, in speculation windows. Older ones come from the archive.
-const RECENT_RUN_WINDOWS: usize = 16;
-const RECENT_BYTES_WINDOWS: usize = 2;
-
-/// Why the tree has no path to a history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum PathError {
-    /// The batch that ends this history is not held.
-    Missing(HistoryPoint),
-    /// The history does not extend the base.
-    Conflicting,
-}
-
-struct Node {
-    batch: Arc<Batch>,
-    is_stored: bool,
-}
 
 struct ExecutedBatch {
     batch: Arc<Batch>,
     results_digest: Digest,
-    registered: Vec<(ClientId, PublicKey)>,
+    registered: Vec<ClientProfile>,
 }
 
 pub(super) struct Chain<S: StateMachine> {
     engine: Engine<S>,
     limits: Limits,
-    /// Holds every stored batch above the final sequence, and so every confirmed history (rule V4).
-    nodes: BTreeMap<HistoryPoint, Node>,
-    unstored_bytes: usize,
+    tree: BatchTree,
     /// The batches after the final history that the engine has executed.
     executed: VecDeque<ExecutedBatch>,
     executed_bytes: usize,
     final_point: HistoryPoint,
     final_timestamp: Timestamp,
-    recent_runs: VecDeque<Arc<FinalRun>>,
-    recent_bytes: usize,
+    recent_runs: RecentRuns,
 }
 
 impl<S: StateMachine> Chain<S> {
     /// Creates a chain whose final history is the one that `engine` holds.
-    pub fn new(engine: Engine<S>, limits: &Limits) -> Self {
+    pub fn new(
+        engine: Engine<S>,
+        tree: BatchTree,
+        recent_runs: RecentRuns,
+        limits: &Limits,
+    ) -> Self {
         Self {
             final_point: engine.get_point(),
             final_timestamp: engine.get_timestamp(),
             engine,
             limits: *limits,
-            nodes: BTreeMap::new(),
-            unstored_bytes: 0,
+            tree,
             executed: VecDeque::new(),
             executed_bytes: 0,
-            recent_runs: VecDeque::new(),
-            recent_bytes: 0,
+            recent_runs,
         }
     }
 
     /// Replaces the engine with one restored from a later checkpoint, and keeps the batches after it.
     pub fn install(&mut self, engine: Engine<S>) {
-        let previous = std::mem::replace(self, Self::new(engine, &self.limits));
-        (self.nodes, self.unstored_bytes) = (previous.nodes, previous.unstored_bytes);
-        self.drop_final_nodes();
+        let mut tree = std::mem::replace(&mut self.tree, BatchTree::new(Sequence(0)));
+        tree.drop_through(engine.get_point().sequence);
+        *self = Self::new(engine, tree, RecentRuns::new(&self.limits), &self.limits);
     }
 
     pub fn get_engine(&self) -> &Engine<S> {
@@ -92,20 +77,20 @@ impl<S: StateMachine> Chain<S> {
     }
 
     pub fn get_unstored_bytes(&self) -> usize {
-        self.unstored_bytes
+        self.tree.get_unstored_bytes()
     }
 
-    pub fn get_recent_runs(&self) -> &VecDeque<Arc<FinalRun>> {
+    pub fn get_recent_runs(&self) -> &RecentRuns {
         &self.recent_runs
     }
 
     pub fn get_batch(&self, point: &HistoryPoint) -> Option<&Arc<Batch>> {
-        self.nodes.get(point).map(|node| &node.batch)
+        self.tree.get_batch(point)
     }
 
     /// Returns whether the last batch of `point` is held, or no longer needed. Earlier ones may be missing.
     pub fn holds(&self, point: &HistoryPoint) -> bool {
-        point.sequence <= self.final_point.sequence || self.nodes.contains_key(point)
+        self.tree.contains(point)
     }
 
     /// Returns the timestamp of the last batch of `point`, which is the final history or in the tree.
@@ -124,58 +109,24 @@ impl<S: StateMachine> Chain<S> {
         (executed.batch.get_point() == *point).then_some(executed.results_digest)
     }
 
-    /// Adds a batch that is not in the log yet.
     pub fn insert(&mut self, batch: Arc<Batch>) {
-        if !self.holds(&batch.get_point()) {
-            self.unstored_bytes += batch.get_size();
-            self.nodes.insert(
-                batch.get_point(),
-                Node {
-                    batch,
-                    is_stored: false,
-                },
-            );
-        }
+        self.tree.insert(batch);
     }
 
-    /// Notes that the held `batch` is in the log. Returns false if it already was, or is not held.
     pub fn mark_stored(&mut self, batch: &Batch) -> bool {
-        let Some(node) = self
-            .nodes
-            .get_mut(&batch.get_point())
-            .filter(|node| !node.is_stored)
-        else {
-            return false;
-        };
-        node.is_stored = true;
-        self.unstored_bytes -= batch.get_size();
-        true
+        self.tree.mark_stored(batch)
     }
 
     pub fn drop_unstored(&mut self) {
-        self.nodes.retain(|_, node| node.is_stored);
-        self.unstored_bytes = 0;
+        self.tree.drop_unstored();
     }
 
-    /// Returns the batches after `base` that lead to `target`, oldest first.
     pub fn find_path(
         &self,
         base: HistoryPoint,
         target: HistoryPoint,
     ) -> Result<Vec<Arc<Batch>>, PathError> {
-        let mut path = Vec::new();
-        let mut point = target;
-        while point.sequence > base.sequence {
-            let batch = self.get_batch(&point).ok_or(PathError::Missing(point))?;
-            point = batch.parent;
-            path.push(Arc::clone(batch));
-        }
-        path.reverse();
-        if point == base {
-            Ok(path)
-        } else {
-            Err(PathError::Conflicting)
-        }
+        self.tree.find_path(base, target)
     }
 
     /// Executes `batch`, whose parent is the executed history. Returns the replies and the results digest.
@@ -191,7 +142,7 @@ impl<S: StateMachine> Chain<S> {
         self.executed.push_back(ExecutedBatch {
             batch,
             results_digest,
-            registered: execution.registered,
+            registered: execution.changed_clients,
         });
         (execution.replies, results_digest)
     }
@@ -220,7 +171,7 @@ impl<S: StateMachine> Chain<S> {
     }
 
     /// Makes the executed history that `proof` names final. Returns its run and the clients that it registered.
-    pub fn finalize(&mut self, proof: CommitProof) -> (Arc<FinalRun>, Vec<(ClientId, PublicKey)>) {
+    pub fn finalize(&mut self, proof: CommitProof) -> (Arc<FinalRun>, Vec<ClientProfile>) {
         let point = proof.body.0.point;
         let (mut batches, mut registered) = (Vec::new(), Vec::new());
         for executed in self
@@ -236,34 +187,8 @@ impl<S: StateMachine> Chain<S> {
         assert!(run.is_chained(), "only an executed history becomes final");
         self.final_point = point;
         self.engine.commit(point.sequence);
-        self.drop_final_nodes();
-        self.remember_run(Arc::clone(&run));
+        self.tree.drop_through(point.sequence);
+        self.recent_runs.push_run(Arc::clone(&run));
         (run, registered)
-    }
-
-    fn drop_final_nodes(&mut self) {
-        let final_sequence = self.final_point.sequence;
-        while let Some(entry) = self
-            .nodes
-            .first_entry()
-            .filter(|entry| entry.key().sequence <= final_sequence)
-        {
-            let node = entry.remove();
-            if !node.is_stored {
-                self.unstored_bytes -= node.batch.get_size();
-            }
-        }
-    }
-
-    fn remember_run(&mut self, run: Arc<FinalRun>) {
-        let run_count_max = RECENT_RUN_WINDOWS * self.limits.speculation_window as usize;
-        let bytes_max = RECENT_BYTES_WINDOWS * self.limits.speculation_bytes_max;
-        while (self.recent_runs.len() >= run_count_max || self.recent_bytes > bytes_max)
-            && let Some(oldest) = self.recent_runs.pop_front()
-        {
-            self.recent_bytes -= oldest.get_size();
-        }
-        self.recent_bytes += run.get_size();
-        self.recent_runs.push_back(run);
     }
 }

@@ -7,10 +7,10 @@ use super::collector::remove_through;
 use super::pacing::is_common_sequence;
 use super::{Rejection, Replica};
 use crate::batch::Batch;
-use crate::crypto::PublicKey;
-use crate::directory::ClientKeys;
+use crate::directory::ClientEntry;
+use crate::engine::ClientProfile;
 use crate::environment::{Environment, Event, LedgerTask, Suspicion, Urgency};
-use crate::ids::{ClientId, ReplicaId, Sequence};
+use crate::ids::{ReplicaId, Sequence};
 use crate::message::consensus::{CommitProof, LocalCommit, Statement};
 use crate::record::Record;
 use crate::signed::Signed;
@@ -205,19 +205,13 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Derives the MAC key of each client whose registration has become final.
-    pub(super) fn publish_clients(&self, clients: impl Iterator<Item = (ClientId, PublicKey)>) {
-        for (client, public_key) in
-            clients.filter(|(client, _)| self.directory.get_keys(*client).is_none())
-        {
-            if let Some(shared_secret) = self.key.derive_shared_secret(&public_key) {
-                let mac_key = self.cluster.derive_mac_key(&shared_secret, client, self.id);
-                self.directory.insert(
-                    client,
-                    ClientKeys {
-                        public_key,
-                        mac_key,
-                    },
-                );
+    pub(super) fn publish_clients(&self, clients: impl Iterator<Item = ClientProfile>) {
+        for profile in clients {
+            if let Some(shared_secret) = self.key.derive_shared_secret(&profile.key) {
+                let mac_key = self
+                    .cluster
+                    .derive_mac_key(&shared_secret, profile.id, self.id);
+                self.directory.insert(ClientEntry { profile, mac_key });
             }
         }
     }

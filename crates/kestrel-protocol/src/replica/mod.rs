@@ -38,11 +38,11 @@ pub use startup::REJOIN_VIEW_DISTANCE;
 pub use timing::Timing;
 
 use crate::batch::HistoryPoint;
-use crate::checkpoint::{Manifest, StableCheckpoint};
 use crate::cluster::Cluster;
 use crate::crypto::Signer;
 use crate::directory::ClientDirectory;
-use crate::engine::Engine;
+use crate::replay::RecoveredState;
+
 use crate::environment::{Environment, Recipient, Suspicion, Urgency};
 use crate::gate::Gated;
 use crate::ids::{Now, ReplicaId, Sequence, View, WritePosition};
@@ -94,7 +94,7 @@ struct ViewState {
     start_base: Option<HistoryPoint>,
 }
 
-/// One replica. The driver calls `replay_record` for each log record, then `start`, then the handlers.
+/// One replica. The driver calls `start`, then the handlers.
 pub struct Replica<S: StateMachine> {
     cluster: Arc<Cluster>,
     id: ReplicaId,
@@ -122,17 +122,11 @@ pub struct Replica<S: StateMachine> {
     startup: startup::Startup,
     proposed_at: Duration,
     is_diverged: bool,
+    replay_divergence: Option<Sequence>,
 }
 
 impl<S: StateMachine> Replica<S> {
-    /// Creates a replica whose speculative `engine` holds the newest stored checkpoint, or the genesis state.
-    /// It is fenced unless the log that is replayed next says otherwise.
-    pub fn new(
-        options: ReplicaOptions,
-        engine: Engine<S>,
-        stored: Option<Manifest>,
-        stable: Option<Arc<StableCheckpoint>>,
-    ) -> Self {
+    pub fn new(options: ReplicaOptions, recovered: RecoveredState<S>) -> Self {
         let ReplicaOptions {
             cluster,
             id,
@@ -142,11 +136,19 @@ impl<S: StateMachine> Replica<S> {
             nonce,
         } = options;
         let replica = Self {
-            durable: DurableState::new(&cluster, true),
-            chain: chain::Chain::new(engine, cluster.get_limits()),
+            durable: recovered.durable,
+            chain: chain::Chain::new(
+                recovered.engine,
+                recovered.batches,
+                recovered.recent_runs,
+                cluster.get_limits(),
+            ),
             peers: peers::Peers::new(&cluster, id),
             queue: queue::FairQueue::new(cluster.get_limits().batch_bytes_max),
-            checkpoints: checkpoint::Checkpoints::new(stored, stable),
+            checkpoints: checkpoint::Checkpoints::new(
+                recovered.stored_checkpoint,
+                recovered.stable_checkpoint,
+            ),
             startup: startup::Startup::new(nonce),
             now: Now::default(),
             appended_position: WritePosition(0),
@@ -160,6 +162,7 @@ impl<S: StateMachine> Replica<S> {
             transfer: None,
             proposed_at: Duration::ZERO,
             is_diverged: false,
+            replay_divergence: recovered.diverged_sequence,
             cluster,
             id,
             key,

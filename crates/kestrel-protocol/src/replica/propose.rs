@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::order::ReceivedOrder;
 use super::{Rejection, Replica};
-use crate::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent};
+use crate::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
 use crate::envelope::Submission;
 use crate::environment::{Environment, Event, Recipient};
 use crate::gate::Gated;
@@ -95,9 +95,9 @@ impl<S: StateMachine> Replica<S> {
         if !submission.is_verified() {
             let keys = self
                 .directory
-                .get_keys(submission.envelope.get_client())
+                .get_entry(submission.envelope.get_client())
                 .ok_or(Rejection::UnknownClient)?;
-            Submission::verify_all(&self.cluster, &mut [(&mut *submission, keys.public_key)]);
+            Submission::verify_all(&self.cluster, &mut [(&mut *submission, keys.profile.key)]);
         }
         if submission.is_verified() {
             Ok(())
@@ -146,7 +146,7 @@ impl<S: StateMachine> Replica<S> {
         let batch = Arc::new(Batch::from(BatchContent {
             parent,
             timestamp,
-            started_view: None,
+            kind: BatchKind::PROPOSED,
             envelopes,
         }));
         // The primary's sync overlaps its sending.

@@ -22,7 +22,7 @@ impl<S: StateMachine> Replica<S> {
             commit_proof: self
                 .chain
                 .get_recent_runs()
-                .back()
+                .get_latest()
                 .map(|run| run.proof.clone()),
             checkpoint_proof: self
                 .checkpoints
@@ -42,10 +42,11 @@ impl<S: StateMachine> Replica<S> {
     ) -> Result<(), Rejection> {
         self.peers.charge(sender, self.now.monotonic, 0)?;
         let (progress, first_sequence) = (self.get_progress(), final_sequence.next());
-        let oldest_run = self.chain.get_recent_runs().front();
-        let oldest_held = oldest_run.map_or(self.chain.get_final_point().sequence.next(), |run| {
-            run.batches[0].get_sequence()
-        });
+        let oldest_held = self
+            .chain
+            .get_recent_runs()
+            .get_first_sequence()
+            .unwrap_or(self.chain.get_final_point().sequence.next());
         let mut history = History {
             progress,
             ..History::default()
@@ -94,9 +95,7 @@ impl<S: StateMachine> Replica<S> {
             byte_count += size;
             fits
         };
-        let runs = self.chain.get_recent_runs();
-        let later_runs =
-            runs.range(runs.partition_point(|run| run.get_last_sequence() <= final_sequence)..);
+        let later_runs = self.chain.get_recent_runs().iter_after(final_sequence);
         history.runs.extend(
             later_runs
                 .take_while(|run| reserve_bytes(run.get_size()))

@@ -1,7 +1,7 @@
 //! Recovery, the startup query, fencing and rejoining (rules R1 to R3).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use super::{Rejection, Replica, send_now};
@@ -47,36 +47,14 @@ impl Startup {
 }
 
 impl<S: StateMachine> Replica<S> {
-    /// Applies one record of the recovered log. It appends nothing.
-    pub fn replay_record(&mut self, record: Record, environment: &mut dyn Environment) {
-        self.durable.apply(&record);
-        match record {
-            Record::Batch(batch) => {
-                self.chain.insert(Arc::clone(&batch));
-                self.chain.mark_stored(&batch);
-            }
-            // There is no path if the checkpoint covers the proof, or if a transferred checkpoint was not stored.
-            Record::Committed(proof) => {
-                if let Ok(path) = self
-                    .chain
-                    .find_path(self.chain.get_final_point(), proof.body.0.point)
-                    && !path.is_empty()
-                {
-                    self.execute_path(&path, environment);
-                    if self.check_results(&proof.body.0, environment) {
-                        self.release_final_run(proof, environment);
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
-
     /// Ends the replay and asks the peers for their state.
     pub fn start(&mut self, now: Now, environment: &mut dyn Environment) {
         self.now = now;
         self.startup.deadline = now.monotonic + self.timing.startup_timeout;
         self.timers.productive_view = self.get_view();
+        if let Some(sequence) = self.replay_divergence {
+            return self.report_divergence(sequence, environment);
+        }
         self.restore_voted_chain(environment);
         self.poll_heartbeat(environment);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::chain::PathError;
 use super::selection::{select_certificate, select_start_base};
 use super::{Rejection, Replica, ViewState, send_now};
-use crate::batch::{Batch, BatchContent};
+use crate::batch::{Batch, BatchContent, BatchKind};
 use crate::crypto::SignatureCheck;
 use crate::environment::{Environment, Event, Recipient, Suspicion, Urgency};
 use crate::ids::{ReplicaId, View};
@@ -311,7 +311,7 @@ impl<S: StateMachine> Replica<S> {
         let content = BatchContent {
             parent: base,
             timestamp,
-            started_view: Some(view),
+            kind: BatchKind::ViewStart(view),
             envelopes: Vec::new(),
         };
         let last = Arc::new(Batch::from(content));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::chain::PathError;
-use crate::batch::{Batch, HistoryPoint};
+use crate::batch::{Batch, BatchKind, HistoryPoint};
 use crate::crypto::Digest;
 use crate::environment::{Environment, Recipient, Suspicion, Urgency};
 use crate::ids::ClientId;
@@ -103,7 +103,7 @@ impl<S: StateMachine> Replica<S> {
 
     fn check_proposal(&mut self, batch: &Batch, environment: &mut dyn Environment) -> Verdict {
         let previous_timestamp = self.chain.get_timestamp(&batch.parent);
-        if batch.started_view.is_some() || batch.timestamp < previous_timestamp {
+        if batch.kind != BatchKind::PROPOSED || batch.timestamp < previous_timestamp {
             return Verdict::Invalid;
         }
         let skew_max_us = self.cluster.get_limits().clock_skew_max_us;
@@ -133,7 +133,7 @@ impl<S: StateMachine> Replica<S> {
         let mut unauthenticated = Vec::new();
         for (index, envelope) in batch.envelopes.iter().enumerate() {
             let client = envelope.get_client();
-            let keys = self.directory.get_keys(client);
+            let keys = self.directory.get_entry(client);
             if keys
                 .zip(macs.get(index))
                 .is_none_or(|(keys, mac)| envelope.compute_mac(&keys.mac_key) != *mac)

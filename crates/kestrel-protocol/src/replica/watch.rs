@@ -156,7 +156,7 @@ impl<S: StateMachine> Replica<S> {
             submission.envelope.get_digest(),
         );
         self.directory
-            .get_keys(client)
+            .get_entry(client)
             .ok_or(Rejection::UnknownClient)?;
         let Watcher {
             clients,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::batch::{Batch, BatchContent};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::client::{
     Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Event, Path, Receipt,
     ReplicaSet, RequestOptions, Tuning,
@@ -281,7 +281,7 @@ impl Harness {
         let batch = Batch::from(BatchContent {
             parent: self.engine.get_point(),
             timestamp,
-            started_view: None,
+            kind: BatchKind::PROPOSED,
             envelopes,
         });
         let mut execution = self.engine.execute(&batch, &mut NoEvents);

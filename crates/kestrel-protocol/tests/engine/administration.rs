@@ -85,7 +85,9 @@ fn a_firm_registers_clients_within_its_range_and_quota() {
         administer_as_firm(&mut fixture, 0, create_registration(last, 1)),
         AdminResult::Registered
     );
-    assert_eq!(fixture.execution.registered, [(last, create_key(1))]);
+    let changed = fixture.execution.changed_clients.iter();
+    let changed: Vec<_> = changed.map(|profile| (profile.id, profile.key)).collect();
+    assert_eq!(changed, [(last, create_key(1))]);
     assert_eq!(
         administer_as_firm(&mut fixture, 0, RevokeClient { client: last }),
         AdminResult::Revoked

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, Signature};
@@ -171,7 +171,7 @@ pub fn create_batch(parent: HistoryPoint, timestamp: u64, envelopes: Vec<Envelop
     BatchContent {
         parent,
         timestamp: Timestamp(timestamp),
-        started_view: None,
+        kind: BatchKind::PROPOSED,
         envelopes,
     }
     .into()

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::batch::{Batch, BatchContent, FinalRun, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::codec;
@@ -72,7 +72,7 @@ fn create_batch() -> Arc<Batch> {
         BatchContent {
             parent: POINT,
             timestamp: Timestamp(1 << 50),
-            started_view: Some(VIEW),
+            kind: BatchKind::ViewStart(VIEW),
             envelopes,
         }
         .into(),

@@ -6,7 +6,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::directory::{ClientDirectory, ClientKeys};
+use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::message::client::{FromReplica, ToClient, compute_attach_mac};
 use kestrel_protocol::{codec, crypto::Mac};
@@ -39,7 +39,7 @@ pub struct Connection {
 }
 
 pub struct AttachedClient {
-    pub keys: ClientKeys,
+    pub keys: ClientEntry,
     pub budget: Budget,
     /// Until this time the primary's queue is taken to be full.
     pub throttled_until: Instant,
@@ -122,7 +122,7 @@ impl Connections {
         let Some((connection, keys)) = self
             .links
             .get_mut(&token)
-            .zip(self.directory.get_keys(client))
+            .zip(self.directory.get_entry(client))
         else {
             return false;
         };

@@ -165,7 +165,8 @@ impl ClientThread<'_> {
             {
                 let key = self.connections.clients[&submission.envelope.get_client()]
                     .keys
-                    .public_key;
+                    .profile
+                    .key;
                 checks.push((submission, key));
             }
         }

@@ -7,7 +7,6 @@ mod queue;
 use std::mem;
 use std::time::{Duration, Instant};
 
-pub use effects::log_event;
 use kestrel_protocol::environment::{Environment, Recipient};
 use kestrel_protocol::ids::{Now, ReplicaId};
 use kestrel_protocol::replica::{Rejection, Replica};

@@ -186,19 +186,14 @@ fn parallel_recovery_equals_sequential_recovery_whichever_segment_is_damaged() {
         ))
         .unwrap();
         node.poll_until_idle();
-        let (replica, mut paths) = (&node.opened.replica, list_paths(&disk, ""));
+        let (state, mut paths) = (&node.opened.state, list_paths(&disk, ""));
         paths.sort();
         let sequences = (
             node.get_final_sequence(),
-            replica.get_status().final_sequence,
+            state.get_final_sequence(),
             node.opened.background.get_status().checkpoint_sequence,
         );
-        (
-            node.is_fenced(),
-            sequences,
-            replica.get_durable_state().clone(),
-            paths,
-        )
+        (node.is_fenced(), sequences, state.durable.clone(), paths)
     };
     let mut fenced_count = 0;
     for last_sequence in LAST_SEQUENCE..LAST_SEQUENCE + 16 {

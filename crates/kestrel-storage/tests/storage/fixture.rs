@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::{SimulatedKey, SimulatedVerifier};
-use kestrel_protocol::batch::{Batch, BatchContent, FinalRun, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::{self, DecodeError};
@@ -19,7 +19,7 @@ use kestrel_protocol::ids::{
 use kestrel_protocol::message::consensus::{LocalCommit, Statement, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::record::Record;
-use kestrel_protocol::replica::ReplicaOptions;
+
 use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
 use kestrel_protocol::state_machine::{Context, EventSink, Mode, NoEvents, StateMachine, UndoMark};
@@ -112,7 +112,7 @@ pub fn create_batch(parent: HistoryPoint, body: Vec<u8>) -> Arc<Batch> {
         BatchContent {
             parent,
             timestamp: Timestamp(1 + parent.sequence.0),
-            started_view: None,
+            kind: BatchKind::InitialRequests,
             envelopes,
         }
         .into(),
@@ -255,15 +255,7 @@ impl Node {
     }
 
     pub fn open(store: Store) -> Result<Self, StorageError> {
-        let options = ReplicaOptions {
-            cluster: CLUSTER.clone(),
-            id: ReplicaId(0),
-            key: Arc::new(SimulatedKey::new(0)),
-            timing: Default::default(),
-            directory: Default::default(),
-            nonce: 0,
-        };
-        let opened = store.open(options, &mut NoEvents)?;
+        let opened = store.open(&mut NoEvents)?;
         let checkpoint = opened.report.checkpoint_sequence.0;
         let (sent, warnings) = Default::default();
         Ok(Self {
@@ -279,7 +271,7 @@ impl Node {
 
     pub fn is_fenced(&self) -> bool {
         assert_eq!(
-            self.opened.replica.get_durable_state().is_fenced,
+            self.opened.state.durable.is_fenced,
             self.opened.log.get_state().is_fenced
         );
         self.opened.log.get_state().is_fenced
@@ -382,16 +374,13 @@ impl Node {
             "recovered final sequence {committed}, {promises:?}"
         );
         assert!(self.opened.report.checkpoint_sequence >= Sequence(promises.checkpoint));
-        assert_eq!(
-            self.opened.replica.get_durable_state(),
-            self.opened.log.get_state()
-        );
+        assert_eq!(&self.opened.state.durable, self.opened.log.get_state());
         assert_eq!(self.opened.log.get_state().tip, get_point(voted));
         assert_eq!(
             self.opened.ledger.get_engine().get_point(),
             get_point(committed)
         );
-        assert_eq!(self.opened.replica.get_status().final_sequence.0, committed);
+        assert_eq!(self.opened.state.get_final_sequence().0, committed);
         assert!(check_final_runs(&self.store).unwrap().1 >= committed);
         *promises = Promises {
             voted,

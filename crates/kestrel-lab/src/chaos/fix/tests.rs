@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kestrel_book::{BookConfiguration, ClientOrderId, NewOrder, Quantity};
 use kestrel_gateway::message::Header;
-use kestrel_protocol::ids::{Epoch, Position, Timestamp};
+use kestrel_protocol::ids::{Epoch, Position, ReplicaId, RulesVersion, Timestamp};
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
 use super::*;
@@ -55,6 +55,8 @@ fn execute_operations(operations: &[Operation]) -> ClientLog {
     for (position, operation) in (0..).zip(operations) {
         let (authority, timestamp) = (Authority::Client, Timestamp(1));
         let context = Context {
+            firm: ReplicaId(0),
+            rules_version: RulesVersion::CURRENT,
             client,
             session,
             authority,

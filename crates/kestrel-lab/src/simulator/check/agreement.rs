@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use kestrel_protocol::batch::{Batch, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchKind, HistoryPoint};
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::cluster::Cluster;
@@ -78,7 +78,7 @@ impl AgreementChecker {
     pub fn is_confirm_vote(&self, statement: &Statement) -> bool {
         self.batches
             .get(&statement.point.digest)
-            .is_some_and(|batch| batch.started_view.is_some())
+            .is_some_and(|batch| matches!(batch.kind, BatchKind::ViewStart(_)))
     }
 
     /// Returns whether one of the histories is a prefix of the other.
