@@ -1,6 +1,7 @@
 //! Seeded runs and scripted scenarios on the simulator. Every scenario runs with 4 and with 7 replicas.
 
 mod checkers;
+mod clocks;
 mod disk_faults;
 mod lying_backups;
 mod lying_clients;

@@ -23,6 +23,7 @@ mod startup;
 mod suspicion;
 #[cfg(test)]
 mod tests;
+mod timestamps;
 mod timing;
 mod transfer;
 mod view_change;

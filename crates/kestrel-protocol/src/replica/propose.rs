@@ -142,7 +142,7 @@ impl<S: StateMachine> Replica<S> {
             .map(|submission| (submission.envelope, submission.macs))
             .unzip();
         let parent = self.durable.tip;
-        let timestamp = now.wall.max(self.chain.get_timestamp(&parent));
+        let timestamp = self.create_timestamp_rule(&parent).choose_timestamp();
         let batch = Arc::new(Batch::from(BatchContent {
             parent,
             timestamp,

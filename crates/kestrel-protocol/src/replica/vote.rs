@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::chain::PathError;
+use super::timestamps::TimestampRule;
 use crate::batch::{Batch, BatchKind, HistoryPoint};
 use crate::crypto::Digest;
 use crate::environment::{Environment, Recipient, Suspicion, Urgency};
@@ -90,7 +91,7 @@ impl<S: StateMachine> Replica<S> {
                 if !self.can_vote(batch.get_size()) || environment.is_congested() {
                     return;
                 }
-                match self.check_proposal(&batch, environment) {
+                match self.check_proposal(&batch) {
                     Verdict::Valid => self.cast_vote(batch, environment),
                     Verdict::Untimely => return,
                     Verdict::Invalid => {
@@ -101,20 +102,21 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    fn check_proposal(&mut self, batch: &Batch, environment: &mut dyn Environment) -> Verdict {
-        let previous_timestamp = self.chain.get_timestamp(&batch.parent);
-        if batch.kind != BatchKind::PROPOSED || batch.timestamp < previous_timestamp {
+    pub(super) fn create_timestamp_rule(&self, parent: &HistoryPoint) -> TimestampRule {
+        TimestampRule {
+            parent: self.chain.get_timestamp(parent),
+            clock: self.now.wall,
+            skew_max_us: self.cluster.get_limits().clock_skew_max_us,
+        }
+    }
+
+    fn check_proposal(&self, batch: &Batch) -> Verdict {
+        if batch.kind != BatchKind::PROPOSED {
             return Verdict::Invalid;
         }
-        let skew_max_us = self.cluster.get_limits().clock_skew_max_us;
-        if batch.timestamp != previous_timestamp
-            && batch.timestamp.0.abs_diff(self.now.wall.0) > skew_max_us
-        {
+        let rule = self.create_timestamp_rule(&batch.parent);
+        if !rule.is_acceptable(batch.timestamp, batch.envelopes.is_empty()) {
             return Verdict::Untimely;
-        }
-        // Rule F4: a repeated timestamp is always accepted, but a primary that stops the clock defeats expiry.
-        if self.now.wall.0.saturating_sub(batch.timestamp.0) > skew_max_us {
-            self.suspect_view(Suspicion::Delay, environment);
         }
         if self.authenticate_envelopes(batch) {
             Verdict::Valid

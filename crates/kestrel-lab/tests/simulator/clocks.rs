@@ -1,0 +1,85 @@
+//! Wrong clocks, and primaries that misuse timestamps.
+
+use kestrel_lab::simulator::{CheckResult, Counter, World};
+use kestrel_protocol::client::RequestOptions;
+use kestrel_protocol::ids::{SessionId, Timestamp};
+
+use crate::support::*;
+
+const DAY_US: i64 = 24 * 3600 * 1_000_000;
+
+fn complete_with_expiry(world: &mut World, expiry: Timestamp) -> CheckResult {
+    let options = RequestOptions {
+        expiry: Some(expiry),
+        ..RequestOptions::default()
+    };
+    let request = world.submit_in_session(0, SessionId(0), options).unwrap();
+    world.wait_for_completion(request).map(|_| ())
+}
+
+fn check_time_returns(world: &mut World, wrong_clock_count: usize, offset_us: i64) -> CheckResult {
+    (0..wrong_clock_count).for_each(|node| world.set_clock_offset(node, offset_us));
+    run_load(world, to_duration(4000))?;
+    let wrong_timestamp = world.replay_history().last().unwrap().timestamp;
+    assert!(wrong_timestamp.0 > world.get_wall_time().0 + offset_us as u64 / 2);
+
+    (0..wrong_clock_count).for_each(|node| world.set_clock_offset(node, 0));
+    world.run_for(to_duration(1500))?;
+    let expired_count = world.get_count(Counter::CompletedAsExpired);
+    complete_with_expiry(world, Timestamp(world.get_wall_time().0 + 5_000_000))?;
+
+    assert_eq!(world.get_count(Counter::CompletedAsExpired), expired_count);
+    assert!(world.replay_history().last().unwrap().timestamp <= world.get_wall_time());
+    Ok(())
+}
+
+#[test]
+fn time_returns_after_every_clock_has_run_a_day_ahead() {
+    run_scenario(|world| check_time_returns(world, world.get_node_count(), DAY_US));
+}
+
+#[test]
+fn time_returns_after_a_quorum_of_clocks_has_run_a_minute_ahead() {
+    run_scenario(|world| {
+        check_time_returns(world, world.get_cluster().get_quorum_size(), 60_000_000)
+    });
+}
+
+#[test]
+fn primary_with_a_slow_clock_cannot_step_time_back() {
+    run_scenario(|world| {
+        run_load(world, to_duration(50))?;
+        world.set_clock_offset(world.get_primary(), -DAY_US);
+        assert!(run_load(world, to_duration(3000))? > 1000);
+        assert!(
+            world
+                .replay_history()
+                .is_sorted_by_key(|request| request.timestamp)
+        );
+        Ok(())
+    });
+}
+
+/// The first primary after the outage has a slow clock, and so would repeat the last timestamp or go back.
+#[test]
+fn request_does_not_execute_a_minute_after_its_expiry() {
+    for offset_us in [-60_500_000, -120_000_000] {
+        run_scenario(|world| {
+            let next_primary = get_backup(world, 1);
+            crash_all_nodes(world)?;
+            let expiry = Some(Timestamp(world.get_wall_time().0 + 1_000_000));
+            let options = RequestOptions {
+                expiry,
+                ..RequestOptions::default()
+            };
+            let request = world.submit_in_session(0, SessionId(0), options).unwrap();
+
+            world.run_for(to_duration(60_000))?;
+            world.set_clock_offset(next_primary, offset_us);
+            world.start_all_nodes()?;
+            world.wait_for_completion(request)?;
+            assert_eq!(world.get_count(Counter::CompletedAsExpired), 1);
+            Ok(())
+        });
+    }
+}
