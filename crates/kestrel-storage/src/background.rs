@@ -100,9 +100,12 @@ impl Background {
             .retain(|_, served| now < served.requested_at + TRANSFER_IDLE_TIMEOUT);
         self.check_space(now, &mut outputs)?;
         // A peer task is taken together with the writes that precede it, so that its answer includes their runs.
+        self.shared.get_signal().clear();
         let (write_tasks, peer_task) = {
             let mut queues = self.shared.lock();
-            queues.is_signalled = queues.peer_tasks.len() > 1;
+            if queues.peer_tasks.len() > 1 {
+                self.shared.get_signal().raise();
+            }
             (
                 std::mem::take(&mut queues.write_tasks),
                 queues.peer_tasks.pop_front(),
@@ -127,7 +130,7 @@ impl Background {
 
     /// Returns the monotonic time at which [`Self::poll`] has work. The log and the ledger can move it forward.
     pub fn get_next_deadline(&self) -> Duration {
-        if self.shared.lock().is_signalled {
+        if self.shared.get_signal().is_raised() {
             return Duration::ZERO;
         }
         self.next_space_check_at
@@ -138,7 +141,8 @@ impl Background {
     /// Blocks until [`Self::poll`] has work, for at most 250 ms. `now` is the current monotonic time.
     pub fn wait(&self, now: Duration) {
         self.shared
-            .wait_for_signal(self.get_next_deadline().saturating_sub(now));
+            .get_signal()
+            .wait(self.get_next_deadline().saturating_sub(now));
     }
 
     /// Makes every queued run durable. An unfinished checkpoint is left to the next start, which takes it again.

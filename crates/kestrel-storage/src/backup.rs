@@ -11,27 +11,20 @@ use crate::log::format::format_segment_path;
 use crate::recovery::Recovery;
 use crate::shared::Shared;
 use crate::store::{
-    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, EVIDENCE_DIRECTORY, LOG_DIRECTORY,
-    RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, retry_after_races,
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, EVIDENCE_DIRECTORY,
+    LOG_DIRECTORY, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, retry_after_races,
 };
 
 impl Store {
     /// Copies the data of a running or stopped replica into the empty directory `target`, and verifies its log and
     /// newest checkpoint. The copy is itself a fenced data directory, so it is safe however it is restored.
     pub fn back_up(&self, target: Arc<dyn Disk>) -> Result<()> {
-        self.copy_fenced(&Self {
-            disk: target,
-            ..self.clone()
-        })
+        self.copy_fenced(&self.with_disk(target))
     }
 
     /// Copies `backup` into this data directory, which must be empty or missing. The replica starts fenced.
     pub fn restore(&self, backup: Arc<dyn Disk>) -> Result<()> {
-        Self {
-            disk: backup,
-            ..self.clone()
-        }
-        .copy_fenced(self)
+        self.with_disk(backup).copy_fenced(self)
     }
 
     /// Lifts the fence of a stopped replica, and returns whether it was fenced. The replica may then contradict votes
@@ -51,7 +44,7 @@ impl Store {
         let shared = Shared::new(target.lock()?);
         target.check_empty()?;
         target.write_fence_marker()?;
-        target.create_directories()?;
+        target.create_directories(&DIRECTORIES)?;
         // In this order, the checkpoint covers what the log has dropped, and the archive reaches the checkpoint.
         retry_after_races(|| self.copy_log(target))?;
         for directory in [CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY, EVIDENCE_DIRECTORY] {

@@ -7,9 +7,9 @@ use kestrel_protocol::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::directory::{DataDirectory, File};
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
-use crate::store::{File, Store};
 
 /// Version of all stored formats.
 pub const FORMAT_VERSION: u16 = 1;
@@ -44,7 +44,7 @@ fn verify_container(input: &[u8]) -> Option<&[u8]> {
     (remainder.first_chunk() == Some(&compute_checksum(content))).then_some(content)
 }
 
-impl Store {
+impl DataDirectory {
     pub(crate) fn encode_container<T: Stored>(&self, value: &T) -> Vec<u8> {
         let payload = codec::encode(value);
         let length = u32::try_from(payload.len())
@@ -53,7 +53,7 @@ impl Store {
         let mut output = [
             &T::MAGIC[..],
             &FORMAT_VERSION.to_le_bytes(),
-            &self.cluster.id.0,
+            &self.cluster_id.0,
             &length,
             &payload,
         ]
@@ -85,10 +85,10 @@ impl Store {
                 "it has format version {version}, and this program reads {FORMAT_VERSION}"
             )));
         }
-        if content[10..42] != self.cluster.id.0 {
+        if content[10..42] != self.cluster_id.0 {
             return Err(refuse(format!(
                 "it does not belong to cluster {}",
-                self.cluster.id
+                self.cluster_id
             )));
         }
         let value =

@@ -144,9 +144,9 @@ impl<S: StateMachine> Ledger<S> {
             has_checkpoint,
         });
         // The background thread is woken once per block, not once per run.
-        if queues.queued_bytes >= self.store.options.archive_block_bytes && !queues.is_signalled {
+        if queues.queued_bytes >= self.store.options.archive_block_bytes {
             drop(queues);
-            self.shared.update(|_| ());
+            self.shared.get_signal().raise();
         }
     }
 

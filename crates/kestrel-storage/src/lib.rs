@@ -8,12 +8,15 @@
 //! - [`Background`] does all other I/O, in paced steps.
 //!
 //! The other methods of [`Store`] serve operators. `docs/storage.md` describes the formats and the recovery rules.
+//!
+//! [`RecordLog`] offers the log's format to other programs, for any records.
 
 mod archive;
 mod background;
 mod backup;
 mod checkpoint;
 mod container;
+mod directory;
 mod disk;
 mod error;
 mod evidence;
@@ -25,8 +28,10 @@ mod options;
 mod prune;
 mod reader;
 mod real_disk;
+mod record_log;
 mod recovery;
 mod shared;
+mod signal;
 mod store;
 
 pub use archive::file::SequenceRange;
@@ -43,4 +48,5 @@ pub use options::StorageOptions;
 pub use prune::PruneReport;
 pub use reader::FinalReader;
 pub use real_disk::RealDisk;
+pub use record_log::{Compactor, OpenedRecordLog, RecordLog};
 pub use store::Store;

@@ -10,11 +10,11 @@ use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::record::{DurableState, Record};
 
 use crate::checkpoint::file::{Checkpoint, format_checkpoint_path, format_proof_path};
-use crate::disk::OpenMode;
 use crate::error::Result;
-use crate::log::format::{ChainEnd, SEGMENT_EXTENSION, format_segment_path};
-use crate::log::pool::{ClosedSegment, Segment, SegmentPool};
-use crate::log::scan::{LogSummary, ScannedSegment, SegmentFrames};
+use crate::log::appender::FrameAppender;
+use crate::log::format::{SEGMENT_EXTENSION, format_segment_path};
+use crate::log::pool::SegmentPool;
+use crate::log::scan::{LogSummary, SegmentFrames};
 use crate::log::writer::Log;
 use crate::shared::Shared;
 use crate::store::{CHECKPOINT_DIRECTORY, DIRECTORIES, EVIDENCE_DIRECTORY, LOG_DIRECTORY, Store};
@@ -39,7 +39,7 @@ pub(crate) struct RecoveredLog {
 impl<'a> Recovery<'a> {
     pub fn begin(store: &'a Store, shared: Arc<Shared>) -> Result<Self> {
         store.check_free_bytes()?;
-        store.create_directories()?;
+        store.create_directories(&DIRECTORIES)?;
         store.remove_temporary_files(CHECKPOINT_DIRECTORY)?;
         store.remove_temporary_files(EVIDENCE_DIRECTORY)?;
         let fence_reason = store
@@ -146,52 +146,15 @@ impl<'a> Recovery<'a> {
         // The new frame also ends the chain of whatever torn frames lie beyond it.
         recovered.log.mark_synced()?;
         if self.fence_reason.is_some() {
-            store.remove_file(FENCE_MARKER)?;
-            store.sync_directory("")?;
+            store.remove_marker(FENCE_MARKER)?;
         }
         Ok(recovered)
     }
 
-    fn compute_incarnation(&self) -> u64 {
-        let hash = blake3::keyed_hash(&self.store.options.seed, b"incarnation");
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    }
-
     fn continue_log(&self, summary: &LogSummary, checkpoint: Sequence) -> Result<RecoveredLog> {
-        let (store, last) = (self.store, summary.get_last_used());
-        let open_segment = |&ScannedSegment { header, length, .. }| {
-            Ok(Segment {
-                header,
-                length,
-                file: store.open_file(&format_segment_path(header.number), OpenMode::Write)?,
-            })
-        };
-        let spare_segments = summary
-            .spare
-            .iter()
-            .map(open_segment)
-            .collect::<Result<_>>()?;
-        let closed_segments = summary.used[..summary.used.len() - 1]
-            .iter()
-            .map(|segment| ClosedSegment {
-                number: segment.header.number,
-                length: segment.length,
-                sequence_max: segment.end.sequence_max,
-            });
-        self.shared.update(|queues| {
-            (queues.spare_segments, queues.closed_segments) =
-                (spare_segments, closed_segments.collect());
-        });
-        let last_number = summary.spare.last().unwrap_or(last).header.number;
-        let pool = SegmentPool::open(store, self.shared.clone(), Some(last_number))?;
-        let (state, tail) = (store.read_state(summary)?, (last.position, last.end));
-        let log = Log::new(
-            self.shared.clone(),
-            open_segment(last)?,
-            tail,
-            state,
-            self.compute_incarnation(),
-        );
+        let (appender, pool) = FrameAppender::resume(self.store, &self.shared.segments, summary)?;
+        let log = Log::new(appender, self.store.read_state(summary)?);
+        let last = summary.get_last_used();
         let first_replayed = summary
             .used
             .iter()
@@ -204,26 +167,9 @@ impl<'a> Recovery<'a> {
     }
 
     fn create_log(&self, is_fenced: bool) -> Result<RecoveredLog> {
-        let mut pool = SegmentPool::open(self.store, self.shared.clone(), None)?;
-        pool.ensure_spare()?;
-        let segment = self
-            .shared
-            .lock()
-            .spare_segments
-            .pop_front()
-            .expect("a segment was just prepared");
-        let (replay_number, tail) = (
-            segment.header.number,
-            (segment.header.get_first_position(), ChainEnd::default()),
-        );
-        let state = DurableState::new(&self.store.cluster, is_fenced);
-        let mut log = Log::new(
-            self.shared.clone(),
-            segment,
-            tail,
-            state,
-            self.compute_incarnation(),
-        );
+        let (appender, pool) = FrameAppender::create(self.store, &self.shared.segments)?;
+        let replay_number = appender.get_segment_number();
+        let mut log = Log::new(appender, DurableState::new(&self.store.cluster, is_fenced));
         log.append_uncounted(&Record::Fenced(is_fenced));
         Ok(RecoveredLog {
             log,
@@ -263,20 +209,11 @@ impl Store {
     }
 
     pub(crate) fn has_fence_marker(&self) -> Result<bool> {
-        Ok(self.list_names("")?.iter().any(|name| name == FENCE_MARKER))
+        self.has_marker(FENCE_MARKER)
     }
 
     pub(crate) fn write_fence_marker(&self) -> Result<()> {
-        self.open_file(FENCE_MARKER, OpenMode::Create)?.sync()?;
-        self.sync_directory("")
-    }
-
-    /// Makes what reads of the log return durable.
-    pub(crate) fn sync_segments(&self) -> Result<()> {
-        let numbers = self.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?;
-        numbers
-            .into_iter()
-            .try_for_each(|number| self.sync_before_reading(&format_segment_path(number)))
+        self.write_marker(FENCE_MARKER)
     }
 
     /// Verifies every frame, and that the checkpoint at `checkpoint` covers the segments that were dropped.

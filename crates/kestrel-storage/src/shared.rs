@@ -1,8 +1,7 @@
 //! The queues between the log, the ledger and the background work, which may each run on its own thread.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::StableCheckpoint;
@@ -12,7 +11,8 @@ use kestrel_protocol::message::peer::{PeerMessage, Progress};
 
 use crate::checkpoint::writer::Snapshot;
 use crate::disk::DiskLock;
-use crate::log::pool::{ClosedSegment, Segment};
+use crate::log::pool::SegmentQueues;
+use crate::signal::Signal;
 
 /// A write that the ledger requests. These run in order and are never dropped.
 pub(crate) enum WriteTask {
@@ -36,32 +36,30 @@ pub(crate) enum PeerTask {
 
 #[derive(Default)]
 pub(crate) struct Queues {
-    pub spare_segments: VecDeque<Segment>,
-    pub closed_segments: VecDeque<ClosedSegment>,
     pub write_tasks: VecDeque<WriteTask>,
     pub peer_tasks: VecDeque<(ReplicaId, PeerTask)>,
     /// Bytes of the runs in `write_tasks`.
     pub queued_bytes: usize,
     /// Snapshots that are in memory and not yet durable.
     pub snapshot_count: usize,
-    /// Whether there is work that arrived after the last poll began.
-    pub is_signalled: bool,
 }
 
 pub(crate) struct Shared {
     queues: Mutex<Queues>,
-    signal: Condvar,
-    /// The data directory stays locked while any of the three parts exists.
-    _lock: Arc<DiskLock>,
+    /// It also holds the lock of the data directory, and the signal that wakes the background thread.
+    pub segments: Arc<SegmentQueues>,
 }
 
 impl Shared {
     pub fn new(lock: Arc<DiskLock>) -> Arc<Self> {
         Arc::new(Self {
             queues: Mutex::default(),
-            signal: Condvar::new(),
-            _lock: lock,
+            segments: SegmentQueues::new(lock),
         })
+    }
+
+    pub fn get_signal(&self) -> &Signal {
+        &self.segments.signal
     }
 
     /// Locks the queues. No holder does I/O.
@@ -71,11 +69,8 @@ impl Shared {
 
     /// Changes the queues and wakes the background thread.
     pub fn update<T>(&self, change: impl FnOnce(&mut Queues) -> T) -> T {
-        let mut queues = self.lock();
-        let result = change(&mut queues);
-        queues.is_signalled = true;
-        drop(queues);
-        self.signal.notify_one();
+        let result = change(&mut self.lock());
+        self.get_signal().raise();
         result
     }
 
@@ -87,12 +82,5 @@ impl Shared {
             queues.queued_bytes,
             queues.snapshot_count,
         ) = Default::default();
-    }
-
-    pub fn wait_for_signal(&self, timeout: Duration) {
-        drop(
-            self.signal
-                .wait_timeout_while(self.lock(), timeout, |queues| !queues.is_signalled),
-        );
     }
 }

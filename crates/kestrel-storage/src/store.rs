@@ -1,16 +1,19 @@
-//! One replica's data directory: its layout, and file operations whose errors name the path.
+//! One replica's data directory and its layout.
 
-use std::io;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::ReplicaId;
 
-use crate::disk::{Disk, DiskFile, DiskLock, OpenMode};
-use crate::error::{Result, StorageError};
+use crate::directory::DataDirectory;
+pub(crate) use crate::directory::{
+    DAMAGED_INFIX, File, LOG_DIRECTORY, RETIRED_EXTENSION, TEMPORARY_EXTENSION, format_path,
+};
+use crate::disk::Disk;
+use crate::error::Result;
 use crate::options::StorageOptions;
 
-pub(crate) const LOG_DIRECTORY: &str = "log";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoints";
 pub(crate) const ARCHIVE_DIRECTORY: &str = "archive";
 pub(crate) const EVIDENCE_DIRECTORY: &str = "evidence";
@@ -20,32 +23,49 @@ pub(crate) const DIRECTORIES: [&str; 4] = [
     ARCHIVE_DIRECTORY,
     EVIDENCE_DIRECTORY,
 ];
-/// Extension of a file that is not complete yet.
-pub(crate) const TEMPORARY_EXTENSION: &str = "tmp";
-/// Extension of an obsolete file that is kept to be overwritten. Removing it would stall the log on a file system that
-/// discards freed blocks; see `journal/log-writes.md`.
-pub(crate) const RETIRED_EXTENSION: &str = "free";
-/// Part of the name of a file that was moved aside.
-pub(crate) const DAMAGED_INFIX: &str = ".damaged-";
 /// Attempts of an operation that a running replica can disturb by renaming or removing a file.
 const ATTEMPT_COUNT_MAX: usize = 4;
 
 /// The data directory of one replica. Creating the value accesses nothing.
 #[derive(Clone)]
 pub struct Store {
-    pub(crate) disk: Arc<dyn Disk>,
+    directory: DataDirectory,
     pub(crate) cluster: Arc<Cluster>,
-    pub(crate) replica: ReplicaId,
-    pub(crate) options: StorageOptions,
 }
 
-/// Returns the path of a numbered file. The padding makes names sort by number.
-pub(crate) fn format_path(directory: &str, number: u64, extension: &str) -> String {
-    format!("{directory}/{number:012}.{extension}")
+impl Deref for Store {
+    type Target = DataDirectory;
+
+    fn deref(&self) -> &DataDirectory {
+        &self.directory
+    }
 }
 
-fn get_parent(path: &str) -> &str {
-    path.rsplit_once('/').map_or("", |(parent, _)| parent)
+impl Store {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        cluster: Arc<Cluster>,
+        replica: ReplicaId,
+        options: StorageOptions,
+    ) -> Self {
+        let directory = DataDirectory {
+            disk,
+            cluster_id: cluster.id,
+            replica,
+            options,
+        };
+        Self { directory, cluster }
+    }
+
+    /// Returns the store of the same replica on `disk`.
+    pub(crate) fn with_disk(&self, disk: Arc<dyn Disk>) -> Self {
+        Self::new(
+            disk,
+            self.cluster.clone(),
+            self.replica,
+            self.options.clone(),
+        )
+    }
 }
 
 /// Repeats `operation` while it finds a missing or inconsistent file, which a running replica can cause.
@@ -57,245 +77,4 @@ pub(crate) fn retry_after_races<T>(mut operation: impl FnMut() -> Result<T>) -> 
         }
     }
     operation()
-}
-
-impl Store {
-    pub fn new(
-        disk: Arc<dyn Disk>,
-        cluster: Arc<Cluster>,
-        replica: ReplicaId,
-        options: StorageOptions,
-    ) -> Self {
-        Self {
-            disk,
-            cluster,
-            replica,
-            options,
-        }
-    }
-
-    pub(crate) fn check_io<T>(
-        &self,
-        action: &'static str,
-        path: &str,
-        result: io::Result<T>,
-    ) -> Result<T> {
-        result.map_err(|cause| StorageError::Io {
-            action,
-            path: self.disk.describe_path(path),
-            cause,
-        })
-    }
-
-    pub(crate) fn report_damage(&self, path: &str, detail: impl ToString) -> StorageError {
-        StorageError::Damaged {
-            path: self.disk.describe_path(path),
-            detail: detail.to_string(),
-        }
-    }
-
-    pub(crate) fn report_unusable(&self, path: &str, detail: impl ToString) -> StorageError {
-        StorageError::Unusable {
-            path: self.disk.describe_path(path),
-            detail: detail.to_string(),
-        }
-    }
-
-    pub(crate) fn lock(&self) -> Result<Arc<DiskLock>> {
-        match self.disk.lock() {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(StorageError::Locked {
-                path: self.disk.describe_path(""),
-            }),
-            result => self.check_io("lock", "", result).map(Arc::new),
-        }
-    }
-
-    /// Creates the subdirectories, and makes durable every name that an earlier process left unsynced.
-    pub(crate) fn create_directories(&self) -> Result<()> {
-        for directory in DIRECTORIES {
-            self.check_io("create", directory, self.disk.create_directory(directory))?;
-            self.sync_directory(directory)?;
-        }
-        self.sync_directory("")
-    }
-
-    /// Returns the free bytes of the disk, or an error if they are below `free_bytes_min`.
-    pub(crate) fn check_free_bytes(&self) -> Result<u64> {
-        let free_bytes = self.check_io("read the free space of", "", self.disk.get_free_bytes())?;
-        let free_bytes_min = self.options.free_bytes_min;
-        if free_bytes < free_bytes_min {
-            return Err(StorageError::DiskFull {
-                path: self.disk.describe_path(""),
-                free_bytes,
-                free_bytes_min,
-            });
-        }
-        Ok(free_bytes)
-    }
-
-    pub(crate) fn open_file(&self, path: &str, mode: OpenMode) -> Result<File> {
-        let handle = self.check_io("open", path, self.disk.open_file(path, mode))?;
-        Ok(File {
-            handle,
-            description: self.disk.describe_path(path),
-        })
-    }
-
-    /// Returns the sorted names in `directory`. A missing directory is empty.
-    pub(crate) fn list_names(&self, directory: &str) -> Result<Vec<String>> {
-        let mut names = match self.disk.list_directory(directory) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            result => self.check_io("list", directory, result)?,
-        };
-        names.sort_unstable();
-        Ok(names)
-    }
-
-    /// Returns the sorted numbers of the files that [`format_path`] names.
-    pub(crate) fn list_numbers(&self, directory: &str, extension: &str) -> Result<Vec<u64>> {
-        let parse_number = |name: &String| {
-            name.strip_suffix(extension)?
-                .strip_suffix('.')?
-                .parse()
-                .ok()
-        };
-        let mut numbers: Vec<u64> = self
-            .list_names(directory)?
-            .iter()
-            .filter_map(parse_number)
-            .collect();
-        numbers.sort_unstable();
-        Ok(numbers)
-    }
-
-    pub(crate) fn sync_directory(&self, directory: &str) -> Result<()> {
-        self.check_io("sync", directory, self.disk.sync_directory(directory))
-    }
-
-    pub(crate) fn rename_durably(&self, source: &str, target: &str) -> Result<()> {
-        self.check_io("rename", source, self.disk.rename_file(source, target))?;
-        self.sync_directory(get_parent(target))
-    }
-
-    /// Removes a file if it exists, without a sync.
-    pub(crate) fn remove_file(&self, path: &str) -> Result<()> {
-        self.check_removal(path, self.disk.remove_file(path))
-    }
-
-    /// Like [`Self::remove_file`], for a large file and a caller that may block.
-    pub(crate) fn remove_file_gradually(&self, path: &str) -> Result<()> {
-        self.check_removal(path, self.disk.remove_file_gradually(path))
-    }
-
-    fn check_removal(&self, path: &str, result: io::Result<()>) -> Result<()> {
-        match result {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => self.check_io("remove", path, result),
-        }
-    }
-
-    pub(crate) fn remove_temporary_files(&self, directory: &str) -> Result<()> {
-        let names = self.list_names(directory)?;
-        let mut temporary_names = names
-            .iter()
-            .filter(|name| name.ends_with(TEMPORARY_EXTENSION));
-        temporary_names.try_for_each(|name| self.remove_file(&format!("{directory}/{name}")))
-    }
-
-    /// Creates or replaces a file, so that a crash leaves all of `data` or none.
-    pub(crate) fn write_atomically(&self, path: &str, data: &[u8]) -> Result<()> {
-        let temporary_path = format!("{path}.{TEMPORARY_EXTENSION}");
-        let mut file = self.open_file(&temporary_path, OpenMode::Create)?;
-        file.write_at(0, data)?;
-        file.sync()?;
-        self.rename_durably(&temporary_path, path)
-    }
-
-    /// Makes what reads of a file return durable. An earlier process may have been killed before its sync, or may have
-    /// stopped after a sync that failed.
-    pub(crate) fn sync_before_reading(&self, path: &str) -> Result<()> {
-        let mut file = self.open_file(path, OpenMode::Write)?;
-        file.sync()?;
-        self.check_io("evict", path, file.handle.drop_cache())
-    }
-
-    /// Gives a damaged file an unused name that storage ignores.
-    pub(crate) fn move_aside(&self, path: &str) -> Result<()> {
-        let names = self.list_names(get_parent(path))?;
-        let is_unused = |target: &String| {
-            names
-                .iter()
-                .all(|name| target.rsplit('/').next() != Some(name))
-        };
-        let target = (1..)
-            .map(|index| format!("{path}{DAMAGED_INFIX}{index}"))
-            .find(is_unused);
-        self.rename_durably(path, &target.expect("a directory has finitely many names"))
-    }
-}
-
-/// An open file whose errors name its path.
-pub(crate) struct File {
-    pub handle: Box<dyn DiskFile>,
-    description: String,
-}
-
-impl File {
-    fn describe_error(&self, action: &'static str, cause: io::Error) -> StorageError {
-        StorageError::Io {
-            action,
-            path: self.description.clone(),
-            cause,
-        }
-    }
-
-    pub fn report_damage(&self, detail: impl ToString) -> StorageError {
-        StorageError::Damaged {
-            path: self.description.clone(),
-            detail: detail.to_string(),
-        }
-    }
-
-    pub fn get_description(&self) -> &str {
-        &self.description
-    }
-
-    pub fn get_length(&self) -> Result<u64> {
-        self.handle
-            .get_length()
-            .map_err(|cause| self.describe_error("read", cause))
-    }
-
-    /// Replaces the contents of `buffer` with `length_max` bytes from `offset`, or with fewer if the file ends.
-    pub fn read_into(&self, offset: u64, length_max: u64, buffer: &mut Vec<u8>) -> Result<()> {
-        buffer.resize(
-            self.get_length()?.saturating_sub(offset).min(length_max) as usize,
-            0,
-        );
-        if buffer.is_empty() {
-            return Ok(());
-        }
-        self.handle
-            .read_at(offset, buffer)
-            .map_err(|cause| self.describe_error("read", cause))
-    }
-
-    /// Returns `length_max` bytes from `offset`, or fewer if the file ends.
-    pub fn read_range(&self, offset: u64, length_max: u64) -> Result<Vec<u8>> {
-        let mut buffer = Vec::new();
-        self.read_into(offset, length_max, &mut buffer)?;
-        Ok(buffer)
-    }
-
-    pub fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<()> {
-        self.handle
-            .write_at(offset, data)
-            .map_err(|cause| self.describe_error("write", cause))
-    }
-
-    pub fn sync(&mut self) -> Result<()> {
-        self.handle
-            .sync()
-            .map_err(|cause| self.describe_error("sync", cause))
-    }
 }

@@ -4,13 +4,12 @@
 //! that holds synced data. Frame checksums are keyed with the segment's secret. Neither the remains of a recycled
 //! segment nor client bytes inside a payload can therefore pass as a frame.
 
-use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_protocol::record::Record;
+
 use serde::{Deserialize, Serialize};
 
 use crate::container::{Checksum, HEADER_BYTES_MAX, Stored, truncate_hash};
-use crate::store::{LOG_DIRECTORY, format_path};
+use crate::directory::{LOG_DIRECTORY, format_path};
 
 pub(crate) const SEGMENT_EXTENSION: &str = "wal";
 const FRAME_MAGIC: &[u8; 8] = b"KSTLFRAM";
@@ -40,7 +39,7 @@ pub(crate) struct ChainEnd {
     pub offset: u64,
     /// The header checksum of the last frame.
     pub checksum: Checksum,
-    /// The highest sequence of a batch or commit proof in any frame so far.
+    /// The highest sequence that any frame so far needs: of a batch or commit proof, or the number of a record.
     pub sequence_max: Sequence,
 }
 
@@ -175,24 +174,5 @@ impl SegmentHeader {
             previous.is_none_or(|previous| previous == frame.header.previous)
                 && self.compute_checksum(frame.payload, position) == frame.payload_checksum
         })
-    }
-}
-
-impl Frame<'_> {
-    pub fn decode_records(&self) -> std::result::Result<Vec<Record>, DecodeError> {
-        let (mut remainder, mut records) = (self.payload, Vec::new());
-        while !remainder.is_empty() {
-            records.push(codec::decode_prefix(&mut remainder)?);
-        }
-        Ok(records)
-    }
-}
-
-/// Returns the sequence through which a checkpoint must reach before `record` may be dropped.
-pub(crate) fn get_retention_sequence(record: &Record) -> Sequence {
-    match record {
-        Record::Batch(batch) => batch.get_sequence(),
-        Record::Committed(proof) => proof.body.0.point.sequence,
-        _ => Sequence(0),
     }
 }

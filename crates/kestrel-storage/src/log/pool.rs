@@ -1,17 +1,18 @@
 //! Prepares, retires and recycles log segments, away from the log's sync path.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_protocol::ids::Sequence;
 
 use super::format::{SegmentHeader, format_segment_path};
-use crate::disk::OpenMode;
+use crate::directory::{
+    DataDirectory, File, LOG_DIRECTORY, RETIRED_EXTENSION, TEMPORARY_EXTENSION, format_path,
+};
+use crate::disk::{DiskLock, OpenMode};
 use crate::error::Result;
 use crate::options::StorageOptions;
-use crate::shared::Shared;
-use crate::store::{
-    File, LOG_DIRECTORY, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, format_path,
-};
+use crate::signal::Signal;
 
 /// A segment whose name, header and blocks are durable.
 pub(crate) struct Segment {
@@ -20,12 +21,57 @@ pub(crate) struct Segment {
     pub length: u64,
 }
 
-/// A segment that a later one's durable state record has superseded.
+/// A segment after which a later one holds a durable frame.
 #[derive(Clone, Copy)]
 pub(crate) struct ClosedSegment {
     pub number: u64,
     pub length: u64,
     pub sequence_max: Sequence,
+}
+
+#[derive(Default)]
+struct Segments {
+    spare: VecDeque<Segment>,
+    closed: VecDeque<ClosedSegment>,
+}
+
+/// The segments on their way between a log and its [`SegmentPool`], which may be on different threads.
+pub(crate) struct SegmentQueues {
+    segments: Mutex<Segments>,
+    /// Raised when the pool, or other background work of its thread, has something to do.
+    pub signal: Signal,
+    /// The data directory stays locked while the log or the pool exists.
+    _lock: Arc<DiskLock>,
+}
+
+impl SegmentQueues {
+    pub fn new(lock: Arc<DiskLock>) -> Arc<Self> {
+        Arc::new(Self {
+            segments: Mutex::default(),
+            signal: Signal::default(),
+            _lock: lock,
+        })
+    }
+
+    /// Locks the queues. No holder does I/O.
+    fn lock(&self) -> MutexGuard<'_, Segments> {
+        self.segments.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn push_spare(&self, segment: Segment) {
+        self.lock().spare.push_back(segment);
+    }
+
+    pub fn take_spare(&self) -> Option<Segment> {
+        let segment = self.lock().spare.pop_front();
+        self.signal.raise();
+        segment
+    }
+
+    pub fn push_closed(&self, segment: ClosedSegment) {
+        self.lock().closed.push_back(segment);
+        self.signal.raise();
+    }
 }
 
 /// A file that is being filled with zeros, so that a sync of the log changes no metadata.
@@ -37,8 +83,8 @@ struct Preparation {
 }
 
 pub(crate) struct SegmentPool {
-    store: Store,
-    shared: Arc<Shared>,
+    directory: DataDirectory,
+    queues: Arc<SegmentQueues>,
     next_number: u64,
     /// The number and the length of each retired segment.
     retired: Vec<(u64, u64)>,
@@ -51,13 +97,17 @@ fn format_retired_path(number: u64) -> String {
 
 impl SegmentPool {
     /// Creates the pool of a log whose highest segment has `last_number`, or of a new log.
-    pub fn open(store: &Store, shared: Arc<Shared>, last_number: Option<u64>) -> Result<Self> {
-        store.remove_temporary_files(LOG_DIRECTORY)?;
+    pub fn open(
+        directory: &DataDirectory,
+        queues: Arc<SegmentQueues>,
+        last_number: Option<u64>,
+    ) -> Result<Self> {
+        directory.remove_temporary_files(LOG_DIRECTORY)?;
         let mut retired = Vec::new();
-        for number in store.list_numbers(LOG_DIRECTORY, RETIRED_EXTENSION)? {
+        for number in directory.list_numbers(LOG_DIRECTORY, RETIRED_EXTENSION)? {
             retired.push((
                 number,
-                store
+                directory
                     .open_file(&format_retired_path(number), OpenMode::Read)?
                     .get_length()?,
             ));
@@ -66,8 +116,8 @@ impl SegmentPool {
             .or(retired.last().map(|(number, _)| *number))
             .unwrap_or(0);
         Ok(Self {
-            store: store.clone(),
-            shared,
+            directory: directory.clone(),
+            queues,
             next_number: last_number + 1,
             retired,
             preparation: None,
@@ -82,25 +132,25 @@ impl SegmentPool {
     fn get_demand_bytes(&self) -> u64 {
         self.get_retired_bytes()
             + self
-                .shared
+                .queues
                 .lock()
-                .closed_segments
+                .closed
                 .iter()
-                .map(|it| it.length)
+                .map(|segment| segment.length)
                 .sum::<u64>()
     }
 
     pub fn get_spare_bytes(&self) -> u64 {
-        self.shared
+        self.queues
             .lock()
-            .spare_segments
+            .spare
             .iter()
             .map(|segment| segment.length)
             .sum()
     }
 
     pub fn needs_spare(&self) -> bool {
-        let options = &self.store.options;
+        let options = &self.directory.options;
         self.get_spare_bytes()
             < self
                 .get_demand_bytes()
@@ -110,21 +160,21 @@ impl SegmentPool {
     /// Retires the oldest segment if a checkpoint at `released` covers it, and returns whether it did.
     pub fn retire_segment(&mut self, released: Sequence) -> Result<bool> {
         let Some(closed) = self
-            .shared
+            .queues
             .lock()
-            .closed_segments
-            .pop_front_if(|it| it.sequence_max <= released)
+            .closed
+            .pop_front_if(|segment| segment.sequence_max <= released)
         else {
             return Ok(false);
         };
         // Each rename is synced before the next, so that a power loss cannot leave a gap in the numbers.
         let path = format_retired_path(closed.number);
-        self.store
+        self.directory
             .rename_durably(&format_segment_path(closed.number), &path)?;
-        if self.get_retired_bytes() + closed.length <= self.store.options.recycled_bytes_max {
+        if self.get_retired_bytes() + closed.length <= self.directory.options.recycled_bytes_max {
             self.retired.push((closed.number, closed.length));
         } else {
-            self.store.remove_file(&path)?;
+            self.directory.remove_file(&path)?;
         }
         Ok(true)
     }
@@ -137,7 +187,7 @@ impl SegmentPool {
         };
         if preparation.filled_bytes < preparation.length {
             let length = (preparation.length - preparation.filled_bytes)
-                .min(self.store.options.slice_bytes as u64);
+                .min(self.directory.options.slice_bytes as u64);
             preparation
                 .file
                 .write_at(preparation.filled_bytes, &vec![0; length as usize])?;
@@ -146,7 +196,7 @@ impl SegmentPool {
             return Ok(());
         }
         let segment = self.finish_preparation(preparation)?;
-        self.shared.lock().spare_segments.push_back(segment);
+        self.queues.push_spare(segment);
         Ok(())
     }
 
@@ -174,10 +224,10 @@ impl SegmentPool {
             segment_bytes_max,
             block_bytes,
             ..
-        } = self.store.options;
+        } = self.directory.options;
         let length = (target_bytes - target_bytes % segment_bytes_min)
             .clamp(segment_bytes_min, segment_bytes_max);
-        let file = self.store.open_file(&path, mode)?;
+        let file = self.directory.open_file(&path, mode)?;
         Ok(Preparation {
             path,
             file,
@@ -195,24 +245,25 @@ impl SegmentPool {
             ..
         }: Preparation,
     ) -> Result<Segment> {
-        let (store, number) = (&self.store, self.next_number);
-        let checksum_key = blake3::keyed_hash(&store.options.seed, &number.to_le_bytes()).into();
+        let (directory, number) = (&self.directory, self.next_number);
+        let checksum_key =
+            blake3::keyed_hash(&directory.options.seed, &number.to_le_bytes()).into();
         let header = SegmentHeader {
-            replica: store.replica,
+            replica: directory.replica,
             number,
-            block_bytes: store.options.block_bytes,
+            block_bytes: directory.options.block_bytes,
             checksum_key,
         };
-        let mut header_block = store.encode_container(&header);
+        let mut header_block = directory.encode_container(&header);
         header_block.resize(header.get_first_position() as usize, 0);
         file.write_at(0, &header_block)?;
         file.sync()?;
         let segment_path = format_segment_path(number);
-        store.rename_durably(&path, &segment_path)?;
+        directory.rename_durably(&path, &segment_path)?;
         self.next_number += 1;
         Ok(Segment {
             header,
-            file: store.open_file(&segment_path, OpenMode::Write)?,
+            file: directory.open_file(&segment_path, OpenMode::Write)?,
             length,
         })
     }

@@ -4,13 +4,12 @@
 //! damage if any intact frame header after it, in any segment, says that the log was synced past that offset.
 
 use kestrel_protocol::ids::Sequence;
-use kestrel_protocol::record::Record;
 
 use super::format::{ChainEnd, Frame, SEGMENT_EXTENSION, SegmentHeader, format_segment_path};
 use crate::container::HEADER_BYTES_MAX;
+use crate::directory::{DataDirectory, LOG_DIRECTORY};
 use crate::disk::OpenMode;
 use crate::error::Result;
-use crate::store::{LOG_DIRECTORY, Store};
 
 /// Largest accepted `block_bytes` of a segment header.
 const BLOCK_BYTES_MAX: u64 = 1 << 20;
@@ -47,7 +46,7 @@ impl LogSummary {
     }
 }
 
-impl Store {
+impl DataDirectory {
     fn read_segment(&self, number: u64, contents: &mut Vec<u8>) -> Result<SegmentHeader> {
         let path = format_segment_path(number);
         let file = self.open_file(&path, OpenMode::Read)?;
@@ -154,30 +153,11 @@ impl Store {
         Ok(false)
     }
 
-    /// Calls `visit` for each record of `frames`, which are from segment `number`.
-    pub(crate) fn visit_records<'a>(
-        &self,
-        number: u64,
-        frames: impl IntoIterator<Item = Frame<'a>>,
-        mut visit: impl FnMut(Record),
-    ) -> Result<()> {
-        for frame in frames {
-            let records = frame.decode_records();
-            let records = records
-                .map_err(|error| self.report_unusable(&format_segment_path(number), error))?;
-            records.into_iter().for_each(&mut visit);
+    /// Makes what reads of the log return durable.
+    pub(crate) fn sync_segments(&self) -> Result<()> {
+        for number in self.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)? {
+            self.sync_before_reading(&format_segment_path(number))?;
         }
         Ok(())
-    }
-
-    /// Calls `visit` for each record from segment `first_number` on.
-    pub(crate) fn scan_records(
-        &self,
-        first_number: u64,
-        mut visit: impl FnMut(Record),
-    ) -> Result<LogSummary> {
-        self.scan_log(first_number, |segment| {
-            self.visit_records(segment.number, segment.frames, &mut visit)
-        })
     }
 }

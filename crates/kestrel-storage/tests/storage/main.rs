@@ -8,3 +8,4 @@ mod mutation;
 mod operators;
 mod peers;
 mod real_disk;
+mod record_log;
