@@ -1,7 +1,7 @@
 //! The background thread of the async client, and the queue through which its handles reach it.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -45,6 +45,7 @@ pub struct Mailbox {
     backlog: AtomicUsize,
     backlog_max: usize,
     pub attached_count: AtomicUsize,
+    pub is_key_refused: AtomicBool,
 }
 
 impl Mailbox {
@@ -55,6 +56,7 @@ impl Mailbox {
             backlog: 0.into(),
             backlog_max,
             attached_count: 0.into(),
+            is_key_refused: false.into(),
         }
     }
 
@@ -268,6 +270,9 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
             tracing::error!(%error, "the client's event loop failed");
             mailbox.close();
         }
+        mailbox
+            .is_key_refused
+            .store(driver.is_key_refused(0), Ordering::Relaxed);
         mailbox.attached_count.store(
             driver.get_attached_replicas(0).get_count(),
             Ordering::Relaxed,

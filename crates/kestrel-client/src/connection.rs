@@ -74,6 +74,8 @@ pub struct Connection {
     return_time: Option<Instant>,
     return_delay: Duration,
     refused_since: Option<Instant>,
+    /// The result of the latest [`Self::is_refused`].
+    pub is_key_refused: bool,
 }
 
 impl Connection {
@@ -97,6 +99,7 @@ impl Connection {
             return_time: None,
             return_delay: RETURN_DELAY_MIN,
             refused_since: None,
+            is_key_refused: false,
         }
     }
 
@@ -143,13 +146,13 @@ impl Connection {
             self.fail_over(context, handle_event);
         }
         self.route.attach(&self.client, now);
-        let is_refused = self.is_refused(context);
+        self.is_key_refused = self.is_refused(context);
         let mut effects = Effects {
             route: &mut self.route,
             buffer: context.buffer,
             handle_event,
         };
-        if is_refused {
+        if self.is_key_refused {
             self.client.handle_attach_refusal(&mut effects);
         }
         self.client.poll(clock, &mut effects);

@@ -117,6 +117,11 @@ impl Driver {
         self.slots[index].connection.route.attached
     }
 
+    /// Returns whether a quorum keeps refusing a client's key.
+    pub fn is_key_refused(&self, index: usize) -> bool {
+        self.slots[index].connection.is_key_refused
+    }
+
     pub fn get_waker(&self) -> Waker {
         self.waker.clone()
     }

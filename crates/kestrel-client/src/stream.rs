@@ -1,5 +1,7 @@
 //! Event streams for the async client. `docs/streams.md` describes them.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::stream::{
@@ -70,6 +72,7 @@ impl EventStream {
     async fn wait_for_start(&mut self) -> Result<(), StreamError> {
         self.send_requests();
         while self.subscriber.get_cursor().is_none() {
+            self.subscriber.poll_update(self.start_time.elapsed())?;
             self.receive_frames().await?;
             self.send_requests();
         }
@@ -84,6 +87,14 @@ impl EventStream {
 
     /// Waits for a frame or the subscriber's deadline, and handles the frames that have arrived.
     async fn receive_frames(&mut self) -> Result<(), StreamError> {
+        if self
+            .client
+            .get_mailbox()
+            .is_key_refused
+            .load(Ordering::Relaxed)
+        {
+            return Err(StreamError::UnknownKey);
+        }
         let (deadline, limit) = (
             self.start_time + self.subscriber.get_next_deadline(),
             self.frames.max_capacity(),

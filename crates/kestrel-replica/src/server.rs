@@ -115,9 +115,16 @@ impl Server {
         let (directory, metrics) = (ClientDirectory::default(), Arc::new(Metrics::new()));
         let clients = Arc::new(ClientQueues::new(&client_polls, &directory, &metrics)?);
         let stream_clients = Arc::clone(&clients);
-        let send = move |client, payload| stream_clients.send_stream_message(client, payload);
-        let start_streams =
-            || StreamService::start(Arc::clone(&options.disk), &cluster, options.streams, send);
+        let send = move |messages| stream_clients.send_stream_messages(messages);
+        let start_streams = || {
+            StreamService::start(
+                Arc::clone(&options.disk),
+                &cluster,
+                directory.clone(),
+                options.streams,
+                send,
+            )
+        };
         let (streams, mut events) = placements.bulk.run_placed(start_streams)?;
         let replica_options = ReplicaOptions {
             cluster: Arc::clone(&cluster),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::stream::{StreamRequest, SubscriptionId};
 
+use crate::LinkId;
 use crate::files::FileResult;
 
 /// Without subscribers, the service thread wakes only for this many bytes of entries.
@@ -19,7 +20,7 @@ const REQUEST_COUNT_MAX: usize = 8192;
 pub(crate) struct Input {
     /// Encoded [`crate::recorder::Entry`] values.
     pub entries: Vec<u8>,
-    pub requests: Vec<(ClientId, SubscriptionId, StreamRequest)>,
+    pub requests: Vec<(ClientId, LinkId, SubscriptionId, StreamRequest)>,
     pub file_results: Vec<FileResult>,
 }
 
@@ -72,10 +73,16 @@ impl Inbox {
         }
     }
 
-    pub fn add_request(&self, client: ClientId, id: SubscriptionId, request: StreamRequest) {
+    pub fn add_request(
+        &self,
+        client: ClientId,
+        link: LinkId,
+        id: SubscriptionId,
+        request: StreamRequest,
+    ) {
         let mut state = self.lock_state();
         if state.input.requests.len() < REQUEST_COUNT_MAX {
-            state.input.requests.push((client, id, request));
+            state.input.requests.push((client, link, id, request));
             self.wake_service(state);
         }
     }

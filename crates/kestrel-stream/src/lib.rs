@@ -14,8 +14,23 @@ mod service;
 mod subscription;
 mod subscriptions;
 
+use bytes::Bytes;
+use kestrel_protocol::ids::ClientId;
 pub use recorder::EventRecorder;
 pub use service::StreamService;
+
+/// Any value by which the replica finds a link again. A subscription's messages go only to the link of its latest
+/// request, so the client's other links do not carry them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkId(pub u64);
+
+/// A `ToClient::Stream` to send. It depends on no unsynced write, and may be dropped.
+#[derive(Clone, Debug)]
+pub struct StreamMessage {
+    pub client: ClientId,
+    pub link: LinkId,
+    pub payload: Bytes,
+}
 
 /// Local sizes and limits. Replicas may differ in them.
 #[derive(Clone, Debug)]

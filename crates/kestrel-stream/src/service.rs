@@ -6,13 +6,12 @@ use std::sync::mpsc::{self, Sender, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
+use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::ClientId;
 use kestrel_storage::Disk;
 
-use crate::StreamOptions;
 use crate::block_store::BlockStore;
 use crate::files::{FileJob, run_jobs};
 use crate::history::History;
@@ -21,6 +20,7 @@ use crate::partition::PartitionMap;
 use crate::recorder::EventRecorder;
 use crate::subscription::PROGRESS_INTERVAL;
 use crate::subscriptions::Subscriptions;
+use crate::{LinkId, StreamMessage, StreamOptions};
 
 /// Jobs that may wait for the file thread. It covers the writes of one checkpoint.
 const FILE_JOB_COUNT_MAX: usize = 64;
@@ -35,15 +35,16 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 pub struct StreamService(Arc<Inbox>);
 
 impl StreamService {
-    /// Starts the service. `send` delivers the content of a `ToClient::Stream`; it must not block, and may drop it.
+    /// Starts the service. `send` gets all messages that are due together, and must not block.
     ///
     /// The service neither touches `disk` nor answers before the first recorded batch, so it may be started before the
     /// data directory is locked.
     pub fn start(
         disk: Arc<dyn Disk>,
         cluster: &Cluster,
+        directory: ClientDirectory,
         options: StreamOptions,
-        send: impl FnMut(ClientId, Bytes) + Send + 'static,
+        send: impl FnMut(Vec<StreamMessage>) + Send + 'static,
     ) -> io::Result<(Self, EventRecorder)> {
         let inbox = Arc::new(Inbox::default());
         let (job_sender, job_receiver) = mpsc::sync_channel(FILE_JOB_COUNT_MAX);
@@ -53,6 +54,7 @@ impl StreamService {
         let partition_map = PartitionMap::new(cluster);
         let subscriptions = Subscriptions::new(
             partition_map.get_firm_count(),
+            directory,
             options.clone(),
             Box::new(send),
         );
@@ -87,9 +89,9 @@ impl StreamService {
 
     /// Queues the content of a `ToReplica::Stream` whose MAC `client`'s key has verified. It does not block, and
     /// ignores a malformed request.
-    pub fn handle_request(&self, client: ClientId, request: &[u8]) {
+    pub fn handle_request(&self, client: ClientId, link: LinkId, request: &[u8]) {
         if let Ok((id, request)) = codec::decode(request) {
-            self.0.add_request(client, id, request);
+            self.0.add_request(client, link, id, request);
         }
     }
 }

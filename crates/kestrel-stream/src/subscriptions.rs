@@ -3,20 +3,23 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use bytes::Bytes;
 use kestrel_protocol::codec;
+use kestrel_protocol::directory::ClientDirectory;
+use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::stream::{StreamRequest, StreamResponse, SubscriptionId};
 
-use crate::StreamOptions;
 use crate::history::History;
 use crate::subscription::Subscription;
+use crate::{LinkId, StreamMessage, StreamOptions};
 
 pub(crate) struct Subscriptions {
-    entries: BTreeMap<(ClientId, SubscriptionId), Subscription>,
+    entries: BTreeMap<(ClientId, SubscriptionId), (LinkId, Subscription)>,
+    directory: ClientDirectory,
+    messages: Vec<StreamMessage>,
     counts_by_firm: Vec<usize>,
     options: StreamOptions,
-    send: Box<dyn FnMut(ClientId, Bytes) + Send>,
+    send: Box<dyn FnMut(Vec<StreamMessage>) + Send>,
 }
 
 /// What one pass over the subscriptions did.
@@ -30,11 +33,14 @@ pub(crate) struct Pass {
 impl Subscriptions {
     pub fn new(
         firm_count: usize,
+        directory: ClientDirectory,
         options: StreamOptions,
-        send: Box<dyn FnMut(ClientId, Bytes) + Send>,
+        send: Box<dyn FnMut(Vec<StreamMessage>) + Send>,
     ) -> Self {
         Self {
             entries: BTreeMap::new(),
+            directory,
+            messages: Vec::new(),
             counts_by_firm: vec![0; firm_count],
             options,
             send,
@@ -49,12 +55,13 @@ impl Subscriptions {
     pub fn handle_request(
         &mut self,
         history: &History,
-        (client, id, request): (ClientId, SubscriptionId, StreamRequest),
+        (client, link, id, request): (ClientId, LinkId, SubscriptionId, StreamRequest),
         now: Instant,
     ) {
         let partition_map = &history.partition_map;
         let firm_index = partition_map.find_firm_index(client);
         let response = match request {
+            _ if is_revoked(&self.directory, client) => StreamResponse::Revoked,
             StreamRequest::GetRange(topic) => {
                 let first = history.get_first_cursor(
                     partition_map.find_partition_index(topic.to_audience(client)),
@@ -69,7 +76,8 @@ impl Subscriptions {
                 cursor,
                 attempt,
             } => {
-                if let Some(subscription) = self.entries.get_mut(&(client, id)) {
+                if let Some((stored_link, subscription)) = self.entries.get_mut(&(client, id)) {
+                    *stored_link = link;
                     return subscription.renew_lease(cursor, attempt, now);
                 }
                 if !self.is_at_limit(client, firm_index) {
@@ -77,7 +85,10 @@ impl Subscriptions {
                     let partition_index = partition_map.find_partition_index(audience);
                     self.entries.insert(
                         (client, id),
-                        Subscription::new(audience, partition_index, cursor, attempt, now),
+                        (
+                            link,
+                            Subscription::new(audience, partition_index, cursor, attempt, now),
+                        ),
                     );
                     self.counts_by_firm[firm_index] += 1;
                     return;
@@ -90,7 +101,11 @@ impl Subscriptions {
                 return;
             }
         };
-        (self.send)(client, codec::encode(&(id, response)).into());
+        self.messages.push(StreamMessage {
+            client,
+            link,
+            payload: codec::encode(&(id, response)).into(),
+        });
     }
 
     fn is_at_limit(&self, client: ClientId, firm_index: usize) -> bool {
@@ -104,8 +119,8 @@ impl Subscriptions {
     /// Sends each subscription at most one response, and removes the expired ones.
     pub fn send_responses(&mut self, history: &mut History, now: Instant) -> Pass {
         let mut pass = Pass::default();
-        self.entries.retain(|(client, id), subscription| {
-            if subscription.is_expired(now) {
+        self.entries.retain(|(client, id), (link, subscription)| {
+            if subscription.is_expired(now) || is_revoked(&self.directory, *client) {
                 self.counts_by_firm[history.partition_map.find_firm_index(*client)] -= 1;
                 return false;
             }
@@ -113,10 +128,23 @@ impl Subscriptions {
             pass.has_more |= has_more;
             if let Some(response) = response {
                 pass.response_count += 1;
-                (self.send)(*client, codec::encode(&(id, response)).into());
+                self.messages.push(StreamMessage {
+                    client: *client,
+                    link: *link,
+                    payload: codec::encode(&(id, response)).into(),
+                });
             }
             true
         });
+        if !self.messages.is_empty() {
+            (self.send)(std::mem::take(&mut self.messages));
+        }
         pass
     }
+}
+
+fn is_revoked(directory: &ClientDirectory, client: ClientId) -> bool {
+    directory
+        .get_entry(client)
+        .is_some_and(|entry| entry.profile.status == ClientStatus::Revoked)
 }

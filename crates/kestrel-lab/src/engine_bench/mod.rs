@@ -67,8 +67,13 @@ pub fn run_command(arguments: EngineBenchArguments) -> anyhow::Result<()> {
         Arc::new(RealDisk::new(directory.path())),
         create_cluster(Limits::default()),
     );
-    let (_, mut recorder) =
-        StreamService::start(disk, &cluster, StreamOptions::default(), |_, _| ())?;
+    let (_, mut recorder) = StreamService::start(
+        disk,
+        &cluster,
+        Default::default(),
+        StreamOptions::default(),
+        drop,
+    )?;
     measure_engine(&arguments, &mut recorder)
 }
 

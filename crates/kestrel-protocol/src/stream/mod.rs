@@ -137,6 +137,8 @@ pub enum StreamResponse {
     },
     /// The client or its firm is at its limit of subscriptions.
     TooManySubscriptions,
+    /// The client's firm has revoked its key.
+    Revoked,
 }
 
 /// All of a topic's events from `start` to before `end`.

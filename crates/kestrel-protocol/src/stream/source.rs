@@ -28,6 +28,7 @@ pub(super) struct Source {
     /// The events that the replica has said it lacks.
     pub gap: Option<Range<Cursor>>,
     pub has_refused: bool,
+    pub has_reported_revocation: bool,
     /// The first event at or after the subscriber's cursor. The later ones are in `pages`.
     head: Option<StreamEvent>,
     /// Each page's cost, and its events that have not been decoded.

@@ -62,6 +62,12 @@ pub enum StreamError {
     TooManySubscriptions,
     #[error("fewer than 2f + 1 replicas reported the start of the stream within {0:?}")]
     StartTimeout(Duration),
+    #[error("the client's firm has revoked its key")]
+    Revoked,
+    #[error(
+        "the replicas refuse the client's key: it is not registered for this client id, or has been revoked"
+    )]
+    UnknownKey,
     #[error("the client is closed")]
     Closed,
 }
@@ -129,6 +135,7 @@ impl Subscriber {
             (Ok(StreamResponse::Page(page)), Some(cursor)) => source.add_page(page, cursor),
             (Ok(StreamResponse::Gap { start, end }), _) => source.gap = Some(start..end),
             (Ok(StreamResponse::TooManySubscriptions), _) => source.has_refused = true,
+            (Ok(StreamResponse::Revoked), _) => source.has_reported_revocation = true,
             _ => {}
         }
     }
@@ -170,6 +177,9 @@ impl Subscriber {
 
     /// Returns the next events or progress, if there is any.
     pub fn poll_update(&mut self, now: Duration) -> Result<Option<Update>, StreamError> {
+        if self.find_attested(|source| source.has_reported_revocation) {
+            return Err(StreamError::Revoked);
+        }
         let Some(previous) = self.get_cursor() else {
             return Ok(None);
         };

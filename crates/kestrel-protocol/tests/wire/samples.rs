@@ -369,6 +369,7 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
         }),
         StreamResponse::Gap { start, end },
         StreamResponse::TooManySubscriptions,
+        StreamResponse::Revoked,
     ];
     let to_relay = [
         ToRelay::Forward {

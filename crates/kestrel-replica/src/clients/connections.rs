@@ -10,6 +10,7 @@ use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::message::client::{FromReplica, ToClient, compute_attach_mac};
 use kestrel_protocol::{codec, crypto::Mac};
+use kestrel_stream::LinkId;
 use kestrel_transport::{Link, LinkLimits};
 use mio::{Registry, Token};
 
@@ -31,6 +32,18 @@ const UNATTACHED_LIMITS: LinkLimits = LinkLimits {
 };
 /// A link without a client is closed after this long, so that anonymous links cannot keep the slots.
 const UNATTACHED_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The low bits of a [`LinkId`] hold the index of its thread, and the others its token.
+const THREAD_INDEX_BITS: u32 = 8;
+
+/// Returns the index of the thread that serves `link`, and its token there.
+pub fn split_link_id(link: LinkId) -> (usize, Token) {
+    let bits = link.0 as usize;
+    (
+        bits % (1 << THREAD_INDEX_BITS),
+        Token(bits >> THREAD_INDEX_BITS),
+    )
+}
 
 pub struct Connection {
     pub link: Link,
@@ -101,6 +114,10 @@ impl Connections {
             self.close(self.last_token, &error);
         }
         self.last_token
+    }
+
+    pub fn get_link_id(&self, token: Token) -> LinkId {
+        LinkId((token.0 << THREAD_INDEX_BITS | self.thread_index) as u64)
     }
 
     pub fn close(&mut self, token: Token, reason: &dyn Display) {

@@ -140,7 +140,9 @@ impl ClientThread<'_> {
             return Err(Rejection::InvalidSignature);
         }
         self.admit_frame(token, client, now)?;
-        self.shared.streams.handle_request(client, &request);
+        self.shared
+            .streams
+            .handle_request(client, self.connections.get_link_id(token), &request);
         Ok(())
     }
 

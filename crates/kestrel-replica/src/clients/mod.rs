@@ -17,7 +17,7 @@ use mio::{Events, Poll, Registry, Token};
 use parking_lot::MutexGuard;
 pub use queues::ClientQueues;
 
-use self::connections::Connections;
+use self::connections::{Connections, split_link_id};
 use self::queues::Command;
 use crate::consensus::Input;
 use crate::error::ServerError;
@@ -101,6 +101,16 @@ impl ClientThread<'_> {
             Command::Link(link) => self
                 .readable
                 .push_back(self.connections.insert(*link, registry, now)),
+            Command::Stream(messages) => {
+                for message in messages {
+                    let (_, token) = split_link_id(message.link);
+                    self.connections.queue_for_client(
+                        message.client,
+                        &ToClient::Stream(message.payload),
+                        Some(token),
+                    );
+                }
+            }
             Command::Throttle(client) => {
                 self.connections
                     .clients

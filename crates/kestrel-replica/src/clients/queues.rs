@@ -3,23 +3,21 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::gate::{Gate, Gated};
 use kestrel_protocol::ids::{ClientId, WritePosition};
 use kestrel_protocol::message::client::ToClient;
+use kestrel_stream::StreamMessage;
 use kestrel_transport::Link;
 use mio::Poll;
 use parking_lot::Mutex;
 
 use super::assignment::Assignment;
-use super::connections::Connections;
+use super::connections::{Connections, split_link_id};
 use crate::log_writer::LogQueue;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 
-/// Entries in a thread's gate past which stream messages are dropped. Their subscribers ask again.
-const STREAM_ENTRY_COUNT_MAX: usize = 4096;
 /// Links that the log thread writes to after a sync. With more, the client threads are faster in spite of their
 /// wake-ups, because they write in parallel. A relay's link counts once per client, because each gets its own reply.
 const LOG_THREAD_LINK_COUNT_MAX: usize = 24;
@@ -30,6 +28,7 @@ pub(super) enum Command {
     Link(Box<Link>),
     /// The primary's queue has no room for this client.
     Throttle(ClientId),
+    Stream(Vec<StreamMessage>),
 }
 
 pub(super) struct ThreadQueue {
@@ -148,16 +147,14 @@ impl ClientQueues {
         }
     }
 
-    /// Sends `payload` as a `ToClient::Stream` on every link that `client` is attached to, or drops it.
-    pub fn send_stream_message(&self, client: ClientId, payload: Bytes) {
-        let message = Gated::new(
-            WritePosition(0),
-            Arc::new(vec![(client, ToClient::Stream(payload))]),
-        );
-        for thread in self.iter_threads(self.assignment.compute_thread_mask([client])) {
-            if thread.gate.lock().len() < STREAM_ENTRY_COUNT_MAX {
-                thread.gate.lock().push(message.clone());
-                thread.mailbox.wake();
+    /// Passes each message to the thread that serves its link. The subscriptions' windows bound them.
+    pub fn send_stream_messages(&self, mut messages: Vec<StreamMessage>) {
+        for (thread_index, thread) in self.threads.iter().enumerate() {
+            let is_own =
+                |message: &mut StreamMessage| split_link_id(message.link).0 == thread_index;
+            let own_messages: Vec<_> = messages.extract_if(.., is_own).collect();
+            if !own_messages.is_empty() {
+                thread.mailbox.send(Command::Stream(own_messages));
             }
         }
     }

@@ -15,7 +15,7 @@ use kestrel_protocol::stream::{
     Update,
 };
 use kestrel_storage::RealDisk;
-use kestrel_stream::{EventRecorder, StreamOptions, StreamService};
+use kestrel_stream::{EventRecorder, LinkId, StreamMessage, StreamOptions, StreamService};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
@@ -114,9 +114,19 @@ impl Fixture {
         self.replicas[index] = None;
         let disk = Arc::new(RealDisk::new(self.directories[index].path()));
         let sender = self.response_sender.clone();
-        let send = move |client, payload| _ = sender.send((index, client, payload));
-        let (service, recorder) =
-            StreamService::start(disk, &self.cluster, self.options.clone(), send).unwrap();
+        let send = move |messages: Vec<StreamMessage>| {
+            for message in messages {
+                _ = sender.send((index, message.client, message.payload));
+            }
+        };
+        let (service, recorder) = StreamService::start(
+            disk,
+            &self.cluster,
+            Default::default(),
+            self.options.clone(),
+            send,
+        )
+        .unwrap();
         self.replicas[index] = Some((recorder, service));
     }
 
@@ -177,7 +187,7 @@ impl Fixture {
 
     pub fn send_request(&self, index: usize, client: ClientId, request: &[u8]) {
         if let Some((_, service)) = &self.replicas[index] {
-            service.handle_request(client, request);
+            service.handle_request(client, LinkId(0), request);
         }
     }
 

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use kestrel_book::{Event, EventKind, Symbol};
-use kestrel_client::{Client, ClientId, Cursor, Endpoints, EventStream, Options, Start, Topic};
+use kestrel_client::{
+    Client, ClientId, Cursor, Endpoints, EventStream, Options, Start, StreamError, Topic,
+};
 
 use crate::arguments::DirectoryArgument;
+use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
 use crate::output::write_output;
 
 /// A healthy stream advances every second, even when the market is idle.
@@ -69,18 +71,32 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let start = arguments
         .after
         .map_or(default_start, |cursor| Start::At(cursor.next()));
-    tokio::runtime::Builder::new_current_thread()
+    let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_time()
-        .build()?
-        .block_on(async {
-            let stream = client.subscribe(topic, start).await;
-            let stream = stream.with_context(|| {
-                format!("cannot subscribe as client {id}; see `kestrel status`")
-            })?;
-            let result = print_events(stream, &arguments).await;
-            client.close().await;
-            result
-        })
+        .build()?;
+    let result = runtime.block_on(async {
+        let result = print_events(client.subscribe(topic, start).await?, &arguments).await;
+        client.close().await;
+        result
+    });
+
+    result.map_err(|error| match error.downcast_ref() {
+        Some(StreamError::Revoked | StreamError::UnknownKey) => {
+            let path = directory.get_client_key_path(id);
+            error.context(format!(
+                "cannot watch as client {id} with {}",
+                path.display()
+            ))
+        }
+        Some(StreamError::StartTimeout(_)) => {
+            let status = ClusterStatus::query_replicas(&config, STATUS_TIMEOUT);
+            error.context(format!(
+                "cannot watch as client {id} ({})",
+                status.describe_quorum()
+            ))
+        }
+        _ => error,
+    })
 }
 
 async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow::Result<()> {

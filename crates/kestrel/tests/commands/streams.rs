@@ -1,8 +1,9 @@
 //! `kestrel watch`.
 
+use kestrel_protocol::ids::{ClientId, ReplicaId};
 use serde_json::Value;
 
-use crate::fixture::{Fixture, wait_until};
+use crate::fixture::{Fixture, Process, assert_contains, wait_until};
 
 fn parse_lines(output: &str) -> Vec<Value> {
     output
@@ -60,4 +61,62 @@ fn watch_resumes_filters_and_shows_only_own_executions() {
         lines.len() == 1 && lines[0]["kind"]["execution"]["quantity"] == 1,
         "{lines:?}"
     );
+}
+
+/// Waits for `process` to fail, and returns its output, which it wrote to `log_name`.
+fn wait_for_failure(fixture: &Fixture, mut process: Process, log_name: &str) -> String {
+    wait_until("the command has ended", || {
+        process.0.try_wait().unwrap().is_some()
+    });
+    let output = fixture.read_file(log_name);
+    assert_eq!(process.0.wait().unwrap().code(), Some(1), "{output}");
+    output
+}
+
+#[test]
+fn revoked_key_reads_no_stream_and_its_open_subscriptions_end() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("order sell ACME 10 --price 5 --client 1");
+    fixture.run("order buy ACME 3 --price 5 --client 0");
+    let topics = ["executions", "trades", "depth"];
+    let watches = topics.map(|topic| {
+        let watch = fixture.spawn(&format!("watch {topic} --client 1 --from-start"), topic);
+        wait_until("an event is printed", || {
+            fixture.read_file(topic).ends_with("}\n")
+        });
+        watch
+    });
+
+    fixture.run("firm revoke 1 --firm 1 --keep-orders");
+    fixture.run("order buy ACME 7 --price 5 --client 0");
+
+    for (topic, watch) in topics.into_iter().zip(watches) {
+        let output = wait_for_failure(&fixture, watch, topic);
+        assert_contains(&output, "revoked");
+        let expected_count = if topic == "depth" { 2 } else { 1 };
+        assert!(parse_lines(&output).len() <= expected_count, "{output}");
+
+        for start in ["--from-start", "--after 1:0"] {
+            let arguments = format!("watch {topic} --client 1 --count 1 {start}");
+            fixture.expect_failure(&arguments, "client-1.key");
+            fixture.expect_failure(&arguments, "revoked");
+        }
+    }
+}
+
+#[test]
+fn watch_with_an_unregistered_key_names_the_key() {
+    let fixture = Fixture::create_cluster(4).start();
+    let key = fixture.get_directory().get_client_key_path(ClientId(2));
+    let unregistered_id = ClientId::from_firm(ReplicaId(0)).next();
+    let unregistered_key = fixture.get_directory().get_client_key_path(unregistered_id);
+    std::fs::copy(key, unregistered_key).unwrap();
+
+    for start in ["--from-start", "--after 1:0"] {
+        let arguments = format!("watch trades --client {unregistered_id} {start}");
+        let output = wait_for_failure(&fixture, fixture.spawn(&arguments, start), start);
+        assert_contains(&output, &format!("client-{unregistered_id}.key"));
+        assert_contains(&output, "not registered");
+        assert!(!output.contains("kestrel status"), "{output}");
+    }
 }
