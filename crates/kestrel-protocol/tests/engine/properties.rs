@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::batch::Batch;
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
+use kestrel_protocol::crypto::{Digest, Domain};
 use kestrel_protocol::engine::{AdminOperation, Engine, RequestOutcome};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{
@@ -306,6 +307,36 @@ fn damaged_snapshots_never_panic() {
             engine.execute(&generator.generate_batch(&engine), &mut NoEvents);
         }
     }
+}
+
+/// The expected digest was computed while the engine had only the rules of release 0.1.0.
+#[test]
+fn histories_under_the_initial_rules_keep_their_results_and_snapshots() {
+    let mut digest = Digest::default();
+    for seed in 0..SEED_COUNT {
+        let mut engine =
+            Engine::create(create_cluster(create_small_limits()), Mode::Final).unwrap();
+        let mut generator = Generator::new(seed);
+        for _ in 0..150 {
+            let batch = Batch::from(BatchContent {
+                kind: BatchKind::InitialRequests,
+                ..BatchContent::clone(&generator.generate_batch(&engine))
+            });
+            let execution = engine
+                .execute_with_outcomes(&batch, &mut NoEvents, |it| generator.observe_outcome(it));
+            let state = (
+                digest,
+                execution.results_digest,
+                execution.is_checkpoint,
+                create_snapshot(&engine),
+            );
+            digest = Digest::from_value(Domain::Results, &state);
+        }
+    }
+    assert_eq!(
+        digest.to_string(),
+        "76bb8fba15a786196c225a661063142f9f31e28a5cd4e14d22f069ee6b067676"
+    );
 }
 
 #[test]

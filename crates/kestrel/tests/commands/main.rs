@@ -11,4 +11,7 @@ mod quickfix_data;
 mod samples;
 mod streams;
 mod trading;
+mod upgrade;
+#[path = "../upgrade-samples/mod.rs"]
+mod upgrade_samples;
 mod walkthrough;

@@ -1,0 +1,234 @@
+//! Starts this program on the directories that release 0.1.0 wrote.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+use kestrel_book::Book;
+use kestrel_client::{Acknowledgement, Client, Endpoints, Options};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
+use kestrel_protocol::codec;
+use kestrel_protocol::crypto::Signature;
+use kestrel_protocol::engine::{AdminOperation, AdminResult, Engine, RequestOutcome};
+use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
+use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::request::{Action, Outcome, Request};
+use kestrel_protocol::state_machine::{Authority, Mode, NoEvents};
+use kestrel_storage::{RealDisk, StorageOptions, Store};
+
+use crate::fixture::{Fixture, TIMEOUT, assert_contains};
+use crate::upgrade_samples::{KILLED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample};
+
+const STOPPED_CLUSTER_ID: &str = "3c50fad7a0ac86319abbca6bdf07ae8f54ca56dd80e279da23f516044cdfccff";
+
+fn create_fixture(sample_name: &str) -> Fixture {
+    let fixture = Fixture::create_empty();
+    extract_sample(sample_name, fixture.get_root());
+    fixture
+}
+
+fn open_store(fixture: &Fixture, replica: ReplicaId) -> Store {
+    let disk = RealDisk::new(fixture.get_directory().get_data_directory(replica));
+    let cluster = fixture.load_config().cluster;
+    Store::new(Arc::new(disk), cluster, replica, StorageOptions::default())
+}
+
+/// Executes the final history of `replica`, and checks the results against each commit proof and the snapshots
+/// against each checkpoint file. Returns the engine and the number of files that were compared.
+fn replay_history(
+    fixture: &Fixture,
+    replica: ReplicaId,
+    mut observer: impl FnMut(&RequestOutcome<'_>),
+) -> (Engine<Book>, usize) {
+    let cluster = fixture.load_config().cluster;
+    let data_directory = fixture.get_directory().get_data_directory(replica);
+    let mut engine = Engine::<Book>::create(cluster.clone(), Mode::Final).unwrap();
+    let mut checkpoint_count = 0;
+
+    for run in open_store(fixture, replica).read_final_runs().unwrap() {
+        let run = run.unwrap();
+        assert!(run.is_valid(&cluster));
+        let mut results_digest = None;
+        for batch in &run.batches {
+            let execution = engine.execute_with_outcomes(batch, &mut NoEvents, &mut observer);
+            results_digest = Some(execution.results_digest);
+
+            let name = format!("checkpoints/{:012}.checkpoint", batch.get_sequence().0);
+            if let Ok(file) = fs::read(data_directory.join(&name)) {
+                let mut snapshot = Vec::new();
+                engine.write_snapshot(&mut snapshot);
+                let footer = (snapshot.len() as u64).to_le_bytes();
+                assert!(
+                    file.starts_with(&snapshot) && file.ends_with(&footer),
+                    "{name}"
+                );
+                engine = Engine::restore(cluster.clone(), &snapshot, Mode::Final).unwrap();
+                checkpoint_count += 1;
+            }
+        }
+        assert_eq!(results_digest, Some(run.proof.body.0.results_digest));
+    }
+    (engine, checkpoint_count)
+}
+
+#[test]
+fn released_history_replays_to_the_signed_results_and_checkpoint_bytes() {
+    for sample_name in [STOPPED_SAMPLE, KILLED_SAMPLE] {
+        let fixture = create_fixture(sample_name);
+        for replica in (0..REPLICA_COUNT).map(ReplicaId) {
+            // The inspection checks the stable checkpoint's file against its quorum's signatures.
+            let inspection = open_store(&fixture, replica).inspect().unwrap();
+            assert!(inspection.stable_sequence.is_some() && inspection.problems.is_empty());
+
+            let (_, checkpoint_count) = replay_history(&fixture, replica, |_| ());
+            assert_eq!(checkpoint_count, inspection.checkpoint_sequences.len());
+        }
+    }
+}
+
+#[test]
+fn released_exports_and_receipt_verify() {
+    let fixture = create_fixture(STOPPED_SAMPLE);
+    fixture.run(&format!("cluster digest --expect {STOPPED_CLUSTER_ID}"));
+    let report = fixture
+        .run("audit verify --log log --orders orders.csv --trades trades.csv --receipt receipt");
+    assert_contains(&report, "buy 40 SAMPLE at 10.0000");
+}
+
+#[test]
+fn upgrade_keeps_orders_clients_limits_and_halts_and_restores_a_released_backup() {
+    let fixture = create_fixture(STOPPED_SAMPLE);
+    fixture.remove_data(6);
+    fixture.run("data restore --replica 6 --from backup-6");
+    let fixture = fixture.start();
+
+    assert_contains(&fixture.run("order list --client 1000001"), "SAMPLE");
+    fixture.expect_failure(
+        "order sell SAMPLE 501 --price 20 --client 1000001",
+        "rejected",
+    );
+    fixture.expect_failure("order sell HALTED 1 --price 20", "halted");
+    assert_contains(
+        &fixture.run("order buy SAMPLE 100 --price 12 --client 2"),
+        "filled 72, open 28",
+    );
+    fixture.expect_failure("firm register 1000001 --firm 0", "already registered");
+    fixture.expect_failure("order list --client 1000002", "revoked");
+
+    fixture.run("audit export --replica 0 --log upgraded-log");
+    fixture.run("audit verify --log log upgraded-log --receipt receipt");
+}
+
+/// The position and the result of each unacknowledged request.
+type CachedResults = BTreeMap<RequestNumber, (u64, Vec<u8>)>;
+
+#[tokio::test]
+async fn upgrade_keeps_unacknowledged_results() {
+    let fixture = create_fixture(STOPPED_SAMPLE);
+    let mut sessions = BTreeMap::<(ClientId, SessionId), CachedResults>::new();
+    replay_history(&fixture, ReplicaId(0), |observed| {
+        let request = observed.request;
+        let results = sessions
+            .entry((observed.client, request.session))
+            .or_default();
+        results.retain(|number, _| *number > request.acknowledged_through);
+        if let Some(applied) = observed.applied
+            && applied.context.authority == Authority::Client
+        {
+            let result = (applied.context.position.0, applied.result.to_vec());
+            results.insert(request.number, result);
+        }
+    });
+    sessions.retain(|(client, _), results| *client == ClientId(0) && !results.is_empty());
+    assert!(sessions.len() >= 10, "{} sessions", sessions.len());
+
+    let fixture = fixture.start();
+    let config = fixture.load_config();
+    let key = fixture
+        .get_directory()
+        .load_client_key(&config, ClientId(0));
+    let options = Options {
+        request_timeout: TIMEOUT,
+        ..Options::default()
+    };
+    let endpoints = Endpoints::from_config(&config);
+    let client = Client::connect(endpoints, ClientId(0), Arc::new(key.unwrap()), options).unwrap();
+    for ((_, id), expected) in sessions {
+        let session = client.open_session(id, Acknowledgement::Explicit).await;
+        let recovered: CachedResults = (session.unwrap().get_recovered().iter())
+            .map(|it| (it.number, (it.position.unwrap().0, it.result.clone())))
+            .collect();
+        assert_eq!(recovered, expected, "session {id}");
+    }
+}
+
+/// A running cluster cannot show this, because the sample's approvals expired 24 hours after it was written.
+#[test]
+fn released_approvals_count_toward_a_quorum_under_the_current_rules() {
+    let fixture = create_fixture(STOPPED_SAMPLE);
+    let (mut engine, _) = replay_history(&fixture, ReplicaId(0), |_| ());
+
+    let operation = &codec::encode(&kestrel_book::Operation::HaltSymbol(
+        "SAMPLE".parse().unwrap(),
+    ));
+    let approval = codec::encode(&AdminOperation::Approve {
+        round: 0,
+        operation,
+    });
+    let requests =
+        [Action::Open { nonce: 1 }, Action::Administer(&approval)].map(|action| Request {
+            session: SessionId(1),
+            epoch: Epoch(1),
+            number: RequestNumber(1),
+            acknowledged_through: RequestNumber(0),
+            expiry: None,
+            action,
+        });
+    let header = EnvelopeHeader {
+        client: ClientId::from_firm(ReplicaId(6)),
+        nonce: 0,
+        needs_receipt: false,
+    };
+    let envelope = Envelope::from((header, codec::encode(&requests).into(), Signature([0; 64])));
+    let batch = Batch::from(BatchContent {
+        parent: engine.get_point(),
+        timestamp: engine.get_timestamp(),
+        kind: BatchKind::PROPOSED,
+        envelopes: vec![envelope],
+    });
+
+    let mut results = Vec::new();
+    engine.execute_with_outcomes(&batch, &mut NoEvents, |observed| {
+        if let Outcome::Administered(result) = observed.outcome {
+            results.push(codec::decode::<AdminResult>(result).unwrap());
+        }
+    });
+    assert!(
+        matches!(results[..], [AdminResult::Executed { .. }]),
+        "{results:?}"
+    );
+}
+
+#[test]
+fn upgrade_after_a_kill_finalizes_the_released_batches_and_verifies() {
+    let fixture = create_fixture(KILLED_SAMPLE);
+    let positions = fixture.read_columns("history.csv", "position");
+    let last_position = positions
+        .iter()
+        .filter_map(|it| it.parse::<u64>().ok())
+        .max();
+    let count_executed = |fixture: &Fixture, replica| {
+        let (engine, _) = replay_history(fixture, ReplicaId(replica), |_| ());
+        engine.get_next_position().0
+    };
+    for replica in 0..REPLICA_COUNT {
+        assert!(Some(count_executed(&fixture, replica)) <= last_position);
+    }
+
+    let mut fixture = fixture.start();
+    fixture.run("order sell SAMPLE 1 --price 1 --receipt receipt");
+    (0..REPLICA_COUNT).for_each(|id| fixture.stop_replica(id.into()));
+    assert!(Some(count_executed(&fixture, 0)) > last_position);
+    fixture.run("audit export --replica 0 --log log");
+    fixture.run("audit verify --log log");
+}

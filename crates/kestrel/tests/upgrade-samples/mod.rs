@@ -1,0 +1,39 @@
+//! Directories of seven replicas that release 0.1.0 wrote. `write-samples.sh` shows what they hold. Never change them.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use kestrel_config::{Address, ClusterFile, find_free_ports};
+
+pub const REPLICA_COUNT: u16 = 7;
+/// Stopped cleanly, with exports, a receipt and a backup.
+pub const STOPPED_SAMPLE: &str = "stopped";
+/// Killed under load. `history.csv` has 11 completed requests that are in no final batch.
+pub const KILLED_SAMPLE: &str = "killed";
+
+/// Extracts the sample `name` into `directory`, and gives its replicas free ports.
+pub fn extract_sample(name: &str, directory: &Path) {
+    let archive_path = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join(format!("../kestrel/tests/upgrade-samples/{name}.tar.xz"));
+    let status = Command::new("tar")
+        .args(["--extract", "--xz", "--no-same-owner", "--file"])
+        .arg(&archive_path)
+        .current_dir(directory)
+        .status()
+        .unwrap();
+    assert!(status.success(), "cannot extract {archive_path:?}");
+
+    // Only the addresses are replaced, so that the new program reads the text that the release wrote.
+    let path = directory.join("cluster.toml");
+    let base_port = find_free_ports(REPLICA_COUNT).unwrap();
+    let mut text = fs::read_to_string(&path).unwrap();
+    for replica in ClusterFile::read(&path).unwrap().replicas {
+        let address = Address::new("127.0.0.1", base_port + replica.id.0).unwrap();
+        text = text.replace(
+            &format!("id = {}\naddress = \"{}\"", replica.id, replica.address),
+            &format!("id = {}\naddress = \"{address}\"", replica.id),
+        );
+    }
+    fs::write(path, text).unwrap();
+}
