@@ -1,14 +1,21 @@
-//! Removes the archived history up to the stable checkpoint. The replica may be running.
+//! Removes the archived history up to a stable checkpoint. The replica may be running.
+//!
+//! The replica keeps only its newest stable checkpoint, which is usually later than the end of the last export. So an
+//! export first *pins* the stable checkpoint with a link in [`PIN_DIRECTORY`]. A later prune makes that checkpoint the
+//! archive's base. The replica itself never reads a pin.
 
 use kestrel_protocol::ids::Sequence;
 use serde::Serialize;
 
-use crate::checkpoint::file::format_checkpoint_path;
+use crate::checkpoint::file::{PROOF_EXTENSION, format_checkpoint_path, format_proof_path};
 use crate::disk::OpenMode;
 use crate::error::Result;
 use crate::store::{
     ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, Store, TEMPORARY_EXTENSION, retry_after_races,
 };
+
+/// Holds `S.checkpoint` and `S.proof` for each pin.
+pub(crate) const PIN_DIRECTORY: &str = "pinned";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct PruneReport {
@@ -19,66 +26,132 @@ pub struct PruneReport {
 }
 
 impl Store {
-    /// Keeps the stable checkpoint as the archive's base, and removes the archive files that it covers. It changes
-    /// nothing and returns `None` if there is no stable checkpoint at or before `through`.
+    /// Keeps the stable checkpoint for a later [`Self::prune`], and returns its sequence. Call it before reading the
+    /// history that is to be pruned.
+    ///
+    /// Of the earlier pins, only the newest at or before `exported_through` remains, so there are at most two.
+    pub fn pin_checkpoint(&self, exported_through: Sequence) -> Result<Option<Sequence>> {
+        let pinned = retry_after_races(|| {
+            let Some(sequence) = self.find_stable_sequence()? else {
+                return Ok(None);
+            };
+            self.create_directories(&[PIN_DIRECTORY])?;
+            self.link_checkpoint(CHECKPOINT_DIRECTORY, PIN_DIRECTORY, sequence)?;
+            Ok(Some(sequence))
+        })?;
+
+        let exported = self.find_pin(exported_through)?;
+        self.remove_checkpoints(PIN_DIRECTORY, |sequence| {
+            ![pinned, exported].contains(&Some(sequence))
+        })?;
+        Ok(pinned)
+    }
+
+    /// Makes the newest stable or pinned checkpoint at or before `through` the archive's base, and removes the archive
+    /// files that it covers. It changes nothing and returns `None` if there is no such checkpoint.
     pub fn prune(&self, through: Sequence) -> Result<Option<PruneReport>> {
-        let Some(base_sequence) = retry_after_races(|| self.keep_base(through))? else {
+        let Some(base_sequence) = retry_after_races(|| self.advance_base(through))? else {
             return Ok(None);
         };
+
         let mut report = PruneReport {
             base_sequence,
             removed_file_count: 0,
             removed_bytes: 0,
         };
-        for range in self
-            .list_sealed_ranges()?
-            .into_iter()
-            .filter(|range| range.last <= base_sequence)
-        {
-            let path = range.format_sealed_path();
-            report.removed_bytes += self.open_file(&path, OpenMode::Read)?.get_length()?;
-            report.removed_file_count += 1;
-            self.remove_file_gradually(&path)?;
+        for range in self.list_sealed_ranges()? {
+            if range.last <= base_sequence {
+                let path = range.format_sealed_path();
+                report.removed_bytes += self.open_file(&path, OpenMode::Read)?.get_length()?;
+                report.removed_file_count += 1;
+                self.remove_file_gradually(&path)?;
+            }
         }
-        for sequence in self
-            .list_checkpoints(ARCHIVE_DIRECTORY)?
-            .into_iter()
-            .filter(|it| *it < base_sequence)
-        {
-            self.remove_file_gradually(&format_checkpoint_path(ARCHIVE_DIRECTORY, sequence))?;
-        }
-        self.remove_other_proofs(
-            ARCHIVE_DIRECTORY,
-            self.list_checkpoints(ARCHIVE_DIRECTORY)?.pop(),
-        )?;
+
+        self.remove_checkpoints(ARCHIVE_DIRECTORY, |sequence| sequence < base_sequence)?;
         self.sync_directory(ARCHIVE_DIRECTORY)?;
+        // While the pin exists, a prune that was interrupted can be repeated.
+        self.remove_checkpoints(PIN_DIRECTORY, |sequence| sequence <= base_sequence)?;
         Ok(Some(report))
     }
 
-    /// Links the stable checkpoint into the archive durably, and returns its sequence.
-    fn keep_base(&self, through: Sequence) -> Result<Option<Sequence>> {
-        let Some(sequence) = self.find_stable_sequence()?.filter(|it| *it <= through) else {
-            return Ok(None);
+    /// Returns the checkpoint that the last prune kept.
+    pub fn find_base_sequence(&self) -> Result<Option<Sequence>> {
+        Ok(self.list_checkpoints(ARCHIVE_DIRECTORY)?.pop())
+    }
+
+    /// Returns the newest pin from the archive's base to `through` that lies on the stored history. One from before a
+    /// recovery may not.
+    pub(crate) fn find_pin(&self, through: Sequence) -> Result<Option<Sequence>> {
+        let usable_range = self.find_base_sequence()?.unwrap_or_default()..=through;
+        for sequence in self.list_checkpoints(PIN_DIRECTORY)?.into_iter().rev() {
+            if !usable_range.contains(&sequence) {
+                continue;
+            }
+            let manifest = match self.open_checkpoint(PIN_DIRECTORY, sequence) {
+                Err(error) if error.is_damage() || error.is_not_found() => continue,
+                result => result?.1,
+            };
+            if self.find_final_point(sequence)? == Some(manifest.point) {
+                return Ok(Some(sequence));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Verifies the checkpoint that [`Self::prune`] selects, links it into the archive and returns its sequence.
+    fn advance_base(&self, through: Sequence) -> Result<Option<Sequence>> {
+        let (directory, sequence) = match self.find_stable_sequence()? {
+            Some(stable) if stable <= through => (CHECKPOINT_DIRECTORY, stable),
+            _ => match self.find_pin(through)? {
+                Some(pinned) => (PIN_DIRECTORY, pinned),
+                None => return Ok(None),
+            },
         };
-        let manifest = self
-            .read_checkpoint(CHECKPOINT_DIRECTORY, sequence)?
-            .manifest;
-        self.remove_temporary_files(ARCHIVE_DIRECTORY)?;
-        self.write_proof(
-            ARCHIVE_DIRECTORY,
-            &self.read_proof(CHECKPOINT_DIRECTORY, &manifest)?,
-        )?;
-        let source = format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence);
-        let target = format_checkpoint_path(ARCHIVE_DIRECTORY, sequence);
+        self.read_checkpoint(directory, sequence)?;
+        self.link_checkpoint(directory, ARCHIVE_DIRECTORY, sequence)?;
+        Ok(Some(sequence))
+    }
+
+    /// Links a checkpoint durably into `target_directory`, after its proof.
+    fn link_checkpoint(
+        &self,
+        source_directory: &str,
+        target_directory: &str,
+        sequence: Sequence,
+    ) -> Result<()> {
+        let (_, manifest) = self.open_checkpoint(source_directory, sequence)?;
+        let proof = self.read_proof(source_directory, &manifest)?;
+        self.remove_temporary_files(target_directory)?;
+        self.write_proof(target_directory, &proof)?;
+
+        let source = format_checkpoint_path(source_directory, sequence);
+        let target = format_checkpoint_path(target_directory, sequence);
         let temporary_path = format!("{target}.{TEMPORARY_EXTENSION}");
-        self.check_io(
-            "link",
-            &source,
-            self.disk.link_file(&source, &temporary_path),
-        )?;
+        let link_result = self.disk.link_file(&source, &temporary_path);
+        self.check_io("link", &source, link_result)?;
         self.rename_durably(&temporary_path, &target)?;
         // A rename between two links of one file leaves both.
-        self.remove_file(&temporary_path)?;
-        Ok(Some(sequence))
+        self.remove_file(&temporary_path)
+    }
+
+    /// Removes the checkpoints in `directory` for which `is_obsolete` holds, and then their proofs.
+    fn remove_checkpoints(
+        &self,
+        directory: &str,
+        is_obsolete: impl Fn(Sequence) -> bool,
+    ) -> Result<()> {
+        for sequence in self.list_checkpoints(directory)? {
+            if is_obsolete(sequence) {
+                self.remove_file_gradually(&format_checkpoint_path(directory, sequence))?;
+                self.sync_directory(directory)?;
+            }
+        }
+        for sequence in self.list_numbers(directory, PROOF_EXTENSION)? {
+            if is_obsolete(Sequence(sequence)) {
+                self.remove_file(&format_proof_path(directory, Sequence(sequence)))?;
+            }
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Reads the final history of a running or stopped replica, without a lock and without writing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
@@ -12,10 +12,16 @@ use kestrel_protocol::record::Record;
 use crate::archive::file::trim_run;
 use crate::archive::index::ArchiveIndex;
 use crate::checkpoint::file::Checkpoint;
+use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
+use crate::log::format::{SEGMENT_EXTENSION, format_segment_path};
+use crate::prune::PIN_DIRECTORY;
 use crate::store::{
     ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, LOG_DIRECTORY, Store, retry_after_races,
 };
+
+/// The newest log segments, which are read first. They usually hold every batch that the archive lacks.
+const RECENT_SEGMENT_COUNT: usize = 4;
 
 /// Yields the runs that were final when it was created: the archive's, then the log's. It checks the checksums and
 /// the hash chain, but not the signatures of the commit proofs. It ends after an error.
@@ -32,12 +38,26 @@ pub struct FinalReader {
     log_runs: std::vec::IntoIter<FinalRun>,
     /// The end of the runs so far, or `None` after an error.
     point: Option<HistoryPoint>,
+    /// Whether each archive file leaves the page cache after it has been read.
+    evicts_files: bool,
+    /// The archive file of the last run.
+    current_path: Option<String>,
+}
+
+/// The final runs of the log after some sequence.
+struct LogTail {
+    runs: Vec<FinalRun>,
+    last_sequence: Sequence,
+    /// The highest sequence in the segments before those that were read.
+    skipped_sequence_max: Sequence,
 }
 
 /// Assembles the runs after one sequence from log records.
 struct RunCollector {
     final_sequence: Sequence,
     batches: HashMap<HistoryPoint, Arc<Batch>>,
+    /// The sequences of `batches`.
+    sequences: HashSet<Sequence>,
     runs: Vec<FinalRun>,
 }
 
@@ -45,6 +65,7 @@ impl RunCollector {
     fn apply_record(&mut self, record: Record) {
         match record {
             Record::Batch(batch) if batch.get_sequence() > self.final_sequence => {
+                self.sequences.insert(batch.get_sequence());
                 self.batches.insert(batch.get_point(), batch);
             }
             Record::Committed(proof) => self.apply_proof(proof),
@@ -53,7 +74,12 @@ impl RunCollector {
     }
 
     fn apply_proof(&mut self, proof: CommitProof) {
-        let (mut point, mut batches) = (proof.body.0.point, Vec::new());
+        // After a gap, each proof would otherwise walk back to that gap.
+        if !self.sequences.contains(&self.final_sequence.next()) {
+            return;
+        }
+        let mut point = proof.body.0.point;
+        let mut batches = Vec::new();
         while point.sequence > self.final_sequence {
             let Some(batch) = self.batches.get(&point) else {
                 return;
@@ -72,10 +98,53 @@ impl RunCollector {
 impl Store {
     /// Returns a reader of all final runs. It fails if the archive has a gap that the backfill has not filled yet.
     pub fn read_final_runs(&self) -> Result<FinalReader> {
+        self.open_reader(Sequence(0))
+    }
+
+    /// Like [`Self::read_final_runs`], but the reader begins at the newest pinned checkpoint at or before `through`, if
+    /// there is one. It evicts the files that it has read from the page cache, which they would otherwise fill.
+    pub fn read_from_pin(&self, through: Sequence) -> Result<FinalReader> {
+        let mut reader = self.open_reader(through)?;
+        reader.evicts_files = true;
+        Ok(reader)
+    }
+
+    /// Returns the final history that ends at `sequence`, or `None` if that batch is pruned, missing or not final.
+    pub fn find_final_point(&self, sequence: Sequence) -> Result<Option<HistoryPoint>> {
+        let Some(parent_sequence) = sequence.0.checked_sub(1).map(Sequence) else {
+            return Ok(Some(self.cluster.get_genesis_point()));
+        };
+        retry_after_races(|| {
+            if self.find_base_sequence()? == Some(sequence) {
+                let (_, manifest) = self.open_checkpoint(ARCHIVE_DIRECTORY, sequence)?;
+                return Ok(Some(manifest.point));
+            }
+            // The log can drop the batch only after the archive has stored it, so the archive is read a second time.
+            let run = match self.find_archived_run(sequence)? {
+                Some(run) => Some(run),
+                None => match self.read_log_tail(parent_sequence)?.runs.into_iter().next() {
+                    Some(run) => Some(run),
+                    None => self.find_archived_run(sequence)?,
+                },
+            };
+            Ok(run.and_then(|run| Some(run.batches.first()?.get_point())))
+        })
+    }
+
+    /// Returns the run that begins with `sequence`.
+    fn find_archived_run(&self, sequence: Sequence) -> Result<Option<FinalRun>> {
+        let mut index = ArchiveIndex::load_all(self)?;
+        let entry = index.find_entry(sequence);
+        entry
+            .map(|entry| index.read_run(self, entry, sequence))
+            .transpose()
+    }
+
+    fn open_reader(&self, pin_through: Sequence) -> Result<FinalReader> {
         if self.list_names(LOG_DIRECTORY)?.is_empty() {
             return Err(self.report_unusable("", "it holds no log"));
         }
-        retry_after_races(|| self.create_reader()).map_err(|error| match error {
+        retry_after_races(|| self.create_reader(pin_through)).map_err(|error| match error {
             StorageError::Damaged { path, detail }
                 if path == self.disk.describe_path(ARCHIVE_DIRECTORY) =>
             {
@@ -85,60 +154,97 @@ impl Store {
         })
     }
 
-    fn create_reader(&self) -> Result<FinalReader> {
-        let index = ArchiveIndex::load_all(self)?;
-        let base = index
-            .base
-            .map(|sequence| self.read_checkpoint(ARCHIVE_DIRECTORY, sequence))
-            .transpose()?;
-        let base_proof = base
+    fn create_reader(&self, pin_through: Sequence) -> Result<FinalReader> {
+        let (base, base_proof) = self.read_start(pin_through)?.unzip();
+        let start = base
             .as_ref()
-            .map(|base| self.read_proof(ARCHIVE_DIRECTORY, &base.manifest))
-            .transpose()?;
-        let archived_sequence =
-            Sequence(index.find_missing_sequence(index.get_first_sequence()).0 - 1);
+            .map_or(self.cluster.get_genesis_point(), |base| base.manifest.point);
+
+        let index = ArchiveIndex::load_all(self)?;
+        let archived_sequence = Sequence(index.find_missing_sequence(start.sequence.next()).0 - 1);
         let known_sequences = index.entries.iter().map(|entry| entry.range.last);
         let known_sequence = known_sequences
             .chain(self.list_checkpoints(CHECKPOINT_DIRECTORY)?)
-            .max();
+            .max()
+            .unwrap_or_default();
 
+        let tail = self.read_log_tail(archived_sequence)?;
+        if tail.last_sequence < known_sequence.max(tail.skipped_sequence_max) {
+            return Err(self.report_gap(tail.last_sequence.next()));
+        }
+        Ok(FinalReader {
+            base,
+            base_proof,
+            last_sequence: tail.last_sequence,
+            store: self.clone(),
+            index,
+            archived_sequence,
+            log_runs: tail.runs.into_iter(),
+            point: Some(start),
+            evicts_files: false,
+            current_path: None,
+        })
+    }
+
+    /// Reads the newest pinned checkpoint at or before `pin_through`, or else the archive's base.
+    fn read_start(&self, pin_through: Sequence) -> Result<Option<(Checkpoint, CheckpointProof)>> {
+        let (directory, sequence) = match (self.find_pin(pin_through)?, self.find_base_sequence()?)
+        {
+            (Some(pinned), _) => (PIN_DIRECTORY, pinned),
+            (None, Some(base)) => (ARCHIVE_DIRECTORY, base),
+            (None, None) => return Ok(None),
+        };
+        let checkpoint = self.read_checkpoint(directory, sequence)?;
+        let proof = self.read_proof(directory, &checkpoint.manifest)?;
+        Ok(Some((checkpoint, proof)))
+    }
+
+    /// Returns the final runs after `sequence` that the log holds.
+    fn read_log_tail(&self, sequence: Sequence) -> Result<LogTail> {
+        let numbers = self.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?;
+        if let Some(index) = numbers.len().checked_sub(RECENT_SEGMENT_COUNT)
+            && let Ok(tail) = self.collect_runs(numbers[index], sequence)
+            && tail.skipped_sequence_max <= sequence
+        {
+            return Ok(tail);
+        }
+        self.collect_runs(0, sequence)
+    }
+
+    /// Returns the final runs after `sequence` in the segments from `first_number`.
+    fn collect_runs(&self, first_number: u64, sequence: Sequence) -> Result<LogTail> {
         let mut collector = RunCollector {
-            final_sequence: archived_sequence,
+            final_sequence: sequence,
             batches: HashMap::new(),
+            sequences: HashSet::new(),
             runs: Vec::new(),
         };
-        let summary = self.scan_log(0, |segment| {
+        let summary = self.scan_log(first_number, |segment| {
             let frames = segment
                 .frames
                 .into_iter()
-                .filter(|frame| frame.header.sequence_max > archived_sequence);
+                .filter(|frame| frame.header.sequence_max > sequence);
             self.visit_records(segment.number, frames, |record| {
                 collector.apply_record(record)
             })
         })?;
-        let last_sequence = collector.final_sequence;
-        if last_sequence
-            < known_sequence
-                .unwrap_or_default()
-                .max(summary.dropped_sequence_max)
-        {
-            return Err(self.report_gap(last_sequence.next()));
+
+        // Each direct write of the replica would first have to invalidate the cached pages.
+        for segment in summary.spare.iter().chain([summary.get_last_used()]) {
+            self.evict_file(&format_segment_path(segment.header.number));
         }
-        let point = Some(
-            base.as_ref()
-                .map_or(self.cluster.get_genesis_point(), |base| base.manifest.point),
-        );
-        let log_runs = collector.runs.into_iter();
-        Ok(FinalReader {
-            base,
-            base_proof,
-            last_sequence,
-            store: self.clone(),
-            index,
-            archived_sequence,
-            log_runs,
-            point,
+        Ok(LogTail {
+            runs: collector.runs,
+            last_sequence: collector.final_sequence,
+            skipped_sequence_max: summary.dropped_sequence_max,
         })
+    }
+
+    /// Removes a file from the page cache. A failure costs only memory.
+    fn evict_file(&self, path: &str) {
+        if let Ok(mut file) = self.open_file(path, OpenMode::Read) {
+            _ = file.handle.drop_cache();
+        }
     }
 
     fn report_gap(&self, sequence: Sequence) -> StorageError {
@@ -162,8 +268,19 @@ impl FinalReader {
                 .index
                 .find_entry(sequence)
                 .ok_or_else(|| self.store.report_gap(sequence))?;
+            self.select_file(Some(entry.format_path()));
             self.index.read_run(&self.store, entry, sequence)
         })
+    }
+
+    /// Records that `path` is read next, and evicts the previous file if it is another.
+    fn select_file(&mut self, path: Option<String>) {
+        if self.evicts_files
+            && self.current_path != path
+            && let Some(previous_path) = std::mem::replace(&mut self.current_path, path)
+        {
+            self.store.evict_file(&previous_path);
+        }
     }
 
     fn read_next_run(&mut self, point: HistoryPoint) -> Result<FinalRun> {
@@ -194,10 +311,11 @@ impl Iterator for FinalReader {
     type Item = Result<FinalRun>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let point = self
-            .point
-            .take()
-            .filter(|point| point.sequence < self.last_sequence)?;
+        let point = self.point.take()?;
+        if point.sequence >= self.last_sequence {
+            self.select_file(None);
+            return None;
+        }
         Some(
             self.read_next_run(point)
                 .inspect(|run| self.point = Some(run.proof.body.0.point)),

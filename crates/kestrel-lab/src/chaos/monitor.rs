@@ -9,6 +9,7 @@ use std::{fs, thread};
 
 use anyhow::Context;
 use kestrel_config::ClusterDirectory;
+use kestrel_protocol::ids::Sequence;
 
 use super::load::join_tasks;
 use crate::verify::{Verifier, open_store};
@@ -18,7 +19,8 @@ fn wait_for_tick(stop: &Receiver<()>, interval: Duration) -> bool {
     stop.recv_timeout(interval) == Err(RecvTimeoutError::Timeout)
 }
 
-/// Replays the final order and prunes each archive through it, every `interval`. Returns the number of prunes.
+/// Pins each stable checkpoint, replays the final order and prunes each archive through it, every `interval`. Returns
+/// the number of prunes.
 ///
 /// `disk_lock` keeps a prune from running while a data directory is copied or removed.
 pub(super) fn prune_archives(
@@ -28,31 +30,42 @@ pub(super) fn prune_archives(
     interval: Duration,
     stop: &Receiver<()>,
 ) -> anyhow::Result<usize> {
-    let (cluster, mut prune_count) = (directory.load_config()?.cluster, 0);
-    // A prune frees its files slowly. In sequence, the last replicas would already have a newer stable checkpoint.
-    let mut prune_replicas = |sequence| {
-        let _guard = disk_lock.lock().expect("no thread panics");
-        let prune_replica = |replica| {
-            let report = open_store(directory, &cluster, replica).prune(sequence);
-            report.with_context(|| format!("cannot prune running replica {replica}"))
-        };
+    let cluster = directory.load_config()?.cluster;
+    let list_stores = || {
         let replicas = cluster
             .iter_replicas()
             .filter(|replica| directory.get_data_directory(*replica).exists());
-        let reports = thread::scope(|scope| {
-            join_tasks(
-                replicas
-                    .map(|replica| scope.spawn(move || prune_replica(replica)))
-                    .collect(),
-            )
-        })?;
-        prune_count += reports.iter().flatten().count();
-        Ok(())
+        replicas.map(|replica| (replica, open_store(directory, &cluster, replica)))
     };
+    let mut prune_count = 0;
+    let mut replayed_sequence = Sequence(0);
+
     let mut start = Instant::now();
     while wait_for_tick(stop, interval.saturating_sub(start.elapsed())) {
         start = Instant::now();
-        verifier.replay_ahead(&mut prune_replicas)?;
+        let guard = disk_lock.lock().expect("no thread panics");
+        for (replica, store) in list_stores() {
+            let result = store.pin_checkpoint(replayed_sequence);
+            result.with_context(|| format!("cannot pin the checkpoint of replica {replica}"))?;
+        }
+        drop(guard);
+
+        verifier.replay_ahead(|sequence| {
+            replayed_sequence = sequence;
+            let _guard = disk_lock.lock().expect("no thread panics");
+            // A prune frees its files slowly, and faults wait for `disk_lock` meanwhile.
+            let reports = thread::scope(|scope| {
+                let tasks = list_stores().map(|(replica, store)| {
+                    scope.spawn(move || {
+                        let report = store.prune(sequence);
+                        report.with_context(|| format!("cannot prune running replica {replica}"))
+                    })
+                });
+                join_tasks(tasks.collect())
+            })?;
+            prune_count += reports.iter().flatten().count();
+            Ok(())
+        })?;
     }
     Ok(prune_count)
 }

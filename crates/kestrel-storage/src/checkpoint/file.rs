@@ -10,7 +10,7 @@ use crate::error::Result;
 use crate::store::{CHECKPOINT_DIRECTORY, File, Store, format_path};
 
 pub(crate) const CHECKPOINT_EXTENSION: &str = "checkpoint";
-const PROOF_EXTENSION: &str = "proof";
+pub(crate) const PROOF_EXTENSION: &str = "proof";
 /// A digest and its length prefix.
 const ENCODED_DIGEST_BYTES: u64 = 33;
 

@@ -7,5 +7,6 @@ mod formats;
 mod mutation;
 mod operators;
 mod peers;
+mod pins;
 mod real_disk;
 mod record_log;
