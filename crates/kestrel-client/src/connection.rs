@@ -86,10 +86,11 @@ impl Connection {
         first_token: usize,
         now: Instant,
     ) -> Self {
-        let home_relay = (client.get_id().0 as usize).checked_rem(endpoints.relays.len());
+        let id = client.get_id();
+        let home_relay = (id.0 as usize).checked_rem(endpoints.get_relays(id).len());
         Self {
             client,
-            route: Route::new(endpoints, home_relay, first_token, now),
+            route: Route::new(endpoints, id, home_relay, first_token, now),
             candidate: None,
             route_token: first_token,
             home_relay,
@@ -251,7 +252,7 @@ impl Connection {
         relay: Option<usize>,
         endpoints: &ResolvedEndpoints,
     ) -> Option<usize> {
-        let relay_count = endpoints.relays.len();
+        let relay_count = endpoints.get_relays(self.client.get_id()).len();
         match relay {
             None => self.home_relay,
             Some(index) if relay == self.home_relay && relay_count > 1 => {
@@ -264,6 +265,7 @@ impl Connection {
     fn dial_candidate(&mut self, relay: Option<usize>, context: &Context<'_>) {
         let route = Route::new(
             context.endpoints,
+            self.client.get_id(),
             relay,
             self.route_token ^ TOKENS_PER_ROUTE,
             context.now,

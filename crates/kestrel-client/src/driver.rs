@@ -107,7 +107,7 @@ impl Driver {
         &mut self.mark_ready(index).client
     }
 
-    /// Returns the index in `Endpoints::relays` of the relay that a client uses, or `None` if its links are direct.
+    /// Returns the index, among a client's relays, of the one that it uses, or `None` if its links are direct.
     pub fn get_relay(&self, index: usize) -> Option<usize> {
         self.slots[index].connection.route.relay
     }

@@ -1,10 +1,11 @@
 //! Where a client finds the cluster.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use kestrel_config::{Address, ClusterConfig};
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::ids::ClientId;
 use kestrel_transport::RemoteAddress;
 
 #[derive(Clone)]
@@ -12,16 +13,22 @@ pub struct Endpoints {
     pub cluster: Arc<Cluster>,
     /// Indexed by replica id.
     pub replicas: Vec<Address>,
-    /// If there are any, clients prefer them to direct links.
+    /// Relays for the clients of all firms. If there are any, they replace `firm_relays`.
     pub relays: Vec<Address>,
+    /// Indexed by firm. A client prefers the relays of its own firm to direct links, and uses no other firm's.
+    pub firm_relays: Vec<Vec<Address>>,
 }
 
 impl Endpoints {
     pub fn from_config(config: &ClusterConfig) -> Self {
+        if let Some(warning) = &config.relay_warning {
+            tracing::warn!("{warning}");
+        }
         Self {
             cluster: config.cluster.clone(),
             replicas: config.replica_addresses.clone(),
             relays: config.relay_addresses.clone(),
+            firm_relays: config.firm_relay_addresses.clone(),
         }
     }
 
@@ -52,13 +59,23 @@ impl Endpoints {
             addresses.len() - errors.count()
         };
         let (relay_count, replica_count) = (count_resolved(&relays), count_resolved(&replicas));
-        let has_route = relay_count > 0 || replica_count >= self.cluster.get_quorum_size();
+        let has_firm_relays = self.firm_relays.iter().any(|relays| !relays.is_empty());
+        let has_route =
+            relay_count > 0 || has_firm_relays || replica_count >= self.cluster.get_quorum_size();
         match last_error {
             Some(error) if !has_route => Err(error),
             _ => Ok(ResolvedEndpoints {
                 cluster: self.cluster,
                 replicas,
-                relays,
+                shared_relays: relays,
+                firm_relays: self
+                    .firm_relays
+                    .into_iter()
+                    .map(|addresses| FirmRelays {
+                        addresses: convert(addresses),
+                        lookup: Once::new(),
+                    })
+                    .collect(),
             }),
         }
     }
@@ -67,5 +84,36 @@ impl Endpoints {
 pub(crate) struct ResolvedEndpoints {
     pub cluster: Arc<Cluster>,
     pub replicas: Vec<RemoteAddress>,
-    pub relays: Vec<RemoteAddress>,
+    shared_relays: Vec<RemoteAddress>,
+    firm_relays: Vec<FirmRelays>,
+}
+
+/// Their names are looked up on first use, because those of other firms need not resolve on this host.
+struct FirmRelays {
+    addresses: Vec<RemoteAddress>,
+    lookup: Once,
+}
+
+impl ResolvedEndpoints {
+    /// Returns the only relays that `client` may use. The first call for a firm blocks while it looks up host names.
+    pub fn get_relays(&self, client: ClientId) -> &[RemoteAddress] {
+        if !self.shared_relays.is_empty() {
+            return &self.shared_relays;
+        }
+        let firm = self.cluster.find_firm(client);
+        let Some(relays) = firm.and_then(|firm| self.firm_relays.get(firm.to_index())) else {
+            return &[];
+        };
+
+        relays.lookup.call_once(|| {
+            for error in relays
+                .addresses
+                .iter()
+                .filter_map(|address| address.resolve().err())
+            {
+                tracing::warn!(%error);
+            }
+        });
+        &relays.addresses
+    }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::client::{Client, ReplicaSet};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Mac;
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{FromReplica, ToClient, ToReplica, compute_attach_mac};
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
 use kestrel_transport::{DialEvent, Dialer, LinkError, Target};
@@ -30,7 +30,7 @@ pub enum Input {
 }
 
 pub struct Route {
-    /// The index of the relay, or `None` for direct links.
+    /// The index among the relays of the client, or `None` for direct links.
     pub relay: Option<usize>,
     /// One for the relay, or one per replica.
     dialers: Vec<Dialer>,
@@ -53,6 +53,7 @@ impl Route {
     /// Creates a route whose links use the [`TOKENS_PER_ROUTE`] tokens from `first_token`.
     pub fn new(
         endpoints: &ResolvedEndpoints,
+        client: ClientId,
         relay: Option<usize>,
         first_token: usize,
         now: Instant,
@@ -72,7 +73,7 @@ impl Route {
         let dialers = match relay {
             Some(index) => {
                 vec![Dialer::new(
-                    endpoints.relays[index].clone(),
+                    endpoints.get_relays(client)[index].clone(),
                     Target::Relay,
                     cluster.id,
                     Token(first_token),

@@ -8,6 +8,7 @@ use kestrel_book::BookConfiguration;
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::quota::Quotas;
 use serde::{Deserialize, Serialize};
 
 use crate::address::Address;
@@ -16,12 +17,19 @@ use crate::files::{parse_toml, read_text, write_public_file};
 use crate::keys::public_key_text;
 
 /// Version of the format of `cluster.toml`.
-pub const CLUSTER_FILE_VERSION: u32 = 1;
+pub const CLUSTER_FILE_VERSION: u32 = 2;
+/// The version without `[quotas]`.
+const INITIAL_FILE_VERSION: u32 = 1;
+/// The name that `kestrel cluster init` writes.
+pub(crate) const DEVELOPMENT_NAME: &str = "development";
 
 const HEADER_COMMENT: &str = "\
 # A Kestrel cluster. This file holds public data only.
 # Addresses and relays may be edited. Any other change defines a different cluster.
 ";
+
+const UNUSED_RELAYS_WARNING: &str = "the top-level `relays` of cluster.toml are not used, because they may belong to \
+    another firm; move your own firm's relays to `relays` in its [[replicas]] entry";
 
 /// The content of `cluster.toml`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,10 +37,14 @@ const HEADER_COMMENT: &str = "\
 pub struct ClusterFile {
     pub version: u32,
     pub name: String,
+    /// Relays for the clients of all firms. Only a development cluster uses them, because a relay reads its orders.
     #[serde(default)]
     pub relays: Vec<Address>,
     #[serde(default)]
     pub limits: Limits,
+    /// The initial quotas of each firm.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quotas: Option<Quotas>,
     #[serde(default)]
     pub book: BookConfiguration,
     pub replicas: Vec<ReplicaEntry>,
@@ -51,6 +63,9 @@ pub struct ReplicaEntry {
     pub replica_key: PublicKey,
     #[serde(with = "public_key_text")]
     pub firm_key: PublicKey,
+    /// The relays that this firm trusts with its clients' orders.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<Address>,
 }
 
 /// A client that is registered in the genesis state.
@@ -69,7 +84,12 @@ pub struct ClusterConfig {
     pub cluster: Arc<Cluster>,
     /// Indexed by replica id.
     pub replica_addresses: Vec<Address>,
+    /// The relays of all clients. It is empty except in a development cluster.
     pub relay_addresses: Vec<Address>,
+    /// The relays that each firm names, indexed by firm.
+    pub firm_relay_addresses: Vec<Vec<Address>>,
+    /// Set if the file lists relays that no client uses, because no firm names them.
+    pub relay_warning: Option<String>,
     pub book: BookConfiguration,
 }
 
@@ -93,11 +113,11 @@ impl ClusterFile {
                 .ok()
                 .map(|header| header.version)
         }) {
-            Some(CLUSTER_FILE_VERSION) | None => parsed,
+            Some(INITIAL_FILE_VERSION..=CLUSTER_FILE_VERSION) | None => parsed,
             Some(version) => Err(ConfigError::from_reason(
                 path,
                 format!(
-                    "it has format version {version}, and this program reads version {CLUSTER_FILE_VERSION}"
+                    "it has format version {version}, and this program reads versions {INITIAL_FILE_VERSION} to {CLUSTER_FILE_VERSION}"
                 ),
             )),
         }
@@ -117,6 +137,13 @@ impl ClusterFile {
 
     /// Validates the cluster, or returns the reason why it is invalid.
     pub fn to_config(&self) -> Result<ClusterConfig, String> {
+        if self.quotas.is_some() == (self.version == INITIAL_FILE_VERSION) {
+            return Err(format!(
+                "a file of version {INITIAL_FILE_VERSION} has no [quotas], and one of version {CLUSTER_FILE_VERSION} needs them; \
+                 a running cluster changes its quotas with `kestrel firm approve quotas`"
+            ));
+        }
+
         let mut addresses = BTreeSet::new();
         for (index, replica) in self.replicas.iter().enumerate() {
             if replica.id.to_index() != index {
@@ -147,11 +174,15 @@ impl ClusterFile {
             clients: self.clients.iter().map(to_client).collect(),
             limits: self.limits,
             application: self.book.encode(),
+            quotas: self.quotas,
         };
         BookConfiguration::decode(&genesis.application)
             .map_err(|error| format!("[book]: {error}"))?;
         let cluster =
             Cluster::new(genesis, Arc::new(Ed25519Verifier)).map_err(|error| error.to_string())?;
+        // Both values are part of the cluster id, and `kestrel cluster assemble` never accepts any symbol.
+        let is_development = self.name == DEVELOPMENT_NAME && self.book.accepts_any_symbol;
+        let has_unused_relays = !is_development && !self.relays.is_empty();
         Ok(ClusterConfig {
             cluster: Arc::new(cluster),
             replica_addresses: self
@@ -159,7 +190,17 @@ impl ClusterFile {
                 .iter()
                 .map(|replica| replica.address.clone())
                 .collect(),
-            relay_addresses: self.relays.clone(),
+            relay_addresses: if is_development {
+                self.relays.clone()
+            } else {
+                Vec::new()
+            },
+            firm_relay_addresses: self
+                .replicas
+                .iter()
+                .map(|replica| replica.relays.clone())
+                .collect(),
+            relay_warning: has_unused_relays.then(|| UNUSED_RELAYS_WARNING.to_owned()),
             book: self.book.clone(),
         })
     }

@@ -7,10 +7,11 @@ use kestrel_book::BookConfiguration;
 use kestrel_protocol::cluster::{Cluster, GenesisError, Limits, REPLICA_COUNT_MAX};
 use kestrel_protocol::crypto::{PublicKey, Signer};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::quota::Quotas;
 
 use crate::address::Address;
 use crate::cluster_file::{
-    CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, ReplicaEntry,
+    CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, DEVELOPMENT_NAME, ReplicaEntry,
 };
 use crate::directory::ClusterDirectory;
 use crate::error::{BoxedError, ConfigError};
@@ -35,6 +36,7 @@ pub struct DevelopmentOptions {
     pub metrics_base_port: Option<u16>,
     pub relays: Vec<Address>,
     pub limits: Limits,
+    pub quotas: Quotas,
     pub book: BookConfiguration,
 }
 
@@ -48,6 +50,7 @@ impl Default for DevelopmentOptions {
             metrics_base_port: None,
             relays: Vec::new(),
             limits: Limits::default(),
+            quotas: Quotas::DEVELOPMENT,
             book: BookConfiguration::default(),
         }
     }
@@ -151,9 +154,10 @@ fn write_cluster(
     };
     let mut file = ClusterFile {
         version: CLUSTER_FILE_VERSION,
-        name: "development".to_owned(),
+        name: DEVELOPMENT_NAME.to_owned(),
         relays: options.relays.clone(),
         limits: options.limits,
+        quotas: Some(options.quotas),
         book: options.book.clone(),
         replicas: Vec::new(),
         clients: Vec::new(),
@@ -166,6 +170,7 @@ fn write_cluster(
             address,
             replica_key,
             firm_key,
+            relays: Vec::new(),
         });
         if let Some(port) = options.metrics_base_port {
             let settings = format!("metrics_address = \"127.0.0.1:{}\"\n", port + id.0);

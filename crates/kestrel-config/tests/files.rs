@@ -4,8 +4,8 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
 use kestrel_config::{
-    Address, ClusterConfig, ClusterDirectory, ConfigError, DevelopmentOptions, format_public_key,
-    parse_public_key,
+    Address, ClusterConfig, ClusterDirectory, ClusterFile, ConfigError, DevelopmentOptions,
+    format_public_key, parse_public_key,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use tempfile::TempDir;
@@ -124,7 +124,18 @@ fn invalid_cluster_file_names_the_cause() {
     let (_root, directory, _) = create_cluster(&DevelopmentOptions::default());
     let text = fs::read_to_string(directory.get_cluster_path()).unwrap();
     for (original, replacement, expected) in [
-        ("version = 1", "version = 2\nadded = 1", "format version 2"),
+        ("version = 2", "version = 3\nadded = 1", "format version 3"),
+        ("version = 2", "version = 1", "version 1 has no [quotas]"),
+        (
+            "cached_results =",
+            "# cached_results =",
+            "missing field `cached_results`",
+        ),
+        (
+            "log_bytes_per_second =",
+            "log_bytes_per_second = 0 #",
+            "log_bytes_per_second is 0; expected 32768 to",
+        ),
         (
             "session_window",
             "session_windows",
@@ -196,4 +207,14 @@ fn error_does_not_quote_a_private_key() {
         message.contains("line 1") && !message.contains(&seed[..16]),
         "{message}"
     );
+}
+
+#[test]
+fn quotas_are_part_of_the_cluster_id_and_relays_are_not() {
+    let (_root, directory, created) = create_cluster(&DevelopmentOptions::default());
+    let mut file = ClusterFile::read(&directory.get_cluster_path()).unwrap();
+    file.replicas[2].relays.push("relay:7500".parse().unwrap());
+    assert_eq!(file.to_config().unwrap().cluster.id, created.cluster.id);
+    file.quotas.as_mut().unwrap().sessions += 1;
+    assert_ne!(file.to_config().unwrap().cluster.id, created.cluster.id);
 }

@@ -9,6 +9,7 @@ use crate::batch::HistoryPoint;
 use crate::codec;
 use crate::crypto::{Digest, Domain, MacKey, PublicKey, Verifier};
 use crate::ids::{ClientId, ReplicaId, Sequence, View};
+use crate::quota::{InvalidQuota, Quotas};
 
 /// Largest supported replica count (`f = 10`).
 pub const REPLICA_COUNT_MAX: usize = 31;
@@ -76,7 +77,7 @@ pub struct GenesisClient {
 }
 
 /// Everything that defines a cluster. Network addresses are not part of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Genesis {
     pub name: String,
     pub members: Vec<Member>,
@@ -84,6 +85,9 @@ pub struct Genesis {
     pub limits: Limits,
     /// The argument of [`crate::state_machine::StateMachine::create`].
     pub application: Vec<u8>,
+    /// The initial quotas of each firm. `None` is unlimited, and adds no byte to the encoding that the cluster id hashes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quotas: Option<Quotas>,
 }
 
 impl ClientId {
@@ -111,6 +115,8 @@ pub enum GenesisError {
         value: usize,
         range: RangeInclusive<usize>,
     },
+    #[error(transparent)]
+    Quota(#[from] InvalidQuota),
 }
 
 /// A validated [`Genesis`] with its id and its signature scheme.
@@ -143,11 +149,21 @@ impl Cluster {
             }
         }
         check_limits(&genesis.limits)?;
+        genesis.quotas.as_ref().map_or(Ok(()), Quotas::validate)?;
         Ok(Self {
             id: Digest::from_value(Domain::Cluster, &genesis),
             genesis,
             verifier,
         })
+    }
+
+    /// Returns the firm that owns `client`, or would own it once it is registered.
+    pub fn find_firm(&self, client: ClientId) -> Option<ReplicaId> {
+        let Some(index) = (client.0 / ClientId::RANGE_SIZE).checked_sub(1) else {
+            let entry = self.genesis.clients.iter().find(|entry| entry.id == client);
+            return entry.map(|entry| entry.firm);
+        };
+        self.iter_replicas().nth(index as usize)
     }
 
     pub fn get_limits(&self) -> &Limits {
@@ -208,7 +224,7 @@ impl Cluster {
     }
 }
 
-fn check_limits(limits: &Limits) -> Result<(), GenesisError> {
+pub(crate) fn check_limits(limits: &Limits) -> Result<(), GenesisError> {
     const COUNT_MAX: usize = u32::MAX as usize;
     let session_window = limits.session_window as usize;
     let checks = [

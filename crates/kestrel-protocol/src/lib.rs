@@ -19,6 +19,7 @@ pub mod environment;
 pub mod gate;
 pub mod ids;
 pub mod message;
+pub mod quota;
 pub mod recent_runs;
 pub mod record;
 pub mod replay;

@@ -112,6 +112,10 @@ impl Connection {
         key_path: &Path,
         timeout: Duration,
     ) -> anyhow::Result<Self> {
+        if let Some(warning) = &config.relay_warning {
+            print_notice!("warning: {warning}");
+        }
+
         let key_lock = File::open(key_path).and_then(|file| file.lock().map(|()| file));
         let key_lock = key_lock.with_context(|| format!("cannot lock {}", key_path.display()))?;
         let runtime = tokio::runtime::Builder::new_current_thread()

@@ -374,6 +374,7 @@ fn create_endpoints(
     }
     if arguments.direct || !arguments.relays.is_empty() {
         config.relay_addresses.clone_from(&arguments.relays);
+        config.firm_relay_addresses.clear();
     }
     Ok(Endpoints::from_config(&config))
 }

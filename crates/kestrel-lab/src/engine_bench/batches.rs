@@ -10,6 +10,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, Signature};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
+use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::request::{Action, Request};
 
 use crate::workload::{Generator, GeneratorOptions, RequestSource, ScheduledRequest, Workload};
@@ -43,6 +44,7 @@ pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
         clients: (0..CLIENT_COUNT).map(create_client).collect(),
         limits,
         application: BookConfiguration::default().encode(),
+        quotas: Some(Quotas::DEVELOPMENT),
     };
     Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).expect("the genesis is valid"))
 }

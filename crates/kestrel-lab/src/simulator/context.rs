@@ -136,6 +136,7 @@ fn create_cluster(configuration: &Configuration) -> Cluster {
             .collect(),
         limits: configuration.limits,
         application: BookConfiguration::default().encode(),
+        quotas: None,
     };
     Cluster::new(genesis, Arc::new(SimulatedVerifier))
         .expect("the configuration defines a valid cluster")

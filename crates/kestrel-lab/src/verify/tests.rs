@@ -43,6 +43,7 @@ fn create_cluster() -> Cluster {
             ..Limits::default()
         },
         application: Vec::new(),
+        quotas: None,
     };
     Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap()
 }

@@ -116,8 +116,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 if !std::mem::replace(&mut self.state.clients[index].registration.is_revoked, true)
                 {
                     self.undo.record_change(Change::ClientRevoked(index));
-                    self.changed_clients
-                        .push(self.state.clients[index].registration.to_profile());
+                    self.publish_client(index);
                 }
                 Ok(AdminResult::Revoked)
             }
@@ -161,6 +160,11 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         }
     }
 
+    fn publish_client(&mut self, index: ClientIndex) {
+        let profile = self.state.clients[index].to_profile(&self.state.configuration);
+        self.changed_clients.push(profile);
+    }
+
     fn find_own_client(
         &self,
         firm: ReplicaId,
@@ -192,7 +196,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             return Err(AdminError::AlreadyRegistered);
         }
         if self.state.clients.count_registered(firm)
-            >= self.cluster.get_limits().clients_per_firm_max as usize
+            >= self.state.configuration.limits.clients_per_firm_max as usize
         {
             return Err(AdminError::TooManyClients);
         }
@@ -202,9 +206,9 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             key,
             is_revoked: false,
         };
-        self.state.clients.push_client(registration);
+        let index = self.state.clients.push_client(registration);
         self.undo.record_change(Change::ClientRegistered);
-        self.changed_clients.push(registration.to_profile());
+        self.publish_client(index);
         Ok(AdminResult::Registered)
     }
 

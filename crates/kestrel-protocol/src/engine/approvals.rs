@@ -31,6 +31,10 @@ pub(super) struct Approvals {
     rounds: BTreeMap<Digest, u64>,
 }
 
+fn compute_expiry(now: Timestamp) -> Timestamp {
+    Timestamp(now.0.saturating_add(APPROVAL_LIFETIME_US))
+}
+
 impl Approvals {
     pub fn new(firm_count: usize) -> Self {
         Self {
@@ -75,13 +79,7 @@ impl Approvals {
             };
             self.remove_approval(firm, expired, undo);
         }
-        let expiry = Timestamp(now.0.saturating_add(APPROVAL_LIFETIME_US));
-        let previous_expiry = self.pending[firm.to_index()].insert(operation, expiry);
-        undo.record_change(Change::Approval(Box::new(ApprovalChange::Pending {
-            firm,
-            operation,
-            previous_expiry,
-        })));
+        self.replace_expiry(firm, operation, Some(compute_expiry(now)), undo);
         true
     }
 
@@ -92,13 +90,38 @@ impl Approvals {
         operation: Digest,
         undo: &mut UndoLog,
     ) -> bool {
-        let previous_expiry = self.pending[firm.to_index()].remove(&operation);
+        self.replace_expiry(firm, operation, None, undo).is_some()
+    }
+
+    /// Removes the approvals that had expired at `previous`, which would otherwise count again. The others expire at
+    /// most one lifetime after `now`.
+    pub fn step_time_back(&mut self, previous: Timestamp, now: Timestamp, undo: &mut UndoLog) {
+        let latest_expiry = compute_expiry(now);
+        for firm in (0..self.pending.len() as u16).map(ReplicaId) {
+            for (operation, expiry) in self.pending[firm.to_index()].clone() {
+                let new_expiry = (previous <= expiry).then_some(expiry.min(latest_expiry));
+                self.replace_expiry(firm, operation, new_expiry, undo);
+            }
+        }
+    }
+
+    /// Stores or removes an approval, and returns its previous expiry.
+    fn replace_expiry(
+        &mut self,
+        firm: ReplicaId,
+        operation: Digest,
+        expiry: Option<Timestamp>,
+        undo: &mut UndoLog,
+    ) -> Option<Timestamp> {
+        let pending = &mut self.pending[firm.to_index()];
+        let previous_expiry = pending.remove(&operation);
+        pending.extend(expiry.map(|expiry| (operation, expiry)));
         undo.record_change(Change::Approval(Box::new(ApprovalChange::Pending {
             firm,
             operation,
             previous_expiry,
         })));
-        previous_expiry.is_some()
+        previous_expiry
     }
 
     /// Consumes every approval of `operation`, and starts its next round.

@@ -5,10 +5,12 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+use super::configuration::Configuration;
 use super::sessions::CachedOutcome;
 use crate::cluster::{Cluster, Limits};
 use crate::crypto::PublicKey;
 use crate::ids::{ClientId, ReplicaId};
+use crate::quota::UNLIMITED;
 
 /// Mean size of a client's cached outcomes at `results_per_client_max`. With the count limit alone, one client could
 /// fill 256 MiB with unacknowledged 1 KiB results.
@@ -29,21 +31,6 @@ pub(super) struct Registration {
     pub is_revoked: bool,
 }
 
-impl Registration {
-    pub fn to_profile(self) -> ClientProfile {
-        ClientProfile {
-            id: self.id,
-            firm: self.firm,
-            key: self.key,
-            status: if self.is_revoked {
-                ClientStatus::Revoked
-            } else {
-                ClientStatus::Active
-            },
-        }
-    }
-}
-
 /// What the code outside the engine needs in order to authenticate and admit a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientProfile {
@@ -51,6 +38,10 @@ pub struct ClientProfile {
     pub firm: ReplicaId,
     pub key: PublicKey,
     pub status: ClientStatus,
+    /// The client's quota, which is at most its firm's. `None` is unlimited.
+    pub log_bytes_per_second: Option<u64>,
+    /// The quota that all clients of `firm` share, the firm's own key included. `None` is unlimited.
+    pub firm_log_bytes_per_second: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +49,8 @@ pub enum ClientStatus {
     Active,
     /// Its firm has revoked the key. It can still read the cached outcomes of its earlier requests.
     Revoked,
+    /// Like `Revoked`, until a quorum of firms reinstates it. It had an invalid signature in a final batch.
+    Suspended,
 }
 
 pub(super) struct Client {
@@ -68,6 +61,29 @@ pub(super) struct Client {
 }
 
 impl Client {
+    pub fn to_profile(&self, configuration: &Configuration) -> ClientProfile {
+        let Registration {
+            id,
+            firm,
+            key,
+            is_revoked,
+        } = self.registration;
+        let firm_quota = configuration.get_quotas(firm).log_bytes_per_second;
+        let to_option = |quota| (quota != UNLIMITED).then_some(quota);
+        ClientProfile {
+            id,
+            firm,
+            key,
+            status: if is_revoked {
+                ClientStatus::Revoked
+            } else {
+                ClientStatus::Active
+            },
+            log_bytes_per_second: to_option(firm_quota),
+            firm_log_bytes_per_second: to_option(firm_quota),
+        }
+    }
+
     pub fn add_cached(&mut self, outcome: &CachedOutcome) {
         self.cached_count += 1;
         self.cached_bytes += outcome.get_bytes().len() as u64;
@@ -129,20 +145,21 @@ impl ClientRegistry {
             .count()
     }
 
-    pub fn iter_registrations(&self) -> impl Iterator<Item = &Registration> {
-        self.clients.iter().map(|client| &client.registration)
+    pub fn iter_clients(&self) -> impl Iterator<Item = &Client> {
+        self.clients.iter()
     }
 
     /// Adds a client whose id is not registered.
-    pub fn push_client(&mut self, registration: Registration) {
-        self.indexes
-            .insert(registration.id, ClientIndex(self.clients.len() as u32));
+    pub fn push_client(&mut self, registration: Registration) -> ClientIndex {
+        let index = ClientIndex(self.clients.len() as u32);
+        self.indexes.insert(registration.id, index);
         self.clients.push(Client {
             registration,
             session_count: 0,
             cached_count: 0,
             cached_bytes: 0,
         });
+        index
     }
 
     /// Reverts the latest [`Self::push_client`].

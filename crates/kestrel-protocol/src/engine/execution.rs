@@ -10,7 +10,7 @@ use crate::batch::Batch;
 use crate::cluster::Cluster;
 use crate::codec;
 
-use crate::ids::{ClientId, Epoch, RequestNumber, RulesVersion, SessionId};
+use crate::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use crate::message::consensus::compute_results_digest;
 use crate::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
 use crate::state_machine::{Authority, Context, EventSink, StateMachine};
@@ -56,7 +56,7 @@ pub(super) struct Executor<'a, S: StateMachine, E> {
     /// The result of the latest administrative operation of the state machine.
     pub result: Vec<u8>,
     pub changed_clients: Vec<ClientProfile>,
-    pub rules_version: RulesVersion,
+
     events: &'a mut E,
     /// The operations of the current group.
     operations: [S::Prepared; GROUP_SIZE],
@@ -79,10 +79,6 @@ impl<S: StateMachine> Engine<S> {
         );
         self.undo.begin_batch(&self.state);
         self.reply_writer.begin_batch();
-        let is_checkpoint = self
-            .state
-            .counters
-            .advance(batch, self.cluster.get_limits());
         events.begin_batch(batch.get_sequence());
         let mut executor = Executor {
             cluster: &self.cluster,
@@ -91,14 +87,11 @@ impl<S: StateMachine> Engine<S> {
             replies: &mut self.reply_writer,
             result: Vec::new(),
             changed_clients: Vec::new(),
-            rules_version: batch
-                .kind
-                .get_rules_version()
-                .unwrap_or(RulesVersion::INITIAL),
             events,
             operations: std::array::from_fn(|_| S::Prepared::default()),
             applied: None,
         };
+        let is_checkpoint = executor.begin_batch(batch);
         executor.execute_requests(batch, observer);
         let mut execution = Execution {
             changed_clients: executor.changed_clients,
@@ -238,7 +231,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         let context = Context {
             client: registration.id,
             firm: registration.firm,
-            rules_version: self.rules_version,
+            rules_version: self.state.configuration.rules_version,
             session,
             authority,
             position,

@@ -6,12 +6,14 @@
 mod administration;
 mod approvals;
 mod clients;
+mod configuration;
 mod encoding;
 mod execution;
 mod reply;
 mod rules;
 mod sessions;
 mod snapshot;
+mod transitions;
 mod undo;
 
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use self::approvals::Approvals;
 pub use self::approvals::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX};
 use self::clients::ClientRegistry;
 pub use self::clients::{ClientProfile, ClientStatus};
+pub use self::configuration::{Configuration, FirmConfiguration};
 use self::reply::ReplyWriter;
 use self::sessions::SessionTable;
 use self::undo::UndoLog;
@@ -126,6 +129,7 @@ impl Counters {
 
 /// Everything that checkpoints cover and that rollback reverts.
 struct State<S> {
+    configuration: Configuration,
     counters: Counters,
     clients: ClientRegistry,
     sessions: SessionTable,
@@ -155,6 +159,7 @@ impl<S: StateMachine> Engine<S> {
             has_requests_since_checkpoint: false,
         };
         let state = State {
+            configuration: Configuration::from_genesis(&cluster.genesis),
             counters,
             clients: ClientRegistry::from_genesis(&cluster),
             sessions: SessionTable::default(),
@@ -230,10 +235,12 @@ impl<S: StateMachine> Engine<S> {
 
     /// Iterates over all clients in order of registration, the firms' own and revoked ones included.
     pub fn iter_clients(&self) -> impl Iterator<Item = ClientProfile> {
-        self.state
-            .clients
-            .iter_registrations()
-            .map(|registration| registration.to_profile())
+        let clients = self.state.clients.iter_clients();
+        clients.map(|client| client.to_profile(&self.state.configuration))
+    }
+
+    pub fn get_configuration(&self) -> &Configuration {
+        &self.state.configuration
     }
 
     pub fn get_state_machine(&self) -> &S {

@@ -112,7 +112,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 return Err(SessionError::WrongEpoch { current: Epoch(0) });
             }
             let session_count = &mut self.state.clients[client].session_count;
-            if *session_count >= self.cluster.get_limits().sessions_per_client_max {
+            if *session_count >= self.state.configuration.limits.sessions_per_client_max {
                 return Err(SessionError::TooManySessions);
             }
             *session_count += 1;
@@ -189,7 +189,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
 
     #[inline]
     fn is_at_limit(&self, client: ClientIndex, session: SessionIndex) -> bool {
-        let limits = self.cluster.get_limits();
+        let limits = &self.state.configuration.limits;
         self.state.sessions[session].get_cache().len() >= limits.session_window as usize
             || self.state.clients[client].is_cache_full(limits)
             || !self.replies.has_budget()

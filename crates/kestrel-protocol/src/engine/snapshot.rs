@@ -1,7 +1,9 @@
 //! The snapshot format.
 //!
-//! In order: the version, a [`Header`], each session in order of creation as a [`SessionHeader`] followed by its
-//! cached outcomes, and the state machine's own snapshot.
+//! In order: the version, a [`Header`], from version 2 on the [`Configuration`], each session as a [`SessionHeader`]
+//! followed by its cached outcomes, and the state machine's own snapshot.
+//!
+//! A state with the initial rules is written in version 1, whose bytes quorums have signed.
 
 use std::sync::Arc;
 
@@ -10,15 +12,16 @@ use serde::{Deserialize, Serialize};
 use super::approvals::Approvals;
 use super::clients::{ClientIndex, ClientRegistry, Registration};
 use super::sessions::{CachedOutcome, Session, SessionTable};
-use super::{Counters, Engine, State};
-use crate::cluster::Cluster;
+use super::{Configuration, Counters, Engine, State};
+use crate::cluster::{Cluster, check_limits};
 use crate::codec::{self, DecodeError};
 use crate::crypto::Digest;
-use crate::ids::{Epoch, RequestNumber, SessionId};
+use crate::ids::{Epoch, RequestNumber, RulesVersion, SessionId};
 use crate::request::Outcome;
 use crate::state_machine::{Mode, StateMachine};
 
-const SNAPSHOT_VERSION: u16 = 1;
+const INITIAL_VERSION: u16 = 1;
+const CURRENT_VERSION: u16 = 2;
 /// No session reaches this request number. Refusing larger ones keeps the session arithmetic from overflowing.
 const REQUEST_NUMBER_MAX: u64 = 1 << 62;
 
@@ -50,11 +53,19 @@ impl<S: StateMachine> Engine<S> {
         let header = Header {
             cluster_id: self.cluster.id,
             counters: state.counters,
-            clients: state.clients.iter_registrations().copied().collect(),
+            clients: state
+                .clients
+                .iter_clients()
+                .map(|client| client.registration)
+                .collect(),
             approvals: state.approvals.clone(),
             session_count: state.sessions.get_count() as u32,
         };
-        codec::encode_into(&(SNAPSHOT_VERSION, header), output);
+        if state.configuration.has_initial_rules() {
+            codec::encode_into(&(INITIAL_VERSION, header), output);
+        } else {
+            codec::encode_into(&(CURRENT_VERSION, header, &state.configuration), output);
+        }
         for session in state.sessions.iter_sessions() {
             let header = SessionHeader {
                 client: session.client,
@@ -79,7 +90,8 @@ impl<S: StateMachine> Engine<S> {
         mut snapshot: &[u8],
         mode: Mode,
     ) -> Result<Self, DecodeError> {
-        if codec::decode_prefix::<u16>(&mut snapshot)? != SNAPSHOT_VERSION {
+        let version: u16 = codec::decode_prefix(&mut snapshot)?;
+        if !(INITIAL_VERSION..=CURRENT_VERSION).contains(&version) {
             return Err(DecodeError::Invalid(
                 "the engine snapshot has an unsupported version",
             ));
@@ -92,6 +104,12 @@ impl<S: StateMachine> Engine<S> {
                 "the engine snapshot belongs to another cluster",
             ));
         }
+        let configuration = if version == INITIAL_VERSION {
+            Configuration::from_genesis(&cluster.genesis)
+        } else {
+            restore_configuration(&mut snapshot, &cluster)?
+        };
+
         let mut clients = ClientRegistry::default();
         for registration in header.clients {
             if clients.find_index(registration.id).is_some()
@@ -109,6 +127,7 @@ impl<S: StateMachine> Engine<S> {
         }
         let state_machine = S::restore(snapshot, mode)?;
         let state = State {
+            configuration,
             counters: header.counters,
             clients,
             sessions,
@@ -117,6 +136,32 @@ impl<S: StateMachine> Engine<S> {
         };
         Ok(Self::from_state(cluster, state, mode))
     }
+}
+
+fn restore_configuration(
+    input: &mut &[u8],
+    cluster: &Cluster,
+) -> Result<Configuration, DecodeError> {
+    let configuration: Configuration = codec::decode_prefix(input)?;
+    if !(RulesVersion::INITIAL.next()..=RulesVersion::CURRENT)
+        .contains(&configuration.rules_version)
+    {
+        return Err(DecodeError::Invalid(
+            "the engine snapshot has an unsupported rules version",
+        ));
+    }
+    if configuration.firms.len() != cluster.get_replica_count()
+        || check_limits(&configuration.limits).is_err()
+        || configuration
+            .firms
+            .iter()
+            .any(|firm| firm.quotas.validate().is_err())
+    {
+        return Err(DecodeError::Invalid(
+            "the configuration of the engine snapshot is out of range",
+        ));
+    }
+    Ok(configuration)
 }
 
 fn restore_session(

@@ -7,7 +7,7 @@ use kestrel_memory::UndoQueue;
 use super::approvals::ApprovalChange;
 use super::clients::ClientIndex;
 use super::sessions::{CachedOutcome, SessionIndex};
-use super::{Counters, Engine, State};
+use super::{Configuration, Counters, Engine, State};
 use crate::ids::Sequence;
 use crate::state_machine::{Mode, StateMachine, UndoMark};
 
@@ -24,6 +24,8 @@ pub(super) enum Change {
     ClientRegistered,
     ClientRevoked(ClientIndex),
     Approval(Box<ApprovalChange>),
+    /// Holds the previous configuration.
+    Configuration(Box<Configuration>),
 }
 
 /// The state before one batch.
@@ -167,6 +169,7 @@ impl<S> State<S> {
             }
             Change::ClientRegistered => self.clients.pop_client(),
             Change::ClientRevoked(client) => self.clients[client].registration.is_revoked = false,
+            Change::Configuration(previous) => self.configuration = *previous,
             Change::Approval(change) => self.approvals.revert_change(*change),
         }
     }

@@ -40,6 +40,7 @@ fn create_cluster(name: &str) -> Cluster {
         clients: Vec::new(),
         limits: Limits::default(),
         application: Vec::new(),
+        quotas: None,
     };
     Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap()
 }

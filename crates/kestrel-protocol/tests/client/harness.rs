@@ -188,6 +188,7 @@ impl Harness {
             }],
             limits,
             application: Vec::new(),
+            quotas: None,
         };
         let cluster = Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap());
         let tuning = Tuning {

@@ -1,8 +1,7 @@
 //! Registration, revocation, and operations under the authority of a firm or a quorum.
 
 use kestrel_protocol::cluster::Limits;
-use kestrel_protocol::codec;
-use kestrel_protocol::engine::AdminOperation::{self, *};
+use kestrel_protocol::engine::AdminOperation::*;
 use kestrel_protocol::engine::{
     APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult,
 };
@@ -11,50 +10,6 @@ use kestrel_protocol::request::{Action, Outcome, SessionError};
 use kestrel_protocol::state_machine::Authority;
 
 use crate::fixture::*;
-
-const APPROVAL: AdminOperation<'_> = Approve {
-    round: 0,
-    operation: b"halt",
-};
-
-fn get_firm_client(firm: u16) -> ClientId {
-    ClientId::from_firm(ReplicaId(firm))
-}
-
-fn administer_as_client(
-    fixture: &mut Fixture,
-    client: ClientId,
-    operation: AdminOperation<'_>,
-) -> AdminResult {
-    let opened = fixture.execute_requests(client, &[create_open_request(0, 1, 7)])[0];
-    let Outcome::Opened { next_number, .. } = opened else {
-        panic!("unexpected outcome {opened:?}")
-    };
-    let encoded = codec::encode(&operation);
-    match fixture.execute_requests(
-        client,
-        &[create_request(next_number.0, Action::Administer(&encoded))],
-    )[0]
-    {
-        Outcome::Administered(result) => codec::decode(result).unwrap(),
-        outcome => panic!("unexpected outcome {outcome:?}"),
-    }
-}
-
-fn administer_as_firm(
-    fixture: &mut Fixture,
-    firm: u16,
-    operation: AdminOperation<'_>,
-) -> AdminResult {
-    administer_as_client(fixture, get_firm_client(firm), operation)
-}
-
-fn create_pending(round: u64, firms: &[u16]) -> AdminResult {
-    AdminResult::Pending {
-        round,
-        firms: firms.iter().copied().map(ReplicaId).collect(),
-    }
-}
 
 #[test]
 fn a_firm_registers_clients_within_its_range_and_quota() {

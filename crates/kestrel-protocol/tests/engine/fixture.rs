@@ -6,7 +6,7 @@ use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, Signature};
-use kestrel_protocol::engine::{Engine, Execution};
+use kestrel_protocol::engine::{AdminOperation, AdminResult, Engine, Execution};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
     ClientId, Epoch, Position, ReplicaId, RequestNumber, SessionId, Timestamp,
@@ -119,6 +119,7 @@ pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
         clients,
         limits,
         application: Vec::new(),
+        quotas: None,
     };
     Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap())
 }
@@ -191,16 +192,27 @@ pub fn create_snapshot(engine: &Engine<Recorder>) -> Vec<u8> {
 pub struct Fixture {
     pub engine: Engine<Recorder>,
     pub timestamp: u64,
+    /// The kind of the following batches.
+    pub kind: BatchKind,
     pub execution: Execution,
 }
 
 impl Fixture {
     /// Returns an engine in which session 0 of [`CLIENT`] and of each firm is open.
     pub fn new(limits: Limits) -> Self {
-        let engine = Engine::create(create_cluster(limits), Mode::Speculative).unwrap();
+        Self::create(create_cluster(limits), BatchKind::PROPOSED)
+    }
+
+    pub fn create_with_initial_rules(limits: Limits) -> Self {
+        Self::create(create_cluster(limits), BatchKind::InitialRequests)
+    }
+
+    pub fn create(cluster: Arc<Cluster>, kind: BatchKind) -> Self {
+        let engine = Engine::create(cluster, Mode::Speculative).unwrap();
         let mut fixture = Self {
             engine,
             timestamp: 1000,
+            kind,
             execution: Execution::default(),
         };
         let clients = (0..4)
@@ -215,7 +227,12 @@ impl Fixture {
     }
 
     pub fn execute_envelopes(&mut self, envelopes: Vec<Envelope>) -> &Execution {
-        let batch = create_batch(self.engine.get_point(), self.timestamp, envelopes);
+        let batch = Batch::from(BatchContent {
+            parent: self.engine.get_point(),
+            timestamp: Timestamp(self.timestamp),
+            kind: self.kind,
+            envelopes,
+        });
         self.execution = self.engine.execute(&batch, &mut NoEvents);
         &self.execution
     }
@@ -236,5 +253,49 @@ impl Fixture {
 
     pub fn get_calls(&self) -> &[Call] {
         &self.engine.get_state_machine().calls
+    }
+}
+
+pub const APPROVAL: AdminOperation<'_> = AdminOperation::Approve {
+    round: 0,
+    operation: b"halt",
+};
+
+pub fn get_firm_client(firm: u16) -> ClientId {
+    ClientId::from_firm(ReplicaId(firm))
+}
+
+pub fn administer_as_client(
+    fixture: &mut Fixture,
+    client: ClientId,
+    operation: AdminOperation<'_>,
+) -> AdminResult {
+    let opened = fixture.execute_requests(client, &[create_open_request(0, 1, 7)])[0];
+    let Outcome::Opened { next_number, .. } = opened else {
+        panic!("unexpected outcome {opened:?}")
+    };
+    let encoded = codec::encode(&operation);
+    match fixture.execute_requests(
+        client,
+        &[create_request(next_number.0, Action::Administer(&encoded))],
+    )[0]
+    {
+        Outcome::Administered(result) => codec::decode(result).unwrap(),
+        outcome => panic!("unexpected outcome {outcome:?}"),
+    }
+}
+
+pub fn administer_as_firm(
+    fixture: &mut Fixture,
+    firm: u16,
+    operation: AdminOperation<'_>,
+) -> AdminResult {
+    administer_as_client(fixture, get_firm_client(firm), operation)
+}
+
+pub fn create_pending(round: u64, firms: &[u16]) -> AdminResult {
+    AdminResult::Pending {
+        round,
+        firms: firms.iter().copied().map(ReplicaId).collect(),
     }
 }

@@ -4,3 +4,4 @@ mod administration;
 mod fixture;
 mod properties;
 mod sessions;
+mod transitions;

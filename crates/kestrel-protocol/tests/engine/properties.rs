@@ -340,8 +340,8 @@ fn histories_under_the_initial_rules_keep_their_results_and_snapshots() {
 }
 
 #[test]
-fn the_snapshot_format_is_frozen() {
-    let mut fixture = Fixture::new(Limits::default());
+fn the_initial_snapshot_format_is_frozen() {
+    let mut fixture = Fixture::create_with_initial_rules(Limits::default());
     fixture.assert_outcome(
         create_request(1, Action::Execute(b"order")),
         create_executed(0, b"order"),

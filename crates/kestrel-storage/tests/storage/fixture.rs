@@ -92,6 +92,7 @@ pub fn create_cluster(name: &str) -> Arc<Cluster> {
             ..Limits::default()
         },
         application: Vec::new(),
+        quotas: None,
     };
     Arc::new(Cluster::new(genesis, Arc::new(SimulatedVerifier)).unwrap())
 }

@@ -92,6 +92,7 @@ impl Fixture {
             clients: clients.into(),
             limits: Limits::default(),
             application: Vec::new(),
+            quotas: None,
         };
         let (response_sender, responses) = mpsc::channel();
         let mut fixture = Self {

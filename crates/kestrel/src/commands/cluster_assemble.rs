@@ -2,12 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use kestrel_book::{BookConfiguration, Symbol};
 use kestrel_config::{Address, CLUSTER_FILE_VERSION, ClusterFile};
+use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::quota::Quotas;
 
 use super::keys::read_firm_file;
 use crate::arguments::DirectoryArgument;
+
+/// Revoked clients count toward `clients_per_firm_max`, so it leaves room to replace the keys of a full quota of clients.
+const REGISTRATIONS_PER_FIRM_MAX: u32 = 8 * Quotas::STANDARD.clients as u32;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,12 +25,20 @@ pub struct Arguments {
     /// The symbols that are listed from the start; any other needs the approval of a quorum of firms
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     symbols: Vec<Symbol>,
-    /// Relay addresses to list in cluster.toml
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    relays: Vec<Address>,
+    /// Further relays, each with the id of the firm that runs it; a client uses only its own firm's relays
+    #[arg(long, value_name = "FIRM=HOST:PORT,...", value_delimiter = ',', value_parser = parse_firm_relay)]
+    relays: Vec<(ReplicaId, Address)>,
     /// The public file of every firm, in any order
     #[arg(value_name = "FIRM_FILE", required = true)]
     firm_files: Vec<PathBuf>,
+}
+
+fn parse_firm_relay(text: &str) -> Result<(ReplicaId, Address), String> {
+    let (firm, address) = text
+        .split_once('=')
+        .and_then(|(firm, address)| Some((firm.trim().parse().ok()?, address)))
+        .ok_or("expected FIRM=HOST:PORT; a relay reads the orders that it forwards, so it serves only the firm that names it")?;
+    Ok((ReplicaId(firm), address.parse()?))
 }
 
 /// Every list is sorted, so that the same inputs in any order give the same bytes.
@@ -37,12 +51,26 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
     replicas.sort_by_key(|replica| replica.id);
     arguments.symbols.sort_unstable();
     arguments.symbols.dedup();
-    arguments.relays.sort_unstable();
+    for (firm, address) in arguments.relays {
+        let replica = replicas.iter_mut().find(|replica| replica.id == firm);
+        let replica = replica
+            .with_context(|| format!("--relays names firm {firm}, which has no firm file"))?;
+        replica.relays.push(address);
+    }
+    for replica in &mut replicas {
+        replica.relays.sort_unstable();
+        replica.relays.dedup();
+    }
+
     let file = ClusterFile {
         version: CLUSTER_FILE_VERSION,
         name: arguments.name,
-        relays: arguments.relays,
-        limits: Default::default(),
+        relays: Vec::new(),
+        limits: Limits {
+            clients_per_firm_max: REGISTRATIONS_PER_FIRM_MAX,
+            ..Limits::default()
+        },
+        quotas: Some(Quotas::STANDARD),
         book: BookConfiguration {
             accepts_any_symbol: false,
             symbols: arguments.symbols,

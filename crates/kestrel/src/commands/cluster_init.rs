@@ -26,7 +26,7 @@ pub struct Arguments {
     /// Replica N serves metrics and readiness on loopback port P + N [default: no metrics]
     #[arg(long, value_name = "P")]
     metrics_base_port: Option<u16>,
-    /// Relay addresses to list in cluster.toml
+    /// Relays that serve the clients of all firms
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     relays: Vec<Address>,
 }

@@ -27,6 +27,9 @@ pub enum Command {
         /// Where peers and clients reach the replica
         #[arg(long, value_name = "HOST:PORT")]
         address: Address,
+        /// The relays that this firm runs; its clients use no other
+        #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+        relays: Vec<Address>,
     },
     /// Generate a client's key, and its public file for `kestrel firm register`
     Client {
@@ -67,6 +70,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             directory,
             id,
             address,
+            relays,
         } => {
             let (directory, id) = (directory.get_directory(), ReplicaId(id));
             let (replica_path, firm_path) = (
@@ -84,6 +88,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                     address,
                     replica_key,
                     firm_key,
+                    relays,
                 },
             };
             write_public_file(&public_path, &toml::to_string(&file)?)?;

@@ -8,6 +8,7 @@ mod monitoring;
 mod operations;
 #[path = "../../../kestrel-gateway/tests/quickfix_data/mod.rs"]
 mod quickfix_data;
+mod relay_selection;
 mod samples;
 mod streams;
 mod trading;

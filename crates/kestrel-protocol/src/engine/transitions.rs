@@ -1,0 +1,44 @@
+//! What a batch changes before its requests execute: the rules version, and the effects of a timestamp that steps back.
+
+use super::configuration::Configuration;
+use super::execution::Executor;
+use super::undo::Change;
+use crate::batch::Batch;
+use crate::ids::Timestamp;
+use crate::state_machine::{EventSink, StateMachine};
+
+impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+    /// Advances the counters to `batch`, and returns whether a checkpoint is due after it.
+    pub(super) fn begin_batch(&mut self, batch: &Batch) -> bool {
+        if let Some(version) = batch.kind.get_rules_version()
+            && version > self.state.configuration.rules_version
+        {
+            self.update_configuration(|configuration| configuration.rules_version = version);
+        }
+
+        if batch.timestamp < self.state.counters.timestamp
+            && !self.state.configuration.has_initial_rules()
+        {
+            self.step_time_back(batch.timestamp);
+        }
+
+        let state = &mut *self.state;
+        state.counters.advance(batch, &state.configuration.limits)
+    }
+
+    pub(super) fn update_configuration(&mut self, update: impl FnOnce(&mut Configuration)) {
+        let previous = Box::new(self.state.configuration.clone());
+        self.undo.record_change(Change::Configuration(previous));
+        update(&mut self.state.configuration);
+    }
+
+    /// Moves every deadline that was computed from the wrong timestamps to where `timestamp` would put it.
+    #[cold]
+    fn step_time_back(&mut self, timestamp: Timestamp) {
+        let counters = &mut self.state.counters;
+        counters.checkpoint_timestamp = counters.checkpoint_timestamp.min(timestamp);
+        self.state
+            .approvals
+            .step_time_back(counters.timestamp, timestamp, self.undo);
+    }
+}

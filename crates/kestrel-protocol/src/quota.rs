@@ -1,0 +1,203 @@
+//! Bounds on what one firm, or one of its clients, makes every replica hold or store.
+
+use std::fmt;
+use std::ops::{Index, IndexMut};
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::ENVELOPE_BYTES_MAX;
+
+/// A quota that is never reached. It is the largest TOML integer.
+pub const UNLIMITED: u64 = i64::MAX as u64;
+
+/// What a quota bounds. The order of the variants is part of the stored formats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resource {
+    /// Clients that are not revoked, without the firm's own key. It applies to firms only.
+    Clients,
+    Sessions,
+    /// Unacknowledged results.
+    CachedResults,
+    /// Bytes of those results and of their operations.
+    CachedResultBytes,
+    /// Bytes of envelopes that are ordered per second. The engine holds this quota, and the replica enforces it.
+    LogBytesPerSecond,
+}
+
+impl Resource {
+    pub const ALL: [Self; 5] = [
+        Self::Clients,
+        Self::Sessions,
+        Self::CachedResults,
+        Self::CachedResultBytes,
+        Self::LogBytesPerSecond,
+    ];
+
+    /// Returns the name of the field of [`Quotas`], which is also the name in `cluster.toml`.
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::Clients => "clients",
+            Self::Sessions => "sessions",
+            Self::CachedResults => "cached_results",
+            Self::CachedResultBytes => "cached_result_bytes",
+            Self::LogBytesPerSecond => "log_bytes_per_second",
+        }
+    }
+
+    /// Checks that `value` is a valid quota. Below one envelope per second, nobody could cancel or restore the quota.
+    pub fn check_quota(self, value: u64) -> Result<(), InvalidQuota> {
+        let minimum = match self {
+            Self::LogBytesPerSecond => ENVELOPE_BYTES_MAX as u64,
+            _ => 0,
+        };
+        if (minimum..=UNLIMITED).contains(&value) {
+            return Ok(());
+        }
+        Err(InvalidQuota {
+            resource: self,
+            value,
+            minimum,
+        })
+    }
+}
+
+impl fmt::Display for Resource {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.get_name())
+    }
+}
+
+impl FromStr for Resource {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let resource = Self::ALL
+            .into_iter()
+            .find(|resource| resource.get_name() == name);
+        resource.ok_or_else(|| {
+            let names = Self::ALL.map(Self::get_name).join(", ");
+            format!("unknown quota {name:?}; expected one of {names}")
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("quota {resource} is {value}; expected {minimum} to {UNLIMITED}")]
+pub struct InvalidQuota {
+    pub resource: Resource,
+    pub value: u64,
+    pub minimum: u64,
+}
+
+/// One quota for each [`Resource`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Quotas {
+    pub clients: u64,
+    pub sessions: u64,
+    pub cached_results: u64,
+    pub cached_result_bytes: u64,
+    pub log_bytes_per_second: u64,
+}
+
+impl Quotas {
+    /// Those of a firm whose genesis names none, and of a client whose firm has set none.
+    pub const UNLIMITED: Self = Self {
+        clients: UNLIMITED,
+        sessions: UNLIMITED,
+        cached_results: UNLIMITED,
+        cached_result_bytes: UNLIMITED,
+        log_bytes_per_second: UNLIMITED,
+    };
+
+    /// Those of a firm at a venue. `cached_results` exceeds the default `results_per_client_max` with its reserve, so
+    /// that one client cannot exhaust it.
+    pub const STANDARD: Self = Self {
+        clients: 1024,
+        sessions: 100_000,
+        cached_results: 400_000,
+        cached_result_bytes: 48 << 20,
+        log_bytes_per_second: 8 << 20,
+    };
+
+    /// Those of a firm in a development cluster, where one firm's keys may carry a whole benchmark.
+    pub const DEVELOPMENT: Self = Self {
+        clients: 1 << 17,
+        sessions: 1 << 21,
+        cached_results: 1 << 23,
+        cached_result_bytes: 1 << 30,
+        log_bytes_per_second: 1 << 30,
+    };
+
+    pub fn validate(&self) -> Result<(), InvalidQuota> {
+        (Resource::ALL.into_iter()).try_for_each(|resource| resource.check_quota(self[resource]))
+    }
+}
+
+impl Index<Resource> for Quotas {
+    type Output = u64;
+
+    #[inline(always)]
+    fn index(&self, resource: Resource) -> &u64 {
+        match resource {
+            Resource::Clients => &self.clients,
+            Resource::Sessions => &self.sessions,
+            Resource::CachedResults => &self.cached_results,
+            Resource::CachedResultBytes => &self.cached_result_bytes,
+            Resource::LogBytesPerSecond => &self.log_bytes_per_second,
+        }
+    }
+}
+
+impl IndexMut<Resource> for Quotas {
+    fn index_mut(&mut self, resource: Resource) -> &mut u64 {
+        match resource {
+            Resource::Clients => &mut self.clients,
+            Resource::Sessions => &mut self.sessions,
+            Resource::CachedResults => &mut self.cached_results,
+            Resource::CachedResultBytes => &mut self.cached_result_bytes,
+            Resource::LogBytesPerSecond => &mut self.log_bytes_per_second,
+        }
+    }
+}
+
+/// What the engine holds for a firm or a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub clients: u64,
+    pub sessions: u64,
+    pub cached_results: u64,
+    pub cached_result_bytes: u64,
+}
+
+impl Usage {
+    /// Returns `None` for a resource that the engine does not count.
+    #[inline(always)]
+    pub fn get_amount(&self, resource: Resource) -> Option<u64> {
+        match resource {
+            Resource::Clients => Some(self.clients),
+            Resource::Sessions => Some(self.sessions),
+            Resource::CachedResults => Some(self.cached_results),
+            Resource::CachedResultBytes => Some(self.cached_result_bytes),
+            Resource::LogBytesPerSecond => None,
+        }
+    }
+}
+
+/// The limit or quota that has blocked a request, with its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ReachedLimit {
+    #[error(
+        "the client has reached results_per_client_max ({0}); resume or close the sessions with unacknowledged results"
+    )]
+    ResultCount(u64),
+    #[error(
+        "the client has reached the {0} bytes that results_per_client_max allows; resume or close the sessions with unacknowledged results"
+    )]
+    ResultBytes(u64),
+    #[error("the client has reached its quota {0} ({1}), which its firm sets")]
+    ClientQuota(Resource, u64),
+    #[error("the firm has reached its quota {0} ({1}), which a quorum of firms sets")]
+    FirmQuota(Resource, u64),
+}
