@@ -11,6 +11,7 @@ use kestrel_protocol::client::{Acknowledgement, Tuning};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_transport::RemoteAddress;
 use tokio::sync::{mpsc, watch};
 
 use crate::background::{Mailbox, Task, run_background};
@@ -41,6 +42,7 @@ struct Handle {
     id: ClientId,
     cluster: Arc<Cluster>,
     options: Options,
+    addresses: Vec<RemoteAddress>,
     mailbox: Arc<Mailbox>,
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
     is_running: watch::Receiver<()>,
@@ -77,6 +79,7 @@ impl Client {
             },
         );
         let mailbox = Arc::new(Mailbox::new(driver.get_waker(), options.tuning.backlog_max));
+        let addresses = driver.list_addresses(0);
         let (sender, is_running) = watch::channel(());
         let thread_mailbox = mailbox.clone();
         let builder = std::thread::Builder::new().name("kestrel-client".into());
@@ -85,6 +88,7 @@ impl Client {
             id,
             cluster,
             options,
+            addresses,
             mailbox,
             sessions: Mutex::default(),
             is_running,
@@ -109,6 +113,9 @@ impl Client {
             shared: shared.clone(),
         };
         let recovered = shared.recovered.get().ok_or_else(|| {
+            if let Some(mismatch) = self.describe_mismatch() {
+                return NotSent::Mismatch(mismatch);
+            }
             let attached_count = self.0.mailbox.attached_count.load(Ordering::Relaxed);
             NotSent::OpenTimeout {
                 timeout,
@@ -178,6 +185,22 @@ impl Client {
         self.0
             .mailbox
             .queue_task(Task::SendStreamRequest(replica, request));
+    }
+
+    /// Names an address whose handshake fails for a lasting reason, if the client lacks a quorum.
+    pub(crate) fn describe_mismatch(&self) -> Option<String> {
+        let describe = |address: &RemoteAddress| {
+            Some(format!(
+                "cannot connect to {address}: {}",
+                address.get_mismatch()?
+            ))
+        };
+        let attached_count = self.0.mailbox.attached_count.load(Ordering::Relaxed);
+        self.0
+            .addresses
+            .iter()
+            .find_map(describe)
+            .filter(|_| attached_count < self.0.cluster.get_quorum_size())
     }
 
     pub(crate) fn get_mailbox(&self) -> &Mailbox {

@@ -12,7 +12,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Signer};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::ToReplica;
-use kestrel_transport::Poller;
+use kestrel_transport::{Poller, RemoteAddress};
 use mio::{Events, Token};
 
 use crate::connection::{Connection, Context, TOKENS_PER_CONNECTION};
@@ -120,6 +120,14 @@ impl Driver {
     /// Returns whether a quorum keeps refusing a client's key.
     pub fn is_key_refused(&self, index: usize) -> bool {
         self.slots[index].connection.is_key_refused
+    }
+
+    /// Returns the addresses that a client dials. Each knows whether its latest handshake found a mismatch.
+    pub fn list_addresses(&self, index: usize) -> Vec<RemoteAddress> {
+        let relays = self
+            .endpoints
+            .get_relays(self.slots[index].connection.client.get_id());
+        [&self.endpoints.replicas, relays].concat()
     }
 
     pub fn get_waker(&self) -> Waker {

@@ -49,6 +49,9 @@ pub enum NotSent {
         attached_count: usize,
         replica_count: usize,
     },
+    /// The session did not open, and a replica or relay has another wire version, cluster id or key.
+    #[error("{0}")]
+    Mismatch(String),
     #[error(transparent)]
     SessionFailed(SessionError),
     #[error(

@@ -8,8 +8,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::client::{FromReplica, ToReplica};
 use kestrel_protocol::status::ReplicaStatus;
-use kestrel_transport::{DialEvent, Dialer, LinkError, Target};
-use mio::{Events, Poll, Token};
+use kestrel_transport::{BlockingLink, LinkError, RemoteAddress, Target};
 
 use crate::Endpoints;
 
@@ -17,6 +16,10 @@ use crate::Endpoints;
 /// replica id. Each is that replica's own claim, on a link that authenticates it.
 pub fn query_status(endpoints: &Endpoints, timeout: Duration) -> Vec<io::Result<ReplicaStatus>> {
     let query = |replica| match query_replica(endpoints, replica, timeout) {
+        Err(LinkError::Io(error)) if error.kind() == ErrorKind::TimedOut => Err(io::Error::new(
+            ErrorKind::TimedOut,
+            format!("no answer within {timeout:?}"),
+        )),
         Err(LinkError::Io(error)) => Err(error),
         result => result.map_err(io::Error::other),
     };
@@ -24,7 +27,7 @@ pub fn query_status(endpoints: &Endpoints, timeout: Duration) -> Vec<io::Result<
         let threads: Vec<_> = endpoints
             .cluster
             .iter_replicas()
-            .map(|it| scope.spawn(move || query(it)))
+            .map(|replica| scope.spawn(move || query(replica)))
             .collect();
         threads
             .into_iter()
@@ -38,48 +41,26 @@ fn query_replica(
     replica: ReplicaId,
     timeout: Duration,
 ) -> Result<ReplicaStatus, LinkError> {
-    let start_time = Instant::now();
+    let deadline = Instant::now() + timeout;
     let address = endpoints
         .replicas
         .get(replica.to_index())
-        .ok_or_else(|| io::Error::other("no address"))?
-        .resolve()?;
+        .ok_or_else(|| io::Error::other("no address"))?;
     let target = Target::Replica {
         key: endpoints.cluster.genesis.members[replica.to_index()].replica_key,
     };
-    let mut dialer = Dialer::new(address, target, endpoints.cluster.id, Token(0));
-    let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(4));
-    loop {
-        let dial_event = dialer.poll(poll.registry(), Instant::now());
-        if let Some(DialEvent::Failed(error)) = dial_event {
-            return Err(error);
-        }
-        if let Some(link) = dialer.get_link() {
-            if dial_event.is_some() {
-                link.queue_message(&ToReplica::StatusRequest)?;
-            }
-            link.flush()?;
-            if let Some(frame) = link.receive_frame()? {
-                return match codec::decode(frame) {
-                    Ok(FromReplica::Status(status)) if status.id == replica => Ok(*status),
-                    _ => Err(io::Error::new(
-                        ErrorKind::InvalidData,
-                        "the answer is not this replica's status",
-                    )
-                    .into()),
-                };
-            }
-        }
-        let Some(remaining) = timeout.checked_sub(start_time.elapsed()) else {
-            return Err(io::Error::new(
-                ErrorKind::TimedOut,
-                format!("no answer within {timeout:?}"),
-            )
-            .into());
-        };
-        match poll.poll(&mut events, Some(remaining)) {
-            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
-            _ => events.iter().for_each(|event| dialer.handle_event(event)),
-        }
+
+    let address = RemoteAddress::from(address.clone());
+    address.resolve()?;
+    let mut link = BlockingLink::connect(address, target, endpoints.cluster.id, deadline)?;
+    link.queue_message(&ToReplica::StatusRequest)?;
+
+    match codec::decode(&link.receive_frame(deadline)?) {
+        Ok(FromReplica::Status(status)) if status.id == replica => Ok(*status),
+        _ => Err(io::Error::new(
+            ErrorKind::InvalidData,
+            "the answer is not this replica's status",
+        )
+        .into()),
     }
 }

@@ -42,7 +42,12 @@ impl Client {
         let request_timeout = self.get_options().request_timeout;
         timeout(request_timeout, stream.wait_for_start())
             .await
-            .or(Err(StreamError::StartTimeout(request_timeout)))??;
+            .map_err(|_| {
+                self.describe_mismatch().map_or(
+                    StreamError::StartTimeout(request_timeout),
+                    StreamError::Mismatch,
+                )
+            })??;
         Ok(stream)
     }
 }

@@ -15,7 +15,9 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::client::{FromReplica, ToReplica};
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
-use kestrel_transport::{DialEvent, Dialer, Identity, Link, LinkLimits, Listener, Poller, Target};
+use kestrel_transport::{
+    ConnectionOwner, DialEvent, Dialer, Identity, Link, LinkLimits, Listener, Poller, Target,
+};
 use mio::{Events, Token};
 
 use crate::downstream::{Downstream, Release};
@@ -418,10 +420,16 @@ impl Relay {
             }
             for token in tokens.drain(..) {
                 let mut release = Release::Now;
-                if let (Ok(FromReplica::Message { message, .. }), Some(to)) =
-                    (&message, self.downstreams.get_mut(&token))
+                if let (
+                    Ok(FromReplica::Message {
+                        client, message, ..
+                    }),
+                    Some(to),
+                ) = (&message, self.downstreams.get_mut(&token))
                 {
-                    to.anonymous_since = None;
+                    if to.anonymous_since.take().is_some() {
+                        to.link.mark_authenticated(ConnectionOwner::Client(*client));
+                    }
                     release = to.classify_message(&self.cluster, replica, message);
                 }
                 self.send_to_client(

@@ -7,11 +7,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kestrel_config::Address;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_transport::{DialEvent, Dialer, Identity, Listener, Target};
+use kestrel_transport::{DialEvent, Dialer, Identity, Listener, RemoteAddress, Target};
 use mio::{Events, Poll, Registry, Token};
 
 use crate::error::ServerError;
@@ -23,7 +22,6 @@ const LISTENER_TOKEN: Token = Token(1024);
 struct DialedPeer {
     id: ReplicaId,
     dialer: Dialer,
-    is_failure_logged: bool,
 }
 
 pub struct Connector {
@@ -38,7 +36,7 @@ impl Connector {
         address: SocketAddr,
         cluster: &Cluster,
         (id, key): (ReplicaId, &Arc<SecretKey>),
-        replica_addresses: &[Address],
+        replica_addresses: &[RemoteAddress],
     ) -> Result<Self, ServerError> {
         let replica_keys: Vec<_> = cluster
             .genesis
@@ -59,11 +57,7 @@ impl Connector {
                 cluster.id,
                 Token(index + 1),
             );
-            DialedPeer {
-                id: peer,
-                dialer,
-                is_failure_logged: false,
-            }
+            DialedPeer { id: peer, dialer }
         };
         let peers = (0..id.0).map(ReplicaId).map(create_peer).collect();
         let identity = Identity::Replica {
@@ -137,19 +131,13 @@ impl DialedPeer {
         registry: &Registry,
         now: Instant,
     ) -> Result<(), ServerError> {
-        let dialer = &mut self.dialer;
-        match dialer.poll(registry, now) {
-            Some(DialEvent::Connected) => {
-                let mut link = dialer.take_link().expect("the dialer has just connected");
-                link.deregister(registry)?;
-                shared.consensus.send_link(self.id, link);
-                self.is_failure_logged = false;
-            }
-            Some(DialEvent::Failed(error)) if !self.is_failure_logged => {
-                tracing::info!(peer = %self.id, address = %dialer.get_address(), %error, "cannot connect; retrying");
-                self.is_failure_logged = true;
-            }
-            _ => {}
+        if let Some(DialEvent::Connected) = self.dialer.poll(registry, now) {
+            let mut link = self
+                .dialer
+                .take_link()
+                .expect("the dialer has just connected");
+            link.deregister(registry)?;
+            shared.consensus.send_link(self.id, link);
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use kestrel_config::{Address, ClusterDirectory, ReplicaSettings};
+use kestrel_config::{ClusterDirectory, ReplicaSettings};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::directory::ClientDirectory;
@@ -16,6 +16,7 @@ use kestrel_protocol::state_machine::StateMachine;
 use kestrel_protocol::status::ReplicaStatus;
 use kestrel_storage::{Disk, Opened, RealDisk, StorageOptions, Store};
 use kestrel_stream::{StreamOptions, StreamService};
+use kestrel_transport::RemoteAddress;
 use mio::Poll;
 
 use crate::clients::ClientQueues;
@@ -37,7 +38,7 @@ pub struct ServerOptions {
     pub id: ReplicaId,
     pub key: Arc<SecretKey>,
     /// Where each replica is dialed, indexed by replica id.
-    pub replica_addresses: Vec<Address>,
+    pub replica_addresses: Vec<RemoteAddress>,
     pub listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
     pub disk: Arc<dyn Disk>,
@@ -71,7 +72,11 @@ impl ServerOptions {
             cluster: config.cluster,
             id,
             key,
-            replica_addresses: config.replica_addresses,
+            replica_addresses: config
+                .replica_addresses
+                .into_iter()
+                .map(Into::into)
+                .collect(),
             listen_address: settings.listen_address.unwrap_or(default_address),
             metrics_address: settings.metrics_address,
             disk: Arc::new(RealDisk::new(directory.get_data_directory(id))),

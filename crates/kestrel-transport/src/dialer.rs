@@ -5,16 +5,18 @@ use std::time::{Duration, Instant};
 
 use kestrel_protocol::crypto::Digest;
 use mio::event::Event;
-use mio::net::TcpStream;
+
 use mio::{Registry, Token};
 use rand::Rng;
 
+use crate::attempt::{Attempt, DialOptions};
 use crate::error::LinkError;
-use crate::handshake::{HANDSHAKE_TIMEOUT, Initiator, Target};
+use crate::handshake::Target;
 use crate::link::Link;
 use crate::remote_address::RemoteAddress;
-use crate::socket::Socket;
 
+/// Interval at which a dialer checks whether the first lookup of its host name has ended.
+const LOOKUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 /// Bounds the time for which a restarted replica waits for its peers and clients.
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
@@ -31,10 +33,7 @@ enum State {
     Waiting {
         retry_time: Option<Instant>,
     },
-    Connecting {
-        initiator: Box<Initiator>,
-        deadline: Instant,
-    },
+    Connecting(Box<Attempt>),
     Connected {
         link: Box<Link>,
         start_time: Instant,
@@ -46,9 +45,7 @@ enum State {
 
 pub struct Dialer {
     address: RemoteAddress,
-    target: Target,
-    cluster_id: Digest,
-    token: Token,
+    options: DialOptions,
     backoff: Duration,
     state: State,
 }
@@ -61,12 +58,13 @@ impl Dialer {
         cluster_id: Digest,
         token: Token,
     ) -> Self {
-        let address = address.into();
         Self {
-            address,
-            target,
-            cluster_id,
-            token,
+            address: address.into(),
+            options: DialOptions {
+                target,
+                cluster_id,
+                token,
+            },
             backoff: BACKOFF_MIN,
             state: State::Waiting { retry_time: None },
         }
@@ -101,9 +99,9 @@ impl Dialer {
 
     /// Returns when [`Self::poll`] must be called even without an event.
     pub fn get_deadline(&self) -> Option<Instant> {
-        match self.state {
+        match &self.state {
             State::Waiting { retry_time } => Some(retry_time.unwrap_or_else(Instant::now)),
-            State::Connecting { deadline, .. } => Some(deadline),
+            State::Connecting(attempt) => Some(attempt.get_deadline()),
             State::Connected { .. } | State::Detached { .. } => None,
         }
     }
@@ -112,16 +110,17 @@ impl Dialer {
     pub fn handle_event(&mut self, event: &Event) {
         match &mut self.state {
             State::Waiting { .. } | State::Detached { .. } => {}
-            State::Connecting { initiator, .. } => initiator.socket.handle_event(event),
+            State::Connecting(attempt) => attempt.handle_event(),
             State::Connected { link, .. } => link.handle_event(event),
         }
     }
 
-    /// Starts or continues an attempt. It does nothing while the link is established.
+    /// Starts or continues an attempt. It does nothing while the link is established. It logs each distinct failure.
     pub fn poll(&mut self, registry: &Registry, now: Instant) -> Option<DialEvent> {
         match self.advance(registry, now) {
             Ok(has_connected) => has_connected.then_some(DialEvent::Connected),
             Err(error) => {
+                self.address.record_failure(&error);
                 self.address.refresh(now);
                 self.disconnect(now);
                 Some(DialEvent::Failed(error))
@@ -145,41 +144,32 @@ impl Dialer {
     }
 
     fn advance(&mut self, registry: &Registry, now: Instant) -> Result<bool, LinkError> {
-        match &mut self.state {
-            State::Waiting { retry_time } if retry_time.is_none_or(|time| time <= now) => {
-                let mut socket = Socket::new(
-                    TcpStream::connect(self.address.get_socket_address()?)?,
-                    false,
-                )?;
-                socket.register(registry, self.token)?;
-                let initiator = Box::new(Initiator::start(socket, &self.target, &self.cluster_id)?);
-                self.state = State::Connecting {
-                    initiator,
-                    deadline: now + HANDSHAKE_TIMEOUT,
-                };
-                Ok(false)
-            }
-            State::Connecting {
-                initiator,
-                deadline,
-            } => {
-                if !initiator.advance()? {
-                    return if now < *deadline {
-                        Ok(false)
-                    } else {
-                        Err(LinkError::HandshakeTimeout)
-                    };
+        if let State::Waiting { retry_time } = &mut self.state
+            && retry_time.is_none_or(|time| time <= now)
+        {
+            match self.address.get_candidates() {
+                Some(candidates) => {
+                    self.state = State::Connecting(Box::new(Attempt::new(candidates?, now)))
                 }
-                let previous = mem::replace(&mut self.state, State::Waiting { retry_time: None });
-                if let State::Connecting { initiator, .. } = previous {
-                    self.state = State::Connected {
-                        link: Box::new(initiator.finish()?),
-                        start_time: now,
-                    };
+                None => {
+                    self.address.refresh(now);
+                    *retry_time = Some(now + LOOKUP_POLL_INTERVAL);
                 }
-                Ok(true)
             }
-            _ => Ok(false),
         }
+
+        let State::Connecting(attempt) = &mut self.state else {
+            return Ok(false);
+        };
+        let Some((candidate, link)) = attempt.advance(&self.options, registry, now)? else {
+            return Ok(false);
+        };
+
+        self.address.record_success(candidate);
+        self.state = State::Connected {
+            link: Box::new(link),
+            start_time: now,
+        };
+        Ok(true)
     }
 }

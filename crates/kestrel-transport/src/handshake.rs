@@ -1,8 +1,8 @@
 //! The preface and the Noise handshake that turn a TCP connection into a [`Link`].
 //!
 //! The initiator sends the preface, which is also the Noise prologue, and the first handshake message. The responder
-//! sends the second. The initiator then sends an empty transport record. The responder accepts the link only on that
-//! record, which depends on its own ephemeral key, so a replayed handshake never displaces a live link.
+//! sends the second, or a refusal. The initiator then sends an empty transport record. The responder accepts the link
+//! only on that record, which depends on its own ephemeral key, so a replayed handshake never displaces a live link.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,28 +12,64 @@ use kestrel_protocol::crypto::{Digest, PublicKey, SecretKey};
 use kestrel_protocol::ids::ReplicaId;
 use snow::{Builder, HandshakeState};
 
-use crate::error::LinkError;
+use crate::error::{LinkError, Mismatch};
 use crate::link::{Link, LinkLimits, TAG_BYTES};
-use crate::socket::Socket;
+use crate::socket::{RECORD_HEADER_BYTES, Socket};
 
 /// Time allowed for connecting and the handshake. It covers one lost SYN, which the kernel repeats after 1 s.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const MAGIC: &[u8; 4] = b"KSTL";
-/// The magic bytes, the wire version, the link kind, the initiator's replica id and the cluster id.
-const PREFACE_BYTES: usize = 4 + 2 + 1 + 2 + 32;
+/// The magic bytes and the sender's wire version. Every wire version begins its preface and its refusal with them.
+const HEADER_BYTES: usize = MAGIC.len() + size_of::<u16>();
+/// The header, the link kind, the initiator's replica id and the cluster id.
+const PREFACE_BYTES: usize = HEADER_BYTES + 1 + size_of::<u16>() + size_of::<Digest>();
+const EPHEMERAL_KEY_BYTES: usize = 32;
 /// An ephemeral key and the tag of an empty payload.
-const HANDSHAKE_MESSAGE_BYTES: usize = 32 + TAG_BYTES;
+const HANDSHAKE_MESSAGE_BYTES: usize = EPHEMERAL_KEY_BYTES + TAG_BYTES;
 
-const KIND_PEER: u8 = 1;
-const KIND_CLIENT: u8 = 2;
-const KIND_RELAY: u8 = 3;
+/// The byte after the header of a refusal.
+const REFUSAL_WIRE_VERSION: u8 = 1;
+const REFUSAL_CLUSTER_ID: u8 = 2;
+const REFUSAL_LINK_KIND: u8 = 3;
+const REFUSAL_KEY: u8 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LinkKind {
+    Peer = 1,
+    Client = 2,
+    Relay = 3,
+    Backfill = 4,
+}
+
+impl LinkKind {
+    fn from_byte(byte: u8) -> Option<Self> {
+        [Self::Peer, Self::Client, Self::Relay, Self::Backfill]
+            .into_iter()
+            .find(|kind| *kind as u8 == byte)
+    }
+
+    fn create_builder(self, preface: &[u8]) -> Result<Builder<'_>, snow::Error> {
+        let protocol_name = match self {
+            Self::Peer | Self::Backfill => "Noise_KK_25519_AESGCM_SHA256",
+            Self::Client => "Noise_NK_25519_AESGCM_SHA256",
+            Self::Relay => "Noise_NN_25519_AESGCM_SHA256",
+        };
+        Builder::new(protocol_name.parse()?).prologue(preface)
+    }
+}
 
 /// What a [`crate::Dialer`] connects to.
 #[derive(Clone)]
 pub enum Target {
     /// A replica, dialed by another replica. Both ends are authenticated.
     Peer {
+        key: PublicKey,
+        local_id: ReplicaId,
+        local_key: Arc<SecretKey>,
+    },
+    /// Like [`Self::Peer`], for fetching stored events. It does not replace the link that carries consensus.
+    Backfill {
         key: PublicKey,
         local_id: ReplicaId,
         local_key: Arc<SecretKey>,
@@ -55,15 +91,6 @@ pub enum Identity {
     Relay,
 }
 
-fn create_builder(kind: u8, preface: &[u8]) -> Result<Builder<'_>, snow::Error> {
-    let protocol_name = match kind {
-        KIND_PEER => "Noise_KK_25519_AESGCM_SHA256",
-        KIND_CLIENT => "Noise_NK_25519_AESGCM_SHA256",
-        _ => "Noise_NN_25519_AESGCM_SHA256",
-    };
-    Builder::new(protocol_name.parse()?).prologue(preface)
-}
-
 /// The initiator's side of a handshake in progress.
 pub(crate) struct Initiator {
     pub socket: Socket,
@@ -78,27 +105,34 @@ impl Initiator {
         cluster_id: &Digest,
     ) -> Result<Self, LinkError> {
         let (kind, sender, limits) = match target {
-            Target::Peer { local_id, .. } => (KIND_PEER, local_id.0, LinkLimits::PEER),
-            Target::Replica { .. } => (KIND_CLIENT, 0, LinkLimits::CLIENT_END),
-            Target::Relay => (KIND_RELAY, 0, LinkLimits::CLIENT_END),
+            Target::Peer { local_id, .. } => (LinkKind::Peer, local_id.0, LinkLimits::PEER),
+            Target::Backfill { local_id, .. } => {
+                (LinkKind::Backfill, local_id.0, LinkLimits::CLIENT_END)
+            }
+            Target::Replica { .. } => (LinkKind::Client, 0, LinkLimits::CLIENT_END),
+            Target::Relay => (LinkKind::Relay, 0, LinkLimits::CLIENT_END),
         };
         let preface = [
             &MAGIC[..],
             &WIRE_VERSION.to_le_bytes(),
-            &[kind],
+            &[kind as u8],
             &sender.to_le_bytes(),
             &cluster_id.0,
         ]
         .concat();
-        let builder = create_builder(kind, &preface)?;
+
+        let builder = kind.create_builder(&preface)?;
         let builder = match target {
-            Target::Peer { key, local_key, .. } => builder
-                .remote_public_key(&key.exchange)?
-                .local_private_key(local_key.get_exchange_secret())?,
+            Target::Peer { key, local_key, .. } | Target::Backfill { key, local_key, .. } => {
+                builder
+                    .remote_public_key(&key.exchange)?
+                    .local_private_key(local_key.get_exchange_secret())?
+            }
             Target::Replica { key } => builder.remote_public_key(&key.exchange)?,
             Target::Relay => builder,
         };
         let mut noise = builder.build_initiator()?;
+
         socket.output.append(&preface);
         socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| {
             noise.write_message(&[], message)
@@ -113,14 +147,15 @@ impl Initiator {
     /// Continues the handshake, and returns whether [`Self::finish`] may be called.
     pub fn advance(&mut self) -> Result<bool, LinkError> {
         self.socket.write()?;
+
+        // Read as a record, a refusal is incomplete, so it is still in the input when the connection closes.
         match self.socket.receive_record() {
-            Ok(Some(message)) => self
-                .noise
-                .read_message(message, &mut [])
-                .map(|_| true)
-                .map_err(Into::into),
+            Ok(Some(message)) => {
+                self.noise.read_message(message, &mut [])?;
+                Ok(true)
+            }
             Ok(None) => Ok(false),
-            Err(LinkError::Closed) => Err(LinkError::HandshakeRefused),
+            Err(LinkError::Closed) => Err(decode_refusal(self.socket.input.get_data())),
             Err(error) => Err(error),
         }
     }
@@ -132,81 +167,128 @@ impl Initiator {
     }
 }
 
-/// Returns `None` until the preface and the first handshake message have arrived on `socket`. Then queues the
-/// answer, and returns the finished handshake and the replica that the initiator claims to be.
+/// Checks the header at the start of `input`, and returns the bytes after it.
+fn strip_header(input: &[u8]) -> Result<&[u8], LinkError> {
+    let (version, remainder) = input
+        .strip_prefix(MAGIC)
+        .and_then(<[u8]>::split_first_chunk)
+        .ok_or(LinkError::UnknownProtocol)?;
+
+    match u16::from_le_bytes(*version) {
+        WIRE_VERSION => Ok(remainder),
+        remote => Err(Mismatch::WireVersion { remote }.into()),
+    }
+}
+
+fn decode_refusal(input: &[u8]) -> LinkError {
+    match strip_header(input) {
+        _ if input.is_empty() => Mismatch::Unexplained.into(),
+        Ok([REFUSAL_CLUSTER_ID]) => Mismatch::ClusterId.into(),
+        Ok([REFUSAL_LINK_KIND]) => Mismatch::LinkKind.into(),
+        Ok([REFUSAL_KEY]) => Mismatch::Key.into(),
+        Ok(_) => LinkError::UnknownProtocol,
+        Err(error) => error,
+    }
+}
+
+/// The responder's side of a handshake that lacks only the initiator's confirmation.
+pub(crate) struct Response {
+    pub noise: HandshakeState,
+    pub kind: LinkKind,
+    /// The replica that the initiator claims to be.
+    pub peer: Option<ReplicaId>,
+}
+
+/// Returns `None` until the preface and the first handshake message have arrived on `socket`. Then sends the answer,
+/// or the refusal that names a [`Mismatch`].
 pub(crate) fn respond(
     socket: &mut Socket,
     identity: &Identity,
     cluster_id: &Digest,
-) -> Result<Option<(HandshakeState, Option<ReplicaId>)>, LinkError> {
-    // The smallest first message is the ephemeral key alone.
-    while socket.input.len() < PREFACE_BYTES + 2 + 32 {
-        if !socket.read()? {
-            return Ok(None);
-        }
+) -> Result<Option<Response>, LinkError> {
+    let result = answer_preface(socket, identity, cluster_id);
+
+    if let Err(LinkError::Mismatch(mismatch)) = result {
+        let reason = match mismatch {
+            Mismatch::WireVersion { .. } | Mismatch::Unexplained => REFUSAL_WIRE_VERSION,
+            Mismatch::ClusterId => REFUSAL_CLUSTER_ID,
+            Mismatch::LinkKind => REFUSAL_LINK_KIND,
+            Mismatch::Key => REFUSAL_KEY,
+        };
+        socket
+            .output
+            .append(&[&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &[reason]].concat());
+        // The mismatch is the error to report, whether or not the initiator still listens.
+        _ = socket.write();
     }
-    let (preface, _) = socket
-        .input
-        .get_data()
-        .split_first_chunk::<PREFACE_BYTES>()
-        .expect("the length is checked");
-    let preface = *preface;
-    let (kind, sender) = parse_preface(&preface, cluster_id)?;
-    let message_bytes = if kind == KIND_RELAY {
-        32
+    result
+}
+
+fn answer_preface(
+    socket: &mut Socket,
+    identity: &Identity,
+    cluster_id: &Digest,
+) -> Result<Option<Response>, LinkError> {
+    if !socket.fill_input(HEADER_BYTES)? {
+        return Ok(None);
+    }
+    strip_header(socket.input.get_data())?;
+    if !socket.fill_input(PREFACE_BYTES)? {
+        return Ok(None);
+    }
+
+    let preface = socket.input.get_data()[..PREFACE_BYTES].to_vec();
+    let (kind, sender) = parse_preface(&preface[HEADER_BYTES..], cluster_id)?;
+    let message_bytes = if kind == LinkKind::Relay {
+        EPHEMERAL_KEY_BYTES
     } else {
         HANDSHAKE_MESSAGE_BYTES
     };
-    while socket.input.len() < PREFACE_BYTES + 2 + message_bytes {
-        if !socket.read()? {
-            return Ok(None);
-        }
+    let input_bytes = PREFACE_BYTES + RECORD_HEADER_BYTES + message_bytes;
+    if !socket.fill_input(input_bytes)? {
+        return Ok(None);
     }
-    let builder = create_builder(kind, &preface)?;
-    let builder = match (kind, identity) {
-        (KIND_PEER, Identity::Replica { key, replica_keys }) => {
-            let sender_key = replica_keys
-                .get(sender.to_index())
-                .ok_or(LinkError::Preface("unknown replica id"))?;
-            builder
-                .local_private_key(key.get_exchange_secret())?
-                .remote_public_key(&sender_key.exchange)?
+
+    let builder = kind.create_builder(&preface)?;
+    let (builder, peer) = match (kind, identity) {
+        (LinkKind::Peer | LinkKind::Backfill, Identity::Replica { key, replica_keys }) => {
+            let sender_key = replica_keys.get(sender.to_index()).ok_or(Mismatch::Key)?;
+            let builder = builder.local_private_key(key.get_exchange_secret())?;
+            (
+                builder.remote_public_key(&sender_key.exchange)?,
+                Some(sender),
+            )
         }
-        (KIND_CLIENT, Identity::Replica { key, .. }) => {
-            builder.local_private_key(key.get_exchange_secret())?
+        (LinkKind::Client, Identity::Replica { key, .. }) => {
+            (builder.local_private_key(key.get_exchange_secret())?, None)
         }
-        (KIND_RELAY, Identity::Relay) => builder,
-        _ => return Err(LinkError::Preface("this port does not serve the link kind")),
+        (LinkKind::Relay, Identity::Relay) => (builder, None),
+        _ => return Err(Mismatch::LinkKind.into()),
     };
     let mut noise = builder.build_responder()?;
+
     let (header, message) =
-        socket.input.consume(PREFACE_BYTES + 2 + message_bytes)[PREFACE_BYTES..].split_at(2);
+        socket.input.consume(input_bytes)[PREFACE_BYTES..].split_at(RECORD_HEADER_BYTES);
     if header != (message_bytes as u16).to_be_bytes() {
-        return Err(LinkError::Preface("wrong handshake message length"));
+        return Err(LinkError::UnknownProtocol);
     }
-    noise.read_message(message, &mut [])?;
+    noise
+        .read_message(message, &mut [])
+        .or(Err(Mismatch::Key))?;
+
     socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| {
         noise.write_message(&[], message)
     })?;
     socket.write()?;
-    Ok(Some((noise, (kind == KIND_PEER).then_some(sender))))
+    Ok(Some(Response { noise, kind, peer }))
 }
 
-/// Returns the link kind and the initiator's replica id.
-fn parse_preface(
-    preface: &[u8; PREFACE_BYTES],
-    cluster_id: &Digest,
-) -> Result<(u8, ReplicaId), LinkError> {
-    if !preface.starts_with(MAGIC) {
-        Err(LinkError::Preface("not the Kestrel protocol"))
-    } else if preface[4..6] != WIRE_VERSION.to_le_bytes() {
-        Err(LinkError::Preface("different wire version"))
-    } else if !preface.ends_with(&cluster_id.0) {
-        Err(LinkError::Preface("different cluster id"))
-    } else {
-        Ok((
-            preface[6],
-            ReplicaId(u16::from_le_bytes([preface[7], preface[8]])),
-        ))
+/// Returns the link kind and the initiator's replica id, from the bytes after a preface's header.
+fn parse_preface(body: &[u8], cluster_id: &Digest) -> Result<(LinkKind, ReplicaId), Mismatch> {
+    if !body.ends_with(&cluster_id.0) {
+        return Err(Mismatch::ClusterId);
     }
+
+    let kind = LinkKind::from_byte(body[0]).ok_or(Mismatch::LinkKind)?;
+    Ok((kind, ReplicaId(u16::from_le_bytes([body[1], body[2]]))))
 }

@@ -1,7 +1,6 @@
 //! An established connection: length-prefixed frames inside a stream of encrypted records.
 
 use std::io;
-use std::sync::Arc;
 
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
@@ -14,6 +13,7 @@ use snow::{HandshakeState, TransportState};
 
 use crate::buffer::{Buffer, RETAINED_BYTES_MAX};
 use crate::error::LinkError;
+use crate::limiter::ConnectionOwner;
 use crate::socket::Socket;
 
 pub(crate) const TAG_BYTES: usize = 16;
@@ -62,8 +62,6 @@ pub struct Link {
     queued: Vec<u8>,
     /// Whether the last call of `receive_frame` found nothing.
     is_drained: bool,
-    /// Counts this link against its listener's connection limit.
-    pub(crate) permit: Option<Arc<()>>,
 }
 
 impl Link {
@@ -88,7 +86,6 @@ impl Link {
             received,
             queued,
             is_drained: false,
-            permit: None,
         })
     }
 
@@ -100,6 +97,11 @@ impl Link {
     /// Returns the authenticated replica that dialed, for a link that a listener accepted from one.
     pub fn get_peer(&self) -> Option<ReplicaId> {
         self.peer
+    }
+
+    /// Protects an accepted link from eviction by connections without a key, and charges it to `owner`.
+    pub fn mark_authenticated(&self, owner: ConnectionOwner) {
+        self.socket.mark_authenticated(owner);
     }
 
     pub fn set_limits(&mut self, limits: LinkLimits) {

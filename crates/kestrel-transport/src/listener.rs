@@ -1,46 +1,29 @@
-//! Accepts connections on one port and runs their handshakes, within limits.
+//! Accepts connections on one port and runs their handshakes, within [`ConnectionLimits`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
+use std::mem::{self, Discriminant};
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_protocol::crypto::Digest;
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 
-use crate::error::LinkError;
-use crate::handshake::{self, HANDSHAKE_TIMEOUT, Identity};
+use crate::acceptor::{ACCEPT_RETRY_DELAY, WarningLimiter, bind_socket, handle_accept_error};
+use crate::error::{LinkError, Mismatch};
+use crate::handshake::{self, HANDSHAKE_TIMEOUT, Identity, LinkKind};
+use crate::limiter::{CLOSING_COUNT_MAX, ConnectionLimiter, ConnectionLimits, ConnectionOwner};
 use crate::link::{Link, LinkLimits};
 use crate::socket::Socket;
 
-/// Lets every client of a large deployment reconnect at once without a dropped SYN.
-const ACCEPT_BACKLOG: i32 = 4096;
-/// Delay before accepting again after a failure such as a full descriptor table.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Copy, Debug)]
-pub struct ListenerLimits {
-    /// Handshakes in progress. One more closes the oldest, so idle connections cannot lock others out.
-    pub handshakes_max: usize,
-    /// Established client links. One more is closed. Links from replicas do not count.
-    pub client_links_max: usize,
-}
-
-impl Default for ListenerLimits {
-    fn default() -> Self {
-        Self {
-            handshakes_max: 2048,
-            client_links_max: 8192,
-        }
-    }
-}
+/// Connections accepted per turn of the event loop. Earlier ones advance in between, so a burst cannot evict them unread.
+const ACCEPTS_PER_TURN_MAX: usize = CLOSING_COUNT_MAX / 2;
 
 enum Stage {
     AwaitingPreface(Socket),
-    AwaitingConfirmation(Link),
+    AwaitingConfirmation(Link, LinkKind),
 }
 
 struct Pending {
@@ -49,23 +32,29 @@ struct Pending {
     deadline: Instant,
 }
 
+/// A link from a replica is authenticated by its handshake. The user of any other link calls
+/// [`Link::mark_authenticated`] once the remote end has proved that it holds a key. Until then, newer connections can
+/// evict it, which its user sees as a closed link.
 pub struct Listener {
     socket: TcpListener,
     identity: Identity,
     cluster_id: Digest,
-    limits: ListenerLimits,
+    limiter: ConnectionLimiter,
     first_token: Token,
     last_token: Token,
     /// Tokens increase, so the first entry is the oldest.
     pending: BTreeMap<Token, Pending>,
-    accept_retry_time: Option<Instant>,
-    /// Each established client link holds a clone.
-    permits: Arc<()>,
+    backfill_links: Vec<Link>,
+    /// Set while the kernel may hold connections that no event will announce.
+    accept_time: Option<Instant>,
     refusal_count: u64,
+    accept_warnings: WarningLimiter,
+    /// Each kind of mismatch has its own, so that other refusals do not hide it.
+    refusal_warnings: HashMap<Option<Discriminant<Mismatch>>, WarningLimiter>,
 }
 
 impl Listener {
-    /// Listens on `address`. The listener uses `first_token` and every token above it.
+    /// Listens on `address`, with [`ConnectionLimits::detect`]. It uses `first_token` and every token above it.
     pub fn bind(
         address: SocketAddr,
         identity: Identity,
@@ -73,25 +62,27 @@ impl Listener {
         registry: &Registry,
         first_token: Token,
     ) -> io::Result<Self> {
-        let mut socket = TcpListener::bind(address)?;
-        socket2::SockRef::from(&socket).listen(ACCEPT_BACKLOG)?;
+        let mut socket = TcpListener::from_std(bind_socket(address)?);
         registry.register(&mut socket, first_token, Interest::READABLE)?;
+
         Ok(Self {
             socket,
             identity,
             cluster_id,
-            limits: ListenerLimits::default(),
+            limiter: ConnectionLimiter::new(ConnectionLimits::detect()),
             first_token,
             last_token: first_token,
             pending: BTreeMap::new(),
-            accept_retry_time: None,
-            permits: Arc::new(()),
+            backfill_links: Vec::new(),
+            accept_time: None,
             refusal_count: 0,
+            accept_warnings: WarningLimiter::default(),
+            refusal_warnings: HashMap::new(),
         })
     }
 
-    pub fn set_limits(&mut self, limits: ListenerLimits) {
-        self.limits = limits;
+    pub fn set_limits(&mut self, limits: ConnectionLimits) {
+        self.limiter.set_limits(limits);
     }
 
     pub fn get_address(&self) -> io::Result<SocketAddr> {
@@ -110,31 +101,23 @@ impl Listener {
 
     /// Returns when [`Self::expire`] must be called.
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.pending
-            .values()
-            .next()
-            .map(|pending| pending.deadline)
-            .into_iter()
-            .chain(self.accept_retry_time)
-            .min()
+        let handshake_deadline = self.pending.values().next().map(|pending| pending.deadline);
+        handshake_deadline.into_iter().chain(self.accept_time).min()
     }
 
-    /// Closes the handshakes that have timed out, and repeats a failed accept.
+    /// Closes the handshakes that have timed out, and continues to accept.
     pub fn expire(&mut self, registry: &Registry, now: Instant) {
-        while self
+        while let Some(entry) = self
             .pending
-            .values()
-            .next()
-            .is_some_and(|pending| pending.deadline <= now)
+            .first_entry()
+            .filter(|entry| entry.get().deadline <= now)
         {
-            self.close_oldest();
+            let address = entry.remove().address;
+            self.record_refusal(address, &LinkError::HandshakeTimeout, now);
         }
-        if self
-            .accept_retry_time
-            .take_if(|time| *time <= now)
-            .is_some()
-        {
-            self.accept_all(registry, now);
+
+        if self.accept_time.is_some_and(|time| time <= now) {
+            self.accept_connections(registry, now);
         }
     }
 
@@ -147,116 +130,111 @@ impl Listener {
         links: &mut Vec<Link>,
     ) {
         if event.token() == self.first_token {
-            return self.accept_all(registry, now);
+            return self.accept_connections(registry, now);
         }
-        let Some(Pending {
-            stage,
-            address,
-            deadline,
-        }) = self.pending.remove(&event.token())
-        else {
+        let Some(pending) = self.pending.remove(&event.token()) else {
             return;
         };
-        match self.advance(stage, registry, event, links) {
+
+        match self.advance_handshake(pending.stage, registry, event, links) {
             Ok(Some(stage)) => {
-                _ = self.pending.insert(
-                    event.token(),
-                    Pending {
-                        stage,
-                        address,
-                        deadline,
-                    },
-                )
+                _ = self
+                    .pending
+                    .insert(event.token(), Pending { stage, ..pending })
             }
             Ok(None) => {}
-            Err(error) => self.record_refusal(address, &error),
+            Err(error) => self.record_refusal(pending.address, &error, now),
         }
     }
 
-    /// Returns the next stage, or `None` once the link is in `links`.
-    fn advance(
+    /// Returns the established links that were dialed as [`crate::Target::Backfill`]. They are not registered.
+    pub fn take_backfill_links(&mut self) -> Vec<Link> {
+        mem::take(&mut self.backfill_links)
+    }
+
+    /// Returns the next stage, or `None` once the link is established.
+    fn advance_handshake(
         &mut self,
         stage: Stage,
         registry: &Registry,
         event: &Event,
         links: &mut Vec<Link>,
     ) -> Result<Option<Stage>, LinkError> {
-        let mut link = match stage {
-            Stage::AwaitingConfirmation(link) => link,
+        let (mut link, kind) = match stage {
+            Stage::AwaitingConfirmation(link, kind) => (link, kind),
             Stage::AwaitingPreface(mut socket) => {
                 socket.handle_event(event);
-                let Some((noise, peer)) =
+                let Some(response) =
                     handshake::respond(&mut socket, &self.identity, &self.cluster_id)?
                 else {
                     return Ok(Some(Stage::AwaitingPreface(socket)));
                 };
-                Link::new(
-                    socket,
-                    noise,
-                    peer,
-                    if peer.is_some() {
-                        LinkLimits::PEER
-                    } else {
-                        LinkLimits::SERVER_END
-                    },
-                )?
+                let limits = if response.kind == LinkKind::Peer {
+                    LinkLimits::PEER
+                } else {
+                    LinkLimits::SERVER_END
+                };
+                (
+                    Link::new(socket, response.noise, response.peer, limits)?,
+                    response.kind,
+                )
             }
         };
+
         link.handle_event(event);
         link.flush()?;
         if link.decrypt_record()?.is_none() {
-            return Ok(Some(Stage::AwaitingConfirmation(link)));
+            return Ok(Some(Stage::AwaitingConfirmation(link, kind)));
         }
-        if link.get_peer().is_none() {
-            self.check_link_limit()?;
-            link.permit = Some(self.permits.clone());
+
+        if let Some(peer) = link.get_peer() {
+            link.mark_authenticated(ConnectionOwner::Replica(peer));
         }
         link.deregister(registry)?;
-        links.push(link);
+        match kind {
+            LinkKind::Backfill => self.backfill_links.push(link),
+            _ => links.push(link),
+        }
         Ok(None)
     }
 
-    fn check_link_limit(&self) -> io::Result<()> {
-        let link_count = Arc::strong_count(&self.permits) - 1;
-        if link_count >= self.limits.client_links_max {
-            return Err(io::Error::other(format!(
-                "{link_count} links have reached client_links_max"
-            )));
-        }
-        Ok(())
-    }
+    fn accept_connections(&mut self, registry: &Registry, now: Instant) {
+        self.accept_time = Some(now + ACCEPT_RETRY_DELAY);
 
-    fn accept_all(&mut self, registry: &Registry, now: Instant) {
-        loop {
+        for _ in 0..ACCEPTS_PER_TURN_MAX {
+            if !self.limiter.can_accept() {
+                return;
+            }
             match self.socket.accept() {
                 Ok((stream, address)) => {
-                    if let Err(error) = self.admit(stream, address, registry, now) {
-                        self.record_refusal(address, &error.into());
+                    if let Err(error) = self.start_handshake(stream, address, registry, now) {
+                        self.record_refusal(address, &error.into(), now);
                     }
                 }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    self.accept_retry_time = Some(now + ACCEPT_RETRY_DELAY);
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.accept_time = None;
                     return;
+                }
+                Err(error) => {
+                    return handle_accept_error(&error, &self.limiter, &mut self.accept_warnings);
                 }
             }
         }
+        self.accept_time = Some(now);
     }
 
-    fn admit(
+    fn start_handshake(
         &mut self,
         stream: TcpStream,
         address: SocketAddr,
         registry: &Registry,
         now: Instant,
     ) -> io::Result<()> {
-        if self.pending.len() >= self.limits.handshakes_max {
-            self.close_oldest();
-        }
-        self.last_token.0 += 1;
         let mut socket = Socket::new(stream, true)?;
+        socket.acquire_slot(&self.limiter, address.ip());
+        self.last_token.0 += 1;
         socket.register(registry, self.last_token)?;
+
         let pending = Pending {
             stage: Stage::AwaitingPreface(socket),
             address,
@@ -266,16 +244,19 @@ impl Listener {
         Ok(())
     }
 
-    fn close_oldest(&mut self) {
-        if let Some((_, pending)) = self.pending.pop_first() {
-            self.record_refusal(pending.address, &LinkError::HandshakeTimeout);
-        }
-    }
-
-    /// Logs at warning level for exponentially fewer refusals, so that a flood cannot fill the log.
-    fn record_refusal(&mut self, address: SocketAddr, error: &LinkError) {
+    fn record_refusal(&mut self, address: SocketAddr, error: &LinkError, now: Instant) {
         self.refusal_count += 1;
-        if self.refusal_count.is_power_of_two() {
+
+        let mismatch_kind = match error {
+            LinkError::Mismatch(mismatch) => Some(mem::discriminant(mismatch)),
+            _ => None,
+        };
+        if self
+            .refusal_warnings
+            .entry(mismatch_kind)
+            .or_default()
+            .admit_warning(now)
+        {
             tracing::warn!(%address, %error, refusal_count = self.refusal_count, "refused a connection");
         } else {
             tracing::debug!(%address, %error, "refused a connection");

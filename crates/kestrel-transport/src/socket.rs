@@ -1,17 +1,23 @@
 //! A non-blocking TCP stream that carries records: a big-endian `u16` length, then one Noise message.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::{IpAddr, Shutdown};
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 
 use crate::buffer::Buffer;
 use crate::error::LinkError;
+use crate::limiter::{ConnectionLimiter, ConnectionOwner, ConnectionSlot};
 
-const RECORD_HEADER_BYTES: usize = 2;
+const INTERESTS: Interest = Interest::READABLE.add(Interest::WRITABLE);
+pub(crate) const RECORD_HEADER_BYTES: usize = 2;
 /// Reads start small, so that idle connections cost little memory, and double while they fill the buffer.
 const READ_BYTES_MIN: usize = 2 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
@@ -22,7 +28,10 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(2);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Socket {
-    stream: TcpStream,
+    /// Eviction shuts it down from another thread, through a weak reference.
+    stream: Arc<TcpStream>,
+    /// Only an accepted connection has one.
+    slot: Option<ConnectionSlot>,
     pub input: Buffer,
     pub output: Buffer,
     read_bytes: usize,
@@ -44,7 +53,8 @@ impl Socket {
         )?;
         socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
         Ok(Self {
-            stream,
+            stream: Arc::new(stream),
+            slot: None,
             input: Buffer::default(),
             output: Buffer::default(),
             read_bytes: READ_BYTES_MIN,
@@ -54,16 +64,42 @@ impl Socket {
         })
     }
 
+    pub fn acquire_slot(&mut self, limiter: &ConnectionLimiter, host: IpAddr) {
+        let stream = Arc::downgrade(&self.stream);
+        // An error means that the remote end has already closed the connection.
+        let close = move || {
+            _ = stream
+                .upgrade()
+                .map(|stream| stream.shutdown(Shutdown::Both))
+        };
+        self.slot = Some(limiter.add_connection(host, close));
+    }
+
+    pub fn mark_authenticated(&self, owner: ConnectionOwner) {
+        if let Some(slot) = &self.slot {
+            slot.mark_authenticated(owner);
+        }
+    }
+
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(
-            &mut self.stream,
-            token,
-            Interest::READABLE | Interest::WRITABLE,
-        )
+        registry.register(&mut SourceFd(&self.stream.as_raw_fd()), token, INTERESTS)
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.stream)
+        registry.deregister(&mut SourceFd(&self.stream.as_raw_fd()))
+    }
+
+    /// Stands in for an event that may be another socket's. A read or write that would block corrects it.
+    pub fn assume_readiness(&mut self) {
+        self.is_readable = true;
+        self.is_writable = true;
+        self.is_closing = true;
+    }
+
+    /// Ends the effect of [`Self::assume_readiness`], and makes the kernel report the actual readiness.
+    pub fn repeat_event(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        self.is_closing = false;
+        registry.reregister(&mut SourceFd(&self.stream.as_raw_fd()), token, INTERESTS)
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -84,7 +120,7 @@ impl Socket {
     pub fn read(&mut self) -> Result<bool, LinkError> {
         while self.is_readable {
             let spare_capacity = self.input.reserve(self.read_bytes);
-            match self.stream.read(spare_capacity) {
+            match (&*self.stream).read(spare_capacity) {
                 Ok(0) => return Err(LinkError::Closed),
                 Ok(length) => {
                     if length == spare_capacity.len() {
@@ -102,6 +138,16 @@ impl Socket {
             }
         }
         Ok(false)
+    }
+
+    /// Reads until `input` holds `length` bytes, and returns whether it does.
+    pub fn fill_input(&mut self, length: usize) -> Result<bool, LinkError> {
+        while self.input.len() < length {
+            if !self.read()? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Removes and returns the next record, reading as needed.
@@ -144,7 +190,7 @@ impl Socket {
     /// Writes `output` until it is empty or the socket is full.
     pub fn write(&mut self) -> Result<(), LinkError> {
         while self.is_writable && !self.output.is_empty() {
-            match self.stream.write(self.output.get_data()) {
+            match (&*self.stream).write(self.output.get_data()) {
                 Ok(0) => return Err(LinkError::Closed),
                 Ok(length) => _ = self.output.consume(length),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,

@@ -47,7 +47,7 @@ struct Fixture {
     listener: Listener,
     dialer: Dialer,
     accepted: Vec<Link>,
-    failure_count: usize,
+    failures: Vec<LinkError>,
 }
 
 impl Fixture {
@@ -73,7 +73,7 @@ impl Fixture {
             listener,
             dialer,
             accepted: Vec::new(),
-            failure_count: 0,
+            failures: Vec::new(),
         }
     }
 
@@ -113,10 +113,10 @@ impl Fixture {
                     link.handle_event(event);
                 }
             }
-            self.failure_count += usize::from(matches!(
-                self.dialer.poll(registry, now),
-                Some(DialEvent::Failed(_))
-            ));
+            self.listener.expire(registry, now);
+            if let Some(DialEvent::Failed(error)) = self.dialer.poll(registry, now) {
+                self.failures.push(error);
+            }
         }
     }
 
@@ -186,24 +186,23 @@ fn frames_of_any_size_arrive_intact_and_in_order() {
 }
 
 #[test]
-fn wrong_keys_clusters_and_kinds_are_refused() {
+fn wrong_keys_clusters_and_kinds_are_refused_with_their_reason() {
+    let other_replica = Target::Replica {
+        key: create_key(1).get_public_key(),
+    };
     let cases = [
-        (create_peer_target(2, 3), CLUSTER_ID),
-        (create_peer_target(9, 9), CLUSTER_ID),
-        (
-            Target::Replica {
-                key: create_key(1).get_public_key(),
-            },
-            CLUSTER_ID,
-        ),
-        (create_client_target(), Digest([8; 32])),
-        (Target::Relay, CLUSTER_ID),
+        (create_peer_target(2, 3), CLUSTER_ID, Mismatch::Key),
+        (create_peer_target(9, 9), CLUSTER_ID, Mismatch::Key),
+        (other_replica, CLUSTER_ID, Mismatch::Key),
+        (create_client_target(), Digest([8; 32]), Mismatch::ClusterId),
+        (Target::Relay, CLUSTER_ID, Mismatch::LinkKind),
     ];
-    for (target, cluster_id) in cases {
+    for (target, cluster_id, expected) in cases {
         let mut fixture = Fixture::new(create_replica_identity(), target, cluster_id);
-        fixture.run_until(|fixture| fixture.failure_count == 2);
+        fixture.run_until(|fixture| fixture.failures.len() == 2);
         assert!(fixture.accepted.is_empty());
         assert_eq!(fixture.listener.get_refusal_count(), 2);
+        assert_eq!(fixture.dialer.get_address().get_mismatch(), Some(expected));
     }
 }
 
@@ -287,9 +286,9 @@ fn idle_and_garbage_connections_do_not_lock_out_a_client() {
         create_client_target(),
         CLUSTER_ID,
     );
-    fixture.listener.set_limits(ListenerLimits {
-        handshakes_max: 4,
-        ..ListenerLimits::default()
+    fixture.listener.set_limits(ConnectionLimits {
+        anonymous_max: 4,
+        ..ConnectionLimits::detect()
     });
     let mut streams: Vec<_> = (0..10)
         .map(|_| TcpStream::connect(fixture.get_address()).unwrap())
@@ -304,20 +303,89 @@ fn idle_and_garbage_connections_do_not_lock_out_a_client() {
 }
 
 #[test]
-fn client_link_limit_does_not_apply_to_replicas() {
-    for (target, expected_link_count) in
-        [(create_client_target(), 0), (create_peer_target(1, 1), 1)]
-    {
-        let mut fixture = Fixture::new(create_replica_identity(), target, CLUSTER_ID);
-        fixture.listener.set_limits(ListenerLimits {
-            client_links_max: 0,
-            ..ListenerLimits::default()
+fn new_connections_evict_a_link_only_until_it_is_authenticated() {
+    let cases = [
+        (create_client_target(), None, true),
+        (
+            create_client_target(),
+            Some(ConnectionOwner::Other(0)),
+            false,
+        ),
+        (create_peer_target(1, 1), None, false),
+    ];
+    for (target, owner, is_eviction_expected) in cases {
+        let mut fixture = Fixture::connect(create_replica_identity(), target);
+        fixture.listener.set_limits(ConnectionLimits {
+            connections_max: 4,
+            anonymous_max: 4,
+            authenticated_max: 2,
         });
-        fixture.run_until(|fixture| {
-            fixture.accepted.len() == 1 || fixture.listener.get_refusal_count() == 1
-        });
-        assert_eq!(fixture.accepted.len(), expected_link_count);
+        if let Some(owner) = owner {
+            fixture.accepted[0].mark_authenticated(owner);
+        }
+
+        let _streams: Vec<_> = (0..50)
+            .map(|_| TcpStream::connect(fixture.get_address()).unwrap())
+            .collect();
+        fixture.run_until(|fixture| fixture.listener.get_refusal_count() >= 46);
+
+        assert_eq!(
+            fixture.accepted[0].receive_frame().is_err(),
+            is_eviction_expected
+        );
     }
+}
+
+#[test]
+fn dialer_passes_over_refusing_and_silent_addresses() {
+    let mut fixture = Fixture::new(
+        create_replica_identity(),
+        create_client_target(),
+        CLUSTER_ID,
+    );
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let refusing = SocketAddr::from(([127, 0, 0, 2], fixture.get_address().port()));
+    let candidates = [
+        refusing,
+        silent.local_addr().unwrap(),
+        fixture.get_address(),
+    ];
+    fixture.dialer = Dialer::new(candidates, create_client_target(), CLUSTER_ID, DIALER_TOKEN);
+
+    fixture.run_until(|fixture| fixture.accepted.len() == 1);
+
+    assert!(fixture.failures.is_empty(), "{:?}", fixture.failures);
+    fixture
+        .dialer
+        .get_link()
+        .unwrap()
+        .queue_frame(b"request")
+        .unwrap();
+    assert_eq!(fixture.receive_frames(1).unwrap(), [b"request"]);
+}
+
+#[test]
+fn first_failure_of_a_host_name_is_that_of_the_connection() {
+    let mut fixture = Fixture::new(
+        create_replica_identity(),
+        create_client_target(),
+        CLUSTER_ID,
+    );
+    let address =
+        kestrel_config::Address::new("localhost", kestrel_config::find_free_ports(1).unwrap())
+            .unwrap();
+    fixture.dialer = Dialer::new(address, create_client_target(), CLUSTER_ID, DIALER_TOKEN);
+
+    fixture.run_until(|fixture| !fixture.failures.is_empty());
+
+    let error = fixture.failures[0].to_string();
+    assert!(error.contains("Connection refused"), "{error}");
+}
+
+#[test]
+fn unspecified_ipv6_address_serves_ipv4_too() {
+    let listener = bind_socket("[::]:0".parse().unwrap()).unwrap();
+    TcpStream::connect(("127.0.0.1", listener.local_addr().unwrap().port())).unwrap();
 }
 
 #[test]
@@ -339,9 +407,10 @@ fn dialer_resolves_a_host_name_by_itself() {
     );
     let address = kestrel_config::Address::new("localhost", fixture.get_address().port()).unwrap();
     fixture.dialer = Dialer::new(address, create_client_target(), CLUSTER_ID, DIALER_TOKEN);
-    fixture.run_until(|fixture| fixture.dialer.is_connected());
+    fixture.dialer.poll(fixture.poll.registry(), Instant::now());
     assert!(
-        fixture.failure_count > 0,
-        "the first attempt must not wait for the lookup"
+        fixture.dialer.get_deadline().unwrap() < Instant::now() + HANDSHAKE_TIMEOUT / 2,
+        "the first poll must not wait for the lookup"
     );
+    fixture.run_until(|fixture| fixture.dialer.is_connected());
 }

@@ -29,7 +29,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     // The usual soft limit of 1,024 files is below the connection count of a replica, relay or gateway.
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+    if let Err(error) = kestrel_transport::raise_descriptor_limit() {
         print_notice!("warning: cannot raise the limit on open files: {error}");
     }
     let Err(error) = commands::run_command(Arguments::parse().command) else {

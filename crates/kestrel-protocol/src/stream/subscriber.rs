@@ -51,7 +51,7 @@ pub struct Update {
     pub timestamp: Timestamp,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StreamError {
     /// Events have been missed. Read the current state, and subscribe again at `resume` or later.
     #[error(
@@ -62,6 +62,9 @@ pub enum StreamError {
     TooManySubscriptions,
     #[error("fewer than 2f + 1 replicas reported the start of the stream within {0:?}")]
     StartTimeout(Duration),
+    /// The stream did not start, and a replica or relay has another wire version, cluster id or key.
+    #[error("{0}")]
+    Mismatch(String),
     #[error("the client's firm has revoked its key")]
     Revoked,
     #[error(

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
+use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::message::client::{FromReplica, ToClient, compute_attach_mac};
 use kestrel_protocol::{codec, crypto::Mac};
 use kestrel_stream::LinkId;
-use kestrel_transport::{Link, LinkLimits};
+use kestrel_transport::{ConnectionOwner, Link, LinkLimits};
 use mio::{Registry, Token};
 
 use super::assignment::Assignment;
@@ -166,6 +167,12 @@ impl Connections {
         self.assignment
             .set_attached(client, self.thread_index, true);
         connection.link.set_limits(LinkLimits::SERVER_END);
+        let profile = attached.keys.profile;
+        if profile.status != ClientStatus::Revoked {
+            connection
+                .link
+                .mark_authenticated(ConnectionOwner::Firm(profile.firm));
+        }
         true
     }
 

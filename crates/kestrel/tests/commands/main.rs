@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+mod connections;
 mod fixture;
 mod gateway;
 mod monitoring;
