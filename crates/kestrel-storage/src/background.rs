@@ -1,35 +1,28 @@
 //! All file I/O of a running replica except the log's appends. None of it is on the path of a request.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_protocol::message::peer::{History, PeerMessage};
+use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage};
 
 use crate::archive::backfill::Backfill;
 use crate::archive::writer::{Archive, Source};
-use crate::checkpoint::file::format_checkpoint_path;
+use crate::checkpoint::server::ChunkServer;
 use crate::checkpoint::writer::CheckpointWriter;
 use crate::error::Result;
 use crate::log::pool::SegmentPool;
-use crate::shared::{PeerTask, Shared, WriteTask};
-use crate::store::{CHECKPOINT_DIRECTORY, File, Store};
+use crate::peer_queue::PeerRequest;
+use crate::shared::{Shared, WriteTask};
+use crate::store::Store;
 
 /// Short enough that seven replicas at the highest rate write less than `free_bytes_min` between two checks.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SPACE_WARNING_INTERVAL: Duration = Duration::from_secs(60);
-/// A checkpoint stays open for this long after a peer's last chunk request. It is many chunk timeouts.
-const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// The checkpoint that one peer is fetching. The open file outlives its removal, so a transfer that takes longer than
-/// the checkpoint interval still ends.
-struct ServedCheckpoint {
-    file: File,
-    manifest: Manifest,
-    requested_at: Duration,
-}
+/// Interval between two warnings about failed reads on behalf of peers, who can repeat their requests at will.
+const READ_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A result of [`Background::poll`].
 #[derive(Debug)]
@@ -60,13 +53,15 @@ pub struct Background {
     checkpoints: CheckpointWriter,
     archive: Archive,
     backfill: Backfill,
-    served_checkpoints: BTreeMap<ReplicaId, ServedCheckpoint>,
+    chunk_server: ChunkServer,
+    warnings: Vec<String>,
     /// The archive is durable through the newest durable checkpoint, so the log is released through it.
     checkpoint_sequence: Sequence,
     free_bytes: u64,
     next_slice_at: Option<Duration>,
     next_space_check_at: Duration,
     next_space_warning_at: Duration,
+    next_read_warning_at: Duration,
 }
 
 impl Background {
@@ -76,6 +71,7 @@ impl Background {
         pool: SegmentPool,
         archive: Archive,
         checkpoint_sequence: Sequence,
+        warnings: Vec<String>,
     ) -> Self {
         Self {
             store: store.clone(),
@@ -84,47 +80,57 @@ impl Background {
             checkpoints: CheckpointWriter::new(store),
             archive,
             backfill: Backfill::new(store),
-            served_checkpoints: BTreeMap::new(),
+            chunk_server: ChunkServer::default(),
+            warnings,
             checkpoint_sequence,
             free_bytes: u64::MAX,
             next_slice_at: None,
             next_space_check_at: Duration::ZERO,
             next_space_warning_at: Duration::ZERO,
+            next_read_warning_at: Duration::ZERO,
         }
     }
 
     /// Does a bounded amount of the work that is due at the monotonic time `now`. An error must stop the replica.
     pub fn poll(&mut self, now: Duration) -> Result<Vec<Output>> {
         let mut outputs = Vec::new();
-        self.served_checkpoints
-            .retain(|_, served| now < served.requested_at + TRANSFER_IDLE_TIMEOUT);
+        self.chunk_server.close_idle_files(now);
         self.check_space(now, &mut outputs)?;
-        // A peer task is taken together with the writes that precede it, so that its answer includes their runs.
+
+        // A request is taken together with the writes that precede it, so that its answer includes their runs.
         self.shared.get_signal().clear();
-        let (write_tasks, peer_task) = {
-            let mut queues = self.shared.lock();
-            if queues.peer_tasks.len() > 1 {
-                self.shared.get_signal().raise();
-            }
-            (
-                std::mem::take(&mut queues.write_tasks),
-                queues.peer_tasks.pop_front(),
-            )
-        };
-        write_tasks
-            .into_iter()
-            .try_for_each(|task| self.run_write_task(task))?;
-        if let Some((peer, task)) = peer_task {
-            let answer = self.run_peer_task(now, peer, task)?;
-            outputs.extend(answer.map(|message| Output::Send(peer, message)));
+        let mut queues = self.shared.lock();
+        let write_tasks = std::mem::take(&mut queues.write_tasks);
+        let peer_request = queues.peers.take_request(now);
+        let backfill_answer = queues.peers.backfill_answer.take();
+        drop(queues);
+
+        for task in write_tasks {
+            self.run_write_task(task)?;
+        }
+        if let Some((peer, request)) = peer_request {
+            outputs.push(Output::Send(peer, self.answer_request(now, peer, request)));
         }
         if self.next_slice_at.is_none_or(|deadline| deadline <= now) {
             let interval = self.write_slices(&mut outputs)?;
             self.next_slice_at = interval.map(|interval| now + interval);
         }
-        let request = self.backfill.poll(now, &mut self.archive)?;
-        outputs.extend(request.map(|(peer, message)| Output::Send(peer, message)));
-        outputs.extend(self.archive.warnings.drain(..).map(Output::Warning));
+
+        if let Some((request, runs)) = backfill_answer {
+            self.backfill
+                .handle_answer(now, request, runs, &mut self.archive)?;
+        }
+        if let Some(request) = self.backfill.poll(now, &mut self.archive)? {
+            self.shared.lock().peers.expected_answer = Some(request);
+            let first_sequence = request.first_sequence;
+            outputs.push(Output::Send(
+                request.peer,
+                PeerMessage::BackfillRequest { first_sequence },
+            ));
+        }
+
+        self.warnings.append(&mut self.archive.warnings);
+        outputs.extend(self.warnings.drain(..).map(Output::Warning));
         Ok(outputs)
     }
 
@@ -133,9 +139,15 @@ impl Background {
         if self.shared.get_signal().is_raised() {
             return Duration::ZERO;
         }
-        self.next_space_check_at
-            .min(self.backfill.get_deadline())
-            .min(self.next_slice_at.unwrap_or(Duration::MAX))
+        let optional_deadlines = [
+            self.next_slice_at,
+            self.shared.lock().peers.get_ready_time(),
+        ];
+        let deadline = self.next_space_check_at.min(self.backfill.get_deadline());
+        optional_deadlines
+            .into_iter()
+            .flatten()
+            .fold(deadline, Duration::min)
     }
 
     /// Blocks until [`Self::poll`] has work, for at most 250 ms. `now` is the current monotonic time.
@@ -220,11 +232,7 @@ impl Background {
 
     /// Does one step of each paced job. Returns the pause before the next, or `None` if no job remains.
     fn write_slices(&mut self, outputs: &mut Vec<Output>) -> Result<Option<Duration>> {
-        let is_served = |sequence| {
-            self.served_checkpoints
-                .values()
-                .any(|it| it.manifest.point.sequence == sequence)
-        };
+        let is_served = |sequence| self.chunk_server.is_served(sequence);
         let stored = self.checkpoints.write_slice(is_served)?;
         if let Some(manifest) = stored {
             self.shared.lock().snapshot_count -= 1;
@@ -243,95 +251,82 @@ impl Background {
         Ok(self.checkpoints.get_slice_interval().or(pool_interval))
     }
 
-    /// Returns the answer to `peer`.
-    fn run_peer_task(
+    /// Returns the answer to `request`, and charges `peer` for it. A failed read gives an empty answer.
+    fn answer_request(
         &mut self,
         now: Duration,
         peer: ReplicaId,
-        task: PeerTask,
-    ) -> Result<Option<PeerMessage>> {
-        let message = match task {
-            PeerTask::SendHistory {
+        request: PeerRequest,
+    ) -> PeerMessage {
+        let measure_runs = |runs: &[Arc<FinalRun>]| runs.iter().map(|run| run.get_size()).sum();
+        let (answer, byte_count) = match request {
+            PeerRequest::History {
                 first_sequence,
                 progress,
             } => {
-                let runs = self.archive.read_runs(first_sequence)?;
+                let result = self.archive.read_runs(first_sequence);
+                let runs = self.report_read_failure(now, result);
+                let byte_count = runs.as_deref().map_or(HISTORY_BYTES_TARGET, measure_runs);
                 let history = History {
                     progress: *progress,
-                    runs,
+                    runs: runs.unwrap_or_default(),
                     batches: Vec::new(),
                 };
-                return Ok(Some(PeerMessage::History(Box::new(history))));
+                (PeerMessage::History(Box::new(history)), byte_count)
             }
-            PeerTask::HandleMessage(message) => *message,
+            PeerRequest::Backfill { first_sequence } => {
+                let result = self.archive.read_runs_for_backfill(first_sequence);
+                let runs = self.report_read_failure(now, result);
+                let byte_count = runs.as_deref().map_or(HISTORY_BYTES_TARGET, measure_runs);
+                let runs = runs.unwrap_or_default();
+                (
+                    PeerMessage::Backfill {
+                        first_sequence,
+                        runs,
+                    },
+                    byte_count,
+                )
+            }
+            PeerRequest::Chunk { sequence, index } => {
+                let result = self
+                    .chunk_server
+                    .read_chunk(&self.store, now, peer, sequence, index);
+                let data = self.report_read_failure(now, result);
+                let chunk_bytes = self.store.cluster.get_limits().checkpoint_chunk_bytes;
+                let byte_count = data.as_ref().map_or(chunk_bytes, Vec::len);
+                let data = data.unwrap_or_default().into();
+                (
+                    PeerMessage::Chunk {
+                        sequence,
+                        index,
+                        data,
+                    },
+                    byte_count,
+                )
+            }
         };
-        Ok(match message {
-            PeerMessage::ChunkRequest { sequence, index } => Some(PeerMessage::Chunk {
-                sequence,
-                index,
-                data: self.read_chunk(now, peer, sequence, index)?.into(),
-            }),
-            PeerMessage::BackfillRequest { first_sequence } => Some(PeerMessage::Backfill {
-                first_sequence,
-                runs: self.archive.read_runs(first_sequence)?,
-            }),
-            PeerMessage::Backfill {
-                first_sequence,
-                runs,
-            } => {
-                self.backfill.handle_answer(
-                    now,
-                    (peer, first_sequence),
-                    runs,
-                    &mut self.archive,
-                )?;
-                None
-            }
-            _ => None,
-        })
+
+        let cost_us = byte_count as u64 * 1_000_000 / self.store.options.peer_bytes_per_second;
+        self.shared
+            .lock()
+            .peers
+            .charge_peer(now, peer, Duration::from_micros(cost_us));
+        answer
     }
 
-    /// Returns a chunk, or no bytes if it is not held intact.
-    fn read_chunk(
-        &mut self,
-        now: Duration,
-        peer: ReplicaId,
-        sequence: Sequence,
-        index: u32,
-    ) -> Result<Vec<u8>> {
-        let opened = match self.served_checkpoints.remove(&peer) {
-            Some(served) if served.manifest.point.sequence == sequence => {
-                Ok((served.file, served.manifest))
-            }
-            _ => self.store.open_checkpoint(CHECKPOINT_DIRECTORY, sequence),
-        };
-        let result = opened.and_then(|(file, manifest)| {
-            let chunk = self.store.read_chunk(&file, &manifest, index)?;
-            self.served_checkpoints.insert(
-                peer,
-                ServedCheckpoint {
-                    file,
-                    manifest,
-                    requested_at: now,
-                },
-            );
-            Ok(chunk)
-        });
+    /// Returns the data that was read, which is empty if its file is missing, or `None` after a warning.
+    fn report_read_failure<T>(&mut self, now: Duration, result: Result<Vec<T>>) -> Option<Vec<T>> {
         match result {
-            Err(error) if error.is_not_found() => Ok(Vec::new()),
-            Err(error) if error.is_damage() => {
-                self.archive
-                    .warnings
-                    .push(format!("{error}; it was moved aside"));
-                match self
-                    .store
-                    .move_aside(&format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence))
-                {
-                    Err(error) if !error.is_not_found() => Err(error),
-                    _ => Ok(Vec::new()),
-                }
+            Ok(data) => return Some(data),
+            Err(error) if error.is_not_found() => return Some(Vec::new()),
+            Err(error) if now >= self.next_read_warning_at => {
+                self.next_read_warning_at = now + READ_WARNING_INTERVAL;
+                self.warnings.push(format!(
+                    "{error}; a peer's request was answered without that data"
+                ));
             }
-            result => result,
+            Err(_) => {}
         }
+        None
     }
 }

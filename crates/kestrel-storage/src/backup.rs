@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::record::Record;
 
-use crate::disk::{Disk, OpenMode, copy_contents};
+use crate::disk::{COPY_BYTES, Disk, OpenMode};
 use crate::error::Result;
 use crate::log::format::format_segment_path;
 use crate::recovery::Recovery;
@@ -30,7 +30,9 @@ impl Store {
     /// Lifts the fence of a stopped replica, and returns whether it was fenced. The replica may then contradict votes
     /// that it has lost, so it counts against `f` like a liar.
     pub fn lift_fence(&self) -> Result<bool> {
-        let mut log = Recovery::begin(self, Shared::new(self.lock()?))?.recover_files()?;
+        let mut log = Recovery::begin(self, Shared::new(self.lock()?))?
+            .recover_log()?
+            .log;
         let was_fenced = log.get_state().is_fenced;
         log.append_uncounted(&Record::Fenced(false));
         log.mark_synced()?;
@@ -51,14 +53,12 @@ impl Store {
             self.copy_directory(target, directory)?;
         }
         let mut recovery = Recovery::begin(target, shared)?;
-        let checkpoint = target.list_checkpoints(CHECKPOINT_DIRECTORY)?.pop();
-        checkpoint
-            .map(|sequence| target.read_checkpoint(CHECKPOINT_DIRECTORY, sequence))
-            .transpose()?;
-        target.verify_log(checkpoint.unwrap_or_default())?;
-        recovery
-            .recover_log(checkpoint.unwrap_or_default())
-            .map(drop)
+        let checkpoint_sequence = target.list_checkpoints(CHECKPOINT_DIRECTORY)?.pop();
+        if let Some(sequence) = checkpoint_sequence {
+            target.read_checkpoint(CHECKPOINT_DIRECTORY, sequence)?;
+        }
+        target.verify_log()?;
+        recovery.recover_log().map(drop)
     }
 
     /// Copies the intact frames. A plain copy of a segment that is being written could hold a hole.
@@ -102,15 +102,14 @@ impl Store {
 
     /// Copies one file. It fails as missing if the file was renamed meanwhile, because it may have been overwritten.
     fn copy_file(&self, target: &Self, path: &str) -> Result<()> {
-        let (source, mut copy) = (
-            self.open_file(path, OpenMode::Read)?,
-            target.open_file(path, OpenMode::Create)?,
-        );
-        target.check_io(
-            "copy to",
-            path,
-            copy_contents(&*source.handle, &mut *copy.handle),
-        )?;
+        let source = self.open_file(path, OpenMode::Read)?;
+        let mut copy = target.open_file(path, OpenMode::Create)?;
+        // An unreadable sector becomes a damaged block or chunk of the copy.
+        for offset in (0..source.get_length()?).step_by(COPY_BYTES) {
+            let (data, _) = source.read_readable_range(offset, COPY_BYTES as u64)?;
+            copy.write_at(offset, &data)?;
+        }
+        copy.sync()?;
         self.open_file(path, OpenMode::Read).map(drop)
     }
 }

@@ -3,7 +3,8 @@
 //! Layout: an 8-byte magic, the format version (`u16`), the cluster id, the payload length (`u32`), the payload and a
 //! 16-byte checksum of all that. Integers are little-endian.
 
-use kestrel_protocol::codec;
+use kestrel_protocol::codec::{self, DecodeError};
+use kestrel_protocol::crypto::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -19,6 +20,19 @@ const PREFIX_BYTES: usize = 8 + 2 + 32 + 4;
 
 /// A BLAKE3 hash, truncated to 128 bits.
 pub(crate) type Checksum = [u8; 16];
+
+/// Why bytes are no usable container. Each message continues a subject.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ContainerError {
+    #[error("fails its checksum")]
+    Checksum,
+    #[error("cannot be decoded: {0}")]
+    Payload(#[from] DecodeError),
+    #[error("has format version {0}, and this program reads {FORMAT_VERSION}")]
+    Version(u16),
+    #[error("does not belong to cluster {0}")]
+    Cluster(Digest),
+}
 
 /// A value that is stored in a container.
 pub(crate) trait Stored: Serialize + DeserializeOwned {
@@ -62,6 +76,27 @@ impl DataDirectory {
         output
     }
 
+    /// Decodes the container at the front of `input`. Also returns its length.
+    pub(crate) fn parse_container<T: Stored>(
+        &self,
+        input: &[u8],
+    ) -> std::result::Result<(T, usize), ContainerError> {
+        let content = Some(input)
+            .filter(|input| input.starts_with(T::MAGIC))
+            .and_then(verify_container)
+            .ok_or(ContainerError::Checksum)?;
+
+        let version = u16::from_le_bytes([content[8], content[9]]);
+        if version != FORMAT_VERSION {
+            return Err(ContainerError::Version(version));
+        }
+        if content[10..42] != self.cluster_id.0 {
+            return Err(ContainerError::Cluster(self.cluster_id));
+        }
+        let value = codec::decode(&content[PREFIX_BYTES..])?;
+        Ok((value, content.len() + size_of::<Checksum>()))
+    }
+
     /// Decodes the container at `offset`, reading at most `length_max` bytes. Also returns the offset of its end.
     pub(crate) fn read_container<T: Stored>(
         &self,
@@ -69,34 +104,16 @@ impl DataDirectory {
         offset: u64,
         length_max: u64,
     ) -> Result<(T, u64)> {
-        let input = file.read_range(offset, length_max)?;
-        let content = verify_container(&input)
-            .filter(|content| content.starts_with(T::MAGIC))
-            .ok_or_else(|| {
-                file.report_damage(format!("the header at offset {offset} fails its checksum"))
-            })?;
-        let refuse = |detail| StorageError::Unusable {
-            path: file.get_description().to_owned(),
-            detail,
-        };
-        let version = u16::from_le_bytes([content[8], content[9]]);
-        if version != FORMAT_VERSION {
-            return Err(refuse(format!(
-                "it has format version {version}, and this program reads {FORMAT_VERSION}"
-            )));
+        match self.parse_container(&file.read_range(offset, length_max)?) {
+            Ok((value, length)) => Ok((value, offset + length as u64)),
+            Err(error @ (ContainerError::Checksum | ContainerError::Payload(_))) => {
+                Err(file.report_damage(format!("the header at offset {offset} {error}")))
+            }
+            Err(error) => Err(StorageError::Unusable {
+                path: file.get_description().to_owned(),
+                detail: format!("it {error}"),
+            }),
         }
-        if content[10..42] != self.cluster_id.0 {
-            return Err(refuse(format!(
-                "it does not belong to cluster {}",
-                self.cluster_id
-            )));
-        }
-        let value =
-            codec::decode(&content[PREFIX_BYTES..]).map_err(|error| file.report_damage(error))?;
-        Ok((
-            value,
-            offset + (content.len() + size_of::<Checksum>()) as u64,
-        ))
     }
 
     /// Reads a file that holds one container.

@@ -19,6 +19,9 @@ pub(crate) const RETIRED_EXTENSION: &str = "free";
 /// Part of the name of a file that was moved aside.
 pub(crate) const DAMAGED_INFIX: &str = ".damaged-";
 
+/// The smallest unit in which a disk fails.
+const SECTOR_BYTES: usize = 512;
+
 /// A [`Disk`], with the identity that the headers of its files carry.
 #[derive(Clone)]
 pub struct DataDirectory {
@@ -98,11 +101,23 @@ impl DataDirectory {
     }
 
     pub(crate) fn open_file(&self, path: &str, mode: OpenMode) -> Result<File> {
-        let handle = self.check_io("open", path, self.disk.open_file(path, mode))?;
-        Ok(File {
-            handle,
-            description: self.disk.describe_path(path),
-        })
+        let description = self.disk.describe_path(path);
+        match self.disk.open_file(path, mode) {
+            Ok(handle) => Ok(File {
+                handle,
+                description,
+            }),
+            Err(cause) => Err(StorageError::from_failed_read("open", description, cause)),
+        }
+    }
+
+    /// Returns the contents of a file with zeros for the sectors that cannot be read, and whether there were none.
+    pub(crate) fn read_readable_bytes(&self, path: &str) -> Result<(Vec<u8>, bool)> {
+        let opened = self.open_file(path, OpenMode::Read);
+        match opened.and_then(|file| file.read_readable_range(0, u64::MAX)) {
+            Err(error) if error.is_damage() => Ok((Vec::new(), false)),
+            result => result,
+        }
     }
 
     /// Returns the sorted names in `directory`. A missing directory is empty.
@@ -228,6 +243,10 @@ impl File {
         }
     }
 
+    fn describe_read_error(&self, cause: io::Error) -> StorageError {
+        StorageError::from_failed_read("read", self.description.clone(), cause)
+    }
+
     pub fn report_damage(&self, detail: impl ToString) -> StorageError {
         StorageError::Damaged {
             path: self.description.clone(),
@@ -242,7 +261,7 @@ impl File {
     pub fn get_length(&self) -> Result<u64> {
         self.handle
             .get_length()
-            .map_err(|cause| self.describe_error("read", cause))
+            .map_err(|cause| self.describe_read_error(cause))
     }
 
     /// Replaces the contents of `buffer` with `length_max` bytes from `offset`, or with fewer if the file ends.
@@ -256,7 +275,7 @@ impl File {
         }
         self.handle
             .read_at(offset, buffer)
-            .map_err(|cause| self.describe_error("read", cause))
+            .map_err(|cause| self.describe_read_error(cause))
     }
 
     /// Returns `length_max` bytes from `offset`, or fewer if the file ends.
@@ -264,6 +283,35 @@ impl File {
         let mut buffer = Vec::new();
         self.read_into(offset, length_max, &mut buffer)?;
         Ok(buffer)
+    }
+
+    /// Like [`Self::read_range`], with zeros for the sectors that cannot be read. Also returns whether there were none.
+    pub fn read_readable_range(&self, offset: u64, length_max: u64) -> Result<(Vec<u8>, bool)> {
+        let length = self.get_length()?.saturating_sub(offset).min(length_max);
+        let mut buffer = vec![0; length as usize];
+        let is_readable = self.read_readable_sectors(offset, &mut buffer)?;
+        Ok((buffer, is_readable))
+    }
+
+    /// Halves a range whose read fails, down to single sectors.
+    fn read_readable_sectors(&self, offset: u64, buffer: &mut [u8]) -> Result<bool> {
+        let Err(cause) = self.handle.read_at(offset, buffer) else {
+            return Ok(true);
+        };
+        let error = self.describe_read_error(cause);
+        if !error.is_damage() {
+            return Err(error);
+        }
+
+        if buffer.len() <= SECTOR_BYTES {
+            buffer.fill(0);
+        } else {
+            let middle = (buffer.len() / 2).next_multiple_of(SECTOR_BYTES);
+            let (front, back) = buffer.split_at_mut(middle);
+            self.read_readable_sectors(offset, front)?;
+            self.read_readable_sectors(offset + middle as u64, back)?;
+        }
+        Ok(false)
     }
 
     pub fn write_at(&mut self, offset: u64, data: &[u8]) -> Result<()> {

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::io;
 
 /// Bytes per read and write when a file is copied.
-const COPY_BYTES: usize = 1 << 20;
+pub(crate) const COPY_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
@@ -90,7 +90,7 @@ pub trait DiskFile: Send {
 }
 
 /// Writes the contents of `source` to `target`, and syncs `target`.
-pub(crate) fn copy_contents(source: &dyn DiskFile, target: &mut dyn DiskFile) -> io::Result<()> {
+fn copy_contents(source: &dyn DiskFile, target: &mut dyn DiskFile) -> io::Result<()> {
     let length = source.get_length()?;
     let mut buffer = Vec::new();
     for offset in (0..length).step_by(COPY_BYTES) {

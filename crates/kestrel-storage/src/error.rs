@@ -1,4 +1,4 @@
-//! Storage failures. Each stops a replica, except damage that recovery handles by fencing.
+//! Storage failures. Each stops a replica, except damage and the failure of a read on behalf of a peer.
 
 use std::io;
 
@@ -36,6 +36,20 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// Returns the error of a failed `open` or read. It is damage if the device or the file system has lost the data.
+    pub(crate) fn from_failed_read(action: &'static str, path: String, cause: io::Error) -> Self {
+        match cause.raw_os_error() {
+            Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA) => Self::Damaged {
+                path,
+                detail: format!("cannot {action} it: {cause}"),
+            },
+            _ => Self::Io {
+                action,
+                path,
+                cause,
+            },
+        }
+    }
     pub(crate) fn is_not_found(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
     }

@@ -92,16 +92,38 @@ impl Store {
                 }
             }
         }
-        let state = inspection.record_damage(retry_after_races(|| {
-            let checkpoint = self.list_checkpoints(CHECKPOINT_DIRECTORY)?.pop();
-            self.read_state(&self.verify_log(checkpoint.unwrap_or_default())?)
+        let log = inspection.record_damage(retry_after_races(|| {
+            let summary = self.verify_log()?;
+            Ok((self.read_state(&summary)?, summary.dropped_sequence_max))
         }))?;
-        inspection.is_fenced = !inspection.problems.is_empty() || self.has_fence_marker()?;
+        let (state, dropped_sequence) = log.unzip();
+        inspection.record_damage(retry_after_races(|| {
+            self.check_continuity(dropped_sequence.unwrap_or_default())
+        }))?;
+        inspection.is_fenced = state.is_none() || self.has_fence_marker()?;
         if let Some(state) = state {
             inspection.is_fenced |= state.is_fenced;
             inspection.view = state.get_view();
             inspection.certified_sequence = state.get_certified().point.sequence;
             inspection.voted_sequence = state.tip.sequence;
+        }
+        Ok(())
+    }
+
+    /// Checks that the newest checkpoint and the archive hold the batches that the log has dropped.
+    fn check_continuity(&self, dropped_sequence: Sequence) -> Result<()> {
+        let index = ArchiveIndex::load_all(self)?;
+        let checkpoint_sequence = self
+            .list_checkpoints(CHECKPOINT_DIRECTORY)?
+            .pop()
+            .max(index.base);
+        let missing_sequence =
+            index.find_missing_sequence(checkpoint_sequence.unwrap_or_default().next());
+        if missing_sequence <= dropped_sequence {
+            let detail = format!(
+                "no checkpoint, archive file or log segment holds batch {missing_sequence}"
+            );
+            return Err(self.report_damage("", detail));
         }
         Ok(())
     }

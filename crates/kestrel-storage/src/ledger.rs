@@ -5,42 +5,34 @@ use std::sync::Arc;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::engine::Engine;
 use kestrel_protocol::environment::LedgerTask;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::state_machine::{EventSink, Mode, StateMachine};
 
 use crate::archive::file::{SequenceRange, trim_run};
 use crate::checkpoint::writer::Snapshot;
 use crate::error::Result;
-use crate::shared::{PeerTask, Shared, WriteTask};
+use crate::peer_queue::PeerRequest;
+use crate::replay::Origin;
+use crate::shared::{Shared, WriteTask};
 use crate::store::Store;
 
 /// Snapshots in memory at which the ledger reports congestion: one being written and one waiting.
 const SNAPSHOT_COUNT_MAX: usize = 2;
-/// Queued tasks per peer. Further ones are dropped, and the peer asks again.
-const PEER_TASK_COUNT_MAX: usize = 16;
 
 pub struct Ledger<S: StateMachine> {
     store: Store,
     shared: Arc<Shared>,
     engine: Engine<S>,
-    /// The first sequence that the archive lacked at the start.
-    unarchived_sequence: Sequence,
     /// The length of the last snapshot, from which the next one's buffer is sized.
     snapshot_bytes: usize,
 }
 
 impl<S: StateMachine> Ledger<S> {
-    pub(crate) fn new(
-        store: &Store,
-        shared: Arc<Shared>,
-        engine: Engine<S>,
-        unarchived_sequence: Sequence,
-    ) -> Self {
+    pub(crate) fn new(store: &Store, shared: Arc<Shared>, engine: Engine<S>) -> Self {
         Self {
             store: store.clone(),
             shared,
             engine,
-            unarchived_sequence,
             snapshot_bytes: 0,
         }
     }
@@ -81,16 +73,16 @@ impl<S: StateMachine> Ledger<S> {
                 first_sequence,
                 progress,
             } => {
-                self.push_peer_task(
-                    peer,
-                    PeerTask::SendHistory {
-                        first_sequence,
-                        progress,
-                    },
-                );
+                let request = PeerRequest::History {
+                    first_sequence,
+                    progress,
+                };
+                self.shared
+                    .update(|queues| queues.peers.push_request(peer, request));
             }
             LedgerTask::HandleMessage { peer, message } => {
-                self.push_peer_task(peer, PeerTask::HandleMessage(message))
+                self.shared
+                    .update(|queues| queues.peers.push_message(peer, *message));
             }
             LedgerTask::StoreEvidence(evidence) => {
                 self.push_write_task(WriteTask::StoreEvidence(evidence))
@@ -100,6 +92,34 @@ impl<S: StateMachine> Ledger<S> {
     }
 
     fn finalize_run(&mut self, run: Arc<FinalRun>, events: &mut impl EventSink) {
+        let first_sequence = self.engine.get_point().sequence.next();
+        let snapshots = self.execute_run(&run, events);
+        self.archive_run(run, first_sequence, !snapshots.is_empty());
+        for snapshot in snapshots {
+            self.push_snapshot(snapshot);
+        }
+    }
+
+    /// Executes a run at the start. Nothing is written meanwhile, so only the newest snapshot is kept.
+    pub(crate) fn replay_run(
+        &mut self,
+        run: Arc<FinalRun>,
+        origin: Origin,
+        events: &mut impl EventSink,
+    ) {
+        let first_sequence = self.engine.get_point().sequence.next();
+        let snapshot = self.execute_run(&run, events).pop();
+        if origin == Origin::Log {
+            self.archive_run(run, first_sequence, snapshot.is_some());
+        }
+        if let Some(snapshot) = snapshot {
+            self.shared.discard_snapshots();
+            self.push_snapshot(snapshot);
+        }
+    }
+
+    /// Executes the batches of `run` that are new, and returns the snapshots that are due after them.
+    fn execute_run(&mut self, run: &FinalRun, events: &mut impl EventSink) -> Vec<Snapshot> {
         let first_sequence = self.engine.get_point().sequence.next();
         let mut snapshots = Vec::new();
         for batch in run
@@ -118,14 +138,7 @@ impl<S: StateMachine> Ledger<S> {
                 });
             }
         }
-        self.archive_run(
-            run,
-            first_sequence.max(self.unarchived_sequence),
-            !snapshots.is_empty(),
-        );
         snapshots
-            .into_iter()
-            .for_each(|snapshot| self.push_snapshot(snapshot));
     }
 
     /// Queues the batches of `run` from `first_sequence` for the archive.
@@ -158,19 +171,5 @@ impl<S: StateMachine> Ledger<S> {
     fn push_write_task(&self, task: WriteTask) {
         self.shared
             .update(|queues| queues.write_tasks.push_back(task));
-    }
-
-    fn push_peer_task(&self, peer: ReplicaId, task: PeerTask) {
-        self.shared.update(|queues| {
-            if queues
-                .peer_tasks
-                .iter()
-                .filter(|(other, _)| *other == peer)
-                .count()
-                < PEER_TASK_COUNT_MAX
-            {
-                queues.peer_tasks.push_back((peer, task));
-            }
-        });
     }
 }

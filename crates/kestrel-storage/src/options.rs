@@ -22,6 +22,8 @@ pub struct StorageOptions {
     pub slice_interval: Duration,
     /// Bytes of final batches that may wait for the archive before the ledger reports congestion.
     pub queued_bytes_max: usize,
+    /// Bytes of chunks and runs that one peer may have this replica read per second.
+    pub peer_bytes_per_second: u64,
     /// Pause between two backfill requests.
     pub backfill_interval: Duration,
     /// Time after which a backfill request goes to the next peer.
@@ -32,7 +34,7 @@ pub struct StorageOptions {
     pub free_bytes_warning: u64,
     /// The replica stops when the disk has less free space.
     pub free_bytes_min: u64,
-    /// Whether `open` may verify the log and run the two engines at the same time, on three threads.
+    /// Whether `open` may read the files and run the two engines at the same time, on three threads.
     pub is_recovery_parallel: bool,
 }
 
@@ -50,6 +52,7 @@ impl Default for StorageOptions {
             slice_bytes: 128 << 10,
             slice_interval: Duration::from_millis(5),
             queued_bytes_max: 128 << 20,
+            peer_bytes_per_second: 64 << 20,
             backfill_interval: Duration::from_millis(50),
             backfill_timeout: Duration::from_secs(2),
             backfill_retry_interval: Duration::from_secs(10),
@@ -74,6 +77,7 @@ impl StorageOptions {
             slice_bytes: 8 << 10,
             slice_interval: Duration::from_millis(1),
             queued_bytes_max: 1 << 20,
+            peer_bytes_per_second: 8 << 20,
             backfill_interval: Duration::from_millis(5),
             backfill_timeout: Duration::from_millis(200),
             backfill_retry_interval: Duration::from_secs(1),

@@ -1,7 +1,7 @@
-//! Brings a locked data directory into a consistent state, and fences it if it has lost anything (rule R2).
+//! Brings a locked data directory into a consistent state, and fences it if it has lost votes (rule R2).
 //!
-//! The fence marker is durable before any damaged file is moved, and is removed only once the log holds a fence record.
-//! A crash at any point therefore leads to a fenced start.
+//! Only the log holds votes. The fence marker is durable before a damaged segment is moved, and is removed only once the
+//! new log holds a fence record. A crash at any point therefore leads to a fenced start.
 
 use std::sync::Arc;
 
@@ -9,17 +9,30 @@ use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::record::{DurableState, Record};
 
-use crate::checkpoint::file::{Checkpoint, format_checkpoint_path, format_proof_path};
+use crate::checkpoint::file::{
+    CHECKPOINT_EXTENSION, Checkpoint, format_checkpoint_path, format_proof_path,
+};
 use crate::error::Result;
 use crate::log::appender::FrameAppender;
 use crate::log::format::{SEGMENT_EXTENSION, format_segment_path};
 use crate::log::pool::SegmentPool;
-use crate::log::scan::{LogSummary, SegmentFrames};
+use crate::log::scan::LogSummary;
 use crate::log::writer::Log;
 use crate::shared::Shared;
-use crate::store::{CHECKPOINT_DIRECTORY, DIRECTORIES, EVIDENCE_DIRECTORY, LOG_DIRECTORY, Store};
+use crate::store::{
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DIRECTORIES, EVIDENCE_DIRECTORY, LOG_DIRECTORY,
+    RETIRED_EXTENSION, Store, format_path,
+};
 
 pub(crate) const FENCE_MARKER: &str = "fence";
+
+/// The files from which the engines can be restored, the preferred one last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CheckpointKind {
+    ArchiveBase,
+    Retired,
+    Current,
+}
 
 /// One recovery of a data directory, which stays locked while `shared` exists.
 pub(crate) struct Recovery<'a> {
@@ -27,13 +40,14 @@ pub(crate) struct Recovery<'a> {
     pub shared: Arc<Shared>,
     /// The first reason to fence that was found.
     pub fence_reason: Option<String>,
+    /// The damage that costs no vote.
+    pub warnings: Vec<String>,
 }
 
 pub(crate) struct RecoveredLog {
     pub log: Log,
     pub pool: SegmentPool,
-    /// The first segment that holds anything after the checkpoint.
-    pub replay_number: u64,
+    pub summary: LogSummary,
 }
 
 impl<'a> Recovery<'a> {
@@ -49,46 +63,75 @@ impl<'a> Recovery<'a> {
             store,
             shared,
             fence_reason,
+            warnings: Vec::new(),
         })
     }
 
-    /// Writes the fence marker, and then moves `paths` aside.
-    fn fence(
-        &mut self,
-        reason: impl ToString,
-        paths: impl IntoIterator<Item = String>,
-    ) -> Result<()> {
+    /// Makes the fence durable. [`Self::recover_log`] records it in the log.
+    pub fn set_fence(&mut self, reason: impl ToString) -> Result<()> {
         if self.fence_reason.is_none() {
             self.store.write_fence_marker()?;
             self.fence_reason = Some(reason.to_string());
         }
-        paths
-            .into_iter()
-            .try_for_each(|path| self.store.move_aside(&path))
+        Ok(())
     }
 
     /// Returns the value that was read from `path`, or `None` after moving the file aside if it is damaged.
     fn check_damage<T>(&mut self, path: String, result: Result<T>) -> Result<Option<T>> {
         match result {
-            Err(error) if error.is_damage() => self.fence(error, [path]).map(|()| None),
+            Err(error) if error.is_damage() => {
+                self.store.move_aside(&path)?;
+                self.warnings.push(format!("{error}; it was moved aside"));
+                Ok(None)
+            }
             result => result.map(Some),
         }
     }
 
-    /// Returns the newest intact checkpoint.
+    /// Returns the newest intact checkpoint: a current one, a retired one, or the base of the archive.
     pub fn recover_checkpoint(&mut self) -> Result<Option<Checkpoint>> {
-        for sequence in self
-            .store
-            .list_checkpoints(CHECKPOINT_DIRECTORY)?
-            .into_iter()
-            .rev()
-        {
-            let result = self.store.read_checkpoint(CHECKPOINT_DIRECTORY, sequence);
-            let checkpoint = self.check_damage(
-                format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence),
-                result,
-            )?;
+        let store = self.store;
+        let mut candidates = Vec::new();
+        for (kind, directory, extension) in [
+            (
+                CheckpointKind::Current,
+                CHECKPOINT_DIRECTORY,
+                CHECKPOINT_EXTENSION,
+            ),
+            (
+                CheckpointKind::Retired,
+                CHECKPOINT_DIRECTORY,
+                RETIRED_EXTENSION,
+            ),
+            (
+                CheckpointKind::ArchiveBase,
+                ARCHIVE_DIRECTORY,
+                CHECKPOINT_EXTENSION,
+            ),
+        ] {
+            for number in store.list_numbers(directory, extension)? {
+                candidates.push((
+                    Sequence(number),
+                    kind,
+                    format_path(directory, number, extension),
+                ));
+            }
+        }
+        candidates.sort_unstable();
+
+        for (sequence, kind, path) in candidates.into_iter().rev() {
+            let checkpoint = match store.read_checkpoint_file(&path, sequence) {
+                // The name of the archive's base also records the prune, so that file stays.
+                Err(error) if error.is_damage() && kind != CheckpointKind::Current => None,
+                result => self.check_damage(path.clone(), result)?,
+            };
             if checkpoint.is_some() {
+                if kind == CheckpointKind::Retired {
+                    store.rename_durably(
+                        &path,
+                        &format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence),
+                    )?;
+                }
                 return Ok(checkpoint);
             }
         }
@@ -113,78 +156,60 @@ impl<'a> Recovery<'a> {
         Ok(proof.map(|proof| Arc::new(StableCheckpoint { manifest, proof })))
     }
 
-    /// Returns the log, which continues the checkpoint at `checkpoint`, with any fence recorded in it.
-    pub fn recover_log(&mut self, checkpoint: Sequence) -> Result<RecoveredLog> {
-        self.store.sync_segments()?;
-        self.resume_log(self.store.verify_log(checkpoint), checkpoint)
-    }
-
-    /// Like [`Self::recover_log`], after the caller has synced the segments and obtained the `verdict` on them.
-    pub fn resume_log(
-        &mut self,
-        verdict: Result<LogSummary>,
-        checkpoint: Sequence,
-    ) -> Result<RecoveredLog> {
+    /// Returns the log, with any fence recorded in it. A damaged log is moved aside and replaced by a fenced one.
+    pub fn recover_log(&mut self) -> Result<RecoveredLog> {
         let store = self.store;
-        let numbers = store.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?;
-        let mut recovered = match verdict {
-            Ok(summary) => self.continue_log(&summary, checkpoint)?,
+        let verdict = store.sync_segments().and_then(|()| store.verify_log());
+        let summary = match verdict {
+            Ok(summary) => summary,
             Err(error) if error.is_damage() => {
-                let reason = if numbers.is_empty() {
-                    "the data directory holds no log".into()
+                let is_missing = store
+                    .list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)?
+                    .is_empty();
+                let reason = if is_missing {
+                    "the data directory holds no log".to_owned()
                 } else {
                     error.to_string()
                 };
-                self.fence(reason, numbers.into_iter().map(format_segment_path))?;
-                self.create_log(true)?
+                return self.replace_log(reason);
             }
             Err(error) => return Err(error),
         };
-        if self.fence_reason.is_some() {
-            recovered.log.append_uncounted(&Record::Fenced(true));
-        }
-        // The new frame also ends the chain of whatever torn frames lie beyond it.
-        recovered.log.mark_synced()?;
-        if self.fence_reason.is_some() {
-            store.remove_marker(FENCE_MARKER)?;
-        }
-        Ok(recovered)
+
+        let (appender, pool) = FrameAppender::resume(store, &self.shared.segments, &summary)?;
+        let mut log = Log::new(appender, store.read_state(&summary)?);
+        self.finish_log(&mut log)?;
+        Ok(RecoveredLog { log, pool, summary })
     }
 
-    fn continue_log(&self, summary: &LogSummary, checkpoint: Sequence) -> Result<RecoveredLog> {
-        let (appender, pool) = FrameAppender::resume(self.store, &self.shared.segments, summary)?;
-        let log = Log::new(appender, self.store.read_state(summary)?);
-        let last = summary.get_last_used();
-        let first_replayed = summary
-            .used
-            .iter()
-            .find(|segment| segment.end.sequence_max > checkpoint);
-        Ok(RecoveredLog {
-            log,
-            pool,
-            replay_number: first_replayed.unwrap_or(last).header.number,
-        })
+    /// Sets the fence, moves the segments aside and returns a new log.
+    pub fn replace_log(&mut self, reason: impl ToString) -> Result<RecoveredLog> {
+        self.set_fence(reason)?;
+        for number in self.store.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)? {
+            self.store.move_aside(&format_segment_path(number))?;
+        }
+        self.create_log()
     }
 
-    fn create_log(&self, is_fenced: bool) -> Result<RecoveredLog> {
+    fn create_log(&self) -> Result<RecoveredLog> {
         let (appender, pool) = FrameAppender::create(self.store, &self.shared.segments)?;
-        let replay_number = appender.get_segment_number();
+        let is_fenced = self.fence_reason.is_some();
         let mut log = Log::new(appender, DurableState::new(&self.store.cluster, is_fenced));
         log.append_uncounted(&Record::Fenced(is_fenced));
-        Ok(RecoveredLog {
-            log,
-            pool,
-            replay_number,
-        })
+        self.finish_log(&mut log)?;
+
+        let summary = self.store.verify_log()?;
+        Ok(RecoveredLog { log, pool, summary })
     }
 
-    /// Recovers the checkpoints and the log without starting the engines.
-    pub fn recover_files(&mut self) -> Result<Log> {
-        let checkpoint = self
-            .recover_checkpoint()?
-            .map(|checkpoint| checkpoint.manifest.point.sequence);
-        self.recover_stable_checkpoint()?;
-        Ok(self.recover_log(checkpoint.unwrap_or_default())?.log)
+    /// Moves the fence from its marker into `log`. The new frame also ends the chain of any torn frames beyond it.
+    fn finish_log(&self, log: &mut Log) -> Result<()> {
+        if self.fence_reason.is_none() {
+            return log.mark_synced();
+        }
+        log.append_uncounted(&Record::Fenced(true));
+        log.mark_synced()?;
+        self.store.remove_marker(FENCE_MARKER)
     }
 }
 
@@ -193,10 +218,7 @@ impl Store {
     pub fn initialize(&self) -> Result<()> {
         let shared = Shared::new(self.lock()?);
         self.check_empty()?;
-        Recovery::begin(self, shared)?
-            .create_log(false)?
-            .log
-            .mark_synced()
+        Recovery::begin(self, shared)?.create_log().map(drop)
     }
 
     pub(crate) fn check_empty(&self) -> Result<()> {
@@ -216,26 +238,9 @@ impl Store {
         self.write_marker(FENCE_MARKER)
     }
 
-    /// Verifies every frame, and that the checkpoint at `checkpoint` covers the segments that were dropped.
-    pub(crate) fn verify_log(&self, checkpoint: Sequence) -> Result<LogSummary> {
-        self.verify_and_visit_log(checkpoint, |_| Ok(()))
-    }
-
-    /// Like [`Self::verify_log`]. `visit` receives the intact frames of each segment before the verdict is known.
-    pub(crate) fn verify_and_visit_log(
-        &self,
-        checkpoint: Sequence,
-        visit: impl FnMut(SegmentFrames<'_>) -> Result<()>,
-    ) -> Result<LogSummary> {
-        let summary = self.scan_log(0, visit)?;
-        let dropped = summary.dropped_sequence_max;
-        if dropped > checkpoint {
-            let detail = format!(
-                "it begins after sequence {dropped}, but the newest checkpoint is at {checkpoint}"
-            );
-            return Err(self.report_damage(LOG_DIRECTORY, detail));
-        }
-        Ok(summary)
+    /// Verifies every frame.
+    pub(crate) fn verify_log(&self) -> Result<LogSummary> {
+        self.scan_log(0, |_| Ok(()))
     }
 
     /// Folds the last segment, which begins with the state before it.

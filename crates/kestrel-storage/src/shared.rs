@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::StableCheckpoint;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
+
 use kestrel_protocol::message::consensus::Equivocation;
-use kestrel_protocol::message::peer::{PeerMessage, Progress};
 
 use crate::checkpoint::writer::Snapshot;
 use crate::disk::DiskLock;
 use crate::log::pool::SegmentQueues;
+use crate::peer_queue::PeerQueue;
 use crate::signal::Signal;
 
 /// A write that the ledger requests. These run in order and are never dropped.
@@ -25,19 +25,10 @@ pub(crate) enum WriteTask {
     StoreEvidence(Box<Equivocation>),
 }
 
-/// Work on behalf of a peer. It may be dropped.
-pub(crate) enum PeerTask {
-    SendHistory {
-        first_sequence: Sequence,
-        progress: Box<Progress>,
-    },
-    HandleMessage(Box<PeerMessage>),
-}
-
 #[derive(Default)]
 pub(crate) struct Queues {
     pub write_tasks: VecDeque<WriteTask>,
-    pub peer_tasks: VecDeque<(ReplicaId, PeerTask)>,
+    pub peers: PeerQueue,
     /// Bytes of the runs in `write_tasks`.
     pub queued_bytes: usize,
     /// Snapshots that are in memory and not yet durable.
@@ -74,13 +65,12 @@ impl Shared {
         result
     }
 
-    /// Drops what a discarded ledger has queued.
-    pub fn discard_write_tasks(&self) {
+    /// Drops every queued snapshot, because a newer one follows.
+    pub fn discard_snapshots(&self) {
         let mut queues = self.lock();
-        (
-            queues.write_tasks,
-            queues.queued_bytes,
-            queues.snapshot_count,
-        ) = Default::default();
+        queues
+            .write_tasks
+            .retain(|task| !matches!(task, WriteTask::Checkpoint(_)));
+        queues.snapshot_count = 0;
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_storage::{Disk, DiskFile, DiskLock, OpenMode};
@@ -43,6 +44,8 @@ struct Inode {
     cached: Vec<u8>,
     durable: Vec<u8>,
     unsynced: Vec<Change>,
+    /// Byte ranges whose reads fail with `EIO` until they are overwritten.
+    unreadable_ranges: Vec<Range<usize>>,
 }
 
 /// An atomic change of one directory. `None` removes the path.
@@ -203,6 +206,25 @@ impl SimulatedDisk {
         Ok(())
     }
 
+    /// Makes every read of the file at `path` that overlaps `range` fail with `EIO`, as a bad sector does.
+    pub fn fail_reads(&self, path: &str, range: Range<usize>) -> io::Result<()> {
+        let image = &mut self.lock_state().image;
+        let index = image.find_inode(path)?;
+        image.inodes[index].unreadable_ranges.push(range);
+        Ok(())
+    }
+
+    /// Shortens the file at `path` to `length` bytes, in the page cache and on the device.
+    pub fn truncate_file(&self, path: &str, length: usize) -> io::Result<()> {
+        let image = &mut self.lock_state().image;
+        let index = image.find_inode(path)?;
+        let inode = &mut image.inodes[index];
+        inode.write_back();
+        inode.cached.truncate(length);
+        inode.durable.truncate(length);
+        Ok(())
+    }
+
     fn change_entries(
         &self,
         plan: impl FnOnce(&mut DiskImage) -> io::Result<EntryChange>,
@@ -275,8 +297,16 @@ impl DiskImage {
 impl Inode {
     fn apply_change(&mut self, change: Change) {
         match &change {
-            Change::Write { offset, data } => write_bytes(&mut self.cached, *offset, data),
-            Change::Truncate => self.cached.clear(),
+            Change::Write { offset, data } => {
+                write_bytes(&mut self.cached, *offset, data);
+                let end = offset + data.len();
+                self.unreadable_ranges
+                    .retain(|range| range.start < *offset || range.end > end);
+            }
+            Change::Truncate => {
+                self.cached.clear();
+                self.unreadable_ranges.clear();
+            }
         }
         self.unsynced.push(change);
     }
@@ -492,10 +522,15 @@ impl DiskFile for SimulatedFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.lock_state()?;
-        let remainder = state.image.inodes[self.inode]
-            .cached
-            .get(offset as usize..)
-            .unwrap_or_default();
+        let inode = &state.image.inodes[self.inode];
+        let start = offset as usize;
+        let overlaps =
+            |range: &Range<usize>| range.start < start + buffer.len() && start < range.end;
+        if inode.unreadable_ranges.iter().any(overlaps) {
+            return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+
+        let remainder = inode.cached.get(start..).unwrap_or_default();
         buffer.copy_from_slice(
             remainder
                 .get(..buffer.len())

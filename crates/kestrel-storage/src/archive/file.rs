@@ -1,6 +1,6 @@
 //! Archive files. A file is a series of blocks, each a header and one zstd-compressed [`FinalRun`].
 
-use std::io::Read;
+use std::io::{self, Read};
 
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::codec;
@@ -64,13 +64,39 @@ pub(crate) fn trim_run(mut run: FinalRun, first: Sequence) -> FinalRun {
     run
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct BlockHeader {
+/// Appends to `output` the bytes of the zstd frame at the front of `input`. After an error it holds those before it.
+pub(crate) fn decompress_frame(input: &[u8], output: &mut Vec<u8>) -> io::Result<usize> {
+    let decoder = zstd::Decoder::with_buffer(input)?.single_frame();
+    decoder
+        .take(PEER_MESSAGE_BYTES_MAX as u64)
+        .read_to_end(output)
+}
+
+/// Decodes the `payload` of a block that holds `range`.
+pub(crate) fn decode_run(
+    payload: &[u8],
     range: SequenceRange,
-    compressed_bytes: u32,
-    checksum: Checksum,
+) -> std::result::Result<FinalRun, String> {
+    let mut encoded_run = Vec::with_capacity(3 * payload.len());
+    decompress_frame(payload, &mut encoded_run).map_err(|error| error.to_string())?;
+    let run: FinalRun = codec::decode(&encoded_run).map_err(|error| error.to_string())?;
+
+    if !run.is_chained() || SequenceRange::from_run(&run) != range {
+        return Err(format!(
+            "the batches from sequence {} form no chain",
+            range.first
+        ));
+    }
+    Ok(run)
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct BlockHeader {
+    pub range: SequenceRange,
+    pub compressed_bytes: u32,
+    pub checksum: Checksum,
     /// Blocks begin at multiples of this size, so that no write touches a disk block that holds synced data.
-    alignment: u32,
+    pub alignment: u32,
 }
 
 impl Stored for BlockHeader {
@@ -208,21 +234,8 @@ impl ArchiveFile {
             .blocks
             .partition_point(|block| block.header.range.last < sequence)];
         let payload = self.read_payload(block)?;
-        let mut encoded_run = Vec::with_capacity(3 * payload.len());
-        zstd::Decoder::with_buffer(&payload[..])
-            .and_then(|decoder| {
-                decoder
-                    .take(PEER_MESSAGE_BYTES_MAX as u64)
-                    .read_to_end(&mut encoded_run)
-            })
-            .map_err(|error| self.file.report_damage(error))?;
-        let run: FinalRun =
-            codec::decode(&encoded_run).map_err(|error| self.file.report_damage(error))?;
-        if !run.is_chained() || SequenceRange::from_run(&run) != block.header.range {
-            return Err(self.file.report_damage(format!(
-                "the batches around sequence {sequence} form no chain"
-            )));
-        }
+        let run = decode_run(&payload, block.header.range)
+            .map_err(|detail| self.file.report_damage(detail))?;
         Ok(trim_run(run, sequence))
     }
 }

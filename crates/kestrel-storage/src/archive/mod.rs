@@ -3,4 +3,5 @@
 pub(crate) mod backfill;
 pub(crate) mod file;
 pub(crate) mod index;
+pub(crate) mod repair;
 pub(crate) mod writer;

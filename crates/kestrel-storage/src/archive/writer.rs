@@ -1,18 +1,20 @@
 //! The archive of a running replica: appends final runs and backfilled ones, and reads runs for peers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::peer::HISTORY_BYTES_TARGET;
 
-use super::file::{
-    ArchiveFile, BlockEncoder, OPEN_EXTENSION, SequenceRange, format_open_path, trim_run,
-};
+use super::file::{BlockEncoder, SequenceRange, format_open_path, trim_run};
 use super::index::{ArchiveIndex, IndexEntry};
 use crate::disk::OpenMode;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::store::{ARCHIVE_DIRECTORY, File, Store};
+
+/// Reads of one block, with a repair or a new listing of the files between them.
+const READ_ATTEMPT_COUNT_MAX: usize = 4;
 
 /// The origin of a run. Each origin writes its own files.
 #[derive(Clone, Copy)]
@@ -53,39 +55,31 @@ pub(crate) struct Archive {
     encoder: BlockEncoder,
     /// The highest sequence that the ledger has reached. Whatever is missing up to it is a gap.
     final_sequence: Sequence,
+    /// The files whose split has been attempted. A peer that repeats its request causes no second copy.
+    repaired_paths: BTreeSet<String>,
     pub warnings: Vec<String>,
 }
 
 impl Archive {
-    /// Seals the intact part of the files that the last process left open. The newest checkpoint is at `checkpoint`.
-    pub fn open(store: &Store, checkpoint: Sequence) -> Result<Self> {
-        for first in store
-            .list_numbers(ARCHIVE_DIRECTORY, OPEN_EXTENSION)?
-            .into_iter()
-            .map(Sequence)
-        {
-            let path = format_open_path(first);
-            store.sync_before_reading(&path)?;
-            match ArchiveFile::open(store, &path, first)?.find_intact_range(store)? {
-                Some(range) => store.rename_durably(&path, &range.format_sealed_path())?,
-                // The log still holds the batches after the checkpoint.
-                None if first > checkpoint => store.remove_file(&path)?,
-                None => store.move_aside(&path)?,
-            }
-        }
+    /// Seals the intact part of the files that the last process left open. The engines start at `checkpoint`, and the
+    /// log has dropped the batches through `dropped_sequence`.
+    pub fn open(store: &Store, checkpoint: Sequence, dropped_sequence: Sequence) -> Result<Self> {
+        store.seal_open_archive_files(checkpoint.max(dropped_sequence))?;
         Ok(Self {
             store: store.clone(),
             index: ArchiveIndex::load_sealed(store)?,
             streams: Default::default(),
             encoder: BlockEncoder::new(),
             final_sequence: checkpoint,
+            repaired_paths: BTreeSet::new(),
             warnings: Vec::new(),
         })
     }
 
-    /// Returns the lowest sequence from `first` that no sealed file holds.
-    pub fn find_missing_sequence(&self, first: Sequence) -> Sequence {
-        self.index.find_missing_sequence(first)
+    /// Lists the sealed files again, which a prune in another process may have removed.
+    pub fn reload_index(&mut self) -> Result<()> {
+        self.index = ArchiveIndex::load_sealed(&self.store)?;
+        Ok(())
     }
 
     pub fn advance_final_sequence(&mut self, sequence: Sequence) {
@@ -194,7 +188,7 @@ impl Archive {
             file.sync()?;
             self.store
                 .rename_durably(&format_open_path(range.first), &range.format_sealed_path())?;
-            self.index = ArchiveIndex::load_sealed(&self.store)?;
+            self.reload_index()?;
         }
         Ok(())
     }
@@ -212,8 +206,26 @@ impl Archive {
         Ok(runs)
     }
 
-    /// A damaged file is moved aside, which leaves a gap for the backfill.
-    fn read_run(&mut self, sequence: Sequence) -> Result<Option<FinalRun>> {
+    /// Like [`Self::read_runs`]. If `sequence` is in a gap, it returns the run after the gap, so that a peer with a larger
+    /// gap can fill the rest of it.
+    pub fn read_runs_for_backfill(&mut self, sequence: Sequence) -> Result<Vec<Arc<FinalRun>>> {
+        let runs = self.read_runs(sequence)?;
+        match self
+            .find_gaps()
+            .into_iter()
+            .find(|gap| gap.contains(sequence))
+        {
+            Some(gap) => Ok(self
+                .read_run(gap.last.next())?
+                .map(Arc::new)
+                .into_iter()
+                .collect()),
+            None => Ok(runs),
+        }
+    }
+
+    /// Returns the run from `sequence` to the end of its block. A damaged block becomes a gap for the backfill.
+    pub fn read_run(&mut self, sequence: Sequence) -> Result<Option<FinalRun>> {
         let mut pending_runs = self
             .streams
             .iter()
@@ -222,36 +234,55 @@ impl Archive {
         {
             return Ok(Some(trim_run(run.clone(), sequence)));
         }
+
+        for _ in 0..READ_ATTEMPT_COUNT_MAX {
+            let Some(entry) = self.find_entry(sequence) else {
+                break;
+            };
+            match self.index.read_run(&self.store, entry, sequence) {
+                Ok(run) => return Ok(Some(run)),
+                // Another process has pruned the file.
+                Err(error) if error.is_not_found() => {}
+                Err(error) if error.is_damage() => self.repair_file(entry, error)?,
+                Err(error) => return Err(error),
+            }
+            self.reload_index()?;
+        }
+        Ok(None)
+    }
+
+    fn find_entry(&self, sequence: Sequence) -> Option<IndexEntry> {
         let mut open_ranges = self
             .streams
             .iter()
             .filter_map(|stream| Some(stream.open_file.as_ref()?.range));
-        let open_range = open_ranges.find(|range| range.contains(sequence));
-        let open_entry = open_range.map(|range| IndexEntry {
-            range,
-            is_sealed: false,
-        });
-        let Some(entry) = open_entry.or_else(|| self.index.find_entry(sequence)) else {
-            return Ok(None);
-        };
-        match self.index.read_run(&self.store, entry, sequence) {
-            Ok(run) => return Ok(Some(run)),
-            // Another process has pruned the file.
-            Err(error) if error.is_not_found() => {}
-            Err(error) if error.is_damage() => {
-                self.warnings.push(format!(
-                    "{error}; it was moved aside and will be fetched from peers"
-                ));
-                self.store.move_aside(&entry.format_path())?;
-                for stream in &mut self.streams {
-                    stream
-                        .open_file
-                        .take_if(|open_file| Some(open_file.range) == open_range);
-                }
-            }
-            Err(error) => return Err(error),
+        let open_entry = open_ranges
+            .find(|range| range.contains(sequence))
+            .map(|range| IndexEntry {
+                range,
+                is_sealed: false,
+            });
+        open_entry.or_else(|| self.index.find_entry(sequence))
+    }
+
+    /// Splits the file of `entry`, whose read has failed with `error`, unless that was tried before.
+    fn repair_file(&mut self, entry: IndexEntry, error: StorageError) -> Result<()> {
+        let path = entry.format_path();
+        if !self.repaired_paths.insert(path.clone()) {
+            return Err(error);
         }
-        self.index = ArchiveIndex::load_sealed(&self.store)?;
-        Ok(None)
+        self.store.split_archive_file(&path, Sequence(u64::MAX))?;
+
+        if !entry.is_sealed {
+            for stream in &mut self.streams {
+                stream
+                    .open_file
+                    .take_if(|open_file| open_file.range == entry.range);
+            }
+        }
+        self.warnings.push(format!(
+            "{error}; its intact blocks were copied, and the others will be fetched from peers"
+        ));
+        Ok(())
     }
 }

@@ -62,7 +62,12 @@ impl Store {
         directory: &str,
         sequence: Sequence,
     ) -> Result<(File, Manifest)> {
-        let file = self.open_file(&format_checkpoint_path(directory, sequence), OpenMode::Read)?;
+        self.open_checkpoint_file(&format_checkpoint_path(directory, sequence), sequence)
+    }
+
+    /// Like [`Self::open_checkpoint`], for a file with any name.
+    fn open_checkpoint_file(&self, path: &str, sequence: Sequence) -> Result<(File, Manifest)> {
+        let file = self.open_file(path, OpenMode::Read)?;
         let footer = file.read_range(file.get_length()?.saturating_sub(8), 8)?;
         let snapshot_bytes = u64::from_le_bytes(
             footer
@@ -88,16 +93,21 @@ impl Store {
         directory: &str,
         sequence: Sequence,
     ) -> Result<Checkpoint> {
-        self.verify_checkpoint(directory, sequence)
-            .or_else(|error| {
-                // A running replica may have recycled the file during the read. It is then missing, not damaged.
-                self.open_file(&format_checkpoint_path(directory, sequence), OpenMode::Read)?;
-                Err(error)
-            })
+        let path = format_checkpoint_path(directory, sequence);
+        self.read_checkpoint_file(&path, sequence).or_else(|error| {
+            // A running replica may have recycled the file during the read. It is then missing, not damaged.
+            self.open_file(&path, OpenMode::Read)?;
+            Err(error)
+        })
     }
 
-    fn verify_checkpoint(&self, directory: &str, sequence: Sequence) -> Result<Checkpoint> {
-        let (file, manifest) = self.open_checkpoint(directory, sequence)?;
+    /// Like [`Self::read_checkpoint`], for a file with any name.
+    pub(crate) fn read_checkpoint_file(
+        &self,
+        path: &str,
+        sequence: Sequence,
+    ) -> Result<Checkpoint> {
+        let (file, manifest) = self.open_checkpoint_file(path, sequence)?;
         let snapshot = file.read_range(0, manifest.snapshot_bytes)?;
         if Manifest::new(
             manifest.point,

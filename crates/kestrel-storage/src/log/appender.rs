@@ -112,10 +112,6 @@ impl FrameAppender {
         }
     }
 
-    pub fn get_segment_number(&self) -> u64 {
-        self.segment.header.number
-    }
-
     pub fn get_sequence_max(&self) -> Sequence {
         self.sequence_max
     }

@@ -1,4 +1,4 @@
-//! Lost or damaged data fences the replica durably, and the damaged files are kept.
+//! A lost or damaged log fences the replica durably, and the damaged files are kept.
 
 use std::sync::Arc;
 
@@ -7,25 +7,11 @@ use kestrel_protocol::ids::ReplicaId;
 use kestrel_storage::{Disk, StorageError, StorageOptions, Store};
 
 use crate::fixture::{
-    CLUSTER, Node, check_final_runs, create_cluster, create_filled_disk, create_options,
-    create_store,
+    CLUSTER, Node, check_final_runs, copy_disk, create_cluster, create_filled_disk, create_options,
+    create_store, list_paths,
 };
 
 const LAST_SEQUENCE: u64 = 60;
-
-fn copy_disk(source: &SimulatedDisk, seed: u64) -> SimulatedDisk {
-    let disk = SimulatedDisk::new(seed);
-    disk.restore_image(source.copy_image());
-    disk
-}
-
-fn list_paths(disk: &SimulatedDisk, suffix: &str) -> Vec<String> {
-    disk.read_files()
-        .into_iter()
-        .map(|(path, _)| path)
-        .filter(|path| path.ends_with(suffix))
-        .collect()
-}
 
 #[test]
 fn empty_directory_starts_fenced_and_stays_fenced() {
@@ -44,7 +30,7 @@ fn empty_directory_starts_fenced_and_stays_fenced() {
 fn flipped_bit_fences_or_changes_nothing() {
     let original = create_filled_disk(LAST_SEQUENCE);
     for (path, contents) in original.read_files() {
-        let (mut fenced_count, mut unreadable_count) = (0, 0);
+        let (mut fenced_count, mut unreadable_count, mut moved_count) = (0, 0, 0);
         for bit_index in (0..8 * contents.len()).step_by(211) {
             let disk = copy_disk(&original, 0);
             disk.flip_bit(&path, bit_index).unwrap();
@@ -57,13 +43,13 @@ fn flipped_bit_fences_or_changes_nothing() {
             let is_predicted = create_store(&disk, 2).inspect().unwrap().is_fenced;
             let node = Node::open(create_store(&disk, 2)).unwrap();
             assert_eq!(node.is_fenced(), is_predicted, "{path}, bit {bit_index}");
+            let is_moved = disk
+                .read_files()
+                .contains(&(format!("{path}.damaged-1"), flipped));
+            moved_count += usize::from(is_moved);
             if node.is_fenced() {
                 fenced_count += 1;
-                assert!(
-                    disk.read_files()
-                        .contains(&(format!("{path}.damaged-1"), flipped)),
-                    "{path} was not kept"
-                );
+                assert!(is_moved, "{path} was not kept");
                 continue;
             }
             assert_eq!(
@@ -76,47 +62,46 @@ fn flipped_bit_fences_or_changes_nothing() {
             }
         }
         match path.split_once('/').unwrap().0 {
-            "archive" => assert!(fenced_count == 0 && unreadable_count > 0, "{path}"),
+            "archive" => assert!(
+                fenced_count == 0 && unreadable_count + moved_count > 0,
+                "{path}"
+            ),
             _ if path.ends_with(".free") => {
                 assert_eq!((fenced_count, unreadable_count), (0, 0), "{path}")
             }
-            "checkpoints" => assert_eq!(fenced_count, (8 * contents.len()).div_ceil(211), "{path}"),
+            "checkpoints" => {
+                assert_eq!((fenced_count, unreadable_count), (0, 0), "{path}");
+                assert_eq!(moved_count, (8 * contents.len()).div_ceil(211), "{path}");
+            }
             _ => assert!(unreadable_count == 0 && fenced_count > 0, "{path}"),
         }
     }
 }
 
 #[test]
-fn missing_segment_or_checkpoint_fences() {
-    let original = create_filled_disk(LAST_SEQUENCE + 9);
-    let segment_paths = list_paths(&original, ".wal");
-    let mut fenced_count = 0;
-    for path in segment_paths
-        .iter()
-        .chain(&list_paths(&original, ".checkpoint"))
-    {
+fn missing_segment_fences_unless_it_holds_no_needed_record() {
+    let original = create_filled_disk(LAST_SEQUENCE + 6);
+    let paths = list_paths(&original, ".wal");
+    assert!(paths.len() >= 3);
+    for (index, path) in paths.iter().enumerate() {
         let disk = copy_disk(&original, 0);
         disk.remove_file(path).unwrap();
         let node = Node::open(create_store(&disk, 2)).unwrap();
-        // The last segment is a spare one.
+        // The archive holds the batches of the first segment, and the last segment is a spare one.
         assert_eq!(
             node.is_fenced(),
-            Some(path) != segment_paths.last(),
+            index > 0 && index < paths.len() - 1,
             "{path}"
         );
-        assert!(node.is_fenced() || node.get_voted_sequence() == LAST_SEQUENCE + 9);
-        fenced_count += usize::from(node.is_fenced());
+        assert!(node.is_fenced() || node.get_voted_sequence() == LAST_SEQUENCE + 6);
+        assert_eq!(node.get_final_sequence(), LAST_SEQUENCE + 6);
     }
-    assert!(fenced_count >= 3);
 }
 
 #[test]
 fn crash_at_every_operation_of_a_fenced_recovery_stays_fenced() {
     let original = create_filled_disk(LAST_SEQUENCE + 9);
-    let damaged_paths = [".wal", ".checkpoint", ".proof"]
-        .into_iter()
-        .flat_map(|suffix| list_paths(&original, suffix));
-    for path in damaged_paths {
+    for path in list_paths(&original, ".wal") {
         for success_count in 0.. {
             let disk = copy_disk(&original, success_count);
             disk.flip_bit(&path, 100).unwrap();

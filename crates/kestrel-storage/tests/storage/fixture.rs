@@ -213,6 +213,18 @@ pub fn create_filled_disk(batch_count: u64) -> SimulatedDisk {
     disk
 }
 
+pub fn copy_disk(source: &SimulatedDisk, seed: u64) -> SimulatedDisk {
+    let disk = SimulatedDisk::new(seed);
+    disk.restore_image(source.copy_image());
+    disk
+}
+
+/// Returns the sorted paths that end in `suffix`.
+pub fn list_paths(disk: &SimulatedDisk, suffix: &str) -> Vec<String> {
+    let paths = disk.read_files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.ends_with(suffix)).collect()
+}
+
 /// Reads all final runs, checks them against the history, and returns the sequences of the base and the last batch.
 pub fn check_final_runs(store: &Store) -> Result<(u64, u64), StorageError> {
     let reader = store.read_final_runs()?;

@@ -10,3 +10,4 @@ mod peers;
 mod pins;
 mod real_disk;
 mod record_log;
+mod repair;

@@ -7,6 +7,7 @@ use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::SimulatedKey;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::Manifest;
+use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::environment::LedgerTask;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
@@ -15,12 +16,13 @@ use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::Signed;
 
 use crate::fixture::{
-    CLUSTER, Node, Promises, check_final_runs, create_batch, create_run, create_store, get_point,
+    CLUSTER, Node, Promises, check_final_runs, create_batch, create_options, create_run,
+    create_store, get_point,
 };
 
-const LAST_SEQUENCE: u64 = 90;
+pub const LAST_SEQUENCE: u64 = 90;
 
-fn create_source() -> (SimulatedDisk, Node) {
+pub fn create_source() -> (SimulatedDisk, Node) {
     let disk = SimulatedDisk::new(0);
     let mut node = Node::create(&disk);
     node.append_through(LAST_SEQUENCE, &mut Promises::default())
@@ -29,7 +31,7 @@ fn create_source() -> (SimulatedDisk, Node) {
     (disk, node)
 }
 
-fn deliver_message(node: &mut Node, peer: ReplicaId, message: PeerMessage) {
+pub fn deliver_message(node: &mut Node, peer: ReplicaId, message: PeerMessage) {
     node.run_task(LedgerTask::HandleMessage {
         peer,
         message: Box::new(message),
@@ -37,12 +39,22 @@ fn deliver_message(node: &mut Node, peer: ReplicaId, message: PeerMessage) {
     node.poll().unwrap();
 }
 
-fn request_answer(node: &mut Node, request: PeerMessage) -> PeerMessage {
+pub fn request_answer(node: &mut Node, request: PeerMessage) -> PeerMessage {
     deliver_message(node, ReplicaId(1), request);
-    node.sent.pop().unwrap().1
+    let deadline = node.now + Duration::from_secs(1);
+    loop {
+        let is_answer = |(_, message): &(_, PeerMessage)| {
+            !matches!(message, PeerMessage::BackfillRequest { .. })
+        };
+        if let Some(index) = node.sent.iter().position(is_answer) {
+            return node.sent.remove(index).1;
+        }
+        assert!(node.now < deadline, "the request got no answer");
+        node.poll().unwrap();
+    }
 }
 
-fn fetch_chunk(node: &mut Node, sequence: Sequence, index: u32) -> Vec<u8> {
+pub fn fetch_chunk(node: &mut Node, sequence: Sequence, index: u32) -> Vec<u8> {
     match request_answer(node, PeerMessage::ChunkRequest { sequence, index }) {
         PeerMessage::Chunk { data, .. } => data.to_vec(),
         other => panic!("expected a chunk, got {other:?}"),
@@ -76,7 +88,7 @@ fn create_rebuilt_node(disk: &SimulatedDisk, source: &mut Node) -> Node {
 }
 
 /// Answers the node's backfill requests for `seconds` of virtual time, and returns their count.
-fn run_backfill(
+pub fn run_backfill(
     node: &mut Node,
     seconds: u64,
     mut answer: impl FnMut(ReplicaId, u64) -> Option<Vec<FinalRun>>,
@@ -102,7 +114,7 @@ fn run_backfill(
     request_count
 }
 
-fn answer_correctly(first: u64) -> Option<Vec<FinalRun>> {
+pub fn answer_correctly(first: u64) -> Option<Vec<FinalRun>> {
     Some(vec![
         create_run(first, first + 4),
         create_run(first + 5, first + 10),
@@ -119,7 +131,9 @@ fn history_is_served_from_every_sequence() {
             first_sequence,
             progress: Box::default(),
         });
-        node.poll().unwrap();
+        while node.sent.is_empty() {
+            node.poll().unwrap();
+        }
         let Some((ReplicaId(2), PeerMessage::History(history))) = node.sent.pop() else {
             panic!("no history")
         };
@@ -164,14 +178,84 @@ fn flood_of_requests_from_one_peer_does_not_displace_another() {
         node.run_task(LedgerTask::HandleMessage { peer, message });
     }
     node.poll_until_idle();
-    assert_eq!(
-        (node.sent.len(), node.sent.last().unwrap().0),
-        (17, ReplicaId(2))
+    let recipients: Vec<_> = node.sent.iter().map(|(peer, _)| peer.0).collect();
+    assert_eq!(recipients, [1, 2]);
+}
+
+#[test]
+fn each_peer_is_served_at_a_bounded_rate_and_does_not_delay_another() {
+    let (_, mut node) = create_source();
+    let request = PeerMessage::BackfillRequest {
+        first_sequence: Sequence(1),
+    };
+    let mut served_bytes = 0;
+    for poll_index in 0..1000 {
+        deliver_message(&mut node, ReplicaId(1), request.clone());
+        if poll_index % 100 == 0 {
+            deliver_message(&mut node, ReplicaId(2), request.clone());
+            assert_eq!(node.sent.last().unwrap().0, ReplicaId(2));
+        }
+        let answers = node
+            .sent
+            .drain(..)
+            .filter(|(peer, _)| *peer == ReplicaId(1));
+        served_bytes += answers
+            .map(|(_, answer)| codec::encode(&answer).len())
+            .sum::<usize>();
+    }
+    let expected = create_options(0).peer_bytes_per_second as usize;
+    assert!(
+        (expected / 2..expected * 11 / 10).contains(&served_bytes),
+        "{served_bytes}"
     );
 }
 
 #[test]
+fn unsolicited_backfill_answers_are_not_queued() {
+    let (_, mut node) = create_source();
+    let run = Arc::new(create_run(1, 9));
+    let message = Box::new(PeerMessage::Backfill {
+        first_sequence: Sequence(1),
+        runs: vec![run.clone()],
+    });
+    node.run_task(LedgerTask::HandleMessage {
+        peer: ReplicaId(1),
+        message,
+    });
+    assert_eq!(Arc::strong_count(&run), 1);
+}
+
+#[test]
+fn silent_or_lying_peer_costs_the_backfill_one_request() {
+    let mut node = create_rebuilt_node(&SimulatedDisk::new(0), &mut create_source().1);
+    let mut request_counts = [0; 4];
+    run_backfill(&mut node, 1, |peer, first| {
+        request_counts[peer.to_index()] += 1;
+        match peer.0 {
+            1 => None,
+            2 => Some(vec![create_run(first + 200, first + 201)]),
+            _ => Some(vec![create_run(first, first + 1)]),
+        }
+    });
+    assert!(
+        request_counts[1] <= 1 && request_counts[2] <= 1,
+        "{request_counts:?}"
+    );
+    assert_eq!(node.opened.background.get_status().missing_batch_count, 0);
+}
+
+#[test]
 fn rebuilt_replica_backfills_past_a_liar_and_a_silent_peer() {
+    let lies: [fn(&mut FinalRun, u64); 4] = [
+        |run, first| run.batches[0] = create_batch(get_point(first - 1), vec![1]),
+        |run, _| run.proof.signatures[0].1.0[0] ^= 1,
+        |run, _| run.batches.clear(),
+        |run, first| *run = create_run(first + 1, first + 2),
+    ];
+    lies.into_iter().for_each(backfill_past_liar);
+}
+
+fn backfill_past_liar(lie: fn(&mut FinalRun, u64)) {
     let disk = SimulatedDisk::new(0);
     let mut node = create_rebuilt_node(&disk, &mut create_source().1);
     node.opened.background.flush().unwrap();
@@ -187,18 +271,13 @@ fn rebuilt_replica_backfills_past_a_liar_and_a_silent_peer() {
         1 => {
             let mut run = create_run(first, first + 1);
             lie_count += 1;
-            match lie_count % 4 {
-                0 => run.batches[0] = create_batch(get_point(first - 1), vec![1]),
-                1 => run.proof.signatures[0].1.0[0] ^= 1,
-                2 => run.batches.clear(),
-                _ => run = create_run(first + 1, first + 2),
-            }
+            lie(&mut run, first);
             Some(vec![run])
         }
         2 => None,
         _ => answer_correctly(first),
     });
-    assert!(lie_count >= 4);
+    assert!(lie_count >= 1);
     assert_eq!(node.opened.background.get_status().missing_batch_count, 0);
     disk.lose_power();
     let node = Node::open(create_store(&disk, 2)).unwrap();
@@ -223,30 +302,6 @@ fn backfill_slows_down_if_all_peers_have_pruned_and_a_prune_ends_it() {
         (base.0, LAST_SEQUENCE)
     );
     assert_eq!(run_backfill(&mut node, 5, |_, _| None), 0);
-}
-
-#[test]
-fn damaged_archive_file_is_moved_aside_and_fetched_again() {
-    let (disk, mut node) = create_source();
-    disk.flip_bit(&disk.read_files()[0].0, 8 * 200).unwrap();
-    let first_sequence = Sequence(1);
-    let answer = request_answer(&mut node, PeerMessage::BackfillRequest { first_sequence });
-    assert_eq!(
-        answer,
-        PeerMessage::Backfill {
-            first_sequence,
-            runs: Vec::new()
-        }
-    );
-    run_backfill(&mut node, 3, |_, first| answer_correctly(first));
-    assert_eq!(check_final_runs(&node.store).unwrap(), (0, LAST_SEQUENCE));
-    assert_eq!(
-        (
-            node.warnings.len(),
-            node.store.inspect().unwrap().moved_files.len()
-        ),
-        (1, 1)
-    );
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub enum Command {
         #[arg(long)]
         archive: bool,
     },
+    /// Drop the damaged blocks from a stopped replica's archive; the replica fetches them again after its start
+    Repair(DataArguments),
     /// Copy a running or stopped replica's data, without its key
     Backup {
         #[command(flatten)]
@@ -98,6 +100,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 Ok(())
             }
         }
+        Command::Repair(data) => repair_archive(&data.load()?),
         Command::Backup { data, to } => {
             let replica = data.load()?;
             print_notice!("Copying replica {} to {}", replica.id, to.display());
@@ -143,6 +146,18 @@ pub fn initialize_data(
     Ok(write_public_file(&marker_path, &marker)?)
 }
 
+fn repair_archive(replica: &LocalReplica) -> anyhow::Result<()> {
+    print_notice!("Checking the archive of replica {}", replica.id);
+    let damaged_paths = replica.store.repair_archive()?;
+    for path in &damaged_paths {
+        print_line!("Copied the intact blocks of {path}, and moved it aside.")?;
+    }
+    print_line!(
+        "Repaired {}.",
+        format_count(damaged_paths.len() as u64, "file")
+    )
+}
+
 fn restore_data(replica: &LocalReplica, backup_directory: &Path) -> anyhow::Result<()> {
     print_notice!(
         "Copying {} to replica {}",
@@ -171,14 +186,14 @@ fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
     let problems = format_count(inspection.problems.len() as u64, "problem");
     ensure!(
         inspection.problems.is_empty(),
-        "found {problems}; the replica will start fenced and fetch the data from its peers"
+        "found {problems}; the replica repairs them at its next start, and starts fenced if the log is damaged"
     );
     printed
 }
 
 /// Reads all final runs, and fails on a damaged block. A gap is only a warning, because the replica fills it by itself.
 fn check_archive(store: &Store) -> anyhow::Result<()> {
-    const REMEDY: &str = "stop the replica, remove its copy of that file and start it; it fetches the batches from its peers";
+    const REMEDY: &str = "stop the replica, run `kestrel data repair` and start it; it fetches the damaged blocks from its peers";
     let reader = match store.read_final_runs() {
         Err(error @ StorageError::Unusable { .. }) => {
             print_notice!("warning: the archive is not checked: {error}");

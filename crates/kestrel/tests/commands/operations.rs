@@ -241,7 +241,7 @@ fn three_lost_disks_stall_until_an_operator_recovers_one() {
 }
 
 #[test]
-fn damaged_archive_is_reported_and_fetched_again_after_its_removal() {
+fn damaged_archive_is_reported_and_fetched_again_after_a_repair() {
     let mut fixture = Fixture::create_cluster_with_checkpoints().start();
     trade_past_checkpoint(&fixture, 0);
     fixture.stop_replica(0);
@@ -257,7 +257,7 @@ fn damaged_archive_is_reported_and_fetched_again_after_its_removal() {
     fixture.expect_failure("data inspect --replica 0 --archive", name);
     fixture.expect_failure("data backup --replica 0 --to backup", name);
 
-    fs::remove_file(path).unwrap();
+    assert_contains(&fixture.run("data repair --replica 0"), name);
     fixture.start_replica(0);
     wait_until("the archive is complete", || {
         fixture
