@@ -4,7 +4,6 @@
 mod output;
 
 mod arguments;
-mod audit;
 mod cluster_status;
 mod commands;
 mod connection;
@@ -18,6 +17,8 @@ use clap::Parser;
 
 /// A request may or may not have executed. Other failures give 1, and usage errors 2.
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
+/// `audit verify` has found invalid envelopes in an otherwise valid history.
+const EXIT_INVALID_ENVELOPES: u8 = 4;
 
 /// A Byzantine-tolerant order sequencer with a replicated order book. Try `kestrel demo`.
 #[derive(Parser)]
@@ -41,6 +42,7 @@ fn main() -> ExitCode {
     print_notice!("error: {error:#}");
     match error.downcast_ref() {
         Some(kestrel_client::Error::OutcomeUnknown { .. }) => EXIT_OUTCOME_UNKNOWN.into(),
+        _ if error.is::<commands::InvalidEnvelopes>() => EXIT_INVALID_ENVELOPES.into(),
         _ => ExitCode::FAILURE,
     }
 }

@@ -38,6 +38,7 @@ pub struct VerifiedReceipt<'a> {
     pub outcome: Outcome<'a>,
     /// The final batch that returned the outcome. For a retry, the request executed in an earlier one.
     pub statement: Statement,
+    pub is_operation_proven: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,6 +96,7 @@ impl Receipt {
             request,
             outcome: codec::decode_prefix(&mut outcomes)?,
             statement,
+            is_operation_proven: false,
         })
     }
 }

@@ -1,26 +1,21 @@
 //! `kestrel audit verify`: checks logs, CSV exports, receipts and evidence with `cluster.toml` alone.
 
-use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::thread;
+use std::sync::Arc;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::bail;
+use kestrel_audit::{
+    LogInputs, LogReport, Notice, OperationEvidence, ReceiptOutcome, ReceiptReport, format_time,
+    verify_evidence, verify_logs, verify_receipt,
+};
 use kestrel_config::{ClusterConfig, ClusterDirectory};
-use kestrel_protocol::batch::HistoryPoint;
-use kestrel_protocol::client::Receipt;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::message::client::FROM_REPLICA_BYTES_MAX;
-use kestrel_protocol::request::{Action, Outcome};
+use kestrel_protocol::engine::{AdminOperation, AdminResult};
 
-use crate::audit::QUEUE_LENGTH;
-use crate::audit::comparison::CsvComparison;
-use crate::audit::csv_format::{ORDERS_HEADER, OrderFormatter, TRADES_HEADER, format_trades};
-use crate::audit::signed_file::{Entry, EntryReader};
-use crate::audit::verifier::{LogVerifier, ReplayedRun};
+use super::audit_resources::{ResourceArguments, measure_files, update_progress};
 use crate::describe::{describe_operation, describe_result};
-use crate::output::{Progress, format_count};
+use crate::output::format_count;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("inputs").args(["log", "receipt", "evidence"]).multiple(true).required(true))]
@@ -34,240 +29,244 @@ pub struct Arguments {
     /// Signed logs from `kestrel audit export --log`, oldest first; they may overlap
     #[arg(long, value_name = "F", num_args = 1..)]
     log: Vec<PathBuf>,
-    /// An orders file that must hold exactly the requests of the logs
+    /// An orders file that must hold exactly the requests of the logs, or one such file per log
+    #[arg(long, value_name = "F", num_args = 1.., requires = "log")]
+    orders: Vec<PathBuf>,
+    /// A trades file that must hold exactly the trades of the logs, or one such file per log
+    #[arg(long, value_name = "F", num_args = 1.., requires = "log")]
+    trades: Vec<PathBuf>,
+    /// Continue the verification that this file records, if it exists, and then record this one in it
     #[arg(long, value_name = "F", requires = "log")]
-    orders: Option<PathBuf>,
-    /// A trades file that must hold exactly the trades of the logs
-    #[arg(long, value_name = "F", requires = "log")]
-    trades: Option<PathBuf>,
-    /// Receipts from `kestrel order --receipt`; with --log, their batches must also be in the logs
+    state: Option<PathBuf>,
+    /// Receipts from `kestrel order --receipt`; with --log, each must also agree with the logs
     #[arg(long, value_name = "F", num_args = 1..)]
     receipt: Vec<PathBuf>,
     /// Evidence from `kestrel audit export --evidence`
     #[arg(long, value_name = "F", num_args = 1..)]
     evidence: Vec<PathBuf>,
+    #[command(flatten)]
+    resources: ResourceArguments,
 }
 
-/// It prints only after every check has passed, so that a closed pipe cannot hide a failure.
+/// Every check has passed, and the history holds invalid envelopes. It has an exit status of its own.
+#[derive(Debug, thiserror::Error)]
+#[error("the history holds {}; everything else is valid", format_count(*.0, "invalid envelope"))]
+pub struct InvalidEnvelopes(u64);
+
+/// A closed pipe never ends the checks early, and never hides their exit status.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let directory_path = arguments
-        .directory
-        .as_ref()
-        .map(|root| ClusterDirectory::new(root).get_cluster_path());
-    let path = arguments
-        .cluster
-        .clone()
-        .or(directory_path)
-        .expect("one of the two arguments is required");
-    let cluster = ClusterConfig::load(&path)?.cluster;
-    let mut report = vec![format!("Cluster {}", cluster.id)];
-    let mut verifier = LogVerifier::new(cluster.clone())?;
-
-    let mut receipt_points = Vec::new();
-    for path in &arguments.receipt {
-        let (point, summary) = verify_receipt(&cluster, path)
-            .with_context(|| format!("receipt {}", path.display()))?;
-        report.push(format!("Receipt {} is valid: {summary}", path.display()));
-        verifier.recorded_digests.insert(point.sequence, None);
-        receipt_points.push((path.display(), point));
-    }
-    for path in &arguments.evidence {
-        verify_evidence(&cluster, path, &mut report)
-            .with_context(|| format!("evidence {}", path.display()))?;
-    }
-    if !arguments.log.is_empty() {
-        verify_logs(&cluster, &mut verifier, &arguments, &mut report)?;
-        for (path, HistoryPoint { sequence, digest }) in receipt_points {
-            let actual = verifier.recorded_digests[&sequence];
-            ensure!(
-                actual.is_some(),
-                "receipt {path} proves batch {sequence}, which the log lacks"
-            );
-            ensure!(
-                actual == Some(digest),
-                "receipt {path} and the log prove different histories at batch {sequence}"
-            );
-        }
-    }
-    print_line!("{}", report.join("\n"))
-}
-
-fn verify_logs(
-    cluster: &Cluster,
-    verifier: &mut LogVerifier,
-    arguments: &Arguments,
-    report: &mut Vec<String>,
-) -> anyhow::Result<()> {
-    let mut orders = arguments
-        .orders
-        .as_ref()
-        .map(|path| CsvComparison::open(path, ORDERS_HEADER))
-        .transpose()?;
-    let mut trades = arguments
-        .trades
-        .as_ref()
-        .map(|path| CsvComparison::open(path, TRADES_HEADER))
-        .transpose()?;
-    let open_log = |path: &PathBuf| EntryReader::open(path, cluster);
-    let readers = arguments
-        .log
+    let cluster = load_cluster(&arguments)?;
+    let receipts = arguments
+        .receipt
         .iter()
-        .map(open_log)
-        .collect::<Result<Vec<_>, _>>()?;
-    let progress = Progress::new(
-        "verifying",
-        readers.iter().map(|reader| reader.file_bytes).sum(),
+        .map(|path| verify_receipt(&cluster, path));
+    let mut receipts = receipts.collect::<Result<Vec<_>, _>>()?;
+    let mut evidence_lines = Vec::new();
+    for path in &arguments.evidence {
+        evidence_lines.extend(describe_evidence(&cluster, path)?);
+    }
+    let has_logs = !arguments.log.is_empty();
+    let report = has_logs
+        .then(|| check_logs(&cluster, &arguments, &mut receipts))
+        .transpose()?;
+
+    let mut lines = vec![format!("Cluster {}", cluster.id)];
+    lines.extend(receipts.iter().map(describe_receipt));
+    lines.extend(evidence_lines);
+    lines.extend(
+        report
+            .iter()
+            .flat_map(|report| describe_logs(report, &arguments)),
     );
-    let (replayed_sender, replayed_receiver) = mpsc::sync_channel(QUEUE_LENGTH);
-    let (verified_sender, verified_receiver) = mpsc::sync_channel(QUEUE_LENGTH);
-    let (request_count, trade_count) = thread::scope(|scope| {
-        let comparing = scope.spawn(|| {
-            compare_rows(
-                verified_receiver,
-                orders.as_mut(),
-                trades.as_mut(),
-                progress,
-            )
-        });
-        let checking =
-            scope.spawn(|| check_signatures(cluster, replayed_receiver, verified_sender));
-        let mut earlier_bytes = 0;
-        let result = readers
-            .into_iter()
-            .zip(&arguments.log)
-            .try_for_each(|(mut reader, path)| {
-                let send_run =
-                    |run, offset| Ok(replayed_sender.send((run, earlier_bytes + offset))?);
-                verifier
-                    .verify_file(&mut reader, send_run)
-                    .with_context(|| format!("log {}", path.display()))?;
-                earlier_bytes += reader.offset;
-                anyhow::Ok(())
-            });
-        drop(replayed_sender);
-        // A later stage works on earlier runs, so its failure is the first.
-        let counts = comparing.join().expect("the comparison does not panic")?;
-        checking
-            .join()
-            .expect("the signature check does not panic")?;
-        result.map(|()| counts)
-    })?;
-    let (totals, point) = (&verifier.totals, verifier.get_point());
-    report.push(format!(
-        "The log is valid from batch {} (position {}) through batch {} (next position {}).",
-        totals.first_sequence,
-        totals.first_position,
-        point.sequence,
-        verifier.get_next_position()
-    ));
-    let counts = [
-        (request_count, "request"),
-        (trade_count, "trade"),
-        (totals.signature_count, "client signature"),
-        (totals.proof_count, "commit proof"),
-    ];
-    report.push(format!(
-        "  {}",
-        counts
-            .map(|(count, noun)| format_count(count, noun))
-            .join(", ")
-    ));
-    report.push(format!("  history digest {}", point.digest));
-    for (file, name) in [(orders, "orders"), (trades, "trades")] {
-        if let Some(mut file) = file {
-            file.check_end()?;
-            report.push(format!(
-                "The {name} file matches the log: {}.",
-                format_count(file.row_count, "row")
-            ));
+    let print_result = print_line!("{}", lines.join("\n"));
+    match report {
+        Some(report) if report.invalid_envelope_count > 0 => {
+            bail!(InvalidEnvelopes(report.invalid_envelope_count))
         }
+        _ => print_result,
     }
-    Ok(())
 }
 
-/// Passes on each run whose client signatures are valid.
-fn check_signatures(
-    cluster: &Cluster,
-    receiver: Receiver<(ReplayedRun, u64)>,
-    sender: SyncSender<(ReplayedRun, u64)>,
-) -> anyhow::Result<()> {
-    receiver.into_iter().try_for_each(|(run, read_bytes)| {
-        run.check_signatures(cluster)?;
-        Ok(sender.send((run, read_bytes))?)
-    })
-}
-
-/// Receives each verified run with the bytes read so far, and returns the numbers of requests and trades.
-fn compare_rows(
-    receiver: Receiver<(ReplayedRun, u64)>,
-    mut orders: Option<&mut CsvComparison>,
-    mut trades: Option<&mut CsvComparison>,
-    mut progress: Progress,
-) -> anyhow::Result<(u64, u64)> {
-    let (mut formatter, mut text) = (OrderFormatter::default(), Vec::new());
-    let (mut request_count, mut trade_count) = (0, 0);
-    for (run, read_bytes) in receiver {
-        let rows = run.recording.decode_rows();
-        orders
-            .iter_mut()
-            .try_for_each(|file| file.compare_rows(formatter.format_orders(&rows, &mut text)))?;
-        trades
-            .iter_mut()
-            .try_for_each(|file| file.compare_rows(format_trades(&rows, &mut text)))?;
-        request_count += rows.orders.len() as u64;
-        trade_count += rows.trades.len() as u64;
-        progress.update(read_bytes, request_count);
-    }
-    Ok((request_count, trade_count))
-}
-
-/// Returns the history that the receipt proves, and a description of its request and outcome.
-fn verify_receipt(cluster: &Cluster, path: &Path) -> anyhow::Result<(HistoryPoint, String)> {
-    let mut bytes = Vec::new();
-    std::fs::File::open(path)?
-        .take(FROM_REPLICA_BYTES_MAX as u64)
-        .read_to_end(&mut bytes)?;
-    let receipt = Receipt::decode(&bytes)?;
-    let verified = receipt.verify(cluster)?;
-    let content = match (verified.request.action, verified.outcome) {
-        (Action::Execute(operation), Outcome::Executed { position, result }) => {
-            let operation = codec::decode(operation)
-                .map_or("unknown operation".into(), |it| describe_operation(&it));
-            format!(
-                "position {position}, {operation} {}",
-                describe_result(&codec::decode(result)?)
-            )
-        }
-        (action, outcome) => format!("{action:?} gave {outcome:?}"),
+fn load_cluster(arguments: &Arguments) -> anyhow::Result<Arc<Cluster>> {
+    let path = match (&arguments.cluster, &arguments.directory) {
+        (Some(path), _) => path.clone(),
+        (None, Some(root)) => ClusterDirectory::new(root).get_cluster_path(),
+        (None, None) => unreachable!("one of the two arguments is required"),
     };
-    let (client, session) = (verified.client, verified.request.session);
-    Ok((
-        verified.statement.point,
-        format!("client {client}, session {session}, {content}"),
-    ))
+    Ok(ClusterConfig::load(&path)?.cluster)
 }
 
-fn verify_evidence(cluster: &Cluster, path: &Path, report: &mut Vec<String>) -> anyhow::Result<()> {
-    let mut reader = EntryReader::open(path, cluster)?;
-    let mut count = 0;
-    while let Some(entry) = reader.read_entry()? {
-        count += 1;
-        let Entry::Equivocation(equivocation) = entry else {
-            bail!("entry {count} is not evidence; is it a --log?")
-        };
-        ensure!(
-            equivocation.is_valid(cluster),
-            "entry {count} is not two conflicting orders that one primary signed"
+/// Prints clock steps and invalid envelopes as they are found, since their number has no limit.
+fn check_logs(
+    cluster: &Arc<Cluster>,
+    arguments: &Arguments,
+    receipts: &mut [ReceiptReport],
+) -> anyhow::Result<LogReport> {
+    let inputs = LogInputs {
+        logs: arguments.log.clone(),
+        orders: arguments.orders.clone(),
+        trades: arguments.trades.clone(),
+        state: arguments.state.clone(),
+        thread_count: arguments.resources.thread_count,
+    };
+    arguments
+        .resources
+        .lower_priority(measure_files(&inputs.logs));
+
+    let mut progress_bar = None;
+    let report = verify_logs(cluster, &inputs, receipts, |notice| match notice {
+        Notice::Progress(progress) => update_progress(&mut progress_bar, "verifying", progress),
+        Notice::ClockStep(step) => _ = print_line!("{step}"),
+        Notice::InvalidEnvelope(envelope) => _ = print_line!("{envelope}"),
+    })?;
+    Ok(report)
+}
+
+fn describe_logs(report: &LogReport, arguments: &Arguments) -> Vec<String> {
+    let mut lines = vec![format!(
+        "The log is valid from batch {} (position {}) through batch {} (next position {}).",
+        report.start.sequence, report.start.position, report.end.sequence, report.next_position
+    )];
+    if !report.start.is_genesis() {
+        lines.push(
+            "  It omits the earlier batches, and begins from a checkpoint that a quorum signed."
+                .to_owned(),
         );
-        let (replica, view) = (equivocation.first.signer, equivocation.first.body.view);
-        report.push(format!(
-            "Replica {replica} equivocated: it signed two conflicting orders in view {view}."
+    }
+    if report.new_start != report.start {
+        lines.push(format!(
+            "  The state file covered the batches before {}, with {}.",
+            report.new_start.sequence,
+            format_count(report.earlier_invalid_envelope_count, "invalid envelope")
         ));
     }
-    report.push(format!(
-        "Evidence {} proves {}.",
-        path.display(),
-        format_count(count, "equivocation")
+
+    let counts = [
+        format_count(report.counts.request_count, "request"),
+        format_count(report.counts.trade_count, "trade"),
+        format_count(report.envelope_count, "client signature"),
+        format_count(report.proof_count, "commit proof"),
+    ];
+    lines.push(format!("  {}", counts.join(", ")));
+    lines.push(format!("  history digest {}", report.end.digest));
+    lines.push(format!(
+        "  It ends at {}, and does not show that no later batch exists.",
+        format_time(report.end_timestamp)
     ));
-    Ok(())
+
+    let tables = [
+        (
+            "orders",
+            arguments.orders.len(),
+            report.counts.request_count,
+        ),
+        ("trades", arguments.trades.len(), report.counts.trade_count),
+    ];
+    for (name, file_count, row_count) in tables {
+        let rows = format_count(row_count, "row");
+        match file_count {
+            0 => {}
+            1 => lines.push(format!("The {name} file matches the log: {rows}.")),
+            _ => lines.push(format!("The {name} files match the logs: {rows}.")),
+        }
+    }
+    if report.row_start != report.start {
+        let start = report.row_start;
+        lines.push(format!(
+            "Requests and trades are covered from batch {} (position {}).",
+            start.sequence, start.position
+        ));
+    }
+    lines
+}
+
+fn describe_evidence(cluster: &Cluster, path: &Path) -> anyhow::Result<Vec<String>> {
+    let equivocations = verify_evidence(cluster, path)?;
+    let lines = equivocations.iter().map(|(view, replica)| {
+        format!("Replica {replica} equivocated: it signed two conflicting orders in view {view}.")
+    });
+    let total = format_count(equivocations.len() as u64, "equivocation");
+    Ok(lines
+        .chain([format!("Evidence {} proves {total}.", path.display())])
+        .collect())
+}
+
+/// The first line holds only what is proven. An operation that the client merely claims appears below it.
+fn describe_receipt(receipt: &ReceiptReport) -> String {
+    let (proven, remark) = match &receipt.outcome {
+        ReceiptOutcome::Executed { position, result } => {
+            let result = codec::decode(result).map_or("gave an unknown result".into(), |result| {
+                describe_result(&result)
+            });
+            let describe = |bytes: &[u8]| {
+                codec::decode(bytes).map_or("unknown operation".into(), |operation| {
+                    describe_operation(&operation)
+                })
+            };
+            let (operation, remark) = describe_operation_evidence(&receipt.operation, describe);
+            (format!("position {position}, {operation} {result}"), remark)
+        }
+        ReceiptOutcome::Administered(result) => {
+            let result = codec::decode::<AdminResult>(result)
+                .map_or("an unknown result".into(), |result| format!("{result:?}"));
+            let describe = |bytes: &[u8]| {
+                codec::decode::<AdminOperation<'_>>(bytes)
+                    .map_or("unknown operation".into(), |operation| {
+                        format!("{operation:?}")
+                    })
+            };
+            let (operation, remark) = describe_operation_evidence(&receipt.operation, describe);
+            (format!("administration, {operation} gave {result}"), remark)
+        }
+        ReceiptOutcome::Expired => (
+            "expired".to_owned(),
+            "nothing executes under that number.".to_owned(),
+        ),
+        ReceiptOutcome::Voided => (
+            "voided".to_owned(),
+            "nothing executes under that number.".to_owned(),
+        ),
+        ReceiptOutcome::Inconclusive(outcome) => (
+            format!("one transmission gave {outcome}"),
+            "it does not prove whether the request executed.".to_owned(),
+        ),
+    };
+    format!(
+        "Receipt {} is valid: client {}, session {}, {proven}\n  Request {}, in or before batch {}: {remark}",
+        receipt.path.display(),
+        receipt.client,
+        receipt.session,
+        receipt.number,
+        receipt.point.sequence
+    )
+}
+
+/// Returns the operation as far as it is proven, and a remark on that proof.
+fn describe_operation_evidence(
+    evidence: &OperationEvidence,
+    describe: impl Fn(&[u8]) -> String,
+) -> (String, String) {
+    const UNPROVEN: &str = "an unproven operation";
+    match evidence {
+        OperationEvidence::Proven(operation) => (
+            describe(operation),
+            "the receipt proves the operation and its result.".to_owned(),
+        ),
+        OperationEvidence::Logged(operation) => (
+            describe(operation),
+            "the log confirms the operation and its result.".to_owned(),
+        ),
+        OperationEvidence::Claimed(operation) => {
+            let remark = format!(
+                "this version 1 receipt proves the result, but NOT the operation, which its client could replace. \
+                 It claims {}; add --log to check that.",
+                describe(operation)
+            );
+            (UNPROVEN.to_owned(), remark)
+        }
+        OperationEvidence::Absent => {
+            let remark = "the receipt proves the result, and names no operation for it; the log of its execution does.";
+            (UNPROVEN.to_owned(), remark.to_owned())
+        }
+    }
 }

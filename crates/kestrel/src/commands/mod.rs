@@ -2,6 +2,7 @@
 
 mod audit_export;
 mod audit_prune;
+mod audit_resources;
 mod audit_verify;
 mod book;
 mod cluster_assemble;
@@ -20,6 +21,8 @@ mod status;
 mod watch;
 
 use clap::Subcommand;
+
+pub use self::audit_verify::InvalidEnvelopes;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -75,7 +78,7 @@ pub enum AuditCommand {
     Export(audit_export::Arguments),
     /// Check signed logs, CSV exports, receipts and evidence offline, with cluster.toml alone
     Verify(audit_verify::Arguments),
-    /// Remove the archived history that has been exported, up to the stable checkpoint
+    /// Remove the archived history that has been exported as a signed log
     Prune(audit_prune::Arguments),
 }
 

@@ -5,23 +5,23 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 
-use kestrel_book::Book;
 use kestrel_protocol::batch::{Batch, BatchContent};
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{Digest, Signer};
-use kestrel_protocol::engine::Engine;
+use kestrel_protocol::crypto::{Digest, Signature, Signer};
+
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ReplicaId, View};
 use kestrel_protocol::message::consensus::{CommitProof, Equivocation, Order};
 use kestrel_protocol::signed::{Signable, Signed};
-use kestrel_protocol::state_machine::{Mode, NoEvents};
+
 use serde::{Deserialize, Serialize};
 
-use crate::fixture::{Fixture, assert_contains, wait_until};
+use crate::fixture::{Fixture, assert_contains, join_output, wait_until};
 
 /// The magic bytes, the version and the cluster id.
 const HEADER_BYTES: usize = 14 + 2 + 32;
 const ORDER_COUNT: u64 = 6;
+const EXIT_INVALID_ENVELOPES: i32 = 4;
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Entry {
@@ -112,13 +112,12 @@ impl Exported {
             .collect();
     }
 
-    /// Returns a log that ends with the batch at `index`, changed by `alter`, under a proof with an arbitrary results
-    /// digest that replicas 0 to 2 sign.
-    fn forge_log(&self, index: usize, alter: impl FnOnce(&mut BatchContent)) -> Vec<Entry> {
-        let Entry::Batch(mut content) = self.entries[index].clone() else {
+    /// Returns a log that ends with the batch at `index`, under a proof with an arbitrary results digest that replicas
+    /// 0 to 2 sign.
+    fn forge_log(&self, index: usize) -> Vec<Entry> {
+        let Entry::Batch(content) = self.entries[index].clone() else {
             panic!("expected a batch")
         };
-        alter(&mut content);
         let Entry::Proof(mut proof) = self.entries[self.entries.len() - 2].clone() else {
             panic!("expected a proof")
         };
@@ -227,46 +226,98 @@ fn verify_detects_what_a_lying_quorum_has_signed() {
     let exported = Exported::create();
     let index = exported.find_batch(2);
     exported.expect_defect(
-        &exported.forge_log(index, |_| {}),
+        &exported.forge_log(index),
         &["at position 2 ", "replayed results differ"],
     );
-    let forged = exported.forge_log(index, |content| {
-        let (envelope, mut signature) =
-            (&content.envelopes[0], *content.envelopes[0].get_signature());
-        signature.0[0] ^= 1;
-        content.envelopes[0] = Envelope::from((
-            *envelope.get_header(),
-            envelope.get_body().clone(),
-            signature,
-        ));
-    });
-    exported.expect_defect(
-        &forged,
-        &["at position 2 ", "without a valid signature of client 0"],
-    );
+}
 
-    // The same batch with its true results: only the signature is wrong.
-    let cluster = exported.fixture.load_config().cluster;
-    let mut engine = Engine::<Book>::create(cluster, Mode::Final).unwrap();
-    let (mut forged, mut results_digest) = (forged, Digest::default());
-    for entry in &mut forged {
+#[test]
+fn invalid_signature_in_a_final_batch_is_reported_with_its_own_exit_status() {
+    let exported @ Exported { fixture, .. } = &Exported::create();
+    let mut entries = exported.entries.clone();
+    let Entry::Batch(content) = &mut entries[exported.find_batch(2)] else {
+        panic!("expected a batch")
+    };
+    let sequence = content.parent.sequence.next();
+    let envelope = &content.envelopes[0];
+    let header = *envelope.get_header();
+    content.envelopes[0] =
+        Envelope::from((header, envelope.get_body().clone(), Signature([7; 64])));
+
+    // The quorum commits the history with that envelope. No result depends on a signature.
+    let mut point = fixture.load_config().cluster.get_genesis_point();
+    for entry in &mut entries {
         match entry {
             Entry::Batch(content) => {
-                let batch = Batch::from(content.clone());
-                results_digest = engine
-                    .execute_with_outcomes(&batch, &mut NoEvents, |_| {})
-                    .results_digest;
+                content.parent = point;
+                point = Batch::from(content.clone()).get_point();
             }
             Entry::Proof(proof) => {
-                proof.body.0.results_digest = results_digest;
+                proof.body.0.point = point;
                 exported.sign_proof(proof);
             }
             _ => {}
         }
     }
-    exported.expect_defect(
-        &forged,
-        &["at position 2 ", "without a valid signature of client 0"],
+    exported.write_entries("unsigned", &entries);
+
+    let arguments = "audit verify --log unsigned --trades trades.csv";
+    let output = fixture.collect_output(arguments);
+    let report = join_output(&output);
+    assert_contains(&report, "The trades file matches the log: 1 row.");
+    assert_contains(
+        &report,
+        &format!("batch {sequence}, index 0, client 0, firm 0, proposed by replica "),
+    );
+    assert_contains(&report, "its signature is invalid. It took position 2.");
+    assert_eq!(output.status.code(), Some(EXIT_INVALID_ENVELOPES));
+
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let output = fixture
+        .create_command(arguments)
+        .stdout(closed_pipe)
+        .output();
+    assert_eq!(output.unwrap().status.code(), Some(EXIT_INVALID_ENVELOPES));
+
+    fs::write(
+        fixture.get_path("trades.csv"),
+        fixture.read_file("trades.csv").replace(",4,buy", ",5,buy"),
+    )
+    .unwrap();
+    assert_eq!(fixture.collect_output(arguments).status.code(), Some(1));
+}
+
+#[test]
+fn receipt_that_was_forged_against_the_release_is_never_shown_as_a_trade() {
+    let fixture = Fixture::create_empty();
+    let samples = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../kestrel-audit/tests/released-samples"
+    );
+    for entry in fs::read_dir(samples).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), fixture.get_root().join(entry.file_name())).unwrap();
+    }
+    fixture.expect_failure(
+        "audit verify --receipt forged.receipt --log day.log",
+        "it is forged",
+    );
+
+    let report = fixture.run("audit verify --receipt forged.receipt");
+    assert_contains(
+        &report,
+        "position 1, an unproven operation accepted: filled 1000",
+    );
+    assert_contains(&report, "NOT the operation");
+    assert!(!report.contains("at 5.0000, gtc) accepted"), "{report}");
+
+    let executed = "(buy 1000 ACME at 50.0000, gtc) accepted: filled 1000";
+    assert_contains(
+        &fixture.run("audit verify --receipt void.receipt"),
+        "names no operation",
+    );
+    assert_contains(
+        &fixture.run("audit verify --receipt void.receipt --log day.log"),
+        executed,
     );
 }
 
@@ -291,10 +342,6 @@ fn verify_checks_csv_files_receipts_and_evidence() {
         (
             orders.clone() + lines[1],
             "line 9 of altered is not in the log",
-        ),
-        (
-            orders.replace(',', ";"),
-            "no comma-separated column time_us",
         ),
         (orders.replace('\n', ",price\n"), "added or repeated column"),
         (
@@ -444,22 +491,49 @@ pub fn trade_past_checkpoint(fixture: &Fixture, sequence: u64) -> u64 {
     read_stable()
 }
 
+fn read_executed_sequence(fixture: &Fixture) -> u64 {
+    let status = fixture.read_json("status");
+    status["replicas"][0]["executed_sequence"].as_u64().unwrap()
+}
+
+#[test]
+fn trading_replica_prunes_each_export_and_the_series_verifies() {
+    let fixture = Fixture::create_cluster_with_checkpoints().start();
+    trade_past_checkpoint(&fixture, 0);
+    for index in 0..3 {
+        let files = format!("--log log-{index} --orders orders-{index} --trades trades-{index}");
+        fixture.run(&format!("audit export --replica 0 --new {files}"));
+        // As during a long export, a later checkpoint becomes stable before the prune.
+        trade_past_checkpoint(&fixture, read_executed_sequence(&fixture));
+        assert_contains(&fixture.run("audit prune --replica 0"), "Removed ");
+        assert_contains(
+            &fixture.run(&format!("audit verify --state state {files}")),
+            "valid from batch 1 ",
+        );
+    }
+
+    let inspection = fixture.read_json("data inspect --replica 0");
+    assert!(
+        inspection["archived_ranges"][0]["first"].as_u64().unwrap() > 1,
+        "{inspection}"
+    );
+    let report =
+        fixture.run("audit verify --log log-0 log-1 log-2 --orders orders-0 orders-1 orders-2");
+    assert_contains(&report, "The orders files match the logs");
+    let report = fixture.run("audit verify --log log-2 --trades trades-2");
+    assert_contains(&report, "It omits the earlier batches");
+    assert_contains(&report, "Requests and trades are covered from batch");
+}
+
 #[test]
 fn prune_drops_only_exported_history_and_export_continues() {
     let mut fixture = Fixture::create_cluster_with_checkpoints().start();
     fixture.run("order sell ACME 1000 --price 4 --id 999");
     trade_past_checkpoint(&fixture, 0);
-    fixture.run("audit export --replica 0 --trades trades-0.csv --orders /dev/null");
+    fixture.run("audit export --replica 0 --trades trades-0.csv --orders orders-0.csv");
     fixture.expect_failure("audit prune --replica 0", "nothing has been exported");
     fixture.run("audit export --replica 0 --log log-0");
-    let executed_sequence = fixture.read_json("status")["replicas"][0]["executed_sequence"]
-        .as_u64()
-        .unwrap();
-    trade_past_checkpoint(&fixture, executed_sequence);
-    fixture.expect_failure(
-        "audit prune --replica 0",
-        "newer than the last exported batch",
-    );
+    trade_past_checkpoint(&fixture, read_executed_sequence(&fixture));
 
     fixture.stop_replica(0);
     fixture.run("audit export --replica 0 --log log-1");

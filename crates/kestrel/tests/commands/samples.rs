@@ -160,9 +160,19 @@ fn sample_cluster_verifies_restarts_and_trades() {
     ));
     assert_contains(&report, "(buy 4 KES at 7.0000, gtc) accepted: filled 4");
     assert_contains(&report, "Replica 1 equivocated");
+    let stored_headers = ["orders.csv", "trades.csv"].map(|name| {
+        (
+            name,
+            fixture.read_file(name).lines().next().unwrap().to_owned(),
+        )
+    });
+    // A CSV file has gained columns after the stored ones.
     let read_exports = || {
-        ["log", "orders.csv", "trades.csv", "evidence"]
-            .map(|it| fs::read(fixture.get_path(it)).unwrap())
+        let files = ["log", "evidence"].map(|name| fs::read(fixture.get_path(name)).unwrap());
+        let tables = stored_headers
+            .each_ref()
+            .map(|(name, header)| fixture.read_columns(name, header));
+        (files, tables)
     };
     let stored_exports = read_exports();
     fixture.run(&format!("audit export --replica 0 {EXPORT_ARGUMENTS}"));

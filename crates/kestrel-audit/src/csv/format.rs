@@ -1,14 +1,14 @@
 //! The CSV text of orders and trades. Only a symbol can hold text that a client chose.
 
-use kestrel_book::{Operation, Price, SelfTradePrevention, Side, Symbol};
+use kestrel_book::{ClientOrderId, Operation, Price, SelfTradePrevention, Side, Symbol};
 use kestrel_protocol::ids::Timestamp;
 
-use super::rows::{OrderRow, Rows, TradeRow};
+use crate::notice::{ClockStep, format_time};
+use crate::replay::Recording;
+use crate::rows::{OrderRow, RowCounts, TradeRow};
 
-pub const ORDERS_HEADER: &str = "time_us,session,action,client_order_id,symbol,side,price,quantity,time_in_force,\
-    original_client_order_id,position,client,timestamp_us,status,reject_reason,filled_quantity,open_quantity,options\n";
-pub const TRADES_HEADER: &str = "symbol,price,quantity,taker_side,taker_session,taker_id,maker_session,maker_id,\
-    position,timestamp_us,taker_client,maker_client\n";
+/// A little more than the usual line of the orders file.
+const ORDER_LINE_BYTES: usize = 176;
 
 /// A value that appends its CSV field.
 trait Field {
@@ -59,6 +59,22 @@ impl Field for Symbol {
     }
 }
 
+/// An id after `#`, so that a spreadsheet keeps it as text.
+struct IdText(ClientOrderId);
+
+impl Field for IdText {
+    fn write_field(&self, output: &mut Vec<u8>) {
+        output.push(b'#');
+        self.0.write_field(output);
+    }
+}
+
+impl Field for ClientOrderId {
+    fn write_field(&self, output: &mut Vec<u8>) {
+        self.0.write_field(output);
+    }
+}
+
 impl<T: Field> Field for Option<T> {
     fn write_field(&self, output: &mut Vec<u8>) {
         self.iter().for_each(|value| value.write_field(output));
@@ -85,7 +101,7 @@ struct Terms {
     price: Option<Price>,
     quantity: Option<u64>,
     time_in_force: &'static str,
-    original_id: Option<u64>,
+    original_id: Option<ClientOrderId>,
     options: &'static str,
 }
 
@@ -115,7 +131,7 @@ fn extract_terms(row: &OrderRow) -> Terms {
             action: "cancel",
             symbol,
             side,
-            original_id: Some(original_client_order_id.0),
+            original_id: Some(original_client_order_id),
             ..Terms::default()
         },
         Operation::Replace(replacement) => Terms {
@@ -125,7 +141,7 @@ fn extract_terms(row: &OrderRow) -> Terms {
             price: Some(replacement.price),
             quantity: Some(replacement.quantity.0),
             time_in_force: "",
-            original_id: Some(replacement.original_client_order_id.0),
+            original_id: Some(replacement.original_client_order_id),
             options: if replacement.includes_fills {
                 "includes-fills"
             } else {
@@ -141,7 +157,7 @@ fn extract_terms(row: &OrderRow) -> Terms {
             action: "mass_cancel",
             symbol,
             side,
-            original_id: start.map(|id| id.0),
+            original_id: start,
             ..Terms::default()
         },
         _ => unreachable!("only trading operations have rows"),
@@ -162,76 +178,115 @@ impl Terms {
     }
 }
 
-/// Formats the rows of one orders file.
+/// The text of the latest timestamp, which all rows of a batch share.
 #[derive(Default)]
-pub struct OrderFormatter {
-    /// The timestamp of the file's first row. `time_us` counts from it, so that the file can be replayed as a trace.
-    origin: Option<Timestamp>,
+struct TimeCache {
+    timestamp: Option<Timestamp>,
+    text: String,
 }
 
-impl OrderFormatter {
-    /// Replaces the content of `buffer` with the lines of `rows.orders`, and returns it.
-    pub fn format_orders<'a>(&mut self, rows: &Rows, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-        buffer.clear();
-        rows.orders
-            .iter()
-            .for_each(|row| self.write_order(row, buffer));
-        buffer
-    }
-
-    fn write_order(&mut self, row: &OrderRow, output: &mut Vec<u8>) {
-        let (context, terms) = (&row.context, extract_terms(row));
-        let origin = *self.origin.get_or_insert(context.timestamp);
-        let reject_reason = row.result.err().map(|reason| serde_json::json!(reason));
-        let quantities = row.result.unwrap_or_default();
-        write_row!(output;
-            context.timestamp.0.saturating_sub(origin.0),
-            context.session.0,
-            terms.action,
-            row.operation.get_client_order_id().map(|id| id.0),
-            terms.symbol,
-            terms.side.map(Side::as_str),
-            terms.price,
-            terms.quantity,
-            terms.time_in_force,
-            terms.original_id,
-            context.position.0,
-            context.client.0,
-            context.timestamp.0,
-            if row.result.is_ok() { "accepted" } else { "rejected" },
-            reject_reason.as_ref().and_then(serde_json::Value::as_str),
-            quantities.filled_quantity.0,
-            quantities.open_quantity.0,
-            terms.options,
-        );
+impl TimeCache {
+    fn format_time(&mut self, timestamp: Timestamp) -> &str {
+        if self.timestamp.replace(timestamp) != Some(timestamp) {
+            self.text = format_time(timestamp);
+        }
+        &self.text
     }
 }
 
-/// Replaces the content of `buffer` with the lines of `rows.trades`, and returns it.
-pub fn format_trades<'a>(rows: &Rows, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-    buffer.clear();
-    rows.trades.iter().for_each(|row| write_trade(row, buffer));
-    buffer
+/// Which files need text. The rows of both are counted in any case.
+#[derive(Clone, Copy)]
+pub(crate) struct TableSelection {
+    pub has_orders: bool,
+    pub has_trades: bool,
 }
 
-fn write_trade(row: &TradeRow, output: &mut Vec<u8>) {
-    let TradeRow {
-        position,
-        taker: (taker_client, taker),
-        maker: (maker_client, maker),
-    } = row;
+/// The lines that one [`Recording`] adds to the two files.
+#[derive(Default)]
+pub(crate) struct CsvText {
+    pub orders: Vec<u8>,
+    pub trades: Vec<u8>,
+    pub counts: RowCounts,
+    pub clock_steps: Vec<ClockStep>,
+}
+
+impl CsvText {
+    pub fn from_recording(recording: Recording, selection: TableSelection) -> Self {
+        let mut text = Self::default();
+        let mut times = TimeCache::default();
+        if selection.has_orders {
+            text.orders
+                .reserve(recording.requests.len() * ORDER_LINE_BYTES);
+        }
+
+        for row in recording.iter_orders() {
+            text.counts.request_count += 1;
+            if selection.has_orders {
+                write_order(&row, recording.origin_us, &mut times, &mut text.orders);
+            }
+        }
+        for row in recording.iter_trades() {
+            text.counts.trade_count += 1;
+            if selection.has_trades {
+                write_trade(&row, &mut times, &mut text.trades);
+            }
+        }
+        text.clock_steps = recording.clock_steps;
+        text
+    }
+}
+
+/// The fields follow `ORDER_COLUMNS`.
+fn write_order(row: &OrderRow, origin_us: u64, times: &mut TimeCache, output: &mut Vec<u8>) {
+    let context = &row.context;
+    let terms = extract_terms(row);
+    let id = row.operation.get_client_order_id();
+    let reject_reason = row.result.err().map(|reason| serde_json::json!(reason));
+    let quantities = row.result.unwrap_or_default();
+    write_row!(output;
+        row.monotonic_us.saturating_sub(origin_us),
+        context.session.0,
+        terms.action,
+        id,
+        terms.symbol,
+        terms.side.map(Side::as_str),
+        terms.price,
+        terms.quantity,
+        terms.time_in_force,
+        terms.original_id,
+        context.position.0,
+        context.client.0,
+        context.timestamp.0,
+        if row.result.is_ok() { "accepted" } else { "rejected" },
+        reject_reason.as_ref().and_then(serde_json::Value::as_str),
+        quantities.filled_quantity.0,
+        quantities.open_quantity.0,
+        terms.options,
+        times.format_time(context.timestamp),
+        id.map(IdText),
+        terms.original_id.map(IdText),
+    );
+}
+
+/// The fields follow `TRADE_COLUMNS`.
+fn write_trade(row: &TradeRow, times: &mut TimeCache, output: &mut Vec<u8>) {
+    let taker = &row.taker.execution;
+    let maker = &row.maker.execution;
     write_row!(output;
         taker.symbol,
         taker.price,
         taker.quantity.0,
         taker.side.as_str(),
         taker.session.0,
-        taker.client_order_id.0,
+        taker.client_order_id,
         maker.session.0,
-        maker.client_order_id.0,
-        position.0,
+        maker.client_order_id,
+        row.position.0,
         taker.timestamp.0,
-        taker_client.0,
-        maker_client.0,
+        row.taker.client.0,
+        row.maker.client.0,
+        times.format_time(taker.timestamp),
+        IdText(taker.client_order_id),
+        IdText(maker.client_order_id),
     );
 }

@@ -1,0 +1,274 @@
+//! Exports and prunes the record of one replica on this machine.
+
+mod marker;
+mod prune;
+mod targets;
+mod writer;
+
+use std::fs::File;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use kestrel_config::ClusterDirectory;
+use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_storage::{FinalReader, RealDisk, StorageOptions, Store};
+
+use self::marker::{ExportState, ExportedRange};
+pub use self::prune::PruneScope;
+pub use self::targets::ExportTargets;
+use self::writer::HistoryWriter;
+use crate::error::{AuditError, Result};
+use crate::notice::Notice;
+use crate::output_file::{OutputFile, is_in_memory};
+use crate::rows::RowCounts;
+use crate::signed_file::{Entry, EntryWriter, FormatVersion};
+
+/// A request completes on the fast path some milliseconds before its batch is final on disk.
+const FINALITY_TIMEOUT: Duration = Duration::from_secs(2);
+const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The arguments of [`ReplicaRecord::export_history`].
+#[derive(Clone, Debug, Default)]
+pub struct ExportOptions {
+    /// The files to write.
+    pub targets: ExportTargets,
+    /// Export only the batches after the last signed log, instead of all that the replica holds.
+    pub is_incremental: bool,
+    /// Replace existing files even if they may be the only copy of earlier history.
+    pub can_overwrite: bool,
+    /// Wait up to 2 s until this batch is final on disk.
+    pub awaited_sequence: Option<Sequence>,
+    /// Threads that format rows. The default is one per CPU.
+    pub thread_count: Option<NonZeroUsize>,
+}
+
+/// What an export has written.
+#[derive(Debug, Default)]
+#[non_exhaustive]
+pub struct ExportReport {
+    /// The rows cover the batches after this one. The signed log may also repeat some before it.
+    pub after_sequence: Sequence,
+    /// The last batch.
+    pub last_sequence: Sequence,
+    /// The rows. They are 0 without a CSV file, because the batches are then not replayed.
+    pub counts: RowCounts,
+    /// The proofs in the evidence file.
+    pub equivocation_count: usize,
+    /// What keeps a prune or an incremental export from relying on this export, and gaps in the series.
+    pub warnings: Vec<String>,
+}
+
+/// The stored history of one replica, which may be running.
+///
+/// ```no_run
+/// use kestrel_audit::{ExportOptions, ExportTargets, PruneScope, ReplicaRecord};
+/// use kestrel_config::ClusterDirectory;
+/// use kestrel_protocol::ids::ReplicaId;
+///
+/// let directory = ClusterDirectory::new("/var/lib/kestrel");
+/// let record = ReplicaRecord::new(&directory, directory.load_config()?.cluster, ReplicaId(0));
+/// let options = ExportOptions {
+///     targets: ExportTargets {
+///         log: Some("2027-01-07.log".into()),
+///         ..ExportTargets::default()
+///     },
+///     is_incremental: true,
+///     ..ExportOptions::default()
+/// };
+/// record.export_history(&options, |_| {})?;
+/// record.prune_history(&PruneScope::Exported)?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub struct ReplicaRecord {
+    cluster: Arc<Cluster>,
+    store: Store,
+    data_directory: PathBuf,
+    marker_path: PathBuf,
+}
+
+impl ReplicaRecord {
+    /// Names the record of `replica` in `directory`, without accessing it.
+    pub fn new(directory: &ClusterDirectory, cluster: Arc<Cluster>, replica: ReplicaId) -> Self {
+        let data_directory = directory.get_data_directory(replica);
+        let disk = Arc::new(RealDisk::new(&data_directory));
+        Self {
+            store: Store::new(disk, cluster.clone(), replica, StorageOptions::default()),
+            cluster,
+            data_directory,
+            marker_path: directory
+                .get_replica_directory(replica)
+                .join("exported.toml"),
+        }
+    }
+
+    /// Writes the final history to `options.targets`. Each file appears complete and synced, or not at all.
+    ///
+    /// After a signed log is durable, it records that a prune may remove those batches.
+    pub fn export_history(
+        &self,
+        options: &ExportOptions,
+        observer: impl FnMut(Notice),
+    ) -> Result<ExportReport> {
+        let targets = &options.targets;
+        let mut report = ExportReport::default();
+        self.check_targets(targets)?;
+        if !options.can_overwrite {
+            targets.check_replacements(&self.cluster, Sequence(0))?;
+        }
+        if let Some(path) = &targets.evidence {
+            report.equivocation_count = self.export_evidence(path)?;
+        }
+        if targets.iter_history_paths().next().is_some() {
+            self.export_batches(options, &mut report, observer)?;
+        }
+        Ok(report)
+    }
+
+    fn export_evidence(&self, path: &Path) -> Result<usize> {
+        let evidence = self.store.read_evidence()?;
+        let mut writer = EntryWriter::create(path, &self.cluster, FormatVersion::Initial)?;
+        for equivocation in &evidence {
+            writer.write_entry(&Entry::Equivocation(Box::new(*equivocation)))?;
+        }
+        writer.close()?.finish()?;
+        Ok(evidence.len())
+    }
+
+    fn export_batches(
+        &self,
+        options: &ExportOptions,
+        report: &mut ExportReport,
+        observer: impl FnMut(Notice),
+    ) -> Result<()> {
+        let previous = self.find_previous_export(options.is_incremental, report)?;
+        let exported_sequence = previous.map_or(Sequence(0), |range| range.end.sequence);
+        // The pin precedes the reader, so that the log reaches the pinned checkpoint.
+        if options.targets.log.is_some()
+            && let Err(error) = self.store.pin_checkpoint(exported_sequence)
+        {
+            let warning = format!("a prune may find no checkpoint within this export: {error}");
+            report.warnings.push(warning);
+        }
+
+        let continued = previous.filter(|_| options.is_incremental);
+        let continuation = continued.map(|range| range.end);
+        let mut reader = self.open_reader(continuation, options.awaited_sequence)?;
+        let base_sequence = reader
+            .base
+            .as_ref()
+            .map_or(Sequence(0), |base| base.manifest.point.sequence);
+        report.after_sequence = continuation.map_or(base_sequence, |point| point.sequence);
+        report.last_sequence = reader.last_sequence;
+        if !(base_sequence..=report.last_sequence).contains(&report.after_sequence) {
+            let reason = "the replica's history changed during the export; export again";
+            return Err(AuditError::Refused(reason.to_owned()));
+        }
+        if !options.can_overwrite {
+            options
+                .targets
+                .check_replacements(&self.cluster, report.after_sequence)?;
+        }
+
+        let mut writer =
+            HistoryWriter::create(&self.cluster, &options.targets, &mut reader, continuation)?;
+        writer.write_runs(reader, options.thread_count, observer)?;
+        report.counts = writer.counts;
+        let end = writer.point;
+        let Some(log) = writer.finish_rows()? else {
+            return Ok(());
+        };
+
+        let joined =
+            previous.filter(|range| (base_sequence..=end.sequence).contains(&range.end.sequence));
+        let after_sequence = joined.map_or(base_sequence, |range| {
+            range.after_sequence.min(base_sequence)
+        });
+        self.finish_log(
+            log,
+            ExportedRange {
+                after_sequence,
+                end,
+            },
+            report,
+        )
+    }
+
+    /// Returns what the earlier signed logs hold, if they end on the stored history.
+    fn find_previous_export(
+        &self,
+        is_incremental: bool,
+        report: &mut ExportReport,
+    ) -> Result<Option<ExportedRange>> {
+        let state = match self.read_export_state() {
+            // A complete export replaces an unreadable marker.
+            Err(_) if !is_incremental => ExportState::NotExported,
+            result => result?,
+        };
+        if let ExportState::OtherHistory(sequence) = state
+            && is_incremental
+        {
+            report.warnings.push(format!(
+                "the last signed log ends at a batch {sequence} that this replica does not hold, so this export \
+                 begins a new series"
+            ));
+        }
+        Ok(state.get_range())
+    }
+
+    /// Returns a reader that begins at or before `continuation`, or with the oldest batch that the replica holds.
+    fn open_reader(
+        &self,
+        continuation: Option<HistoryPoint>,
+        awaited_sequence: Option<Sequence>,
+    ) -> Result<FinalReader> {
+        let pin_through = continuation.map_or(Sequence(0), |point| point.sequence);
+        let deadline = Instant::now() + FINALITY_TIMEOUT;
+        loop {
+            // A replica that has just rejoined may still be filling a gap in its archive, which is an error.
+            let reader = self.store.read_from_pin(pin_through);
+            let is_complete = |sequence| {
+                reader
+                    .as_ref()
+                    .is_ok_and(|reader| sequence <= reader.last_sequence)
+            };
+            if awaited_sequence.is_none_or(is_complete) || Instant::now() >= deadline {
+                return Ok(reader?);
+            }
+            thread::sleep(FINALITY_POLL_INTERVAL);
+        }
+    }
+
+    /// Returns whether a power loss would erase `file`, but not the archive.
+    fn is_volatile(&self, file: &File) -> bool {
+        let data_directory = File::open(&self.data_directory);
+        is_in_memory(file) && !data_directory.is_ok_and(|directory| is_in_memory(&directory))
+    }
+
+    /// Completes `log`, and records `range` if the log is as durable as the archive.
+    fn finish_log(
+        &self,
+        log: OutputFile,
+        range: ExportedRange,
+        report: &mut ExportReport,
+    ) -> Result<()> {
+        let is_volatile = self.is_volatile(log.get_file());
+        let is_synced = log.finish()?;
+
+        let obstacle = if is_volatile || !is_synced {
+            "the log is not a file of its own on a disk".to_owned()
+        } else if let Err(error) = self.write_marker(range) {
+            error.to_string()
+        } else {
+            return Ok(());
+        };
+        let warning =
+            format!("`kestrel audit prune` and --new will not know of this export: {obstacle}");
+        report.warnings.push(warning);
+        Ok(())
+    }
+}

@@ -1,0 +1,215 @@
+//! Writes the runs of a [`FinalReader`] to the files of an export.
+//!
+//! One thread reads the runs, one copies them to the signed log, one replays them, several format the rows, and the
+//! calling thread writes those.
+
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
+use kestrel_protocol::checkpoint::CheckpointProof;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::ids::Sequence;
+use kestrel_storage::{Checkpoint, FinalReader};
+
+use super::ExportTargets;
+use crate::csv::{CsvText, Table, TableSelection};
+use crate::error::{AuditError, Result};
+use crate::notice::{Notice, Progress};
+use crate::output_file::OutputFile;
+use crate::pipeline::{spawn_parallel_stage, spawn_stage, split_batches};
+use crate::replay::{Recording, Replayer};
+use crate::rows::RowCounts;
+use crate::signed_file::{Entry, EntryWriter, FormatVersion};
+
+/// Writes a signed log, and checks each of its proofs, so that a prune never relies on a log that cannot be verified.
+struct LogWriter {
+    cluster: Arc<Cluster>,
+    entries: EntryWriter,
+}
+
+impl LogWriter {
+    fn create(
+        path: &Path,
+        cluster: &Arc<Cluster>,
+        reader: &FinalReader,
+        continuation: Option<HistoryPoint>,
+    ) -> Result<Self> {
+        let version = continuation.map_or(FormatVersion::Initial, |_| FormatVersion::Continued);
+        let mut writer = Self {
+            cluster: cluster.clone(),
+            entries: EntryWriter::create(path, cluster, version)?,
+        };
+        if let Some((checkpoint, proof)) = reader.base.as_ref().zip(reader.base_proof.as_ref()) {
+            writer.write_checkpoint(checkpoint, proof)?;
+        }
+        if let Some(point) = continuation {
+            writer.entries.write_entry(&Entry::Continuation(point))?;
+        }
+        Ok(writer)
+    }
+
+    fn write_checkpoint(&mut self, checkpoint: &Checkpoint, proof: &CheckpointProof) -> Result<()> {
+        if !proof.is_valid(&self.cluster) {
+            return Err(report_invalid_proof("checkpoint", proof.body.point));
+        }
+        let entry = Entry::Checkpoint(checkpoint.manifest.clone(), Some(proof.clone()));
+        self.entries.write_entry(&entry)?;
+        let mut chunks = checkpoint
+            .snapshot
+            .chunks(self.cluster.get_limits().checkpoint_chunk_bytes);
+        chunks.try_for_each(|chunk| self.entries.write_entry(&Entry::Chunk(chunk.to_vec())))
+    }
+
+    fn write_run(&mut self, run: &FinalRun) -> Result<()> {
+        if !run.is_valid(&self.cluster) {
+            return Err(report_invalid_proof("commit", run.proof.body.0.point));
+        }
+        for batch in &run.batches {
+            self.entries.write_entry(&Entry::Batch(batch.clone()))?;
+        }
+        self.entries.write_entry(&Entry::Proof(run.proof.clone()))
+    }
+}
+
+fn report_invalid_proof(kind: &str, point: HistoryPoint) -> AuditError {
+    AuditError::Refused(format!(
+        "the stored {kind} proof of batch {} is invalid, so the log would not verify; export from another replica",
+        point.sequence
+    ))
+}
+
+fn create_csv_file(path: Option<&Path>, table: Table) -> Result<Option<OutputFile>> {
+    let Some(path) = path else {
+        return Ok(None);
+    };
+    let mut file = OutputFile::create(path)?;
+    file.write_bytes(table.format_header().as_bytes())?;
+    Ok(Some(file))
+}
+
+/// Returns the sequence of the last of `batches`, and what they did. Without a `replayer`, the recording is empty.
+fn replay_batches(
+    replayer: Option<&mut Replayer>,
+    batches: &[Arc<Batch>],
+) -> (Sequence, Recording) {
+    let recording = replayer.map(|replayer| {
+        for batch in batches {
+            replayer.replay_batch(batch, |_| {});
+        }
+        replayer.take_recording()
+    });
+    let last = batches.last().expect("an item has a batch");
+    (last.get_sequence(), recording.unwrap_or_default())
+}
+
+/// The files of one export, before they have their names.
+pub(super) struct HistoryWriter {
+    orders: Option<OutputFile>,
+    trades: Option<OutputFile>,
+    log: Option<LogWriter>,
+    /// `None` without a CSV file.
+    replayer: Option<Replayer>,
+    /// The end of the runs so far.
+    pub point: HistoryPoint,
+    pub counts: RowCounts,
+}
+
+impl HistoryWriter {
+    /// Creates the files, and takes the checkpoint of `reader`. The rows begin after `continuation`, if it is given.
+    pub fn create(
+        cluster: &Arc<Cluster>,
+        targets: &ExportTargets,
+        reader: &mut FinalReader,
+        continuation: Option<HistoryPoint>,
+    ) -> Result<Self> {
+        let orders = create_csv_file(targets.orders.as_deref(), Table::Orders)?;
+        let trades = create_csv_file(targets.trades.as_deref(), Table::Trades)?;
+        let create_log = |path| LogWriter::create(path, cluster, reader, continuation);
+        let log = targets.log.as_deref().map(create_log).transpose()?;
+
+        let base = reader.base.take();
+        let snapshot = base.as_ref().map(|base| &base.snapshot[..]);
+        let has_rows = orders.is_some() || trades.is_some();
+        let mut replayer = has_rows
+            .then(|| Replayer::create(cluster, snapshot))
+            .transpose()?;
+        if let Some((replayer, point)) = replayer.as_mut().zip(continuation) {
+            replayer.rows_after = point.sequence;
+        }
+        Ok(Self {
+            orders,
+            trades,
+            log,
+            replayer,
+            point: base.map_or(cluster.get_genesis_point(), |base| base.manifest.point),
+            counts: RowCounts::default(),
+        })
+    }
+
+    pub fn write_runs(
+        &mut self,
+        reader: FinalReader,
+        thread_count: Option<NonZeroUsize>,
+        mut observer: impl FnMut(Notice),
+    ) -> Result<()> {
+        let start_sequence = self.point.sequence;
+        let total = reader.last_sequence.0 - start_sequence.0;
+        let selection = TableSelection {
+            has_orders: self.orders.is_some(),
+            has_trades: self.trades.is_some(),
+        };
+        let copy_run = |run: Result<FinalRun>| {
+            let run = run?;
+            self.log
+                .iter_mut()
+                .try_for_each(|log| log.write_run(&run))?;
+            self.point = run.proof.body.0.point;
+            Ok(split_batches(run.batches))
+        };
+        let split_run = |result: Result<Vec<_>>| match result {
+            Ok(items) => items.into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        };
+        let replay =
+            |batches: Result<Vec<_>>| Ok(replay_batches(self.replayer.as_mut(), &batches?));
+        let format =
+            move |(sequence, recording)| (sequence, CsvText::from_recording(recording, selection));
+
+        thread::scope(|scope| {
+            let runs = spawn_stage(scope, "audit-read", reader.map(|run| Ok(run?)));
+            let items = spawn_stage(scope, "audit-log", runs.map(copy_run).flat_map(split_run));
+            let recordings = spawn_stage(scope, "audit-replay", items.map(replay));
+            for item in spawn_parallel_stage(scope, thread_count, recordings, format) {
+                let (sequence, text): (Sequence, CsvText) = item?;
+                self.orders
+                    .iter_mut()
+                    .try_for_each(|file| file.write_bytes(&text.orders))?;
+                self.trades
+                    .iter_mut()
+                    .try_for_each(|file| file.write_bytes(&text.trades))?;
+                self.counts += text.counts;
+
+                text.clock_steps
+                    .into_iter()
+                    .for_each(|step| observer(Notice::ClockStep(step)));
+                observer(Notice::Progress(Progress {
+                    completed: sequence.0 - start_sequence.0,
+                    total,
+                    request_count: self.counts.request_count,
+                }));
+            }
+            Ok(())
+        })
+    }
+
+    /// Completes the CSV files, and returns the signed log for the caller to finish.
+    pub fn finish_rows(self) -> Result<Option<OutputFile>> {
+        for file in [self.orders, self.trades].into_iter().flatten() {
+            file.finish()?;
+        }
+        self.log.map(|log| log.entries.close()).transpose()
+    }
+}

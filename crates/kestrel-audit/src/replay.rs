@@ -1,0 +1,173 @@
+//! Replays batches, and records what they did.
+//!
+//! The replay is sequential and so the bottleneck. It only copies bytes into a [`Recording`], which other threads
+//! decode. See `journal/audit-export.md`.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use kestrel_book::Book;
+use kestrel_protocol::batch::Batch;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::engine::{Engine, Execution, RequestOutcome};
+use kestrel_protocol::ids::{ClientId, Sequence};
+use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink, Mode};
+
+use crate::error::Result;
+use crate::notice::ClockStep;
+
+/// A request that consumed a position. The ranges index `Recording::bytes`.
+pub(crate) struct RecordedRequest {
+    pub context: Context,
+    /// The batch's timestamp plus all earlier steps back, so that it never decreases.
+    pub monotonic_us: u64,
+    pub operation: Range<usize>,
+    pub result: Range<usize>,
+    /// For a cancel or replace, this is the depth update of the level that the order left.
+    pub first_public_event: Option<Range<usize>>,
+}
+
+/// The encoded operations, results and events of some batches.
+#[derive(Default)]
+pub(crate) struct Recording {
+    pub bytes: Vec<u8>,
+    pub requests: Vec<RecordedRequest>,
+    pub private_events: Vec<(ClientId, Range<usize>)>,
+    pub clock_steps: Vec<ClockStep>,
+    /// The `monotonic_us` of the first row of the orders file, from which its column `time_us` counts.
+    pub origin_us: u64,
+    /// Of the request that is executing.
+    first_public_event: Option<Range<usize>>,
+}
+
+impl Recording {
+    fn append_bytes(&mut self, bytes: &[u8]) -> Range<usize> {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(bytes);
+        start..self.bytes.len()
+    }
+
+    fn record_outcome(&mut self, outcome: &RequestOutcome<'_>, monotonic_us: u64) {
+        let first_public_event = self.first_public_event.take();
+        let Some(applied) = outcome.applied.filter(|_| has_position(outcome)) else {
+            return;
+        };
+        let request = RecordedRequest {
+            context: applied.context,
+            monotonic_us,
+            operation: self.append_bytes(applied.operation),
+            result: self.append_bytes(applied.result),
+            first_public_event,
+        };
+        self.requests.push(request);
+    }
+}
+
+/// Returns whether the request consumed a position. A retry and an administrative request do not.
+pub(crate) fn has_position(outcome: &RequestOutcome<'_>) -> bool {
+    outcome
+        .applied
+        .is_some_and(|applied| applied.context.authority == Authority::Client)
+}
+
+struct Recorder<'a>(&'a RefCell<Recording>);
+
+impl EventSink for Recorder<'_> {
+    fn emit_event(&mut self, audience: Audience, event: &[u8]) {
+        let mut recording = self.0.borrow_mut();
+        if let Audience::Client(client) = audience {
+            let range = recording.append_bytes(event);
+            recording.private_events.push((client, range));
+        } else if recording.first_public_event.is_none() {
+            recording.first_public_event = Some(recording.append_bytes(event));
+        }
+    }
+}
+
+pub(crate) struct Replayer {
+    pub engine: Engine<Book>,
+    /// The batches through this sequence only advance the state. Their rows are in an earlier export.
+    pub rows_after: Sequence,
+    recording: RefCell<Recording>,
+    /// The sum of the steps back of batch time.
+    stepped_back_us: u64,
+    /// `None` until the orders file has a row.
+    origin_us: Option<u64>,
+}
+
+impl Replayer {
+    /// Starts from `snapshot`, or from the genesis state.
+    pub fn create(cluster: &Arc<Cluster>, snapshot: Option<&[u8]>) -> Result<Self> {
+        let engine = match snapshot {
+            Some(snapshot) => Engine::restore(cluster.clone(), snapshot, Mode::Final)?,
+            None => Engine::create(cluster.clone(), Mode::Final)?,
+        };
+        Ok(Self {
+            rows_after: engine.get_point().sequence,
+            engine,
+            recording: RefCell::default(),
+            stepped_back_us: 0,
+            origin_us: None,
+        })
+    }
+
+    /// Makes the next row the first of an orders file.
+    pub fn reset_origin(&mut self) {
+        self.origin_us = None;
+    }
+
+    /// Executes and records `batch`, which must extend the engine's history, and passes each request to `observer`.
+    pub fn replay_batch(
+        &mut self,
+        batch: &Batch,
+        mut observer: impl FnMut(&RequestOutcome<'_>),
+    ) -> Execution {
+        let previous = self.engine.get_timestamp();
+        if batch.timestamp < previous {
+            self.stepped_back_us = self
+                .stepped_back_us
+                .saturating_add(previous.0 - batch.timestamp.0);
+            self.recording.get_mut().clock_steps.push(ClockStep {
+                sequence: batch.get_sequence(),
+                position: self.engine.get_next_position(),
+                previous,
+                timestamp: batch.timestamp,
+            });
+        }
+
+        let monotonic_us = batch.timestamp.0.saturating_add(self.stepped_back_us);
+        let recording = &self.recording;
+        let execution =
+            self.engine
+                .execute_with_outcomes(batch, &mut Recorder(recording), |outcome| {
+                    recording.borrow_mut().record_outcome(outcome, monotonic_us);
+                    observer(outcome);
+                });
+
+        if batch.get_sequence() <= self.rows_after {
+            let recording = self.recording.get_mut();
+            recording.bytes.clear();
+            recording.requests.clear();
+            recording.private_events.clear();
+        }
+        execution
+    }
+
+    /// Returns what the batches since the last call did.
+    pub fn take_recording(&mut self) -> Recording {
+        let current = self.recording.get_mut();
+        let next = Recording {
+            bytes: Vec::with_capacity(current.bytes.len().next_power_of_two()),
+            requests: Vec::with_capacity(current.requests.len().next_power_of_two()),
+            ..Recording::default()
+        };
+        let mut recording = std::mem::replace(current, next);
+
+        if self.origin_us.is_none() {
+            self.origin_us = recording.iter_orders().next().map(|row| row.monotonic_us);
+        }
+        recording.origin_us = self.origin_us.unwrap_or(0);
+        recording
+    }
+}

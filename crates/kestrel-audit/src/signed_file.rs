@@ -1,0 +1,212 @@
+//! The file format of the signed log and of equivocation evidence.
+//!
+//! A file is [`MAGIC`], a little-endian `u16` version and the cluster id, followed by entries. Each is a little-endian
+//! `u32` length and an encoded [`Entry`]. The signatures inside are the only protection against alteration.
+
+use std::io::{self, BufReader, Read};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kestrel_protocol::batch::{Batch, HistoryPoint};
+use kestrel_protocol::checkpoint::{CheckpointProof, Manifest};
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec::{self, DecodeError};
+use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::message::consensus::{CommitProof, Equivocation};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{AuditError, Result};
+use crate::input_file::InputFile;
+use crate::output_file::OutputFile;
+
+const MAGIC: &[u8; 14] = b"kestrel audit\n";
+/// Twice the largest checkpoint chunk, which is the largest entry.
+const ENTRY_BYTES_MAX: u32 = 8 << 20;
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// A file has the lowest version that can express it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FormatVersion {
+    Initial = 1,
+    /// A log with an [`Entry::Continuation`].
+    Continued = 2,
+}
+
+/// The order of the variants is part of the format.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Entry {
+    /// Begins a log that does not start at genesis. The chunks of its snapshot follow. A valid log has the proof.
+    Checkpoint(Manifest, Option<CheckpointProof>),
+    Chunk(#[serde(with = "serde_bytes")] Vec<u8>),
+    Batch(Arc<Batch>),
+    /// Proves the batches since the previous proof.
+    Proof(CommitProof),
+    Equivocation(Box<Equivocation>),
+    /// Distinguishes a complete file from an accidentally truncated one.
+    End,
+    /// The end of the previous export, after which the rows of this one begin. It precedes the batches.
+    Continuation(HistoryPoint),
+}
+
+/// Returns whether the file at `path` begins like a signed log of `cluster`.
+pub(crate) fn is_signed_log(path: &Path, cluster: &Cluster) -> bool {
+    let first_entry = EntryReader::open("log", path, cluster).map(|mut reader| reader.read_entry());
+    matches!(
+        first_entry,
+        Ok(Ok(Entry::Checkpoint(..)
+            | Entry::Continuation(_)
+            | Entry::Batch(_)))
+    )
+}
+
+pub(crate) struct EntryWriter {
+    file: OutputFile,
+    buffer: Vec<u8>,
+}
+
+impl EntryWriter {
+    pub fn create(path: &Path, cluster: &Cluster, version: FormatVersion) -> Result<Self> {
+        let mut file = OutputFile::create(path)?;
+        file.write_bytes(MAGIC)?;
+        file.write_bytes(&(version as u16).to_le_bytes())?;
+        file.write_bytes(&cluster.id.0)?;
+        Ok(Self {
+            file,
+            buffer: Vec::new(),
+        })
+    }
+
+    pub fn write_entry(&mut self, entry: &Entry) -> Result<()> {
+        self.buffer.clear();
+        codec::encode_into(entry, &mut self.buffer);
+        self.file
+            .write_bytes(&(self.buffer.len() as u32).to_le_bytes())?;
+        self.file.write_bytes(&self.buffer)
+    }
+
+    /// Ends the entries, and returns the file for the caller to finish.
+    pub fn close(mut self) -> Result<OutputFile> {
+        self.write_entry(&Entry::End)?;
+        Ok(self.file)
+    }
+}
+
+/// An entry that cannot be read.
+#[derive(Debug, thiserror::Error)]
+#[error("the entry at byte {offset} is unreadable: {cause}")]
+pub(crate) struct EntryError {
+    offset: u64,
+    cause: EntryFault,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum EntryFault {
+    #[error("the file ends before its end marker")]
+    Truncated,
+    #[error("its length {0} exceeds {ENTRY_BYTES_MAX} bytes")]
+    TooLong(u32),
+    #[error("bytes follow the end marker")]
+    TrailingBytes,
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub(crate) struct EntryReader {
+    pub path: PathBuf,
+    pub version: FormatVersion,
+    /// Bytes that have been consumed.
+    pub offset: u64,
+    /// The length of the file, or 0 for a pipe.
+    pub file_bytes: u64,
+    reader: BufReader<InputFile>,
+    buffer: Vec<u8>,
+}
+
+impl EntryReader {
+    /// Opens `path` and checks its header. `kind` names the file's role in an error.
+    pub fn open(kind: &'static str, path: &Path, cluster: &Cluster) -> Result<Self> {
+        let file = InputFile::open(path)?;
+        let mut reader = Self {
+            path: path.to_owned(),
+            version: FormatVersion::Initial,
+            offset: 0,
+            file_bytes: file.get_length(),
+            reader: BufReader::with_capacity(BUFFER_BYTES, file),
+            buffer: Vec::new(),
+        };
+        let refuse = |reason: String| AuditError::from_invalid_file(kind, path, reason);
+
+        let (version, cluster_id) = match reader.read_header() {
+            Ok(Some(header)) => header,
+            Err(EntryFault::Io(cause)) => return Err(AuditError::wrap_io("read", path)(cause)),
+            _ => {
+                let reason = "it was not written by `kestrel audit export --log` or `--evidence`";
+                return Err(refuse(reason.to_owned()));
+            }
+        };
+        reader.version = [FormatVersion::Initial, FormatVersion::Continued]
+            .into_iter()
+            .find(|known| *known as u16 == version)
+            .ok_or_else(|| {
+                refuse(format!(
+                    "it has format version {version}; this program reads 1 and 2"
+                ))
+            })?;
+        if cluster_id != cluster.id {
+            return Err(refuse(format!(
+                "it belongs to cluster {cluster_id}, and cluster.toml defines cluster {}",
+                cluster.id
+            )));
+        }
+        Ok(reader)
+    }
+
+    /// Returns the version and the cluster id, or `None` if the file begins with other bytes than [`MAGIC`].
+    fn read_header(&mut self) -> std::result::Result<Option<(u16, Digest)>, EntryFault> {
+        if self.read_array()? != *MAGIC {
+            return Ok(None);
+        }
+        let version = u16::from_le_bytes(self.read_array()?);
+        Ok(Some((version, Digest(self.read_array()?))))
+    }
+
+    fn read_array<const N: usize>(&mut self) -> std::result::Result<[u8; N], EntryFault> {
+        self.fill_buffer(N)?;
+        Ok(*self.buffer.first_chunk().expect("the buffer holds N bytes"))
+    }
+
+    fn fill_buffer(&mut self, length: usize) -> std::result::Result<(), EntryFault> {
+        self.buffer.resize(length, 0);
+        match self.reader.read_exact(&mut self.buffer) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                return Err(EntryFault::Truncated);
+            }
+            result => result?,
+        }
+        self.offset += length as u64;
+        Ok(())
+    }
+
+    /// Returns the next entry. [`Entry::End`] is returned only at the end of the file.
+    pub fn read_entry(&mut self) -> std::result::Result<Entry, EntryError> {
+        let offset = self.offset;
+        self.decode_entry()
+            .map_err(|cause| EntryError { offset, cause })
+    }
+
+    fn decode_entry(&mut self) -> std::result::Result<Entry, EntryFault> {
+        let length = u32::from_le_bytes(self.read_array()?);
+        if length > ENTRY_BYTES_MAX {
+            return Err(EntryFault::TooLong(length));
+        }
+        self.fill_buffer(length as usize)?;
+
+        let entry = codec::decode(&self.buffer)?;
+        if matches!(entry, Entry::End) && self.reader.read(&mut [0])? > 0 {
+            return Err(EntryFault::TrailingBytes);
+        }
+        Ok(entry)
+    }
+}

@@ -1,0 +1,227 @@
+//! Checks the envelopes of replayed batches: their clients, their signatures and their encoding.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use kestrel_protocol::batch::Batch;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
+use kestrel_protocol::crypto::{SignatureCheck, Verifier};
+use kestrel_protocol::engine::ClientProfile;
+use kestrel_protocol::envelope::Envelope;
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, Sequence};
+use kestrel_protocol::request::Request;
+
+/// A batched verification that fails is repeated in this many parts. With every signature invalid, each is then
+/// verified about four times.
+const PART_COUNT: usize = 16;
+
+/// What is wrong with an envelope in a final batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EnvelopeFault {
+    /// The signature is not the client's. Correct replicas accept such an envelope only with the client's MACs, and
+    /// only from a faulty primary. Its requests have executed, but the log does not prove who sent them.
+    InvalidSignature,
+    /// No such client was registered. Its requests were refused.
+    UnknownClient,
+    /// The client signed bytes that are no requests. The requests before those bytes have been handled as usual.
+    Malformed,
+}
+
+/// An invalid envelope in a final batch. It is part of the history, and the remainder of the log is unaffected.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InvalidEnvelope {
+    /// What is wrong with it.
+    pub fault: EnvelopeFault,
+    /// Its batch.
+    pub sequence: Sequence,
+    /// Its index in the batch, from 0.
+    pub index: usize,
+    /// The client that it names.
+    pub client: ClientId,
+    /// The client's firm, or `None` for an unknown client.
+    pub firm: Option<ReplicaId>,
+    /// The replica that proposed the batch, or `None` if the start of its view precedes the verified batches.
+    pub primary: Option<ReplicaId>,
+    /// The positions that its requests consumed.
+    pub positions: Range<Position>,
+}
+
+impl fmt::Display for InvalidEnvelope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "Invalid envelope: batch {}, index {}, client {}, ",
+            self.sequence, self.index, self.client
+        )?;
+        match self.firm {
+            Some(firm) => write!(formatter, "firm {firm}")?,
+            None => write!(formatter, "no firm")?,
+        }
+        if let Some(primary) = self.primary {
+            write!(formatter, ", proposed by replica {primary}")?;
+        }
+
+        let fault = match self.fault {
+            EnvelopeFault::InvalidSignature => "its signature is invalid",
+            EnvelopeFault::UnknownClient => "the client is not registered",
+            EnvelopeFault::Malformed => "the client signed a malformed request",
+        };
+        let Range { start, end } = self.positions;
+        match end.0 - start.0 {
+            0 => write!(formatter, ": {fault}. It took no position."),
+            1 => write!(formatter, ": {fault}. It took position {start}."),
+            _ => write!(
+                formatter,
+                ": {fault}. It took positions {start} to {}.",
+                end.0 - 1
+            ),
+        }
+    }
+}
+
+/// A registered client, and the first batch in which it is.
+#[derive(Clone, Copy)]
+pub(super) struct Registration {
+    pub profile: ClientProfile,
+    pub sequence: Sequence,
+}
+
+pub(super) type Registry = HashMap<ClientId, Registration>;
+
+pub(super) struct ReplayedBatch {
+    pub batch: Arc<Batch>,
+    pub primary: Option<ReplicaId>,
+    pub first_position: Position,
+    /// For each request of the batch, whether it consumed a position.
+    pub position_flags: Vec<bool>,
+}
+
+/// An envelope, by the index of its batch and its index in that batch.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Location {
+    batch_index: usize,
+    envelope_index: usize,
+}
+
+impl ReplayedBatch {
+    /// Returns the position before each envelope, and after the last.
+    fn list_positions(&self) -> Vec<Position> {
+        let mut flags = self.position_flags.iter();
+        let mut position = self.first_position;
+        let mut positions = vec![position];
+        for envelope in &self.batch.envelopes {
+            let own_flags = flags.by_ref().take(envelope.iter_requests().count());
+            position.0 += own_flags.filter(|flag| **flag).count() as u64;
+            positions.push(position);
+        }
+        positions
+    }
+}
+
+fn find_profile<'a>(
+    registry: &'a Registry,
+    batch: &Batch,
+    envelope: &Envelope,
+) -> Option<&'a ClientProfile> {
+    let registration = registry.get(&envelope.get_client())?;
+    (registration.sequence <= batch.get_sequence()).then_some(&registration.profile)
+}
+
+fn is_well_formed(envelope: &Envelope) -> bool {
+    let mut remainder = &envelope.get_body()[..];
+    while !remainder.is_empty() {
+        if codec::decode_prefix::<Request<'_>>(&mut remainder).is_err() {
+            return false;
+        }
+    }
+    true
+}
+
+/// Appends `first_index` plus the index of each invalid one of `checks` to `output`, in increasing order.
+fn find_invalid_signatures(
+    verifier: &dyn Verifier,
+    checks: &[SignatureCheck<'_>],
+    first_index: usize,
+    output: &mut Vec<usize>,
+) {
+    if checks.is_empty() || verifier.verify_all(checks) {
+        return;
+    }
+    if checks.len() == 1 {
+        return output.push(first_index);
+    }
+    let part_length = checks.len().div_ceil(PART_COUNT);
+    for (index, part) in checks.chunks(part_length).enumerate() {
+        find_invalid_signatures(verifier, part, first_index + index * part_length, output);
+    }
+}
+
+/// Returns the fault of each invalid envelope, in order. An invalid signature takes precedence over a malformed body.
+fn find_faults(
+    cluster: &Cluster,
+    registry: &Registry,
+    batches: &[ReplayedBatch],
+) -> Vec<(Location, EnvelopeFault)> {
+    let mut faults = std::collections::BTreeMap::new();
+    let mut checks = Vec::new();
+    let mut check_locations = Vec::new();
+    for (batch_index, ReplayedBatch { batch, .. }) in batches.iter().enumerate() {
+        for (envelope_index, envelope) in batch.envelopes.iter().enumerate() {
+            let location = Location {
+                batch_index,
+                envelope_index,
+            };
+            let Some(profile) = find_profile(registry, batch, envelope) else {
+                faults.insert(location, EnvelopeFault::UnknownClient);
+                continue;
+            };
+            if !is_well_formed(envelope) {
+                faults.insert(location, EnvelopeFault::Malformed);
+            }
+            checks.push(envelope.get_signature_check(cluster, &profile.key));
+            check_locations.push(location);
+        }
+    }
+
+    let mut invalid_indexes = Vec::new();
+    find_invalid_signatures(&*cluster.verifier, &checks, 0, &mut invalid_indexes);
+    for index in invalid_indexes {
+        faults.insert(check_locations[index], EnvelopeFault::InvalidSignature);
+    }
+    faults.into_iter().collect()
+}
+
+/// Returns the invalid envelopes of `batches`, in order.
+pub(super) fn find_invalid_envelopes(
+    cluster: &Cluster,
+    registry: &Registry,
+    batches: &[ReplayedBatch],
+) -> Vec<InvalidEnvelope> {
+    let faults = find_faults(cluster, registry, batches);
+    let mut envelopes = Vec::new();
+    for batch_faults in
+        faults.chunk_by(|(left, _), (right, _)| left.batch_index == right.batch_index)
+    {
+        let (first_location, _) = batch_faults[0];
+        let replayed = &batches[first_location.batch_index];
+        let positions = replayed.list_positions();
+
+        for &(location, fault) in batch_faults {
+            let index = location.envelope_index;
+            let envelope = &replayed.batch.envelopes[index];
+            envelopes.push(InvalidEnvelope {
+                fault,
+                sequence: replayed.batch.get_sequence(),
+                index,
+                client: envelope.get_client(),
+                firm: find_profile(registry, &replayed.batch, envelope).map(|profile| profile.firm),
+                primary: replayed.primary,
+                positions: positions[index]..positions[index + 1],
+            });
+        }
+    }
+    envelopes
+}

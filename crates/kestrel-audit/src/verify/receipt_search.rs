@@ -1,0 +1,181 @@
+//! Finds the requests of receipts in the replayed history, and compares them.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::engine::RequestOutcome;
+use kestrel_protocol::ids::{ClientId, Position, RequestNumber, Sequence, SessionId};
+use kestrel_protocol::request::{Action, Outcome};
+
+use super::HistoryStart;
+use super::receipt::{OperationEvidence, RECEIPT_KIND, ReceiptOutcome, ReceiptReport};
+use crate::error::{AuditError, Result};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct RequestId {
+    client: ClientId,
+    session: SessionId,
+    number: RequestNumber,
+}
+
+/// What identifies an execution. An administrative operation has no position.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum ExecutionKey {
+    Book(Position),
+    Administration(RequestId),
+}
+
+struct LoggedExecution {
+    request: RequestId,
+    operation: Vec<u8>,
+    result: Vec<u8>,
+}
+
+/// Each value is `None` until the replay has reached it.
+pub(super) struct ReceiptSearch {
+    points: BTreeMap<Sequence, Option<HistoryPoint>>,
+    executions: BTreeMap<ExecutionKey, Option<LoggedExecution>>,
+}
+
+impl ReceiptReport {
+    fn get_request_id(&self) -> RequestId {
+        RequestId {
+            client: self.client,
+            session: self.session,
+            number: self.number,
+        }
+    }
+
+    /// Returns the key and the result of the execution that the receipt reports.
+    fn get_execution(&self) -> Option<(ExecutionKey, &[u8])> {
+        match &self.outcome {
+            ReceiptOutcome::Executed { position, result } => {
+                Some((ExecutionKey::Book(*position), result))
+            }
+            ReceiptOutcome::Administered(result) => {
+                Some((ExecutionKey::Administration(self.get_request_id()), result))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl ReceiptSearch {
+    pub fn new(receipts: &[ReceiptReport]) -> Self {
+        let executions = receipts.iter().filter_map(ReceiptReport::get_execution);
+        Self {
+            points: receipts
+                .iter()
+                .map(|receipt| (receipt.point.sequence, None))
+                .collect(),
+            executions: executions.map(|(key, _)| (key, None)).collect(),
+        }
+    }
+
+    pub fn observe_batch(&mut self, point: HistoryPoint) {
+        if let Some(entry) = self.points.get_mut(&point.sequence) {
+            *entry = Some(point);
+        }
+    }
+
+    #[inline]
+    pub fn observe_request(&mut self, observed: &RequestOutcome<'_>) {
+        if self.executions.is_empty() {
+            return;
+        }
+        let request = RequestId {
+            client: observed.client,
+            session: observed.request.session,
+            number: observed.request.number,
+        };
+        let (key, operation, result) = match (observed.request.action, observed.outcome) {
+            // Without `applied`, it is a retry, whose operation may differ from the one that executed.
+            (Action::Execute(operation), Outcome::Executed { position, result })
+                if observed.applied.is_some() =>
+            {
+                (ExecutionKey::Book(position), operation, result)
+            }
+            (Action::Administer(operation), Outcome::Administered(result)) => {
+                (ExecutionKey::Administration(request), operation, result)
+            }
+            _ => return,
+        };
+        if let Some(entry @ None) = self.executions.get_mut(&key) {
+            *entry = Some(LoggedExecution {
+                request,
+                operation: operation.to_vec(),
+                result: result.to_vec(),
+            });
+        }
+    }
+
+    /// Compares `receipt` with the history that was replayed from `start`, and adds the operation that it shows.
+    pub fn compare_receipt(&self, receipt: &mut ReceiptReport, start: HistoryStart) -> Result<()> {
+        match self.find_operation(receipt, start) {
+            Ok(Some(operation)) => {
+                receipt.operation = OperationEvidence::Logged(operation.to_vec())
+            }
+            Ok(None) => {}
+            Err(reason) => {
+                return Err(AuditError::from_invalid_file(
+                    RECEIPT_KIND,
+                    &receipt.path,
+                    reason,
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the operation that gave the receipt's outcome, if the history shows it, or why the receipt is refused.
+    fn find_operation(
+        &self,
+        receipt: &ReceiptReport,
+        start: HistoryStart,
+    ) -> std::result::Result<Option<&[u8]>, String> {
+        let sequence = receipt.point.sequence;
+        match self.points[&sequence] {
+            None => return Err(format!("it proves batch {sequence}, which the log lacks")),
+            Some(point) if point != receipt.point => {
+                return Err(format!(
+                    "it and the log prove different histories at batch {sequence}"
+                ));
+            }
+            Some(_) => {}
+        }
+        let Some((key, result)) = receipt.get_execution() else {
+            return Ok(None);
+        };
+
+        let (subject, is_execution_certain) = match key {
+            ExecutionKey::Book(position) => (format!("position {position}"), true),
+            // After a checkpoint, the first occurrence of the request could be a retry.
+            ExecutionKey::Administration(_) => {
+                (format!("request {}", receipt.number), start.is_genesis())
+            }
+        };
+        let logged = self.executions[&key]
+            .as_ref()
+            .filter(|_| is_execution_certain);
+        match (logged, &receipt.operation) {
+            (None, OperationEvidence::Claimed(_)) => Err(format!(
+                "its operation cannot be confirmed, because {subject} may precede the logs; add the earlier logs"
+            )),
+            (None, _) => Ok(None),
+            (Some(logged), _)
+                if logged.request != receipt.get_request_id() || logged.result != result =>
+            {
+                Err(format!(
+                    "the log has another request or result at {subject}"
+                ))
+            }
+            (
+                Some(logged),
+                OperationEvidence::Claimed(operation) | OperationEvidence::Proven(operation),
+            ) if *operation != logged.operation => Err(format!(
+                "it is forged: the log has another operation at {subject}"
+            )),
+            (Some(logged), _) => Ok(Some(&logged.operation)),
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Replays proven batches, and compares their results with those that a quorum signed.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use kestrel_protocol::batch::{Batch, BatchKind};
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::engine::ClientProfile;
+use kestrel_protocol::ids::{Position, ReplicaId, Sequence};
+
+use super::HistoryStart;
+use super::envelopes::{
+    EnvelopeFault, Registration, Registry, ReplayedBatch, find_invalid_envelopes,
+};
+use super::receipt_search::ReceiptSearch;
+use super::series::{ChainBreak, ProvenBatches, SeriesItem};
+use crate::error::{AuditError, Defect, Result};
+use crate::replay::{Recording, Replayer, has_position};
+
+/// Replayed batches, whose envelopes and rows other threads check.
+pub(super) struct Replayed {
+    /// The index of their log.
+    pub file_index: usize,
+    pub read_bytes: u64,
+    pub batches: Vec<ReplayedBatch>,
+    pub registry: Arc<Registry>,
+    pub recording: Recording,
+}
+
+pub(super) struct ResultChecker {
+    cluster: Arc<Cluster>,
+    pub replayer: Replayer,
+    /// The first batch that this verification replays.
+    pub start: HistoryStart,
+    /// The first batch that has rows.
+    pub row_start: HistoryStart,
+    pub receipts: ReceiptSearch,
+    pub proof_count: u64,
+    /// Whether each log has an orders file of its own.
+    has_orders_per_log: bool,
+    /// The logs so far.
+    paths: Vec<PathBuf>,
+    registry: Arc<Registry>,
+    /// The primary of the latest view start.
+    primary: Option<ReplicaId>,
+}
+
+impl ResultChecker {
+    pub fn new(
+        cluster: &Arc<Cluster>,
+        replayer: Replayer,
+        receipts: ReceiptSearch,
+        has_orders_per_log: bool,
+    ) -> Self {
+        let mut checker = Self {
+            cluster: cluster.clone(),
+            replayer,
+            start: HistoryStart::default(),
+            row_start: HistoryStart::default(),
+            receipts,
+            proof_count: 0,
+            has_orders_per_log,
+            paths: Vec::new(),
+            registry: Arc::default(),
+            primary: None,
+        };
+        checker.begin_history();
+        checker
+    }
+
+    /// Makes the engine's state the start of this verification.
+    fn begin_history(&mut self) {
+        self.start = self.get_next_start();
+        self.row_start = self.start;
+        self.registry = Arc::default();
+        let profiles = self.replayer.engine.iter_clients().collect();
+        self.register_clients(profiles, Sequence(0));
+    }
+
+    fn get_next_start(&self) -> HistoryStart {
+        HistoryStart {
+            sequence: self.replayer.engine.get_point().sequence.next(),
+            position: self.replayer.engine.get_next_position(),
+        }
+    }
+
+    /// Adds the clients that are new. The key and the firm of a client never change.
+    fn register_clients(&mut self, profiles: Vec<ClientProfile>, sequence: Sequence) {
+        for profile in profiles {
+            if !self.registry.contains_key(&profile.id) {
+                Arc::make_mut(&mut self.registry)
+                    .insert(profile.id, Registration { profile, sequence });
+            }
+        }
+    }
+
+    /// Returns the batches that `item` adds to the history, if any.
+    pub fn handle_item(&mut self, item: SeriesItem) -> Result<Option<Replayed>> {
+        match item {
+            SeriesItem::File { path } => {
+                self.paths.push(path);
+                if self.has_orders_per_log {
+                    self.replayer.reset_origin();
+                }
+            }
+            SeriesItem::Snapshot(snapshot) => {
+                self.replayer = Replayer::create(&self.cluster, Some(&snapshot))?;
+                self.begin_history();
+            }
+            SeriesItem::Continuation(sequence) => self.replayer.rows_after = sequence,
+            SeriesItem::Batches(proven) => return self.replay_proven(proven).map(Some),
+            SeriesItem::Break(chain_break) => return Err(self.locate_break(chain_break)),
+        }
+        Ok(None)
+    }
+
+    fn replay_proven(&mut self, proven: ProvenBatches) -> Result<Replayed> {
+        let mut batches = Vec::with_capacity(proven.batches.len());
+        let mut results_digest = Digest::default();
+        for batch in proven.batches {
+            batches.push(self.replay_batch(batch, &mut results_digest));
+        }
+
+        if let Some((signed_digest, last)) = proven.results_digest.zip(batches.last()) {
+            if signed_digest != results_digest {
+                let reason =
+                    "the replayed results differ from those that the quorum signed".to_owned();
+                return Err(self.report_defect(
+                    last.first_position,
+                    last.batch.get_sequence(),
+                    reason,
+                ));
+            }
+            self.proof_count += 1;
+        }
+        Ok(Replayed {
+            file_index: self.paths.len() - 1,
+            read_bytes: proven.read_bytes,
+            batches,
+            registry: self.registry.clone(),
+            recording: self.replayer.take_recording(),
+        })
+    }
+
+    /// Executes `batch`, and stores its results digest in `results_digest`.
+    fn replay_batch(&mut self, batch: Arc<Batch>, results_digest: &mut Digest) -> ReplayedBatch {
+        if let BatchKind::ViewStart(view) = batch.kind {
+            self.primary = Some(self.cluster.get_primary(view));
+        }
+        let first_position = self.replayer.engine.get_next_position();
+        let mut position_flags = Vec::with_capacity(batch.envelopes.len());
+        let execution = self.replayer.replay_batch(&batch, |outcome| {
+            position_flags.push(has_position(outcome));
+            self.receipts.observe_request(outcome);
+        });
+
+        *results_digest = execution.results_digest;
+        self.receipts.observe_batch(batch.get_point());
+        self.register_clients(execution.changed_clients, batch.get_sequence());
+        if batch.get_sequence() == self.replayer.rows_after {
+            self.row_start = self.get_next_start();
+        }
+        ReplayedBatch {
+            batch,
+            primary: self.primary,
+            first_position,
+            position_flags,
+        }
+    }
+
+    /// Replays the unproven batches up to the break, to find its position. A client's signature may narrow it to one
+    /// envelope. The engine is unusable afterwards.
+    fn locate_break(&mut self, chain_break: ChainBreak) -> AuditError {
+        let mut start = self.get_next_start();
+        let proven_position = start.position;
+        let mut replayed = Vec::new();
+        for (index, batch) in chain_break
+            .batches
+            .into_iter()
+            .enumerate()
+            .take(chain_break.index + 1)
+        {
+            if batch.parent == self.replayer.engine.get_point() {
+                replayed.push(self.replay_batch(batch, &mut Digest::default()));
+                self.replayer.take_recording();
+                if index < chain_break.index {
+                    start = self.get_next_start();
+                }
+            }
+        }
+
+        let mut reason = chain_break.reason;
+        let invalid_envelopes = find_invalid_envelopes(&self.cluster, &self.registry, &replayed);
+        // An earlier invalid envelope may be part of the true history, so the one nearest to the break is named.
+        let unsigned = invalid_envelopes
+            .iter()
+            .rfind(|envelope| envelope.fault != EnvelopeFault::Malformed);
+        if let Some(envelope) = unsigned {
+            start.position = envelope.positions.start;
+            start.sequence = envelope.sequence;
+            reason = format!(
+                "an envelope is altered: client {} did not sign it",
+                envelope.client
+            );
+        }
+        reason += &format!(". Commit proofs cover the positions below {proven_position}");
+        self.report_defect(start.position, start.sequence, reason)
+    }
+
+    fn report_defect(&self, position: Position, sequence: Sequence, reason: String) -> AuditError {
+        AuditError::Defect(Defect {
+            path: self
+                .paths
+                .last()
+                .expect("a file precedes its batches")
+                .clone(),
+            position,
+            sequence,
+            reason,
+        })
+    }
+}

@@ -1,0 +1,401 @@
+//! A cluster whose quorum the test plays, with the real storage of replica 0.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_audit::{
+    AuditError, ExportOptions, ExportReport, ExportTargets, LogInputs, LogReport, Notice,
+    ReceiptReport, ReplicaRecord, verify_logs,
+};
+use kestrel_book::{Book, ClientOrderId, NewOrder, Operation, Quantity, Side};
+use kestrel_config::{ClusterConfig, ClusterDirectory, DevelopmentOptions};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun};
+use kestrel_protocol::checkpoint::StableCheckpoint;
+use kestrel_protocol::client::Receipt;
+use kestrel_protocol::cluster::{Cluster, Limits};
+use kestrel_protocol::codec;
+use kestrel_protocol::engine::{Engine, Execution};
+use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
+use kestrel_protocol::environment::LedgerTask;
+use kestrel_protocol::ids::{
+    ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
+};
+use kestrel_protocol::message::consensus::{CommitProof, LocalCommit, Statement};
+use kestrel_protocol::record::Record;
+use kestrel_protocol::request::{Action, Request};
+use kestrel_protocol::signed::{Quorum, Signable, Signed};
+use kestrel_protocol::state_machine::{Mode, NoEvents};
+use kestrel_storage::{Opened, Output, RealDisk, StorageOptions, Store};
+use tempfile::TempDir;
+
+pub const CHECKPOINT_INTERVAL_US: u64 = 1_000_000;
+pub const FIRM_CLIENT: ClientId = ClientId::from_firm(ReplicaId(0));
+const START_TIME: Timestamp = Timestamp(1_799_363_747_142_632);
+const QUORUM_SIZE: u16 = 3;
+const CLIENT_COUNT: u32 = 3;
+/// Enough for the background work to store a small checkpoint.
+const POLL_COUNT: usize = 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+pub struct Venue {
+    pub config: ClusterConfig,
+    /// The timestamp of the next batch.
+    pub timestamp: Timestamp,
+    /// The kind of the next batch.
+    pub kind: BatchKind,
+    engine: Engine<Book>,
+    storage: Opened<Book>,
+    storage_time: Duration,
+    last_result: Option<(Execution, CommitProof)>,
+    /// The last request number of each client that trades.
+    numbers: [u64; CLIENT_COUNT as usize],
+    root: TempDir,
+}
+
+fn create_store(cluster: &Arc<Cluster>, replica: ReplicaId, path: &Path) -> Store {
+    let options = StorageOptions {
+        segment_bytes_min: 256 << 10,
+        free_bytes_min: 0,
+        ..StorageOptions::default()
+    };
+    Store::new(
+        Arc::new(RealDisk::new(path)),
+        cluster.clone(),
+        replica,
+        options,
+    )
+}
+
+/// Returns the request `number` of session 1, which acknowledges nothing.
+pub fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
+    codec::encode(&Request {
+        session: SessionId(1),
+        epoch: Epoch(1),
+        number: RequestNumber(number),
+        acknowledged_through: RequestNumber(0),
+        expiry: None,
+        action,
+    })
+}
+
+pub fn encode_order(id: u64, side: Side, price: &str) -> Vec<u8> {
+    let symbol = "ACME".parse().unwrap();
+    let price = Some(price.parse().unwrap());
+    let order = NewOrder::new(ClientOrderId(id), symbol, side, price, Quantity(1000));
+    codec::encode(&Operation::New(order))
+}
+
+#[track_caller]
+pub fn assert_error<T: std::fmt::Debug>(result: Result<T, AuditError>, expected: &str) {
+    let text = result.unwrap_err().to_string();
+    assert!(text.contains(expected), "expected {expected:?} in {text:?}");
+}
+
+/// Returns the path of a file that release 0.1.0 wrote. These files never change.
+pub fn get_sample_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/released-samples")
+        .join(name)
+}
+
+pub fn load_sample_cluster() -> Arc<Cluster> {
+    ClusterConfig::load(&get_sample_path("cluster.toml"))
+        .unwrap()
+        .cluster
+}
+
+impl Venue {
+    /// Creates a cluster whose first batch, of `kind`, opens session 1 of each client and of firm 0.
+    pub fn create(kind: BatchKind) -> Self {
+        let root = TempDir::new().unwrap();
+        let options = DevelopmentOptions {
+            replica_count: 4,
+            client_count: CLIENT_COUNT,
+            limits: Limits {
+                checkpoint_interval_us: CHECKPOINT_INTERVAL_US,
+                ..Limits::default()
+            },
+            ..DevelopmentOptions::default()
+        };
+        let directory = ClusterDirectory::new(root.path());
+        let config =
+            kestrel_config::create_development_cluster(&directory, &options, |_, _, _| Ok(()))
+                .unwrap();
+
+        let mut venue = Self {
+            timestamp: START_TIME,
+            kind,
+            engine: Engine::create(config.cluster.clone(), Mode::Final).unwrap(),
+            storage: Self::initialize_storage(&directory, &config),
+            storage_time: Duration::ZERO,
+            last_result: None,
+            numbers: Default::default(),
+            config,
+            root,
+        };
+        venue.open_sessions();
+        venue
+    }
+
+    fn initialize_storage(directory: &ClusterDirectory, config: &ClusterConfig) -> Opened<Book> {
+        let store = create_store(
+            &config.cluster,
+            ReplicaId(0),
+            &directory.get_data_directory(ReplicaId(0)),
+        );
+        store.initialize().unwrap();
+        store.open(&mut NoEvents).unwrap()
+    }
+
+    fn open_sessions(&mut self) {
+        let body = encode_request(0, Action::Open { nonce: 1 });
+        let clients = (0..CLIENT_COUNT).map(ClientId).chain([FIRM_CLIENT]);
+        let envelopes = clients.map(|client| self.sign_envelope(client, &body, false));
+        self.append_batch(envelopes.collect());
+    }
+
+    /// Begins another history from the genesis state on a new disk, as a recovery after the loss of all disks would.
+    pub fn restart_history(&mut self) {
+        fs::remove_dir_all(self.get_path("replica-0/data")).unwrap();
+        self.storage = Self::initialize_storage(&self.get_directory(), &self.config);
+        self.engine = Engine::create(self.config.cluster.clone(), Mode::Final).unwrap();
+        self.numbers = Default::default();
+        self.open_sessions();
+    }
+
+    pub fn get_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::new(self.root.path())
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    /// Returns the paths of the space-separated `names`.
+    pub fn list_paths(&self, names: &str) -> Vec<PathBuf> {
+        names
+            .split_whitespace()
+            .map(|name| self.get_path(name))
+            .collect()
+    }
+
+    pub fn get_sequence(&self) -> Sequence {
+        self.engine.get_point().sequence
+    }
+
+    pub fn get_record(&self) -> ReplicaRecord {
+        ReplicaRecord::new(
+            &self.get_directory(),
+            self.config.cluster.clone(),
+            ReplicaId(0),
+        )
+    }
+
+    pub fn sign_envelope(&self, client: ClientId, body: &[u8], needs_receipt: bool) -> Envelope {
+        let key_path = match client {
+            FIRM_CLIENT => self.get_directory().get_firm_key_path(ReplicaId(0)),
+            _ => self.get_directory().get_client_key_path(client),
+        };
+        let header = EnvelopeHeader {
+            client,
+            nonce: self.get_sequence().0,
+            needs_receipt,
+        };
+        let key = kestrel_config::load_key_file(&key_path).unwrap();
+        Envelope::sign(header, body.to_vec().into(), &self.config.cluster, &key)
+    }
+
+    /// Returns the next request of `client`: an order for 1000 ACME at 10.25, whose id has 16 digits.
+    pub fn sign_order(&mut self, client: u32, side: Side) -> Envelope {
+        const FIRST_ID: u64 = 1_234_567_890_123_450;
+        let number = &mut self.numbers[client as usize];
+        *number += 1;
+        let body = encode_request(
+            *number,
+            Action::Execute(&encode_order(FIRST_ID + *number, side, "10.25")),
+        );
+        self.sign_envelope(ClientId(client), &body, false)
+    }
+
+    fn sign_quorum<T: Signable + Copy>(&self, body: T) -> Quorum<T> {
+        let sign = |id| {
+            let key = self
+                .get_directory()
+                .load_replica_key(&self.config, id)
+                .unwrap();
+            (
+                id,
+                Signed::sign(body, &self.config.cluster, id, &key).signature,
+            )
+        };
+        let signatures = (0..QUORUM_SIZE).map(ReplicaId).map(sign).collect();
+        Quorum { body, signatures }
+    }
+
+    /// Makes a batch final, and stores it with any checkpoint that it causes.
+    pub fn append_batch(&mut self, envelopes: Vec<Envelope>) {
+        let batch = Arc::new(Batch::from(BatchContent {
+            parent: self.engine.get_point(),
+            timestamp: self.timestamp,
+            kind: self.kind,
+            envelopes,
+        }));
+        self.timestamp.0 += 10;
+        let execution = self
+            .engine
+            .execute_with_outcomes(&batch, &mut NoEvents, |_| {});
+        let proof = self.sign_quorum(LocalCommit(Statement {
+            view: View(0),
+            point: batch.get_point(),
+            results_digest: execution.results_digest,
+        }));
+
+        self.storage.log.append(&Record::Batch(batch.clone()));
+        self.storage.log.append(&Record::Committed(proof.clone()));
+        self.storage.log.sync().unwrap();
+        let run = FinalRun {
+            batches: vec![batch],
+            proof: proof.clone(),
+        };
+        self.run_task(LedgerTask::Finalize(Arc::new(run)));
+        if execution.is_checkpoint {
+            (0..POLL_COUNT).for_each(|_| self.poll_storage());
+        }
+        self.last_result = Some((execution, proof));
+    }
+
+    fn run_task(&mut self, task: LedgerTask) {
+        self.storage.ledger.run_task(task, &mut NoEvents).unwrap();
+    }
+
+    fn poll_storage(&mut self) {
+        self.storage_time += POLL_INTERVAL;
+        for output in self.storage.background.poll(self.storage_time).unwrap() {
+            if let Output::CheckpointStored(manifest) = output {
+                let proof = self.sign_quorum(manifest.to_vote());
+                self.run_task(LedgerTask::MarkStable(Arc::new(StableCheckpoint {
+                    manifest,
+                    proof,
+                })));
+            }
+        }
+    }
+
+    /// Appends a batch in which client 1 buys from client 0.
+    pub fn append_trade(&mut self) {
+        let envelopes = vec![
+            self.sign_order(0, Side::Sell),
+            self.sign_order(1, Side::Buy),
+        ];
+        self.append_batch(envelopes);
+    }
+
+    /// Appends three trades per checkpoint, and returns the last checkpoint's sequence. One trade follows it.
+    pub fn trade_past_checkpoints(&mut self, checkpoint_count: usize) -> Sequence {
+        for _ in 0..checkpoint_count {
+            self.append_trade();
+            self.timestamp.0 += CHECKPOINT_INTERVAL_US;
+            self.append_trade();
+            self.append_trade();
+        }
+        Sequence(self.get_sequence().0 - 1)
+    }
+
+    /// Writes the receipt of `envelope`, which is in the last batch, as any holder of that batch's proof can.
+    pub fn write_receipt(&self, name: &str, envelope: &Envelope) -> PathBuf {
+        let (execution, proof) = self.last_result.as_ref().unwrap();
+        let replies = &execution.replies;
+        let reply = replies
+            .iter()
+            .find(|reply| reply.client == envelope.get_client());
+        let receipt = Receipt {
+            envelope: envelope.clone(),
+            body: reply.unwrap().body.clone(),
+            reply_digests: replies
+                .iter()
+                .map(|reply| (reply.client, reply.digest))
+                .collect(),
+            proof: proof.clone(),
+        };
+        fs::write(self.get_path(name), receipt.encode()).unwrap();
+        self.get_path(name)
+    }
+
+    /// Returns the options that export `NAME.log`, `NAME.orders` and `NAME.trades`.
+    pub fn create_options(&self, name: &str, is_incremental: bool) -> ExportOptions {
+        let get_target = |extension| Some(self.get_path(&format!("{name}.{extension}")));
+        ExportOptions {
+            targets: ExportTargets {
+                orders: get_target("orders"),
+                trades: get_target("trades"),
+                log: get_target("log"),
+                evidence: None,
+            },
+            is_incremental,
+            ..ExportOptions::default()
+        }
+    }
+
+    #[track_caller]
+    pub fn export_history(&self, name: &str, is_incremental: bool) -> ExportReport {
+        let options = self.create_options(name, is_incremental);
+        self.get_record().export_history(&options, |_| {}).unwrap()
+    }
+
+    /// Returns the inputs with the three files of each of the space-separated exports `names`.
+    pub fn create_inputs(&self, names: &str) -> LogInputs {
+        let list_files = |extension| {
+            let paths = self.list_paths(names).into_iter();
+            paths.map(|path| path.with_extension(extension)).collect()
+        };
+        LogInputs {
+            logs: list_files("log"),
+            orders: list_files("orders"),
+            trades: list_files("trades"),
+            ..LogInputs::default()
+        }
+    }
+
+    pub fn verify_inputs(&self, inputs: &LogInputs) -> Result<LogReport, AuditError> {
+        verify_logs(&self.config.cluster, inputs, &mut [], |_| {})
+    }
+
+    /// Verifies the space-separated `logs` and `receipts`.
+    pub fn verify_with_logs(
+        &self,
+        logs: &str,
+        receipts: &mut [ReceiptReport],
+    ) -> Result<LogReport, AuditError> {
+        let inputs = LogInputs {
+            logs: self.list_paths(logs),
+            ..LogInputs::default()
+        };
+        verify_logs(&self.config.cluster, &inputs, receipts, |_| {})
+    }
+
+    /// Verifies the exports `names`, and also returns the notices other than progress.
+    pub fn collect_notices(&self, names: &str) -> (LogReport, Vec<Notice>) {
+        let mut notices = Vec::new();
+        let inputs = self.create_inputs(names);
+        let report = verify_logs(&self.config.cluster, &inputs, &mut [], |notice| {
+            notices.push(notice)
+        });
+        notices.retain(|notice| !matches!(notice, Notice::Progress(_)));
+        (report.unwrap(), notices)
+    }
+
+    pub fn read_column(&self, name: &str, column: &str) -> Vec<String> {
+        let mut reader = csv::Reader::from_path(self.get_path(name)).unwrap();
+        let index = reader
+            .headers()
+            .unwrap()
+            .iter()
+            .position(|title| title == column);
+        let records = reader.records();
+        records
+            .map(|record| record.unwrap()[index.unwrap()].to_owned())
+            .collect()
+    }
+}

@@ -1,0 +1,9 @@
+//! Exports, verification and pruning, on histories that the tests order and sign themselves.
+
+mod clock_steps;
+mod csv_files;
+mod envelopes;
+mod fixture;
+mod prune;
+mod receipts;
+mod series;

@@ -1,0 +1,150 @@
+//! A series of incremental exports verifies file by file, as a whole, and from a state file.
+
+use std::fs;
+
+use kestrel_audit::{LogInputs, PruneScope};
+use kestrel_protocol::batch::BatchKind;
+
+use crate::fixture::{Venue, assert_error};
+
+const NAMES: [&str; 5] = ["a", "b", "c", "d", "e"];
+const TRADE_COUNTS: [u64; 5] = [6, 9, 0, 3, 6];
+
+/// Exports each of [`NAMES`], and prunes after all but the second. The rules change after the first.
+fn create_series() -> Venue {
+    let mut venue = Venue::create(BatchKind::InitialRequests);
+    for (name, trade_count) in NAMES.into_iter().zip(TRADE_COUNTS) {
+        venue.trade_past_checkpoints(trade_count as usize / 3);
+        let report = venue.export_history(name, true);
+        assert_eq!(report.counts.trade_count, trade_count);
+        assert_eq!(report.warnings, [""; 0]);
+        if name != "b" {
+            venue
+                .get_record()
+                .prune_history(&PruneScope::Exported)
+                .unwrap();
+        }
+        venue.kind = BatchKind::PROPOSED;
+    }
+    venue
+}
+
+fn create_resumed_inputs(venue: &Venue, names: &str) -> LogInputs {
+    LogInputs {
+        state: Some(venue.get_path("state")),
+        ..venue.create_inputs(names)
+    }
+}
+
+#[test]
+fn incremental_exports_hold_each_row_once_and_verify_in_every_way() {
+    let venue = create_series();
+    let positions = NAMES.map(|name| venue.read_column(&format!("{name}.orders"), "position"));
+    assert_eq!(
+        positions.concat(),
+        (0..48)
+            .map(|position| position.to_string())
+            .collect::<Vec<_>>()
+    );
+
+    let whole = venue
+        .verify_inputs(&venue.create_inputs(&NAMES.join(" ")))
+        .unwrap();
+    assert!(whole.start.is_genesis());
+    assert_eq!(whole.counts.trade_count, 24);
+
+    let mut envelope_count = 0;
+    let mut end = None;
+    for (name, trade_count) in NAMES.into_iter().zip(TRADE_COUNTS) {
+        let single = venue.verify_inputs(&venue.create_inputs(name)).unwrap();
+        let resumed = venue
+            .verify_inputs(&create_resumed_inputs(&venue, name))
+            .unwrap();
+        assert_eq!(
+            [single.counts.trade_count, resumed.counts.trade_count],
+            [trade_count; 2]
+        );
+        assert_eq!(single.row_start, resumed.new_start);
+        assert!(resumed.start.is_genesis());
+        envelope_count += resumed.envelope_count;
+        end = Some(resumed.end);
+    }
+    assert_eq!(
+        (envelope_count, end),
+        (whole.envelope_count, Some(whole.end))
+    );
+}
+
+#[test]
+fn omitted_or_reordered_export_is_refused() {
+    let venue = create_series();
+    assert_error(
+        venue.verify_inputs(&venue.create_inputs("a d")),
+        "continues only after batch",
+    );
+    assert_error(
+        venue.verify_inputs(&venue.create_inputs("b a")),
+        "oldest first",
+    );
+
+    let mut inputs = venue.create_inputs("a b c");
+    inputs.trades.swap(1, 2);
+    assert_error(venue.verify_inputs(&inputs), "c.trades is missing");
+    inputs.trades.pop();
+    assert_error(venue.verify_inputs(&inputs), "one for each of the 3 logs");
+
+    venue
+        .verify_inputs(&create_resumed_inputs(&venue, "a"))
+        .unwrap();
+    let state = fs::read(venue.get_path("state")).unwrap();
+    assert_error(
+        venue.verify_inputs(&create_resumed_inputs(&venue, "d")),
+        "continues only after batch",
+    );
+    fs::copy(venue.get_path("a.trades"), venue.get_path("b.trades")).unwrap();
+    assert_error(
+        venue.verify_inputs(&create_resumed_inputs(&venue, "b")),
+        "line 2 of",
+    );
+    assert_eq!(fs::read(venue.get_path("state")).unwrap(), state);
+}
+
+#[test]
+fn altered_byte_of_a_later_log_is_refused_even_where_it_overlaps() {
+    let venue = create_series();
+    let bytes = fs::read(venue.get_path("d.log")).unwrap();
+    let truncations = (0..bytes.len())
+        .step_by(97)
+        .map(|length| bytes[..length].to_vec());
+    let flips = (0..bytes.len()).step_by(11).map(|offset| {
+        let mut altered = bytes.clone();
+        altered[offset] ^= 1;
+        altered
+    });
+    for (index, altered) in truncations.chain(flips).enumerate() {
+        fs::write(venue.get_path("altered"), altered).unwrap();
+        for logs in ["altered", "c.log altered"] {
+            assert!(
+                venue.verify_with_logs(logs, &mut []).is_err(),
+                "alteration {index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn damaged_or_unrelated_state_file_is_refused_and_kept() {
+    let venue = create_series();
+    let inputs = create_resumed_inputs(&venue, "a");
+    venue.verify_inputs(&inputs).unwrap();
+    let mut state = fs::read(venue.get_path("state")).unwrap();
+    let middle = state.len() / 2;
+    state[middle] ^= 1;
+
+    let log = fs::read(venue.get_path("b.log")).unwrap();
+    for (content, expected) in [(state, "it is damaged"), (log, "not a state file")] {
+        fs::write(venue.get_path("state"), &content).unwrap();
+        assert_error(venue.verify_inputs(&inputs), expected);
+        assert_eq!(fs::read(venue.get_path("state")).unwrap(), content);
+    }
+}
