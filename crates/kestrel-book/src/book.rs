@@ -7,12 +7,14 @@ use kestrel_protocol::state_machine::{
     Audience, Authority, Context, EventSink, Mode, StateMachine, UndoMark,
 };
 
-use crate::encoding::{decode_operation, encode_event, encode_result};
+use crate::encoding::{decode_operation, encode_event, encode_result, encode_update};
 use crate::prefetch::{Chains, PreparedOperation};
 use crate::store::{Owner, Store};
+use crate::tagged::TaggedCall;
 use crate::undo::UndoLog;
 use crate::{
-    BookConfiguration, Event, EventKind, Operation, OperationResult, RejectReason, Symbol, snapshot,
+    BookConfiguration, Event, EventKind, ExtendedOperation, Operation, OperationResult,
+    OrderUpdate, RejectReason, Request, Symbol, snapshot,
 };
 
 /// The order books of all symbols.
@@ -30,6 +32,8 @@ pub(crate) struct Call<'a, Sink> {
     pub context: &'a Context,
     sink: &'a mut Sink,
     event_buffer: Vec<u8>,
+    /// Set while a tagged operation executes.
+    pub tagged: Option<Box<TaggedCall>>,
 }
 
 impl<Sink: EventSink> Call<'_, Sink> {
@@ -56,6 +60,15 @@ impl<Sink: EventSink> Call<'_, Sink> {
             self.sink.emit_event(audience, &self.event_buffer);
         }
     }
+
+    pub fn emit_update(&mut self, client: ClientId, update: &OrderUpdate) {
+        if Sink::IS_ENABLED {
+            self.event_buffer.clear();
+            encode_update(self.context.position, update, &mut self.event_buffer);
+            self.sink
+                .emit_event(Audience::Client(client), &self.event_buffer);
+        }
+    }
 }
 
 impl Book {
@@ -75,26 +88,114 @@ impl Book {
     }
 
     /// Executes a decoded operation.
-    #[inline]
+    #[inline(always)]
     pub fn apply(
         &mut self,
         context: &Context,
         operation: &Operation,
         sink: &mut impl EventSink,
     ) -> OperationResult {
+        self.run_call(context, sink, |book, call| book.dispatch(call, operation))
+    }
+
+    /// Executes a decoded operation of rules version 2.
+    pub fn apply_extended(
+        &mut self,
+        context: &Context,
+        operation: &ExtendedOperation,
+        sink: &mut impl EventSink,
+    ) -> OperationResult {
+        self.run_call(context, sink, |book, call| {
+            book.dispatch_extended(call, operation)
+        })
+    }
+
+    #[inline(always)]
+    fn run_call<Sink: EventSink>(
+        &mut self,
+        context: &Context,
+        sink: &mut Sink,
+        execute: impl FnOnce(&mut Self, &mut Call<Sink>) -> Result<OperationResult, RejectReason>,
+    ) -> OperationResult {
         let mut call = Call {
             context,
             sink,
             event_buffer: std::mem::take(&mut self.event_buffer),
+            tagged: None,
         };
-        let result = self
-            .dispatch(&mut call, operation)
-            .unwrap_or_else(OperationResult::Rejected);
+        let result = execute(self, &mut call).unwrap_or_else(OperationResult::Rejected);
         self.event_buffer = call.event_buffer;
         result
     }
 
-    #[inline]
+    /// Executes bytes that are no basic operation.
+    #[cold]
+    fn execute_extended(
+        &mut self,
+        context: &Context,
+        bytes: &[u8],
+        sink: &mut impl EventSink,
+    ) -> OperationResult {
+        match Request::decode(bytes, context.rules_version) {
+            Some(Request::Extended(operation)) => self.apply_extended(context, &operation, sink),
+            _ => OperationResult::Rejected(RejectReason::Malformed),
+        }
+    }
+
+    fn dispatch_extended(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        operation: &ExtendedOperation,
+    ) -> Result<OperationResult, RejectReason> {
+        let context = call.context;
+        let client = context.client;
+        match (context.authority, operation) {
+            (Authority::Client, _) | (Authority::Firm(_), ExtendedOperation::Mark(_)) => {}
+            _ => return Err(RejectReason::NotAuthorized),
+        }
+        let current_term = self.store.leases.get_term(client);
+        if operation
+            .get_term()
+            .is_some_and(|term| term != current_term)
+        {
+            return Err(RejectReason::StaleLease);
+        }
+
+        match operation {
+            ExtendedOperation::Tagged(request) => Ok(self.execute_tagged(call, request)),
+            ExtendedOperation::AttachTag {
+                client_order_id,
+                cumulative_quantity,
+                annotation,
+                ..
+            } => self.attach_tag(call, *client_order_id, *cumulative_quantity, annotation),
+            &ExtendedOperation::ListPage { session, start } => {
+                self.read_page(Owner { client, session }, start)
+            }
+            &ExtendedOperation::ListPageStarts { session, start } => {
+                self.read_page_starts(Owner { client, session }, start)
+            }
+            ExtendedOperation::GetLease => {
+                Ok(OperationResult::Lease(self.get_lease(client).into()))
+            }
+            ExtendedOperation::AcquireLease {
+                renewal_count,
+                note,
+                ..
+            } => self.acquire_lease(client, *renewal_count, note),
+            ExtendedOperation::RenewLease { note, .. } => Ok(self.renew_lease(client, note)),
+            ExtendedOperation::GetNote(session) => Ok(self.read_note(context, *session)),
+            ExtendedOperation::SetNote { session, note, .. } => {
+                self.write_note(context, *session, note)
+            }
+            ExtendedOperation::Mark(value) => {
+                call.emit_event(Audience::Client(client), || EventKind::Marker(*value));
+                Ok(OperationResult::Applied)
+            }
+        }
+    }
+
+    #[inline(always)]
     fn dispatch(
         &mut self,
         call: &mut Call<impl EventSink>,
@@ -115,7 +216,7 @@ impl Book {
                 .cancel_order(call, *original_client_order_id)
                 .map(OperationResult::Accepted),
             (Authority::Client, Operation::Replace(replacement)) => self
-                .replace_order(call, replacement)
+                .replace_order(call, replacement, None)
                 .map(OperationResult::Accepted),
             (
                 Authority::Client,
@@ -124,12 +225,14 @@ impl Book {
                     side,
                     start,
                 },
-            ) => Ok(self.cancel_session_orders(
-                call,
-                self.find_list_start(owner, start)?,
-                symbol,
-                side,
-            )),
+            ) => {
+                let (canceled_count, next) =
+                    self.cancel_session_orders(call, symbol, side, start)?;
+                Ok(OperationResult::MassCanceled {
+                    canceled_count,
+                    next,
+                })
+            }
             (Authority::Client, &Operation::GetOrder(client_order_id)) => {
                 self.read_order(owner, client_order_id)
             }
@@ -247,16 +350,16 @@ impl StateMachine for Book {
     fn execute_prepared(
         &mut self,
         context: &Context,
-        _: &[u8],
+        bytes: &[u8],
         prepared: &PreparedOperation,
         result: &mut Vec<u8>,
         events: &mut impl EventSink,
     ) {
         let outcome = match &prepared.operation {
             Some(operation) => self.apply(context, operation, events),
-            None => OperationResult::Rejected(RejectReason::Malformed),
+            None => self.execute_extended(context, bytes, events),
         };
-        encode_result(&outcome, result);
+        encode_result(outcome, result);
     }
 
     fn get_undo_mark(&self) -> UndoMark {

@@ -1,11 +1,12 @@
 //! Faster equivalents of the derived encoding, for the operations, results and events that most requests have.
 
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::Position;
 use kestrel_protocol::varint::{Reader, write_varint};
 
 use crate::{
-    ClientOrderId, DepthUpdate, Event, EventKind, NewOrder, Operation, OperationResult, Price,
-    Quantity, Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
+    ClientOrderId, DepthUpdate, Event, EventKind, NewOrder, Operation, OperationResult,
+    OrderUpdate, Price, Quantity, Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
 };
 
 /// Indexes of enum variants.
@@ -14,6 +15,7 @@ const CANCEL_TAG: u8 = 1;
 const REPLACE_TAG: u8 = 2;
 const ACCEPTED_TAG: u8 = 0;
 const DEPTH_TAG: u8 = 3;
+const ORDER_UPDATE_TAG: u8 = 5;
 
 /// Stores the operation in `output`, or `None` if `input` is malformed.
 #[inline(always)]
@@ -79,16 +81,20 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
     reader.0.is_empty().then_some(())
 }
 
+/// `Accepted` owns no memory. Forgetting it saves the call of the enum's destructor, which is 20 instructions.
 #[inline(always)]
-pub fn encode_result(result: &OperationResult, output: &mut Vec<u8>) {
-    let OperationResult::Accepted(quantities) = result else {
-        return codec::encode_into(result, output);
-    };
-    output.push(ACCEPTED_TAG);
-    write_varint(quantities.filled_quantity.0, output);
-    write_varint(quantities.open_quantity.0, output);
-    write_varint(quantities.canceled_quantity.0, output);
-    write_varint(quantities.cumulative_quantity.0, output);
+pub fn encode_result(result: OperationResult, output: &mut Vec<u8>) {
+    match result {
+        OperationResult::Accepted(quantities) => {
+            std::mem::forget(result);
+            output.push(ACCEPTED_TAG);
+            write_varint(quantities.filled_quantity.0, output);
+            write_varint(quantities.open_quantity.0, output);
+            write_varint(quantities.canceled_quantity.0, output);
+            write_varint(quantities.cumulative_quantity.0, output);
+        }
+        other => codec::encode_into(&other, output),
+    }
 }
 
 #[inline(always)]
@@ -115,9 +121,13 @@ pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
     }
 }
 
+/// Encodes the event of `update` without moving the update into a box.
+pub fn encode_update(position: Position, update: &OrderUpdate, output: &mut Vec<u8>) {
+    codec::encode_into(&(position, ORDER_UPDATE_TAG, update), output);
+}
+
 #[cfg(test)]
 mod tests {
-    use kestrel_protocol::ids::Position;
 
     use super::*;
     use crate::{DepthLevel, OrderResult};
@@ -202,7 +212,7 @@ mod tests {
                 cumulative_quantity,
             };
             let (result, mut output) = (OperationResult::Accepted(quantities), Vec::new());
-            encode_result(&result, &mut output);
+            encode_result(result.clone(), &mut output);
             let quantity = u128::from(values[1]) << 8;
             let level = DepthLevel {
                 price: Price(values[0]),

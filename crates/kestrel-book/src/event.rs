@@ -2,27 +2,40 @@
 //!
 //! Each fill emits the taker's execution, the maker's execution and the trade, in that order. A depth update follows
 //! when an order has finished with a level. A replace first updates the level that it leaves. Each order of a mass
-//! cancel emits its cancellation and then a depth update.
+//! cancel emits its cancellation and then a depth update. The updates of tagged orders follow the trade or the
+//! cancellation that they describe.
 
 use kestrel_protocol::ids::{Position, SessionId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientOrderId, DepthLevel, Price, Quantity, Side, Symbol};
+use crate::{ClientOrderId, DepthLevel, OrderUpdate, Price, Quantity, Side, Symbol};
 
 /// One effect of the operation at `position`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
     pub position: Position,
     pub kind: EventKind,
 }
 
 impl Event {
-    /// An upper bound of the length of an encoded event.
+    /// An upper bound of the length of an encoded event other than an `OrderUpdate`.
     pub const ENCODED_BYTES_MAX: usize = 96;
+
+    /// Returns `None` for an `OrderUpdate` and a `Marker`, which only the sender of tagged operations needs.
+    pub fn get_symbol(&self) -> Option<Symbol> {
+        match self.kind {
+            EventKind::Execution(execution) => Some(execution.symbol),
+            EventKind::Cancellation(cancellation) => Some(cancellation.symbol),
+            EventKind::Trade(trade) => Some(trade.symbol),
+            EventKind::Depth(update) => Some(update.symbol),
+            EventKind::SymbolStatus { symbol, .. } => Some(symbol),
+            EventKind::OrderUpdate(_) | EventKind::Marker(_) => None,
+        }
+    }
 }
 
-/// `Execution` and `Cancellation` go to the client that owns the order. The others are public.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// `Trade`, `Depth` and `SymbolStatus` are public. The others go to the client that owns the order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
     Execution(Execution),
@@ -34,6 +47,10 @@ pub enum EventKind {
         symbol: Symbol,
         is_halted: bool,
     },
+    /// Only tagged orders and operations have these, in addition to their executions and cancellations.
+    OrderUpdate(Box<OrderUpdate>),
+    /// The value of an `ExtendedOperation::Mark`. Its sender has then received the events of all earlier requests.
+    Marker(u64),
 }
 
 /// One order's part in a trade.

@@ -5,20 +5,29 @@
 
 #![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+mod annotations;
 mod book;
+mod cancels;
 mod configuration;
 mod csv_field;
 mod encoding;
 mod event;
+mod leases;
+mod listing;
 mod matching;
 mod operation;
 mod prefetch;
 mod queries;
+mod replaces;
+mod request;
 mod result;
 mod snapshot;
 mod spans;
 mod store;
+mod tag;
+mod tagged;
 mod undo;
+mod update;
 mod values;
 
 pub use book::Book;
@@ -26,12 +35,25 @@ pub use configuration::{BookConfiguration, ClientLimits};
 pub use event::{
     CancelReason, Cancellation, DepthUpdate, Event, EventKind, Execution, Liquidity, Trade,
 };
+pub use listing::{
+    LISTED_ANNOTATION_BYTES, LISTED_ORDER_BYTES, ListedOrder, OrderLister, PAGE_BYTES_MAX,
+    PAGE_STARTS_MAX, UnexpectedResult,
+};
 pub use operation::{
     DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE,
     Operation, Replacement,
 };
 pub use prefetch::PreparedOperation;
+pub use request::{
+    ExtendedOperation, Lease, NOTES_PER_FIRM_MAX, Request, TAGGED_ORDERS_PER_FIRM_MAX,
+    TaggedOperation,
+};
 pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, RestingOrder};
+pub use tag::{ClientTag, TagTooLong};
+pub use update::{
+    Annotation, CancelCause, OrderChange, OrderState, OrderUpdate, RESULT_UPDATES_MAX, TaggedOrder,
+    TaggedResult,
+};
 pub use values::{
     ClientOrderId, ParseError, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce,
 };

@@ -1,32 +1,31 @@
-//! The trading operations. Each makes all its checks, in the order of [`RejectReason`], before its first change.
+//! New orders and matching. Each trading operation makes all its checks, in the order of [`RejectReason`], before its
+//! first change.
 
-use kestrel_memory::{NO_SLOT, Slot};
+use kestrel_memory::Slot;
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use crate::book::{Book, Call};
-use crate::store::{LEVEL_LIST, Level, LevelKey, Order, Owner, SESSION_LIST, compute_rank};
+use crate::store::{LEVEL_LIST, LevelKey, Order, compute_rank};
 use crate::{
-    CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel, DepthUpdate, EventKind,
-    Execution, FOK_SCAN_ORDERS_MAX, Liquidity, MASS_CANCEL_ORDERS_MAX, NewOrder, OperationResult,
-    OrderResult, Quantity, RejectReason, Replacement, SelfTradePrevention, Side, Symbol,
-    TimeInForce, Trade,
+    CancelReason, ClientLimits, DepthUpdate, EventKind, Execution, FOK_SCAN_ORDERS_MAX, Liquidity,
+    NewOrder, OrderResult, Quantity, RejectReason, SelfTradePrevention, Side, TimeInForce, Trade,
 };
 
 #[inline(always)]
-fn require(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
+pub(crate) fn require(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
     if condition { Ok(()) } else { Err(reason) }
 }
 
 /// The resting orders that an incoming order may trade with.
 #[derive(Clone, Copy)]
-struct Reach {
-    listing: Slot,
-    maker_side: Side,
-    limit_rank: u64,
+pub(crate) struct Reach {
+    pub listing: Slot,
+    pub maker_side: Side,
+    pub limit_rank: u64,
 }
 
 impl Book {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn enter_order(
         &mut self,
         call: &mut Call<impl EventSink>,
@@ -128,214 +127,15 @@ impl Book {
         ))
     }
 
-    #[inline]
-    pub(crate) fn cancel_order(
-        &mut self,
-        call: &mut Call<impl EventSink>,
-        client_order_id: ClientOrderId,
-    ) -> Result<OrderResult, RejectReason> {
-        let slot = self
-            .store
-            .find_order(call.get_owner(), client_order_id)
-            .ok_or(RejectReason::UnknownOrder)?;
-        let order = self.store.orders[slot];
-        self.remove_order(slot);
-        self.emit_depth(call, order.containers[LEVEL_LIST]);
-        Ok(summarize_order(
-            &order,
-            order.open_quantity,
-            order.cumulative_quantity,
-            false,
-        ))
-    }
-
-    pub(crate) fn replace_order(
-        &mut self,
-        call: &mut Call<impl EventSink>,
-        request: &Replacement,
-    ) -> Result<OrderResult, RejectReason> {
-        let Replacement {
-            client_order_id,
-            original_client_order_id,
-            price,
-            quantity,
-            includes_fills,
-        } = *request;
-        let owner = call.get_owner();
-        let slot = self
-            .store
-            .find_order(owner, original_client_order_id)
-            .ok_or(RejectReason::UnknownOrder)?;
-        let original = self.store.orders[slot];
-        let [level, session] = original.containers;
-        let Level { key, listing, .. } = self.store.levels[level];
-        let cumulative_quantity = original.cumulative_quantity;
-        let open_quantity = quantity.0.saturating_sub(if includes_fills {
-            cumulative_quantity
-        } else {
-            0
-        });
-        require(price.0 > 0, RejectReason::InvalidPrice)?;
-        require(
-            (1..=u64::MAX - cumulative_quantity).contains(&open_quantity),
-            RejectReason::InvalidQuantity,
-        )?;
-        require(
-            self.store.find_order(owner, client_order_id).is_none(),
-            RejectReason::DuplicateClientOrderId,
-        )?;
-        require(
-            !self.store.listings[listing].is_halted,
-            RejectReason::SymbolHalted,
-        )?;
-        let limits = self.get_limits(self.store.sessions[session].account);
-        require(
-            open_quantity <= limits.order_quantity_max.0,
-            RejectReason::OrderQuantityLimit,
-        )?;
-
-        let mut order = Order {
-            client_order_id,
-            open_quantity,
-            ..original
-        };
-        if price == key.price && open_quantity <= original.open_quantity {
-            self.update_order(slot, client_order_id, open_quantity, cumulative_quantity);
-            self.emit_depth(call, level);
-            return Ok(summarize_order(
-                &order,
-                open_quantity,
-                cumulative_quantity,
-                true,
-            ));
-        }
-        let maker_side = key.side.get_opposite();
-        let reach = Reach {
-            listing,
-            maker_side,
-            limit_rank: compute_rank(maker_side, price),
-        };
-        require(
-            !order.is_post_only || self.get_best_level(reach).is_none(),
-            RejectReason::WouldTrade,
-        )?;
-        call.emit_event(Audience::PublicState, || {
-            let DepthLevel {
-                price,
-                quantity,
-                order_count,
-            } = self.store.levels[level].get_totals();
-            let quantity = quantity - u128::from(original.open_quantity);
-            let level = DepthLevel {
-                price,
-                quantity,
-                order_count: order_count - 1,
-            };
-            EventKind::Depth(DepthUpdate {
-                symbol: key.symbol,
-                side: key.side,
-                level,
-            })
-        });
-        // The original leaves after matching, which may remove its successor in the session's list.
-        self.match_order(call, &mut order, reach);
-        order.links[LEVEL_LIST].next = NO_SLOT;
-        order.links[SESSION_LIST] = self.store.orders[slot].links[SESSION_LIST];
-        self.remove_order(slot);
-        if order.open_quantity > 0 {
-            self.rest_order(call, order, LevelKey { price, ..key });
-        }
-        Ok(summarize_order(
-            &order,
-            open_quantity,
-            cumulative_quantity,
-            order.open_quantity > 0,
-        ))
-    }
-
-    /// Cancels the orders that match `symbol` and `side`, from `slot` on in the list of the calling session.
-    pub(crate) fn cancel_session_orders(
-        &mut self,
-        call: &mut Call<impl EventSink>,
-        mut slot: Slot,
-        symbol: Option<Symbol>,
-        side: Option<Side>,
-    ) -> OperationResult {
-        let mut canceled_count = 0;
-        for _ in 0..MASS_CANCEL_ORDERS_MAX {
-            let Some(&Order {
-                links,
-                containers: [level, _],
-                ..
-            }) = self.store.orders.get(slot)
-            else {
-                break;
-            };
-            self.store.prefetch_removal(links[SESSION_LIST].next);
-            let key = self.store.levels[level].key;
-            if symbol.is_none_or(|symbol| symbol == key.symbol)
-                && side.is_none_or(|side| side == key.side)
-            {
-                self.cancel_unsolicited(call, slot, CancelReason::MassCancel);
-                self.emit_depth(call, level);
-                canceled_count += 1;
-            }
-            slot = links[SESSION_LIST].next;
-        }
-        let next = self
-            .store
-            .orders
-            .get(slot)
-            .map(|order| order.client_order_id);
-        OperationResult::MassCanceled {
-            canceled_count,
-            next,
-        }
-    }
-
-    pub(crate) fn cancel_client_orders(
-        &mut self,
-        call: &mut Call<impl EventSink>,
-    ) -> OperationResult {
-        let client = call.context.client;
-        let account = self.store.find_or_add_account(client);
-        let mut canceled_count = 0;
-        while let Some(&session) = self.store.accounts[account as usize].sessions.first() {
-            let session = self
-                .store
-                .find_session(Owner { client, session })
-                .expect("the account's session exists");
-            let slot = self.store.sessions[session].orders.first;
-            let Order {
-                client_order_id,
-                containers: [level, _],
-                ..
-            } = self.store.orders[slot];
-            if canceled_count as usize == MASS_CANCEL_ORDERS_MAX {
-                return OperationResult::MassCanceled {
-                    canceled_count,
-                    next: Some(client_order_id),
-                };
-            }
-            self.cancel_unsolicited(call, slot, CancelReason::Firm);
-            self.emit_depth(call, level);
-            canceled_count += 1;
-        }
-        OperationResult::MassCanceled {
-            canceled_count,
-            next: None,
-        }
-    }
-
-    #[inline]
-    fn get_limits(&self, account: Slot) -> ClientLimits {
+    #[inline(always)]
+    pub(crate) fn get_limits(&self, account: Slot) -> ClientLimits {
         self.store.accounts[account as usize]
             .limits
             .unwrap_or(self.configuration.default_limits)
     }
 
-    #[inline]
-    fn get_best_level(&self, reach: Reach) -> Option<Slot> {
+    #[inline(always)]
+    pub(crate) fn get_best_level(&self, reach: Reach) -> Option<Slot> {
         self.store.listings[reach.listing].get_best_within(reach.maker_side, reach.limit_rank)
     }
 
@@ -386,7 +186,12 @@ impl Book {
     }
 
     /// Trades `taker` against the orders in `reach`. Its open quantity becomes what may still rest.
-    fn match_order(&mut self, call: &mut Call<impl EventSink>, taker: &mut Order, reach: Reach) {
+    pub(crate) fn match_order(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        taker: &mut Order,
+        reach: Reach,
+    ) {
         while taker.open_quantity > 0
             && let Some(level) = self.get_best_level(reach)
         {
@@ -455,6 +260,10 @@ impl Book {
                 quantity,
             })
         });
+        if maker.has_tag || call.tagged.is_some() {
+            self.report_fill(call, slot, price, quantity);
+        }
+
         if maker.open_quantity == 0 {
             self.remove_order(slot);
         } else {
@@ -467,43 +276,19 @@ impl Book {
         }
     }
 
-    #[inline]
-    fn rest_order(&mut self, call: &mut Call<impl EventSink>, order: Order, key: LevelKey) {
+    #[inline(always)]
+    pub(crate) fn rest_order(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        order: Order,
+        key: LevelKey,
+    ) {
         let slot = self.insert_order(order, key);
         self.emit_depth(call, self.store.orders[slot].containers[LEVEL_LIST]);
     }
 
-    fn cancel_unsolicited(
-        &mut self,
-        call: &mut Call<impl EventSink>,
-        slot: Slot,
-        reason: CancelReason,
-    ) {
-        let order = &self.store.orders[slot];
-        let LevelKey {
-            symbol,
-            price,
-            side,
-        } = self.store.levels[order.containers[LEVEL_LIST]].key;
-        let timestamp = call.context.timestamp;
-        call.emit_event(Audience::Client(order.owner.client), || {
-            EventKind::Cancellation(Cancellation {
-                timestamp,
-                session: order.owner.session,
-                client_order_id: order.client_order_id,
-                symbol,
-                side,
-                price,
-                canceled_quantity: Quantity(order.open_quantity),
-                cumulative_quantity: Quantity(order.cumulative_quantity),
-                reason,
-            })
-        });
-        self.remove_order(slot);
-    }
-
     #[inline(always)]
-    fn emit_depth(&self, call: &mut Call<impl EventSink>, level: Slot) {
+    pub(crate) fn emit_depth(&self, call: &mut Call<impl EventSink>, level: Slot) {
         call.emit_event(Audience::PublicState, || {
             let level = &self.store.levels[level];
             EventKind::Depth(DepthUpdate {
@@ -522,7 +307,7 @@ fn is_stopped_by(taker: &Order, maker: &Order) -> bool {
 
 /// Returns the result of a request that began with `initial_open` and `initial_cumulative` and ended with `order`.
 #[inline]
-fn summarize_order(
+pub(crate) fn summarize_order(
     order: &Order,
     initial_open: u64,
     initial_cumulative: u64,

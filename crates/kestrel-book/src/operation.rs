@@ -16,7 +16,7 @@ pub const DEPTH_PAGE_LEVELS: usize = 16;
 /// consuming anything, so its cost needs a bound.
 pub const FOK_SCAN_ORDERS_MAX: usize = 4096;
 
-/// One request to the book. Orders belong to the session that entered them, and no other session can name them.
+/// One request to the book. Orders belong to the session that entered them, and no other session can change them.
 ///
 /// The variants through `GetDepth` need `Authority::Client`; the others say what they need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +77,21 @@ impl Operation {
             _ => None,
         }
     }
+
+    /// Returns the order that a cancel or replace names.
+    pub fn get_target_id(&self) -> Option<ClientOrderId> {
+        match *self {
+            Self::Cancel {
+                original_client_order_id,
+                ..
+            }
+            | Self::Replace(Replacement {
+                original_client_order_id,
+                ..
+            }) => Some(original_client_order_id),
+            _ => None,
+        }
+    }
 }
 
 /// A limit or market order.
@@ -121,12 +136,25 @@ impl NewOrder {
 /// The order keeps its priority only if the price is unchanged and the open quantity does not grow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replacement {
-    /// Must not be resting in the session, so it differs from `original_client_order_id`.
+    /// Must not be resting in the session. Only a tagged replace may keep `original_client_order_id`.
     pub client_order_id: ClientOrderId,
     pub original_client_order_id: ClientOrderId,
     pub price: Price,
     /// The new open quantity, unless `includes_fills` is set.
     pub quantity: Quantity,
-    /// The book subtracts the order's cumulative quantity from `quantity`, as for FIX tag 38.
+    /// The book subtracts the order's cumulative quantity from `quantity`, as for FIX tag 38. If that leaves
+    /// nothing of a positive `quantity`, the replace removes the order; rules version 1 refuses it.
     pub includes_fills: bool,
+}
+
+impl Replacement {
+    /// Returns the new open quantity of an order that has traded `cumulative_quantity`.
+    #[inline]
+    pub fn compute_open_quantity(&self, cumulative_quantity: Quantity) -> Quantity {
+        if self.includes_fills {
+            Quantity(self.quantity.0.saturating_sub(cumulative_quantity.0))
+        } else {
+            self.quantity
+        }
+    }
 }

@@ -8,8 +8,8 @@ use kestrel_protocol::ids::Position;
 use crate::book::Book;
 use crate::store::{LEVEL_LIST, LevelKey, Order, Owner, SESSION_LIST, compute_rank};
 use crate::{
-    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult, Price,
-    Quantity, RejectReason, RestingOrder, Side, Symbol,
+    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult,
+    OrderState, Price, Quantity, RejectReason, RestingOrder, Side, Symbol, TimeInForce,
 };
 
 impl Book {
@@ -100,6 +100,20 @@ impl Book {
             has_more_bids,
             has_more_asks,
         })))
+    }
+
+    pub(crate) fn describe_state(&self, order: &Order) -> OrderState {
+        let key = self.store.levels[order.containers[LEVEL_LIST]].key;
+        OrderState {
+            client_order_id: order.client_order_id,
+            symbol: key.symbol,
+            side: key.side,
+            price: Some(key.price),
+            time_in_force: TimeInForce::Gtc,
+            is_post_only: order.is_post_only,
+            open_quantity: Quantity(order.open_quantity),
+            cumulative_quantity: Quantity(order.cumulative_quantity),
+        }
     }
 
     fn describe_order(&self, order: &Order) -> RestingOrder {

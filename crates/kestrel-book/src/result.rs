@@ -3,7 +3,9 @@
 use kestrel_protocol::ids::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientOrderId, Price, Quantity, Side, Symbol};
+use crate::{
+    ClientOrderId, ClientTag, Lease, ListedOrder, Price, Quantity, Side, Symbol, TaggedResult,
+};
 
 /// The result of one [`crate::Operation`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,21 +26,39 @@ pub enum OperationResult {
         next: Option<ClientOrderId>,
     },
     Depth(Box<Depth>),
-    /// A change of limits or of a symbol's state took effect.
+    /// A change of limits, a symbol's state, a lease, a note or a tag took effect.
     Applied,
+    /// A tagged operation was accepted, or was rejected for another reason than its authority or its term.
+    Tagged(Box<TaggedResult>),
+    /// `next` is the first order of the next page, or `None` at the end.
+    Page {
+        orders: Vec<ListedOrder>,
+        next: Option<ClientOrderId>,
+    },
+    PageStarts(Vec<ClientOrderId>),
+    Lease(Box<Lease>),
+    Note(ClientTag),
 }
 
 impl OperationResult {
     pub fn is_accepted(&self) -> bool {
-        !matches!(self, Self::Rejected(_))
+        self.get_reject_reason().is_none()
+    }
+
+    pub fn get_reject_reason(&self) -> Option<RejectReason> {
+        match self {
+            Self::Rejected(reason) => Some(*reason),
+            Self::Tagged(result) => result.outcome.err(),
+            _ => None,
+        }
     }
 
     /// Returns the quantities of an accepted order, cancel or replace, and zeros for any other result.
     pub fn get_quantities(&self) -> OrderResult {
-        if let Self::Accepted(quantities) = self {
-            *quantities
-        } else {
-            OrderResult::default()
+        match self {
+            Self::Accepted(quantities) => *quantities,
+            Self::Tagged(result) => result.outcome.unwrap_or_default(),
+            _ => OrderResult::default(),
         }
     }
 }
@@ -56,7 +76,8 @@ pub struct OrderResult {
     pub cumulative_quantity: Quantity,
 }
 
-/// Why an operation was refused. If several reasons apply, the result is the first in this list.
+/// Why an operation was refused. If several reasons apply, the result is the first in this list, except
+/// where a variant says otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum RejectReason {
@@ -95,6 +116,20 @@ pub enum RejectReason {
         crate::FOK_SCAN_ORDERS_MAX
     )]
     FokScanLimit,
+    /// It is checked after `NotAuthorized`.
+    #[error("the client's lease has changed")]
+    StaleLease,
+    /// It is checked after `StaleLease`, for `AttachTag` and every tagged `gtc` limit order.
+    #[error(
+        "the firm has {} resting orders with a tag",
+        crate::TAGGED_ORDERS_PER_FIRM_MAX
+    )]
+    TaggedOrderLimit,
+    /// It is checked after `UnknownOrder`. A cancel without a tag may name any order.
+    #[error("the order has a tag and the request expects none, or the reverse")]
+    TagMismatch,
+    #[error("the firm has {} notes", crate::NOTES_PER_FIRM_MAX)]
+    NoteLimit,
 }
 
 /// An order in the book.

@@ -8,20 +8,28 @@
 //!    bits each, then post-only and self-trade prevention), the successors in both lists as `u32`, and those three
 //!    values. Integers are little-endian. A free slot is the descriptor 0 alone.
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
+//! 4. In version 2 only: the leases, the notes, and the annotations by ascending slot.
+//!
+//! A book without any of those is written as version 1. Rules version 1 creates none, so its snapshots keep their bytes.
 //!
 //! Reading walks the lists, which restores the backward links and the totals and validates the structure.
 
 use kestrel_memory::{NO_SLOT, Slot, SlotIndex};
+use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::ids::{ClientId, SessionId};
 use serde::{Deserialize, Serialize};
 
+use crate::annotations::FirmAnnotation;
+use crate::leases::NoteKey;
 use crate::store::{Ends, LEVEL_LIST, LevelKey, Links, Order, Owner, SESSION_LIST, Store};
 use crate::{
-    BookConfiguration, ClientLimits, ClientOrderId, Price, SelfTradePrevention, Side, Symbol,
+    BookConfiguration, ClientLimits, ClientOrderId, ClientTag, Price, SelfTradePrevention, Side,
+    Symbol,
 };
 
-const SNAPSHOT_VERSION: u8 = 1;
+const BASIC_VERSION: u8 = 1;
+const EXTENDED_VERSION: u8 = 2;
 const RECORD_BYTES_MAX: usize = 2 + 2 * 4 + 3 * 8;
 /// Records are assembled in a buffer of this size, which stays in the L1 cache.
 const BUFFER_BYTES: usize = 8192;
@@ -62,10 +70,17 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
         limits,
         slot_count: store.orders.get_length() as u32,
     };
-    codec::encode_into(&(SNAPSHOT_VERSION, header), output);
+    let is_basic = store.annotations.is_empty() && store.leases.is_empty();
+    let version = if is_basic {
+        BASIC_VERSION
+    } else {
+        EXTENDED_VERSION
+    };
+    codec::encode_into(&(version, header), output);
 
     let mut level_heads = Vec::with_capacity(store.levels.get_count());
     let mut session_heads = Vec::with_capacity(store.sessions.get_count());
+    let mut tagged_slots = Vec::new();
     let (mut buffer, mut length) = ([0; BUFFER_BYTES + RECORD_BYTES_MAX], 0);
     for (slot, order) in (0..).zip(store.orders.iter()) {
         store.orders.prefetch(slot + PREFETCH_DISTANCE as Slot);
@@ -83,6 +98,9 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
         }
         if order.open_quantity > 0 && order.links[SESSION_LIST].previous == NO_SLOT {
             session_heads.push((slot, order.owner.client, order.owner.session));
+        }
+        if order.has_tag && order.open_quantity > 0 {
+            tagged_slots.push(slot);
         }
     }
     output.extend_from_slice(&buffer[..length]);
@@ -106,6 +124,48 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
         codec::encode_into(&(slot, symbol, price, side), output);
     }
     codec::encode_into::<[(Slot, ClientId, SessionId)]>(&session_heads, output);
+
+    if !is_basic {
+        write_extension(store, &tagged_slots, output);
+    }
+}
+
+fn write_extension(store: &Store, tagged_slots: &[Slot], output: &mut Vec<u8>) {
+    codec::encode_into(&store.leases.leases, output);
+    codec::encode_into(&store.leases.notes, output);
+    codec::encode_into(&tagged_slots.len(), output);
+    for &slot in tagged_slots {
+        let annotation = store.annotations.find_annotation(slot);
+        let annotation = annotation.expect("an order with has_tag has an annotation");
+        codec::encode_into(&(slot, annotation), output);
+    }
+}
+
+fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeError> {
+    store.leases.leases = codec::decode_prefix(input)?;
+    let notes: Vec<(NoteKey, ClientTag)> = codec::decode_prefix(input)?;
+    for (key, note) in notes {
+        require(
+            key.0.to_index() < REPLICA_COUNT_MAX,
+            "a note's firm is out of range",
+        )?;
+        store.leases.set_note(key, Some(note));
+    }
+
+    for _ in 0..codec::decode_prefix::<usize>(input)? {
+        let (slot, annotation): (Slot, FirmAnnotation) = codec::decode_prefix(input)?;
+        let order = store.orders.get(slot);
+        require(
+            order.is_some_and(|order| order.open_quantity > 0 && !order.has_tag),
+            "an annotation has a free, repeated or unknown slot",
+        )?;
+        require(
+            annotation.0.to_index() < REPLICA_COUNT_MAX,
+            "an annotation's firm is out of range",
+        )?;
+        store.set_annotation(slot, Some(annotation));
+    }
+    Ok(())
 }
 
 /// Returns the record's length. It writes whole words, so that no branch depends on a value's length.
@@ -180,8 +240,9 @@ fn decode_record(input: &mut &[u8]) -> Result<Order, DecodeError> {
 }
 
 pub fn read_snapshot(mut input: &[u8]) -> Result<(BookConfiguration, Store), DecodeError> {
+    let version = codec::decode_prefix::<u8>(&mut input)?;
     require(
-        codec::decode_prefix::<u8>(&mut input)? == SNAPSHOT_VERSION,
+        [BASIC_VERSION, EXTENDED_VERSION].contains(&version),
         "unsupported version of the book snapshot",
     )?;
     let header: Header = codec::decode_prefix(&mut input)?;
@@ -205,7 +266,11 @@ pub fn read_snapshot(mut input: &[u8]) -> Result<(BookConfiguration, Store), Dec
     }
     read_orders(&mut store, header.slot_count, &mut input)?;
     read_levels(&mut store, codec::decode_prefix(&mut input)?)?;
-    read_sessions(&mut store, codec::decode(input)?)?;
+    read_sessions(&mut store, codec::decode_prefix(&mut input)?)?;
+    if version == EXTENDED_VERSION {
+        read_extension(&mut store, &mut input)?;
+    }
+    codec::decode::<()>(input)?;
     index_orders(&mut store)?;
     Ok((configuration, store))
 }

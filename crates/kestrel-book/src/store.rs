@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_memory::{NO_SLOT, SegmentedArray, Slab, Slot, SlotIndex};
 use kestrel_protocol::ids::{ClientId, SessionId};
 
+use crate::annotations::{Annotations, FirmAnnotation};
+use crate::leases::Leases;
 use crate::spans::Spans;
 use crate::{ClientLimits, ClientOrderId, DepthLevel, Price, SelfTradePrevention, Side, Symbol};
 
@@ -74,7 +76,11 @@ pub struct Order {
     pub hash: u32,
     pub is_post_only: bool,
     pub self_trade_prevention: SelfTradePrevention,
+    /// Whether [`Store::annotations`] has an entry for its slot.
+    pub has_tag: bool,
 }
+
+const _: () = assert!(size_of::<Order>() == 64);
 
 impl Order {
     /// An order without quantity that is in no list.
@@ -94,6 +100,7 @@ impl Order {
         hash: 0,
         is_post_only: false,
         self_trade_prevention: SelfTradePrevention::Off,
+        has_tag: false,
     };
 }
 
@@ -178,10 +185,12 @@ pub struct Store {
     /// The account that was used last. The requests of an envelope share it.
     recent_account: Slot,
     pub spans: Spans,
+    pub annotations: Annotations,
+    pub leases: Leases,
 }
 
 impl Store {
-    #[inline]
+    #[inline(always)]
     pub fn hash_order(&self, owner: Owner, client_order_id: ClientOrderId) -> u32 {
         self.order_index
             .compute_hash(client_order_id.0, owner.to_word())
@@ -207,7 +216,7 @@ impl Store {
             .compute_hash(u64::from_le_bytes(symbol.to_bytes()), 0)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_order(&self, owner: Owner, client_order_id: ClientOrderId) -> Option<Slot> {
         self.order_index
             .find(self.hash_order(owner, client_order_id), |slot| {
@@ -431,6 +440,20 @@ impl Store {
         };
         let change = i128::from(open_quantity) - i128::from(previous.open_quantity);
         self.add_level_quantity(previous.containers[LEVEL_LIST], change);
+    }
+
+    /// Sets or removes the annotation of the resting order at `slot`, and returns the previous one.
+    pub fn set_annotation(
+        &mut self,
+        slot: Slot,
+        annotation: Option<FirmAnnotation>,
+    ) -> Option<FirmAnnotation> {
+        let previous = self.annotations.remove_annotation(slot);
+        self.orders[slot].has_tag = annotation.is_some();
+        if let Some(annotation) = annotation {
+            self.annotations.insert_annotation(slot, annotation);
+        }
+        previous
     }
 
     #[inline(always)]

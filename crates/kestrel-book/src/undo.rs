@@ -1,11 +1,16 @@
 //! The undo log, and the changes that write it. Operations change the store only through these methods.
 
+use std::collections::VecDeque;
+
 use kestrel_memory::{Slot, UndoQueue};
+use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::state_machine::{Mode, UndoMark};
 
+use crate::annotations::FirmAnnotation;
 use crate::book::Book;
+use crate::leases::NoteKey;
 use crate::store::{LEVEL_LIST, LevelKey, Links, Order, Owner, Store};
-use crate::{ClientLimits, ClientOrderId, SelfTradePrevention, Symbol};
+use crate::{ClientLimits, ClientOrderId, ClientTag, Lease, SelfTradePrevention, Symbol};
 
 /// The inverse of one change.
 enum UndoEntry {
@@ -29,10 +34,31 @@ enum UndoEntry {
     RemoveListing,
     SetHalted(Slot, bool),
     SetLimits(Slot, Option<ClientLimits>),
+    SetPostOnly(Slot, bool),
+    /// Stands for the last [`OwningEntry`].
+    Owning,
+}
+
+/// The inverse of a change that can own heap memory. These have their own queue, so that discarding an [`UndoEntry`]
+/// runs no destructor.
+enum OwningEntry {
+    Annotation(Slot, Option<FirmAnnotation>),
+    Lease(ClientId, Option<Lease>),
+    Note(NoteKey, Option<ClientTag>),
+}
+
+impl OwningEntry {
+    fn apply(self, store: &mut Store) {
+        match self {
+            Self::Annotation(slot, annotation) => drop(store.set_annotation(slot, annotation)),
+            Self::Lease(client, lease) => drop(store.leases.set_lease(client, lease)),
+            Self::Note(key, note) => drop(store.leases.set_note(key, note)),
+        }
+    }
 }
 
 impl UndoEntry {
-    fn apply(self, store: &mut Store) {
+    fn apply(self, store: &mut Store, owning_entries: &mut VecDeque<(u64, OwningEntry)>) {
         match self {
             Self::RemoveOrder(slot) => store.remove_order(slot),
             Self::InsertOrder {
@@ -71,6 +97,13 @@ impl UndoEntry {
             Self::RemoveListing => store.remove_last_listing(),
             Self::SetHalted(listing, is_halted) => store.listings[listing].is_halted = is_halted,
             Self::SetLimits(account, limits) => store.accounts[account as usize].limits = limits,
+            Self::SetPostOnly(slot, is_post_only) => store.orders[slot].is_post_only = is_post_only,
+            Self::Owning => {
+                let (_, entry) = owning_entries
+                    .pop_back()
+                    .expect("record_owning pushed both");
+                entry.apply(store);
+            }
         }
     }
 }
@@ -79,6 +112,8 @@ impl UndoEntry {
 pub struct UndoLog {
     mode: Mode,
     entries: UndoQueue<UndoEntry>,
+    /// Each with the mark of its [`UndoEntry::Owning`].
+    owning_entries: VecDeque<(u64, OwningEntry)>,
 }
 
 impl UndoLog {
@@ -86,6 +121,7 @@ impl UndoLog {
         Self {
             mode,
             entries: UndoQueue::default(),
+            owning_entries: VecDeque::new(),
         }
     }
 
@@ -96,18 +132,31 @@ impl UndoLog {
         }
     }
 
+    fn record_owning(&mut self, entry: OwningEntry) {
+        if self.mode == Mode::Speculative {
+            self.owning_entries
+                .push_back((self.entries.get_mark(), entry));
+            self.entries.push(UndoEntry::Owning);
+        }
+    }
+
     pub fn get_mark(&self) -> UndoMark {
         UndoMark(self.entries.get_mark())
     }
 
     pub fn roll_back(&mut self, mark: UndoMark, store: &mut Store) {
         while let Some(entry) = self.entries.pop_after(mark.0) {
-            entry.apply(store);
+            entry.apply(store, &mut self.owning_entries);
         }
     }
 
     pub fn discard(&mut self, mark: UndoMark) {
         self.entries.discard_before(mark.0);
+
+        let discarded_count = self
+            .owning_entries
+            .partition_point(|(entry_mark, _)| *entry_mark < mark.0);
+        self.owning_entries.drain(..discarded_count);
     }
 }
 
@@ -121,6 +170,10 @@ impl Book {
 
     #[inline]
     pub(crate) fn remove_order(&mut self, slot: Slot) {
+        if self.store.orders[slot].has_tag {
+            self.set_annotation(slot, None);
+        }
+
         let order = &self.store.orders[slot];
         self.undo_log.record(UndoEntry::InsertOrder {
             key: self.store.levels[order.containers[LEVEL_LIST]].key,
@@ -156,6 +209,30 @@ impl Book {
             cumulative_quantity,
         });
         self.store.update_order(slot, id, open, cumulative);
+    }
+
+    #[cold]
+    pub(crate) fn set_annotation(&mut self, slot: Slot, annotation: Option<FirmAnnotation>) {
+        let previous = self.store.set_annotation(slot, annotation);
+        self.undo_log
+            .record_owning(OwningEntry::Annotation(slot, previous));
+    }
+
+    pub(crate) fn set_post_only(&mut self, slot: Slot, is_post_only: bool) {
+        let previous = std::mem::replace(&mut self.store.orders[slot].is_post_only, is_post_only);
+        self.undo_log.record(UndoEntry::SetPostOnly(slot, previous));
+    }
+
+    pub(crate) fn set_lease(&mut self, client: ClientId, lease: Lease) {
+        let previous = self.store.leases.set_lease(client, Some(lease));
+        self.undo_log
+            .record_owning(OwningEntry::Lease(client, previous));
+    }
+
+    pub(crate) fn set_note(&mut self, key: NoteKey, note: Option<ClientTag>) {
+        let previous = self.store.leases.set_note(key, note);
+        self.undo_log
+            .record_owning(OwningEntry::Note(key, previous));
     }
 
     pub(crate) fn add_listing(&mut self, symbol: Symbol) -> Slot {

@@ -1,15 +1,23 @@
 //! The matching engine against the reference book, on seeded random operations and on named cases.
 
+#[path = "book/extended.rs"]
+mod extended;
+#[path = "book/version_1.rs"]
+mod version_1;
+
 use kestrel_book::*;
 use kestrel_lab::reference_book::ReferenceBook;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp};
+use kestrel_protocol::request::RESULT_BYTES_MAX;
 use kestrel_protocol::state_machine::{
     Audience, Authority, Context, EventSink, Mode, StateMachine,
 };
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
+
+const POSITION: Position = Position(7);
 
 #[derive(Debug, Default, PartialEq)]
 struct Events(Vec<(Audience, EventKind)>);
@@ -18,6 +26,29 @@ impl EventSink for Events {
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
         self.0
             .push((audience, codec::decode::<Event>(event).unwrap().kind));
+    }
+}
+
+/// Each two owners are the sessions of one client, and each two clients belong to one firm.
+fn create_context(owner: u32, operation: Option<&Operation>) -> Context {
+    let firm = ReplicaId(owner as u16 / 4);
+    let authority = match operation {
+        Some(Operation::SetClientLimits(_) | Operation::CancelClientOrders) => {
+            Authority::Firm(firm)
+        }
+        Some(Operation::ListSymbol(_) | Operation::HaltSymbol(_) | Operation::ResumeSymbol(_)) => {
+            Authority::Quorum
+        }
+        _ => Authority::Client,
+    };
+    Context {
+        firm,
+        rules_version: RulesVersion::CURRENT,
+        client: ClientId(owner / 2),
+        session: SessionId(owner % 2),
+        authority,
+        position: POSITION,
+        timestamp: Timestamp(9),
     }
 }
 
@@ -34,49 +65,59 @@ impl Books {
         }
     }
 
-    /// Executes `operation` in both books, and asserts that results and events agree.
-    fn execute_operation(&mut self, owner: u32, operation: Operation) -> (OperationResult, Events) {
-        let authority = match operation {
-            Operation::SetClientLimits(_) | Operation::CancelClientOrders => {
-                Authority::Firm(ReplicaId(0))
-            }
-            Operation::ListSymbol(_) | Operation::HaltSymbol(_) | Operation::ResumeSymbol(_) => {
-                Authority::Quorum
-            }
-            _ => Authority::Client,
-        };
-        let (client, session) = (ClientId(owner / 2), SessionId(owner % 2));
-        let context = Context {
-            firm: ReplicaId(0),
-            rules_version: RulesVersion::CURRENT,
-            client,
-            session,
-            authority,
-            position: Position(7),
-            timestamp: Timestamp(9),
-        };
-        let (bytes, mut result, mut events, mut expected_events) = (
-            codec::encode(&operation),
-            Vec::new(),
-            Events::default(),
-            Events::default(),
-        );
+    /// Executes `request` in both books, and asserts that results and events agree.
+    fn execute_request(&mut self, owner: u32, request: &Request) -> (OperationResult, Events) {
+        let context = create_context(owner, request.get_operation().as_ref());
+        let bytes = request.encode();
+        let mut result = Vec::new();
+        let mut events = Events::default();
         let mut prepared = Default::default();
-        Book::prepare(client, session, &bytes, &mut prepared);
+        Book::prepare(context.client, context.session, &bytes, &mut prepared);
         self.book.prefetch(std::slice::from_ref(&prepared));
         self.book
             .execute_prepared(&context, &bytes, &prepared, &mut result, &mut events);
+        assert!(result.len() <= RESULT_BYTES_MAX, "{request:?}");
+
+        let mut expected_events = Events::default();
+        let mut collect_event = |audience, kind| expected_events.0.push((audience, kind));
         let expected = self
             .reference
-            .execute(&context, &operation, &mut |audience, kind| {
-                expected_events.0.push((audience, kind))
-            });
+            .execute_encoded(&context, &bytes, &mut collect_event);
         assert_eq!(
             (&codec::decode(&result).unwrap(), &events),
             (&expected, &expected_events),
-            "{operation:?}"
+            "{request:?}"
         );
         (expected, events)
+    }
+
+    fn execute_operation(&mut self, owner: u32, operation: Operation) -> (OperationResult, Events) {
+        self.execute_request(owner, &Request::Basic(operation))
+    }
+
+    fn execute_extended(
+        &mut self,
+        owner: u32,
+        operation: ExtendedOperation,
+    ) -> (OperationResult, Events) {
+        self.execute_request(owner, &Request::Extended(operation.into()))
+    }
+
+    fn execute_random(
+        &mut self,
+        random: &mut SmallRng,
+        id_count: u64,
+    ) -> (OperationResult, Events) {
+        let owner = random.gen_range(0..4);
+        let (OperationResult::Lease(lease), _) =
+            self.execute_extended(owner, ExtendedOperation::GetLease)
+        else {
+            panic!("the result of GetLease is a lease");
+        };
+        self.execute_request(
+            owner,
+            &extended::generate_request(random, id_count, lease.term),
+        )
     }
 
     fn write_snapshot(&self) -> Vec<u8> {
@@ -176,7 +217,8 @@ fn generate_operation(random: &mut SmallRng, id_count: u64) -> Operation {
 
 /// Calls `run_round` 40 times per seed, with a function that executes random operations, and a random flag.
 fn run_seeds(mode: Mode, run_round: impl Fn(&mut Books, &mut dyn FnMut(&mut Books), bool)) {
-    for seed in 0..60 {
+    // The even seeds include the operations of rules version 2.
+    for seed in 0..120 {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut configuration = BookConfiguration::default();
         if seed % 3 == 0 {
@@ -187,10 +229,12 @@ fn run_seeds(mode: Mode, run_round: impl Fn(&mut Books, &mut dyn FnMut(&mut Book
             let is_reverted = random.gen_bool(0.3);
             let mut execute_random = |books: &mut Books| {
                 for _ in 0..random.gen_range(1..100) {
-                    books.execute_operation(
-                        random.gen_range(0..4),
-                        generate_operation(&mut random, id_count),
-                    );
+                    if seed % 2 == 0 {
+                        books.execute_random(&mut random, id_count);
+                    } else {
+                        let owner = random.gen_range(0..4);
+                        books.execute_operation(owner, generate_operation(&mut random, id_count));
+                    }
                 }
             };
             run_round(&mut books, &mut execute_random, is_reverted);
@@ -462,7 +506,7 @@ fn damaged_snapshot_is_refused_or_gives_a_usable_book() {
     let mut random = SmallRng::seed_from_u64(1);
     let mut books = Books::new(BookConfiguration::default(), Mode::Final);
     for _ in 0..300 {
-        books.execute_operation(random.gen_range(0..4), generate_operation(&mut random, 64));
+        books.execute_random(&mut random, 64);
     }
     let (snapshot, mut refusal_count) = (books.write_snapshot(), 0);
     for index in 0..snapshot.len() * 8 {

@@ -46,12 +46,17 @@ pub fn describe_operation(operation: &Operation) -> String {
 }
 
 pub fn describe_result(result: &OperationResult) -> String {
+    if let Some(reason) = result.get_reject_reason() {
+        return format!("rejected: {reason}");
+    }
+
+    let quantities = result.get_quantities();
     match result {
-        OperationResult::Accepted(quantities) => format!(
+        OperationResult::Accepted(_) | OperationResult::Tagged(_) => format!(
             "accepted: filled {}, open {}, canceled {}",
             quantities.filled_quantity, quantities.open_quantity, quantities.canceled_quantity
         ),
-        OperationResult::Rejected(reason) => format!("rejected: {reason}"),
+
         OperationResult::MassCanceled { canceled_count, .. } => {
             format!(
                 "canceled {}",
@@ -59,8 +64,6 @@ pub fn describe_result(result: &OperationResult) -> String {
             )
         }
         OperationResult::Applied => "applied".to_owned(),
-        OperationResult::Order(_) | OperationResult::Orders { .. } | OperationResult::Depth(_) => {
-            "read".to_owned()
-        }
+        _ => "read".to_owned(),
     }
 }

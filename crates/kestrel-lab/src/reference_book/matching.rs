@@ -5,7 +5,7 @@ use kestrel_book::{
     OperationResult, OrderResult, Price, Quantity, RejectReason, Replacement, SelfTradePrevention,
     Side, TimeInForce, Trade,
 };
-use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Audience, Context};
 
 use super::{
@@ -40,6 +40,7 @@ impl ReferenceBook {
             entry_number: number,
             priority_number: number,
         };
+        self.check_unused_id(order.key)?;
         self.check_admission(&order)?;
         if may_rest {
             let order_count = self
@@ -70,12 +71,18 @@ impl ReferenceBook {
         &mut self,
         context: &Context,
         replacement: &Replacement,
+        tagged_post_only: Option<bool>,
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
         let original_key = OrderKey::new(context, replacement.original_client_order_id);
         let original = self
             .find_order(original_key)
             .ok_or(RejectReason::UnknownOrder)?;
+        let is_tagged = tagged_post_only.is_some();
+        require(
+            is_tagged || !self.extension.has_order(original_key),
+            RejectReason::TagMismatch,
+        )?;
         require(replacement.price.0 > 0, RejectReason::InvalidPrice)?;
         let included_quantity = if replacement.includes_fills {
             original.cumulative_quantity
@@ -86,8 +93,11 @@ impl ReferenceBook {
         let has_valid_total = open_quantity
             .checked_add(original.cumulative_quantity)
             .is_some();
+        let is_removal = open_quantity == 0
+            && replacement.quantity.0 > 0
+            && context.rules_version > RulesVersion::INITIAL;
         require(
-            open_quantity > 0 && has_valid_total,
+            (open_quantity > 0 || is_removal) && has_valid_total,
             RejectReason::InvalidQuantity,
         )?;
         let key = OrderKey::new(context, replacement.client_order_id);
@@ -95,9 +105,16 @@ impl ReferenceBook {
             key,
             price: replacement.price,
             open_quantity,
+            is_post_only: tagged_post_only.unwrap_or(original.is_post_only),
             ..original
         };
+        if !is_tagged || key != original_key {
+            self.check_unused_id(key)?;
+        }
         self.check_admission(&order)?;
+        if is_removal {
+            return self.cancel_order(context, original_key.id, emit);
+        }
         self.check_post_only(&order)?;
 
         self.remove_order(original_key);
@@ -115,11 +132,14 @@ impl ReferenceBook {
             .unwrap_or(self.configuration.default_limits)
     }
 
-    fn check_admission(&self, order: &Order) -> Result<(), RejectReason> {
+    fn check_unused_id(&self, key: OrderKey) -> Result<(), RejectReason> {
         require(
-            self.find_order(order.key).is_none(),
+            self.find_order(key).is_none(),
             RejectReason::DuplicateClientOrderId,
-        )?;
+        )
+    }
+
+    fn check_admission(&self, order: &Order) -> Result<(), RejectReason> {
         require(
             !self
                 .find_market(order.symbol)?

@@ -3,6 +3,7 @@
 //! It shares only the public types with that crate, and follows their documentation. It uses standard maps and has no
 //! undo log: clone it to keep an earlier state.
 
+mod extended;
 mod matching;
 mod queries;
 #[cfg(test)]
@@ -14,18 +15,20 @@ use foldhash::HashMap;
 use kestrel_book::{
     BookConfiguration, CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel,
     DepthUpdate, EventKind, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, OrderResult, Price,
-    Quantity, RejectReason, SelfTradePrevention, Side, Symbol,
+    Quantity, RejectReason, Request, SelfTradePrevention, Side, Symbol,
 };
-use kestrel_protocol::codec;
+
 use kestrel_protocol::ids::{ClientId, SessionId};
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
+
+use self::extended::Extension;
 
 /// Receives each event of an operation with its audience. The event's position is that of the operation.
 pub trait EventHandler: FnMut(Audience, EventKind) {}
 
 impl<F: FnMut(Audience, EventKind)> EventHandler for F {}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct OrderKey {
     client: ClientId,
     session: SessionId,
@@ -115,6 +118,7 @@ pub struct ReferenceBook {
     accounts: HashMap<ClientId, Account>,
     order_count: u32,
     last_number: u64,
+    extension: Extension,
 }
 
 impl ReferenceBook {
@@ -130,6 +134,7 @@ impl ReferenceBook {
             accounts: HashMap::default(),
             order_count: 0,
             last_number: 0,
+            extension: Extension::default(),
         }
     }
 
@@ -145,9 +150,10 @@ impl ReferenceBook {
         bytes: &[u8],
         emit: &mut impl EventHandler,
     ) -> OperationResult {
-        match codec::decode(bytes) {
-            Ok(operation) => self.execute(context, &operation, emit),
-            Err(_) => OperationResult::Rejected(RejectReason::Malformed),
+        match Request::decode(bytes, context.rules_version) {
+            Some(Request::Basic(operation)) => self.execute(context, &operation, emit),
+            Some(Request::Extended(operation)) => self.execute_extended(context, &operation, emit),
+            None => OperationResult::Rejected(RejectReason::Malformed),
         }
     }
 
@@ -155,6 +161,21 @@ impl ReferenceBook {
         &mut self,
         context: &Context,
         operation: &Operation,
+        emit: &mut impl EventHandler,
+    ) -> OperationResult {
+        if self.extension.has_orders() {
+            self.execute_with_updates(context, operation, emit)
+        } else {
+            self.execute_basic(context, operation, None, emit)
+        }
+    }
+
+    /// Emits no order update. `tagged_post_only` is set for a tagged operation, and applies to a replace.
+    fn execute_basic(
+        &mut self,
+        context: &Context,
+        operation: &Operation,
+        tagged_post_only: Option<bool>,
         emit: &mut impl EventHandler,
     ) -> OperationResult {
         let is_authorized = match operation {
@@ -173,7 +194,9 @@ impl ReferenceBook {
                 original_client_order_id: id,
                 ..
             } => self.cancel_order(context, id, emit),
-            Operation::Replace(replacement) => self.replace_order(context, &replacement, emit),
+            Operation::Replace(replacement) => {
+                self.replace_order(context, &replacement, tagged_post_only, emit)
+            }
             Operation::MassCancel {
                 symbol,
                 side,

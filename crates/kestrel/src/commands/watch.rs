@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_book::{Event, EventKind, Symbol};
+use kestrel_book::{Event, Symbol};
 use kestrel_client::{
     Client, ClientId, Cursor, Endpoints, EventStream, Options, Start, StreamError, Topic,
 };
@@ -114,8 +114,9 @@ async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow:
                 cursor: event.cursor.to_string(),
                 event: event.decode()?,
             };
-            let is_selected = arguments.symbols.is_empty()
-                || arguments.symbols.contains(&get_symbol(&line.event));
+            let is_selected = line.event.get_symbol().is_some_and(|symbol| {
+                arguments.symbols.is_empty() || arguments.symbols.contains(&symbol)
+            });
             if is_selected && remaining_count > 0 {
                 lines.extend([serde_json::to_string(&line)?.as_str(), "\n"]);
                 remaining_count -= 1;
@@ -124,14 +125,4 @@ async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow:
         write_output(format_args!("{lines}"))?;
     }
     Ok(())
-}
-
-fn get_symbol(event: &Event) -> Symbol {
-    match event.kind {
-        EventKind::Execution(execution) => execution.symbol,
-        EventKind::Cancellation(cancellation) => cancellation.symbol,
-        EventKind::Trade(trade) => trade.symbol,
-        EventKind::Depth(update) => update.symbol,
-        EventKind::SymbolStatus { symbol, .. } => symbol,
-    }
 }

@@ -1,0 +1,139 @@
+//! Cancels of one order, of a session's orders and of a client's orders.
+
+use kestrel_memory::Slot;
+use kestrel_protocol::state_machine::{Audience, EventSink};
+
+use crate::book::{Book, Call};
+use crate::matching::summarize_order;
+use crate::store::{LEVEL_LIST, Order, Owner, SESSION_LIST};
+use crate::{
+    CancelCause, CancelReason, Cancellation, ClientOrderId, EventKind, MASS_CANCEL_ORDERS_MAX,
+    OperationResult, OrderResult, Quantity, RejectReason, Side, Symbol,
+};
+
+impl Book {
+    #[inline(always)]
+    pub(crate) fn cancel_order(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        client_order_id: ClientOrderId,
+    ) -> Result<OrderResult, RejectReason> {
+        let slot = self
+            .store
+            .find_order(call.get_owner(), client_order_id)
+            .ok_or(RejectReason::UnknownOrder)?;
+        let order = self.store.orders[slot];
+        if order.has_tag && call.tagged.is_none() {
+            self.report_cancellation(call, slot, CancelCause::UntaggedRequest);
+        }
+
+        self.remove_order(slot);
+        self.emit_depth(call, order.containers[LEVEL_LIST]);
+        Ok(summarize_order(
+            &order,
+            order.open_quantity,
+            order.cumulative_quantity,
+            false,
+        ))
+    }
+
+    /// Cancels the orders that match `symbol` and `side`, from `start` on in the list of the calling session. Returns
+    /// their count, and the first order that it did not examine.
+    pub(crate) fn cancel_session_orders(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        symbol: Option<Symbol>,
+        side: Option<Side>,
+        start: Option<ClientOrderId>,
+    ) -> Result<(u32, Option<ClientOrderId>), RejectReason> {
+        let mut slot = self.find_list_start(call.get_owner(), start)?;
+        let mut canceled_count = 0;
+        for _ in 0..MASS_CANCEL_ORDERS_MAX {
+            let Some(order) = self.store.orders.get(slot) else {
+                break;
+            };
+            let next_slot = order.links[SESSION_LIST].next;
+            let level = order.containers[LEVEL_LIST];
+            self.store.prefetch_removal(next_slot);
+
+            let key = self.store.levels[level].key;
+            if symbol.is_none_or(|symbol| symbol == key.symbol)
+                && side.is_none_or(|side| side == key.side)
+            {
+                self.cancel_unsolicited(call, slot, CancelReason::MassCancel);
+                self.emit_depth(call, level);
+                canceled_count += 1;
+            }
+            slot = next_slot;
+        }
+
+        let next_order = self.store.orders.get(slot);
+        let next = next_order.map(|order| order.client_order_id);
+        Ok((canceled_count, next))
+    }
+
+    pub(crate) fn cancel_client_orders(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+    ) -> OperationResult {
+        let client = call.context.client;
+        let account = self.store.find_or_add_account(client);
+        let mut canceled_count = 0;
+        while let Some(&session) = self.store.accounts[account as usize].sessions.first() {
+            let session = self
+                .store
+                .find_session(Owner { client, session })
+                .expect("the account's session exists");
+            let slot = self.store.sessions[session].orders.first;
+            let Order {
+                client_order_id,
+                containers: [level, _],
+                ..
+            } = self.store.orders[slot];
+            if canceled_count as usize == MASS_CANCEL_ORDERS_MAX {
+                return OperationResult::MassCanceled {
+                    canceled_count,
+                    next: Some(client_order_id),
+                };
+            }
+
+            self.cancel_unsolicited(call, slot, CancelReason::Firm);
+            self.emit_depth(call, level);
+            canceled_count += 1;
+        }
+        OperationResult::MassCanceled {
+            canceled_count,
+            next: None,
+        }
+    }
+
+    /// Removes an order that the request did not name, and tells its owner.
+    pub(crate) fn cancel_unsolicited(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        slot: Slot,
+        reason: CancelReason,
+    ) {
+        let order = &self.store.orders[slot];
+        let key = self.store.levels[order.containers[LEVEL_LIST]].key;
+        let timestamp = call.context.timestamp;
+        call.emit_event(Audience::Client(order.owner.client), || {
+            EventKind::Cancellation(Cancellation {
+                timestamp,
+                session: order.owner.session,
+                client_order_id: order.client_order_id,
+                symbol: key.symbol,
+                side: key.side,
+                price: key.price,
+                canceled_quantity: Quantity(order.open_quantity),
+                cumulative_quantity: Quantity(order.cumulative_quantity),
+                reason,
+            })
+        });
+
+        if order.has_tag {
+            self.report_cancellation(call, slot, CancelCause::Unsolicited(reason));
+        }
+        self.remove_order(slot);
+    }
+}

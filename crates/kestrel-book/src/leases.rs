@@ -1,0 +1,110 @@
+//! The lease of each client and the note of each session.
+
+use std::collections::BTreeMap;
+
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::state_machine::Context;
+
+use crate::annotations::FirmCounts;
+use crate::book::Book;
+use crate::{ClientTag, Lease, NOTES_PER_FIRM_MAX, OperationResult, RejectReason};
+
+pub type NoteKey = (ReplicaId, ClientId, SessionId);
+
+/// A client has one lease, and a firm's clients are bounded, so only the notes need a limit.
+#[derive(Default)]
+pub struct Leases {
+    pub leases: BTreeMap<ClientId, Lease>,
+    pub notes: BTreeMap<NoteKey, ClientTag>,
+    note_counts: FirmCounts,
+}
+
+impl Leases {
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty() && self.notes.is_empty()
+    }
+
+    pub fn get_term(&self, client: ClientId) -> u64 {
+        self.leases.get(&client).map_or(0, |lease| lease.term)
+    }
+
+    /// Returns the previous value.
+    pub fn set_lease(&mut self, client: ClientId, lease: Option<Lease>) -> Option<Lease> {
+        match lease {
+            Some(lease) => self.leases.insert(client, lease),
+            None => self.leases.remove(&client),
+        }
+    }
+
+    /// Returns the previous value.
+    pub fn set_note(&mut self, key: NoteKey, note: Option<ClientTag>) -> Option<ClientTag> {
+        let is_present = note.is_some();
+        let previous = match note {
+            Some(note) => self.notes.insert(key, note),
+            None => self.notes.remove(&key),
+        };
+
+        let change = i32::from(is_present) - i32::from(previous.is_some());
+        self.note_counts.add_count(key.0, change);
+        previous
+    }
+}
+
+impl Book {
+    pub(crate) fn get_lease(&self, client: ClientId) -> Lease {
+        let lease = self.store.leases.leases.get(&client);
+        lease.cloned().unwrap_or_default()
+    }
+
+    pub(crate) fn acquire_lease(
+        &mut self,
+        client: ClientId,
+        renewal_count: u64,
+        note: &ClientTag,
+    ) -> Result<OperationResult, RejectReason> {
+        let current = self.get_lease(client);
+        if current.renewal_count != renewal_count {
+            return Err(RejectReason::StaleLease);
+        }
+
+        let lease = Lease {
+            term: current.term.wrapping_add(1),
+            renewal_count: 0,
+            note: note.clone(),
+        };
+        self.set_lease(client, lease.clone());
+        Ok(OperationResult::Lease(Box::new(lease)))
+    }
+
+    pub(crate) fn renew_lease(&mut self, client: ClientId, note: &ClientTag) -> OperationResult {
+        let mut lease = self.get_lease(client);
+        lease.renewal_count = lease.renewal_count.wrapping_add(1);
+        lease.note = note.clone();
+        self.set_lease(client, lease);
+        OperationResult::Applied
+    }
+
+    pub(crate) fn read_note(&self, context: &Context, session: SessionId) -> OperationResult {
+        let key = (context.firm, context.client, session);
+        let note = self.store.leases.notes.get(&key);
+        OperationResult::Note(note.cloned().unwrap_or_default())
+    }
+
+    pub(crate) fn write_note(
+        &mut self,
+        context: &Context,
+        session: SessionId,
+        note: &ClientTag,
+    ) -> Result<OperationResult, RejectReason> {
+        let key = (context.firm, context.client, session);
+        let note = (!note.as_bytes().is_empty()).then(|| note.clone());
+        let leases = &self.store.leases;
+        let is_added = note.is_some() && !leases.notes.contains_key(&key);
+        if is_added && leases.note_counts.get_count(context.firm) >= NOTES_PER_FIRM_MAX {
+            return Err(RejectReason::NoteLimit);
+        }
+
+        self.set_note(key, note);
+        Ok(OperationResult::Applied)
+    }
+}

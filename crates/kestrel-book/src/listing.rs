@@ -1,0 +1,173 @@
+//! Lists a session's orders with many pages in flight.
+//!
+//! A page names the first order of the next one, so pages alone would take one round trip each. `ListPageStarts` reads
+//! the starts of many pages at once.
+
+use kestrel_memory::Slot;
+use kestrel_protocol::ids::SessionId;
+use kestrel_protocol::request::RESULT_BYTES_MAX;
+use serde::{Deserialize, Serialize};
+
+use crate::book::Book;
+use crate::store::{Owner, SESSION_LIST};
+use crate::{
+    Annotation, ClientOrderId, ExtendedOperation, OperationResult, OrderState, RejectReason,
+};
+
+/// Ids in the result of `ListPageStarts`. Their pages hold at most 1,216 orders, about what a mass cancel examines.
+pub const PAGE_STARTS_MAX: usize = 64;
+/// What a listed order counts against [`PAGE_BYTES_MAX`]: its longest encoding. Page boundaries therefore do not move
+/// when an order trades.
+pub const LISTED_ORDER_BYTES: usize = 53;
+/// What an annotation adds to that, in addition to the length of its tag.
+pub const LISTED_ANNOTATION_BYTES: usize = 31;
+/// The result's variant, its order count and `next` take up to 13 bytes.
+pub const PAGE_BYTES_MAX: usize = RESULT_BYTES_MAX - 13;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedOrder {
+    pub state: OrderState,
+    /// `None` for an order without a tag.
+    pub annotation: Option<Annotation>,
+}
+
+impl Book {
+    /// Passes each order of the page that begins at `slot` to `visit_order`, and returns the slot after them.
+    fn walk_page(&self, mut slot: Slot, mut visit_order: impl FnMut(Slot)) -> Slot {
+        let mut page_bytes = 0;
+        while let Some(order) = self.store.orders.get(slot) {
+            page_bytes += LISTED_ORDER_BYTES;
+            if order.has_tag {
+                let tag_length = self.store.annotations.find_tag_length(slot);
+                page_bytes += LISTED_ANNOTATION_BYTES + tag_length.unwrap_or(0);
+            }
+            if page_bytes > PAGE_BYTES_MAX {
+                break;
+            }
+
+            visit_order(slot);
+            slot = order.links[SESSION_LIST].next;
+        }
+        slot
+    }
+
+    fn find_order_id(&self, slot: Slot) -> Option<ClientOrderId> {
+        let order = self.store.orders.get(slot)?;
+        Some(order.client_order_id)
+    }
+
+    pub(crate) fn read_page(
+        &self,
+        owner: Owner,
+        start: Option<ClientOrderId>,
+    ) -> Result<OperationResult, RejectReason> {
+        let mut orders = Vec::new();
+        let next_slot = self.walk_page(self.find_list_start(owner, start)?, |slot| {
+            let annotation = self.store.annotations.find_annotation(slot);
+            orders.push(ListedOrder {
+                state: self.describe_state(&self.store.orders[slot]),
+                annotation: annotation.map(|(_, annotation)| annotation),
+            });
+        });
+
+        let next = self.find_order_id(next_slot);
+        Ok(OperationResult::Page { orders, next })
+    }
+
+    pub(crate) fn read_page_starts(
+        &self,
+        owner: Owner,
+        start: Option<ClientOrderId>,
+    ) -> Result<OperationResult, RejectReason> {
+        let mut slot = self.find_list_start(owner, start)?;
+        let starts = std::iter::from_fn(|| {
+            slot = self.walk_page(slot, |_| {});
+            self.find_order_id(slot)
+        });
+        Ok(OperationResult::PageStarts(
+            starts.take(PAGE_STARTS_MAX).collect(),
+        ))
+    }
+}
+
+/// A result that no listing operation has.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a listing got the result {0:?}")]
+pub struct UnexpectedResult(pub OperationResult);
+
+/// The client side of a listing, without I/O. Submit all of [`Self::list_operations`] in one session, pass their results
+/// to [`Self::handle_results`], and repeat until that returns the orders.
+///
+/// It lists exactly once each order that rests throughout, oldest first. Each is as of its own page.
+pub struct OrderLister {
+    session: SessionId,
+    orders: Vec<ListedOrder>,
+    /// The pages of the next round. The first follows `orders`, and the others are predictions.
+    page_starts: Vec<Option<ClientOrderId>>,
+}
+
+impl OrderLister {
+    pub fn new(session: SessionId) -> Self {
+        Self {
+            session,
+            orders: Vec::new(),
+            page_starts: vec![None],
+        }
+    }
+
+    /// Returns the pages of this round, and the request for the page starts of the next.
+    pub fn list_operations(&self) -> Vec<ExtendedOperation> {
+        let session = self.session;
+        let mut operations: Vec<_> = self
+            .page_starts
+            .iter()
+            .map(|&start| ExtendedOperation::ListPage { session, start })
+            .collect();
+
+        let start = self.page_starts.last().copied().flatten();
+        operations.push(ExtendedOperation::ListPageStarts { session, start });
+        operations
+    }
+
+    /// Takes the results of [`Self::list_operations`], in order. Returns all orders once the listing is complete.
+    pub fn handle_results(
+        &mut self,
+        mut results: Vec<OperationResult>,
+    ) -> Result<Option<Vec<ListedOrder>>, UnexpectedResult> {
+        let predicted_starts = match results.pop() {
+            Some(OperationResult::PageStarts(starts)) => starts,
+            _ => Vec::new(),
+        };
+
+        let mut next_start = self.page_starts[0];
+        for (&start, result) in self.page_starts.iter().zip(results) {
+            if start != next_start {
+                break;
+            }
+            match result {
+                OperationResult::Page { orders, next } => {
+                    self.orders.extend(orders);
+                    if next.is_none() {
+                        return Ok(Some(std::mem::take(&mut self.orders)));
+                    }
+                    next_start = next;
+                }
+                // The order at `start` has left the book, so the listing resumes at the order before it.
+                OperationResult::Rejected(RejectReason::UnknownOrder) if start.is_some() => {
+                    let previous = self.orders.pop();
+                    next_start = previous.map(|order| order.state.client_order_id);
+                    break;
+                }
+                result => return Err(UnexpectedResult(result)),
+            }
+        }
+
+        self.page_starts =
+            if predicted_starts.first() == next_start.as_ref() && next_start.is_some() {
+                predicted_starts.into_iter().map(Some).collect()
+            } else {
+                vec![next_start]
+            };
+        Ok(None)
+    }
+}

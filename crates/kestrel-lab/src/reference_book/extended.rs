@@ -1,0 +1,502 @@
+//! The operations of rules version 2. The updates of tagged orders are derived from the events of the basic operations.
+
+use foldhash::HashMap;
+use kestrel_book::{
+    Annotation, CancelCause, ClientOrderId, ClientTag, EventKind, ExtendedOperation,
+    LISTED_ANNOTATION_BYTES, LISTED_ORDER_BYTES, Lease, Liquidity, ListedOrder, NOTES_PER_FIRM_MAX,
+    Operation, OperationResult, OrderChange, OrderResult, OrderState, OrderUpdate, PAGE_BYTES_MAX,
+    PAGE_STARTS_MAX, Quantity, RESULT_UPDATES_MAX, RejectReason, TAGGED_ORDERS_PER_FIRM_MAX,
+    TaggedOperation, TaggedOrder, TaggedResult, TimeInForce,
+};
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::state_machine::{Audience, Authority, Context};
+
+use super::{EventHandler, Order, OrderKey, ReferenceBook, require};
+
+#[derive(Clone, Default)]
+pub(super) struct Extension {
+    /// The resting orders that have a tag.
+    orders: HashMap<OrderKey, (ReplicaId, TaggedOrder)>,
+    order_counts: HashMap<ReplicaId, u32>,
+    leases: HashMap<ClientId, Lease>,
+    notes: HashMap<ReplicaId, HashMap<(ClientId, SessionId), ClientTag>>,
+}
+
+impl Extension {
+    pub fn has_orders(&self) -> bool {
+        !self.orders.is_empty()
+    }
+
+    pub fn has_order(&self, key: OrderKey) -> bool {
+        self.orders.contains_key(&key)
+    }
+
+    fn find_order(&self, key: OrderKey) -> Option<TaggedOrder> {
+        self.orders.get(&key).map(|(_, order)| order.clone())
+    }
+
+    fn insert_order(&mut self, key: OrderKey, firm: ReplicaId, order: TaggedOrder) {
+        *self.order_counts.entry(firm).or_default() += 1;
+        self.orders.insert(key, (firm, order));
+    }
+
+    fn remove_order(&mut self, key: OrderKey) -> Option<(ReplicaId, TaggedOrder)> {
+        let (firm, order) = self.orders.remove(&key)?;
+        *self.order_counts.entry(firm).or_default() -= 1;
+        Some((firm, order))
+    }
+
+    fn check_capacity(&self, firm: ReplicaId) -> Result<(), RejectReason> {
+        let order_count = self.order_counts.get(&firm).copied().unwrap_or(0);
+        require(
+            order_count < TAGGED_ORDERS_PER_FIRM_MAX,
+            RejectReason::TaggedOrderLimit,
+        )
+    }
+}
+
+impl Order {
+    fn to_state(self) -> OrderState {
+        OrderState {
+            client_order_id: self.key.id,
+            symbol: self.symbol,
+            side: self.side,
+            price: Some(self.price),
+            time_in_force: TimeInForce::Gtc,
+            is_post_only: self.is_post_only,
+            open_quantity: Quantity(self.open_quantity),
+            cumulative_quantity: Quantity(self.cumulative_quantity),
+        }
+    }
+}
+
+/// Emits the events of one operation, with the updates between them.
+struct Emitter<'a, E> {
+    context: &'a Context,
+    emit: &'a mut E,
+    /// The outcome of a tagged entry or replace, until it is emitted before the first other update.
+    acceptance: Option<OrderChange>,
+    own_updates: Vec<OrderUpdate>,
+}
+
+impl<'a, E: EventHandler> Emitter<'a, E> {
+    fn new(context: &'a Context, emit: &'a mut E) -> Self {
+        Self {
+            context,
+            emit,
+            acceptance: None,
+            own_updates: Vec::new(),
+        }
+    }
+
+    /// `other` is the changed order, unless that is the order of the tagged request.
+    fn emit_change(&mut self, other: Option<OrderKey>, change: OrderChange) {
+        self.emit_acceptance();
+        let key = other.unwrap_or(OrderKey::new(self.context, ClientOrderId(0)));
+        let update = OrderUpdate {
+            timestamp: self.context.timestamp,
+            session: key.session,
+            change,
+        };
+        if other.is_none() {
+            self.own_updates.push(update.clone());
+        }
+        let event = EventKind::OrderUpdate(Box::new(update));
+        (self.emit)(Audience::Client(key.client), event);
+    }
+
+    fn emit_acceptance(&mut self) {
+        if let Some(change) = self.acceptance.take() {
+            self.emit_change(None, change);
+        }
+    }
+
+    /// Emits the `events` of a basic operation, and applies them to `taker` and to the tagged orders that rest.
+    fn emit_events(
+        &mut self,
+        extension: &mut Extension,
+        mut taker: Option<&mut TaggedOrder>,
+        events: Vec<(Audience, EventKind)>,
+    ) {
+        let mut maker_fill = None;
+        for (audience, event) in events {
+            (self.emit)(audience, event.clone());
+            let create_key = |session, id| match audience {
+                Audience::Client(client) => OrderKey {
+                    client,
+                    session,
+                    id,
+                },
+                _ => unreachable!("executions and cancellations are private"),
+            };
+
+            match event {
+                EventKind::Execution(fill) if fill.liquidity == Liquidity::Maker => {
+                    maker_fill = Some((create_key(fill.session, fill.client_order_id), fill));
+                }
+                EventKind::Trade(_) => {
+                    let (key, fill) = maker_fill.take().expect("the execution precedes the trade");
+                    if let Some(taker) = &mut taker {
+                        self.emit_change(None, apply_fill(taker, &fill, Liquidity::Taker));
+                    }
+                    if let Some((firm, mut maker)) = extension.remove_order(key) {
+                        let change = apply_fill(&mut maker, &fill, Liquidity::Maker);
+                        self.emit_change(Some(key), change);
+                        if fill.leaves_quantity.0 > 0 {
+                            extension.insert_order(key, firm, maker);
+                        }
+                    }
+                }
+                EventKind::Cancellation(cancellation) => {
+                    let key = create_key(cancellation.session, cancellation.client_order_id);
+                    if let Some((_, order)) = extension.remove_order(key) {
+                        let cause = CancelCause::Unsolicited(cancellation.reason);
+                        self.emit_change(Some(key), OrderChange::Canceled { order, cause });
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn apply_fill(
+    order: &mut TaggedOrder,
+    fill: &kestrel_book::Execution,
+    liquidity: Liquidity,
+) -> OrderChange {
+    order.state.open_quantity.0 -= fill.quantity.0;
+    order.state.cumulative_quantity.0 += fill.quantity.0;
+    let notional = u128::from(fill.price.0) * u128::from(fill.quantity.0);
+    order.annotation.notional = order.annotation.notional.saturating_add(notional);
+    OrderChange::Filled {
+        order: order.clone(),
+        price: fill.price,
+        quantity: fill.quantity,
+        liquidity,
+    }
+}
+
+impl ReferenceBook {
+    fn collect_events(
+        &mut self,
+        context: &Context,
+        operation: &Operation,
+        tagged_post_only: Option<bool>,
+    ) -> (OperationResult, Vec<(Audience, EventKind)>) {
+        let mut events = Vec::new();
+        let mut collect_event = |audience, event| events.push((audience, event));
+        let result = self.execute_basic(context, operation, tagged_post_only, &mut collect_event);
+        (result, events)
+    }
+
+    /// Executes an operation without a tag in a book that has tagged orders.
+    pub(super) fn execute_with_updates(
+        &mut self,
+        context: &Context,
+        operation: &Operation,
+        emit: &mut impl EventHandler,
+    ) -> OperationResult {
+        let (result, events) = self.collect_events(context, operation, None);
+        let mut emitter = Emitter::new(context, emit);
+        if let Operation::Cancel {
+            original_client_order_id,
+            ..
+        } = *operation
+            && result.is_accepted()
+            && let key = OrderKey::new(context, original_client_order_id)
+            && let Some((_, order)) = self.extension.remove_order(key)
+        {
+            let cause = CancelCause::UntaggedRequest;
+            emitter.emit_change(Some(key), OrderChange::Canceled { order, cause });
+        }
+        emitter.emit_events(&mut self.extension, None, events);
+        result
+    }
+
+    pub fn execute_extended(
+        &mut self,
+        context: &Context,
+        operation: &ExtendedOperation,
+        emit: &mut impl EventHandler,
+    ) -> OperationResult {
+        self.dispatch_extended(context, operation, emit)
+            .unwrap_or_else(OperationResult::Rejected)
+    }
+
+    fn dispatch_extended(
+        &mut self,
+        context: &Context,
+        operation: &ExtendedOperation,
+        emit: &mut impl EventHandler,
+    ) -> Result<OperationResult, RejectReason> {
+        let is_firm_mark = matches!(context.authority, Authority::Firm(_))
+            && matches!(operation, ExtendedOperation::Mark(_));
+        require(
+            context.authority == Authority::Client || is_firm_mark,
+            RejectReason::NotAuthorized,
+        )?;
+        let lease = self.extension.leases.entry(context.client).or_default();
+        require(
+            operation.get_term().is_none_or(|term| term == lease.term),
+            RejectReason::StaleLease,
+        )?;
+
+        let notes = self.extension.notes.entry(context.firm).or_default();
+        match operation.clone() {
+            ExtendedOperation::Tagged(request) => {
+                return Ok(self.execute_tagged(context, &request, emit));
+            }
+            ExtendedOperation::AttachTag {
+                client_order_id,
+                cumulative_quantity,
+                annotation,
+                ..
+            } => {
+                let key = OrderKey::new(context, client_order_id);
+                let order = self.attach_tag(context, key, cumulative_quantity, annotation)?;
+                Emitter::new(context, emit).emit_change(Some(key), OrderChange::Attached(order));
+            }
+            ExtendedOperation::ListPage { session, start } => {
+                let (orders, next) = self.read_page(context, session, start)?;
+                return Ok(OperationResult::Page { orders, next });
+            }
+            ExtendedOperation::ListPageStarts { session, start } => {
+                return self.read_page_starts(context, session, start);
+            }
+            ExtendedOperation::GetLease => return Ok(OperationResult::Lease(lease.clone().into())),
+            ExtendedOperation::AcquireLease {
+                term,
+                renewal_count,
+                note,
+            } => {
+                require(
+                    renewal_count == lease.renewal_count,
+                    RejectReason::StaleLease,
+                )?;
+                *lease = Lease {
+                    term: term + 1,
+                    renewal_count: 0,
+                    note,
+                };
+                return Ok(OperationResult::Lease(lease.clone().into()));
+            }
+            ExtendedOperation::RenewLease { note, .. } => {
+                lease.renewal_count += 1;
+                lease.note = note;
+            }
+            ExtendedOperation::GetNote(session) => {
+                let note = notes.get(&(context.client, session));
+                return Ok(OperationResult::Note(note.cloned().unwrap_or_default()));
+            }
+            ExtendedOperation::SetNote { session, note, .. } => {
+                notes.remove(&(context.client, session));
+                if note != ClientTag::default() {
+                    let has_capacity = notes.len() < NOTES_PER_FIRM_MAX as usize;
+                    require(has_capacity, RejectReason::NoteLimit)?;
+                    notes.insert((context.client, session), note);
+                }
+            }
+            ExtendedOperation::Mark(value) => {
+                emit(Audience::Client(context.client), EventKind::Marker(value));
+            }
+        }
+        Ok(OperationResult::Applied)
+    }
+
+    fn attach_tag(
+        &mut self,
+        context: &Context,
+        key: OrderKey,
+        covered_quantity: Quantity,
+        mut annotation: Annotation,
+    ) -> Result<TaggedOrder, RejectReason> {
+        self.extension.check_capacity(context.firm)?;
+        let order = self.find_order(key).ok_or(RejectReason::UnknownOrder)?;
+        require(!self.extension.has_order(key), RejectReason::TagMismatch)?;
+        require(
+            covered_quantity.0 <= order.cumulative_quantity,
+            RejectReason::InvalidQuantity,
+        )?;
+
+        let later_quantity = u128::from(order.cumulative_quantity - covered_quantity.0);
+        let later_notional = later_quantity * u128::from(order.price.0);
+        annotation.notional = annotation.notional.saturating_add(later_notional);
+        let state = order.to_state();
+        let order = TaggedOrder { state, annotation };
+        self.extension
+            .insert_order(key, context.firm, order.clone());
+        Ok(order)
+    }
+
+    fn execute_tagged(
+        &mut self,
+        context: &Context,
+        request: &TaggedOperation,
+        emit: &mut impl EventHandler,
+    ) -> OperationResult {
+        let mut emitter = Emitter::new(context, emit);
+        let outcome = self.apply_tagged(context, request, &mut emitter);
+        if let Err(reason) = outcome {
+            let target_id = request.operation.get_target_id();
+            let target =
+                target_id.and_then(|id| self.extension.find_order(OrderKey::new(context, id)));
+            let change = OrderChange::Rejected {
+                operation: request.operation,
+                tag: request.tag.clone(),
+                reason,
+                target,
+            };
+            emitter.emit_change(None, change);
+        }
+
+        let mut updates = emitter.own_updates;
+        updates.truncate(RESULT_UPDATES_MAX);
+        OperationResult::Tagged(Box::new(TaggedResult { outcome, updates }))
+    }
+
+    fn apply_tagged(
+        &mut self,
+        context: &Context,
+        request: &TaggedOperation,
+        emitter: &mut Emitter<impl EventHandler>,
+    ) -> Result<OrderResult, RejectReason> {
+        let TaggedOperation { operation, tag, .. } = request.clone();
+        let target_id = operation.get_target_id();
+        let target_key = target_id.map(|id| OrderKey::new(context, id));
+        if let Some(key) = target_key.filter(|key| self.find_order(*key).is_some()) {
+            require(self.extension.has_order(key), RejectReason::TagMismatch)?;
+        }
+        if let Operation::New(order) = operation
+            && order.price.is_some()
+            && order.time_in_force == TimeInForce::Gtc
+        {
+            self.extension.check_capacity(context.firm)?;
+        }
+
+        let tagged_post_only = Some(request.replaces_as_post_only);
+        let (result, events) = self.collect_events(context, &operation, tagged_post_only);
+        result.get_reject_reason().map_or(Ok(()), Err)?;
+        let target = target_key.and_then(|key| self.extension.remove_order(key));
+        let target = target.map(|(_, order)| order);
+        emitter.acceptance = describe_acceptance(context, request, target.clone());
+        let acceptance = emitter.acceptance.as_ref();
+        let mut taker = acceptance.and_then(OrderChange::get_order).cloned();
+        emitter.emit_events(&mut self.extension, taker.as_mut(), events);
+        emitter.emit_acceptance();
+
+        let quantities = result.get_quantities();
+        match (taker, target, result) {
+            (Some(order), ..) if quantities.open_quantity.0 > 0 => {
+                let key = OrderKey::new(context, order.state.client_order_id);
+                self.extension.insert_order(key, context.firm, order);
+            }
+            (Some(order), ..) if order.state.open_quantity.0 > 0 => {
+                let cause = CancelCause::Remainder;
+                emitter.emit_change(None, OrderChange::Canceled { order, cause });
+            }
+            (None, Some(order), _) => {
+                let cause = CancelCause::TaggedRequest(tag);
+                emitter.emit_change(None, OrderChange::Canceled { order, cause });
+            }
+            (
+                ..,
+                OperationResult::MassCanceled {
+                    canceled_count,
+                    next,
+                },
+            ) => {
+                let change = OrderChange::MassCanceled {
+                    operation,
+                    tag,
+                    canceled_count,
+                    next,
+                };
+                emitter.emit_change(None, change);
+            }
+            _ => {}
+        }
+        Ok(quantities)
+    }
+
+    fn read_page(
+        &self,
+        context: &Context,
+        session: SessionId,
+        start: Option<ClientOrderId>,
+    ) -> Result<(Vec<ListedOrder>, Option<ClientOrderId>), RejectReason> {
+        let context = Context {
+            session,
+            ..*context
+        };
+        let (orders, next) = self.get_page(&context, start, PAGE_BYTES_MAX / LISTED_ORDER_BYTES)?;
+
+        let mut page = Vec::new();
+        let mut page_bytes = 0;
+        for order in orders {
+            let tagged = self.extension.find_order(order.key);
+            let annotation = tagged.map(|tagged| tagged.annotation);
+            page_bytes += LISTED_ORDER_BYTES;
+            if let Some(annotation) = &annotation {
+                page_bytes += LISTED_ANNOTATION_BYTES + annotation.tag.as_bytes().len();
+            }
+            if page_bytes > PAGE_BYTES_MAX {
+                return Ok((page, Some(order.key.id)));
+            }
+            let state = order.to_state();
+            page.push(ListedOrder { state, annotation });
+        }
+        Ok((page, next))
+    }
+
+    fn read_page_starts(
+        &self,
+        context: &Context,
+        session: SessionId,
+        mut start: Option<ClientOrderId>,
+    ) -> Result<OperationResult, RejectReason> {
+        let mut starts = Vec::new();
+        while starts.len() < PAGE_STARTS_MAX
+            && let (_, Some(next)) = self.read_page(context, session, start)?
+        {
+            starts.push(next);
+            start = Some(next);
+        }
+        Ok(OperationResult::PageStarts(starts))
+    }
+}
+
+/// Returns the first update of an accepted entry, or of an accepted replace of `target`.
+fn describe_acceptance(
+    context: &Context,
+    request: &TaggedOperation,
+    target: Option<TaggedOrder>,
+) -> Option<OrderChange> {
+    match request.operation {
+        Operation::New(order) => Some(OrderChange::Entered(TaggedOrder {
+            state: OrderState::from_new_order(&order),
+            annotation: Annotation {
+                order_id: context.position.0,
+                notional: 0,
+                tag: request.tag.clone(),
+            },
+        })),
+        Operation::Replace(replacement) => {
+            let mut order = target?;
+            let state = &mut order.state;
+            let included_quantity =
+                state.cumulative_quantity.0 * u64::from(replacement.includes_fills);
+            state.client_order_id = replacement.client_order_id;
+            state.price = Some(replacement.price);
+            state.is_post_only = request.replaces_as_post_only;
+            state.open_quantity.0 = replacement.quantity.0.saturating_sub(included_quantity);
+
+            let previous_tag = std::mem::replace(&mut order.annotation.tag, request.tag.clone());
+            Some(OrderChange::Replaced {
+                order,
+                previous_tag,
+            })
+        }
+        _ => None,
+    }
+}
