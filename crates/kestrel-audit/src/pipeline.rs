@@ -1,6 +1,6 @@
 //! Threads that pass items on in order, through bounded queues.
 //!
-//! The first error is the last item of a stage. Dropping a stage's output ends that stage and those before it.
+//! The first error is the last item of a sequential stage. Dropping a stage's output ends that stage and those before it.
 
 use std::num::NonZeroUsize;
 use std::sync::mpsc::{self, IntoIter};
@@ -13,8 +13,10 @@ use crate::error::Result;
 
 /// Items that may wait between two sequential stages.
 const QUEUE_LENGTH: usize = 8;
+/// Threads that decode batches. Each handles about as many requests as the replay, at one signature per request.
+pub(crate) const DECODER_COUNT_MAX: usize = 4;
 /// Bytes of batches at which an item ends. It is about one block of the archive, and a few thousand signatures.
-const ITEM_BYTES: usize = 512 << 10;
+pub(crate) const ITEM_BYTES: usize = 512 << 10;
 
 /// Divides `batches` into the items of a pipeline, so that a long run does not multiply its memory in later stages.
 pub(crate) fn split_batches(batches: Vec<Arc<Batch>>) -> Vec<Vec<Arc<Batch>>> {
@@ -63,18 +65,22 @@ pub(crate) fn spawn_stage<'scope, T: Send + 'scope>(
     receiver.into_iter()
 }
 
-/// Applies `transform` to `items` on `thread_count` threads, by default one per CPU. About as many items are in memory.
+/// Returns `requested`, or by default the number of CPUs.
+pub(crate) fn count_threads(requested: Option<NonZeroUsize>) -> usize {
+    let count = requested.or_else(|| thread::available_parallelism().ok());
+    count.map_or(1, NonZeroUsize::get)
+}
+
+/// Advances `items`, and applies `transform` to them, on `thread_count` threads. It holds about as many items.
 pub(crate) fn spawn_parallel_stage<'scope, T: Send + 'scope, U: Send + 'scope>(
     scope: &'scope Scope<'scope, '_>,
-    thread_count: Option<NonZeroUsize>,
-    items: IntoIter<Result<T>>,
+    name: &str,
+    thread_count: usize,
+    items: impl Iterator<Item = T> + Send + 'scope,
     transform: impl Fn(T) -> U + Copy + Send + 'scope,
-) -> impl Iterator<Item = Result<U>> {
-    let thread_count = thread_count
-        .or_else(|| thread::available_parallelism().ok())
-        .map_or(1, NonZeroUsize::get);
+) -> impl Iterator<Item = U> {
     // A worker queues the receiver of its result while it holds the lock, so the receivers are in the items' order.
-    let (order_sender, order_receiver) = mpsc::sync_channel(thread_count);
+    let (order_sender, order_receiver) = mpsc::sync_channel(thread_count.max(QUEUE_LENGTH));
     let source = Arc::new(Mutex::new((items, order_sender)));
 
     for _ in 0..thread_count {
@@ -86,9 +92,9 @@ pub(crate) fn spawn_parallel_stage<'scope, T: Send + 'scope, U: Send + 'scope>(
             order_sender.send(receiver).ok()?;
             Some((item, sender))
         };
-        spawn_thread(scope, "audit-worker", move || {
+        spawn_thread(scope, name, move || {
             while let Some((item, sender)) = take_item() {
-                _ = sender.send(item.map(transform));
+                _ = sender.send(transform(item));
             }
         });
     }

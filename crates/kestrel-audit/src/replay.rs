@@ -121,6 +121,7 @@ impl Replayer {
     pub fn replay_batch(
         &mut self,
         batch: &Batch,
+        needs_results_digest: bool,
         mut observer: impl FnMut(&RequestOutcome<'_>),
     ) -> Execution {
         let previous = self.engine.get_timestamp();
@@ -138,12 +139,15 @@ impl Replayer {
 
         let monotonic_us = batch.timestamp.0.saturating_add(self.stepped_back_us);
         let recording = &self.recording;
-        let execution =
-            self.engine
-                .execute_with_outcomes(batch, &mut Recorder(recording), |outcome| {
-                    recording.borrow_mut().record_outcome(outcome, monotonic_us);
-                    observer(outcome);
-                });
+        let execution = self.engine.execute_observed(
+            batch,
+            &mut Recorder(recording),
+            needs_results_digest,
+            |outcome| {
+                recording.borrow_mut().record_outcome(outcome, monotonic_us);
+                observer(outcome);
+            },
+        );
 
         if batch.get_sequence() <= self.rows_after {
             let recording = self.recording.get_mut();

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::{AuditError, Result};
 use crate::input_file::InputFile;
 use crate::output_file::OutputFile;
+use crate::pipeline::ITEM_BYTES;
 
 const MAGIC: &[u8; 14] = b"kestrel audit\n";
 /// Twice the largest checkpoint chunk, which is the largest entry.
@@ -105,6 +106,8 @@ enum EntryFault {
     Truncated,
     #[error("its length {0} exceeds {ENTRY_BYTES_MAX} bytes")]
     TooLong(u32),
+    #[error("it is empty")]
+    Empty,
     #[error("bytes follow the end marker")]
     TrailingBytes,
     #[error(transparent)]
@@ -113,15 +116,38 @@ enum EntryFault {
     Io(#[from] io::Error),
 }
 
+/// An entry's encoding, and the file offset of its length.
+pub(crate) struct EncodedEntry {
+    pub offset: u64,
+    bytes: std::result::Result<Vec<u8>, EntryFault>,
+}
+
+impl EncodedEntry {
+    /// Returns [`Entry::End`] only for the last entry of a file.
+    pub fn decode(self) -> std::result::Result<Entry, EntryError> {
+        let entry = self.bytes.and_then(|bytes| match codec::decode(&bytes)? {
+            Entry::End if !is_end_marker(&bytes) => Err(EntryFault::TrailingBytes),
+            entry => Ok(entry),
+        });
+        let offset = self.offset;
+        entry.map_err(|cause| EntryError { offset, cause })
+    }
+}
+
+fn is_end_marker(bytes: &[u8]) -> bool {
+    bytes.len() == 1 && matches!(codec::decode(bytes), Ok(Entry::End))
+}
+
 pub(crate) struct EntryReader {
     pub path: PathBuf,
     pub version: FormatVersion,
     /// Bytes that have been consumed.
-    pub offset: u64,
+    offset: u64,
+    /// Whether the end marker or an error has been read.
+    is_finished: bool,
     /// The length of the file, or 0 for a pipe.
     pub file_bytes: u64,
     reader: BufReader<InputFile>,
-    buffer: Vec<u8>,
 }
 
 impl EntryReader {
@@ -132,9 +158,9 @@ impl EntryReader {
             path: path.to_owned(),
             version: FormatVersion::Initial,
             offset: 0,
+            is_finished: false,
             file_bytes: file.get_length(),
             reader: BufReader::with_capacity(BUFFER_BYTES, file),
-            buffer: Vec::new(),
         };
         let refuse = |reason: String| AuditError::from_invalid_file(kind, path, reason);
 
@@ -173,40 +199,56 @@ impl EntryReader {
     }
 
     fn read_array<const N: usize>(&mut self) -> std::result::Result<[u8; N], EntryFault> {
-        self.fill_buffer(N)?;
-        Ok(*self.buffer.first_chunk().expect("the buffer holds N bytes"))
+        let mut array = [0; N];
+        self.fill_buffer(&mut array).map(|()| array)
     }
 
-    fn fill_buffer(&mut self, length: usize) -> std::result::Result<(), EntryFault> {
-        self.buffer.resize(length, 0);
-        match self.reader.read_exact(&mut self.buffer) {
+    fn fill_buffer(&mut self, buffer: &mut [u8]) -> std::result::Result<(), EntryFault> {
+        match self.reader.read_exact(buffer) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 return Err(EntryFault::Truncated);
             }
             result => result?,
         }
-        self.offset += length as u64;
+        self.offset += buffer.len() as u64;
         Ok(())
     }
 
-    /// Returns the next entry. [`Entry::End`] is returned only at the end of the file.
     pub fn read_entry(&mut self) -> std::result::Result<Entry, EntryError> {
-        let offset = self.offset;
-        self.decode_entry()
-            .map_err(|cause| EntryError { offset, cause })
+        self.read_encoded_entry().decode()
     }
 
-    fn decode_entry(&mut self) -> std::result::Result<Entry, EntryFault> {
+    /// Returns the entries of one item of a pipeline, or `None` after the end marker or an error.
+    pub fn read_encoded_entries(&mut self) -> Option<Vec<EncodedEntry>> {
+        let end_offset = self.offset + ITEM_BYTES as u64;
+        let mut entries = Vec::new();
+        while !self.is_finished && self.offset < end_offset {
+            entries.push(self.read_encoded_entry());
+        }
+        (!entries.is_empty()).then_some(entries)
+    }
+
+    fn read_encoded_entry(&mut self) -> EncodedEntry {
+        let offset = self.offset;
+        let bytes = self.read_entry_bytes();
+        self.is_finished = bytes.as_deref().map_or(true, is_end_marker);
+        EncodedEntry { offset, bytes }
+    }
+
+    fn read_entry_bytes(&mut self) -> std::result::Result<Vec<u8>, EntryFault> {
         let length = u32::from_le_bytes(self.read_array()?);
+        if length == 0 {
+            return Err(EntryFault::Empty);
+        }
         if length > ENTRY_BYTES_MAX {
             return Err(EntryFault::TooLong(length));
         }
-        self.fill_buffer(length as usize)?;
+        let mut bytes = vec![0; length as usize];
+        self.fill_buffer(&mut bytes)?;
 
-        let entry = codec::decode(&self.buffer)?;
-        if matches!(entry, Entry::End) && self.reader.read(&mut [0])? > 0 {
+        if is_end_marker(&bytes) && self.reader.read(&mut [0])? > 0 {
             return Err(EntryFault::TrailingBytes);
         }
-        Ok(entry)
+        Ok(bytes)
     }
 }

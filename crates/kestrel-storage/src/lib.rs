@@ -48,7 +48,7 @@ pub use log::writer::Log;
 pub use open::{Opened, RecoveryReport};
 pub use options::StorageOptions;
 pub use prune::PruneReport;
-pub use reader::FinalReader;
+pub use reader::{EncodedRun, FinalReader};
 pub use real_disk::RealDisk;
 pub use record_log::{Compactor, OpenedRecordLog, RecordLog};
 pub use store::Store;

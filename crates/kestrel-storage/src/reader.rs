@@ -1,6 +1,7 @@
 //! Reads the final history of a running or stopped replica, without a lock and without writing.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
@@ -9,8 +10,9 @@ use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::consensus::CommitProof;
 use kestrel_protocol::record::Record;
 
-use crate::archive::file::trim_run;
+use crate::archive::file::{SequenceRange, decode_run, trim_run};
 use crate::archive::index::ArchiveIndex;
+use crate::archive::repair::IntactBlock;
 use crate::checkpoint::file::Checkpoint;
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
@@ -36,12 +38,64 @@ pub struct FinalReader {
     index: ArchiveIndex,
     archived_sequence: Sequence,
     log_runs: std::vec::IntoIter<FinalRun>,
-    /// The end of the runs so far, or `None` after an error.
-    point: Option<HistoryPoint>,
+    /// The first sequence of the next run, or `None` after an error.
+    next_sequence: Option<Sequence>,
+    /// The end of the runs that the iterator has yielded.
+    point: HistoryPoint,
     /// Whether each archive file leaves the page cache after it has been read.
     evicts_files: bool,
-    /// The archive file of the last run.
-    current_path: Option<String>,
+    current_file: Option<Arc<LoadedFile>>,
+}
+
+/// An archive file in memory.
+struct LoadedFile {
+    path: String,
+    /// The path, as an error names it.
+    description: String,
+    contents: Vec<u8>,
+    blocks: Vec<IntactBlock>,
+}
+
+/// A run whose decoding, which is most of the cost of reading it, another thread can do.
+pub struct EncodedRun {
+    first_sequence: Sequence,
+    source: RunSource,
+}
+
+enum RunSource {
+    Archive {
+        file: Arc<LoadedFile>,
+        range: SequenceRange,
+        payload: Range<usize>,
+    },
+    Log(FinalRun),
+}
+
+impl EncodedRun {
+    fn get_last_sequence(&self) -> Sequence {
+        match &self.source {
+            RunSource::Archive { range, .. } => range.last,
+            RunSource::Log(run) => run.get_last_sequence(),
+        }
+    }
+
+    /// Returns a run whose batches form a chain. The caller must check that it extends the previous run.
+    pub fn decode(self) -> Result<FinalRun> {
+        let run = match self.source {
+            RunSource::Archive {
+                file,
+                range,
+                payload,
+            } => decode_run(&file.contents[payload], range).map_err(|detail| {
+                StorageError::Damaged {
+                    path: file.description.clone(),
+                    detail,
+                }
+            })?,
+            RunSource::Log(run) => run,
+        };
+        Ok(trim_run(run, self.first_sequence))
+    }
 }
 
 /// The final runs of the log after some sequence.
@@ -180,9 +234,10 @@ impl Store {
             index,
             archived_sequence,
             log_runs: tail.runs.into_iter(),
-            point: Some(start),
+            next_sequence: Some(start.sequence.next()),
+            point: start,
             evicts_files: false,
-            current_path: None,
+            current_file: None,
         })
     }
 
@@ -257,52 +312,93 @@ impl Store {
 }
 
 impl FinalReader {
-    fn read_archived_run(&mut self, sequence: Sequence) -> Result<FinalRun> {
-        let mut is_index_current = true;
-        retry_after_races(|| {
-            // The replica has sealed the file, or another process has pruned it.
-            if !std::mem::take(&mut is_index_current) {
-                self.index = ArchiveIndex::load_all(&self.store)?;
-            }
-            let entry = self
-                .index
-                .find_entry(sequence)
-                .ok_or_else(|| self.store.report_gap(sequence))?;
-            self.select_file(Some(entry.format_path()));
-            self.index.read_run(&self.store, entry, sequence)
-        })
-    }
-
-    /// Records that `path` is read next, and evicts the previous file if it is another.
-    fn select_file(&mut self, path: Option<String>) {
-        if self.evicts_files
-            && self.current_path != path
-            && let Some(previous_path) = std::mem::replace(&mut self.current_path, path)
-        {
-            self.store.evict_file(&previous_path);
-        }
-    }
-
-    fn read_next_run(&mut self, point: HistoryPoint) -> Result<FinalRun> {
-        let sequence = point.sequence.next();
-        let run = if sequence <= self.archived_sequence {
-            self.read_archived_run(sequence)?
+    /// Returns the next run without decoding it. Do not mix it with calls of [`Iterator::next`].
+    pub fn read_encoded_run(&mut self) -> Option<Result<EncodedRun>> {
+        let first_sequence = self
+            .next_sequence
+            .take()
+            .filter(|sequence| *sequence <= self.last_sequence)?;
+        let source = if first_sequence <= self.archived_sequence {
+            self.read_archived_run(first_sequence)
         } else {
             let run = self
                 .log_runs
-                .find(|run| run.get_last_sequence() >= sequence);
-            trim_run(run.expect("the log's runs end at last_sequence"), sequence)
+                .find(|run| run.get_last_sequence() >= first_sequence);
+            Ok(RunSource::Log(
+                run.expect("the log's runs end at last_sequence"),
+            ))
         };
+        let run = source.map(|source| EncodedRun {
+            first_sequence,
+            source,
+        });
+        Some(run.inspect(|run| self.next_sequence = Some(run.get_last_sequence().next())))
+    }
+
+    fn read_archived_run(&mut self, sequence: Sequence) -> Result<RunSource> {
+        let mut is_index_current = true;
+        retry_after_races(|| {
+            // The replica has sealed or repaired the file, or another process has pruned it.
+            if !std::mem::take(&mut is_index_current) {
+                self.index = ArchiveIndex::load_all(&self.store)?;
+                self.current_file = None;
+            }
+            let entry = self.index.find_entry(sequence);
+            let path = entry
+                .ok_or_else(|| self.store.report_gap(sequence))?
+                .format_path();
+            let file = self.load_file(&path)?;
+
+            let Some(block) = file
+                .blocks
+                .iter()
+                .find(|block| block.range.contains(sequence))
+            else {
+                let detail =
+                    format!("the block with sequence {sequence} is missing or fails its checksum");
+                return Err(self.store.report_damage(&path, detail));
+            };
+            Ok(RunSource::Archive {
+                range: block.range,
+                payload: block.payload.clone(),
+                file: file.clone(),
+            })
+        })
+    }
+
+    fn load_file(&mut self, path: &str) -> Result<Arc<LoadedFile>> {
+        self.current_file.take_if(|file| file.path != path);
+        if let Some(file) = &self.current_file {
+            return Ok(file.clone());
+        }
+
+        let file = self.store.open_file(path, OpenMode::Read)?;
+        let contents = file.read_range(0, u64::MAX)?;
+        if self.evicts_files {
+            self.store.evict_file(path);
+        }
+        let loaded = Arc::new(LoadedFile {
+            path: path.to_owned(),
+            description: file.get_description().to_owned(),
+            blocks: self.store.find_intact_blocks(&contents),
+            contents,
+        });
+        Ok(self.current_file.insert(loaded).clone())
+    }
+
+    fn check_link(&mut self, run: FinalRun) -> Result<FinalRun> {
         if run
             .batches
             .first()
-            .is_none_or(|batch| batch.parent != point)
+            .is_none_or(|batch| batch.parent != self.point)
         {
-            return Err(self.store.report_damage(
-                "",
-                format!("the hash chain breaks before sequence {sequence}"),
-            ));
+            let detail = format!(
+                "the hash chain breaks after sequence {}",
+                self.point.sequence
+            );
+            return Err(self.store.report_damage("", detail));
         }
+        self.point = run.proof.body.0.point;
         Ok(run)
     }
 }
@@ -311,14 +407,8 @@ impl Iterator for FinalReader {
     type Item = Result<FinalRun>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let point = self.point.take()?;
-        if point.sequence >= self.last_sequence {
-            self.select_file(None);
-            return None;
-        }
-        Some(
-            self.read_next_run(point)
-                .inspect(|run| self.point = Some(run.proof.body.0.point)),
-        )
+        let run = self.read_encoded_run()?.and_then(EncodedRun::decode);
+        let result = run.and_then(|run| self.check_link(run));
+        Some(result.inspect_err(|_| self.next_sequence = None))
     }
 }

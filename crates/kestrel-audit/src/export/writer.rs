@@ -1,6 +1,6 @@
 //! Writes the runs of a [`FinalReader`] to the files of an export.
 //!
-//! One thread reads the runs, one copies them to the signed log, one replays them, several format the rows, and the
+//! A few threads decode the runs, one copies them to the signed log, one replays them, several format the rows, and the
 //! calling thread writes those.
 
 use std::num::NonZeroUsize;
@@ -12,14 +12,16 @@ use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
 use kestrel_protocol::checkpoint::CheckpointProof;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::Sequence;
-use kestrel_storage::{Checkpoint, FinalReader};
+use kestrel_storage::{Checkpoint, EncodedRun, FinalReader, StorageError};
 
 use super::ExportTargets;
 use crate::csv::{CsvText, Table, TableSelection};
 use crate::error::{AuditError, Result};
 use crate::notice::{Notice, Progress};
 use crate::output_file::OutputFile;
-use crate::pipeline::{spawn_parallel_stage, spawn_stage, split_batches};
+use crate::pipeline::{
+    DECODER_COUNT_MAX, count_threads, spawn_parallel_stage, spawn_stage, split_batches,
+};
 use crate::replay::{Recording, Replayer};
 use crate::rows::RowCounts;
 use crate::signed_file::{Entry, EntryWriter, FormatVersion};
@@ -90,19 +92,57 @@ fn create_csv_file(path: Option<&Path>, table: Table) -> Result<Option<OutputFil
     Ok(Some(file))
 }
 
-/// Returns the sequence of the last of `batches`, and what they did. Without a `replayer`, the recording is empty.
-fn replay_batches(
-    replayer: Option<&mut Replayer>,
-    batches: &[Arc<Batch>],
-) -> (Sequence, Recording) {
-    let recording = replayer.map(|replayer| {
-        for batch in batches {
-            replayer.replay_batch(batch, |_| {});
+/// Batches, with what they did.
+struct Replayed {
+    /// A later thread frees them, which saves the replay's time.
+    batches: Vec<Arc<Batch>>,
+    recording: Recording,
+}
+
+impl Replayed {
+    /// Without a `replayer`, the recording is empty.
+    fn from_batches(batches: Vec<Arc<Batch>>, replayer: Option<&mut Replayer>) -> Self {
+        let recording = replayer.map(|replayer| {
+            for batch in &batches {
+                replayer.replay_batch(batch, false, |_| {});
+            }
+            replayer.take_recording()
+        });
+        Self {
+            batches,
+            recording: recording.unwrap_or_default(),
         }
-        replayer.take_recording()
-    });
-    let last = batches.last().expect("an item has a batch");
-    (last.get_sequence(), recording.unwrap_or_default())
+    }
+
+    /// Returns the sequence of the last batch, and the rows.
+    fn format_rows(self, selection: TableSelection) -> (Sequence, CsvText) {
+        let last = self.batches.last().expect("an item has a batch");
+        (
+            last.get_sequence(),
+            CsvText::from_recording(self.recording, selection),
+        )
+    }
+}
+
+/// Checks that `run` extends `point`, advances that, and copies the run to `log`. Returns the items of the pipeline.
+fn copy_run(
+    run: FinalRun,
+    point: &mut HistoryPoint,
+    log: Option<&mut LogWriter>,
+) -> Result<Vec<Vec<Arc<Batch>>>> {
+    if run
+        .batches
+        .first()
+        .is_none_or(|batch| batch.parent != *point)
+    {
+        return Err(AuditError::Refused(format!(
+            "the stored hash chain breaks after batch {}; export from another replica",
+            point.sequence
+        )));
+    }
+    log.map_or(Ok(()), |log| log.write_run(&run))?;
+    *point = run.proof.body.0.point;
+    Ok(split_batches(run.batches))
 }
 
 /// The files of one export, before they have their names.
@@ -151,7 +191,7 @@ impl HistoryWriter {
 
     pub fn write_runs(
         &mut self,
-        reader: FinalReader,
+        mut reader: FinalReader,
         thread_count: Option<NonZeroUsize>,
         mut observer: impl FnMut(Notice),
     ) -> Result<()> {
@@ -161,29 +201,31 @@ impl HistoryWriter {
             has_orders: self.orders.is_some(),
             has_trades: self.trades.is_some(),
         };
-        let copy_run = |run: Result<FinalRun>| {
-            let run = run?;
-            self.log
-                .iter_mut()
-                .try_for_each(|log| log.write_run(&run))?;
-            self.point = run.proof.body.0.point;
-            Ok(split_batches(run.batches))
-        };
-        let split_run = |result: Result<Vec<_>>| match result {
+        let thread_count = count_threads(thread_count);
+
+        let encoded_runs = std::iter::from_fn(move || reader.read_encoded_run());
+        let decode = |run: std::result::Result<EncodedRun, StorageError>| Ok(run?.decode()?);
+        let copy = |run: Result<FinalRun>| match run
+            .and_then(|run| copy_run(run, &mut self.point, self.log.as_mut()))
+        {
             Ok(items) => items.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         };
         let replay =
-            |batches: Result<Vec<_>>| Ok(replay_batches(self.replayer.as_mut(), &batches?));
-        let format =
-            move |(sequence, recording)| (sequence, CsvText::from_recording(recording, selection));
+            |batches: Result<_>| Ok(Replayed::from_batches(batches?, self.replayer.as_mut()));
+        let format = move |replayed: Result<Replayed>| {
+            replayed.map(|replayed| replayed.format_rows(selection))
+        };
 
         thread::scope(|scope| {
-            let runs = spawn_stage(scope, "audit-read", reader.map(|run| Ok(run?)));
-            let items = spawn_stage(scope, "audit-log", runs.map(copy_run).flat_map(split_run));
-            let recordings = spawn_stage(scope, "audit-replay", items.map(replay));
-            for item in spawn_parallel_stage(scope, thread_count, recordings, format) {
-                let (sequence, text): (Sequence, CsvText) = item?;
+            let decoder_count = thread_count.min(DECODER_COUNT_MAX);
+            let runs =
+                spawn_parallel_stage(scope, "audit-decode", decoder_count, encoded_runs, decode);
+            let items = spawn_stage(scope, "audit-log", runs.flat_map(copy));
+            let replayed = spawn_stage(scope, "audit-replay", items.map(replay));
+            for item in spawn_parallel_stage(scope, "audit-format", thread_count, replayed, format)
+            {
+                let (sequence, text) = item?;
                 self.orders
                     .iter_mut()
                     .try_for_each(|file| file.write_bytes(&text.orders))?;

@@ -1,9 +1,10 @@
 //! Verification with the public keys alone.
 //!
-//! The logs pass through four stages, each on threads of its own:
+//! The logs pass through five stages, each on threads of its own:
 //!
 //! | Stage | Checks |
 //! |---|---|
+//! | [`log_files`], in parallel | The encoding |
 //! | [`series`] | The hash chain and the commit proofs |
 //! | [`results`] | The replayed results against the signed ones |
 //! | [`envelopes`], in parallel | The clients' signatures. It also formats the rows |
@@ -11,12 +12,14 @@
 
 mod envelopes;
 mod evidence;
+mod log_files;
 mod receipt;
 mod receipt_search;
 mod results;
 mod series;
 mod state;
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -29,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::envelopes::{EnvelopeFault, InvalidEnvelope};
 pub use self::evidence::verify_evidence;
+use self::log_files::LogFiles;
 pub use self::receipt::{OperationEvidence, ReceiptOutcome, ReceiptReport, verify_receipt};
 use self::receipt_search::ReceiptSearch;
 use self::results::{Replayed, ResultChecker};
@@ -38,7 +42,7 @@ use crate::csv::{CsvComparison, CsvText, Table, TableSelection};
 use crate::error::{AuditError, Result};
 use crate::notice::{Notice, Progress};
 use crate::output_file::OutputFile;
-use crate::pipeline::{spawn_parallel_stage, spawn_stage};
+use crate::pipeline::{count_threads, spawn_parallel_stage, spawn_stage};
 use crate::replay::Replayer;
 use crate::rows::RowCounts;
 
@@ -257,8 +261,9 @@ pub fn verify_logs(
     };
 
     let covered = earlier.map(|_| replayer.engine.get_point());
-    let series = LogSeries::open(cluster, &inputs.logs, covered)?;
-    let mut rows = RowChecker::open(inputs, series.total_bytes)?;
+    let files = LogFiles::open(cluster, &inputs.logs)?;
+    let headers: VecDeque<_> = files.iter_headers().collect();
+    let mut rows = RowChecker::open(inputs, headers.iter().map(|header| header.file_bytes).sum())?;
     let search = ReceiptSearch::new(receipts);
     let mut results = ResultChecker::new(cluster, replayer, search, inputs.orders.len() > 1);
     let selection = TableSelection {
@@ -267,12 +272,20 @@ pub fn verify_logs(
     };
 
     thread::scope(|scope| {
-        let proven = spawn_stage(scope, "audit-read", series);
+        let thread_count = count_threads(inputs.thread_count);
+        let entries = files.spawn_decoders(scope, thread_count);
+        let proven = spawn_stage(
+            scope,
+            "audit-chain",
+            LogSeries::new(cluster, headers, entries, covered),
+        );
         let replayed =
             proven.filter_map(|item| item.and_then(|item| results.handle_item(item)).transpose());
         let replayed = spawn_stage(scope, "audit-replay", replayed);
-        let check = |replayed| Checked::from_replayed(cluster, selection, replayed);
-        spawn_parallel_stage(scope, inputs.thread_count, replayed, check)
+        let check = |replayed: Result<_>| {
+            replayed.map(|replayed| Checked::from_replayed(cluster, selection, replayed))
+        };
+        spawn_parallel_stage(scope, "audit-check", thread_count, replayed, check)
             .try_for_each(|checked| rows.handle_checked(checked?, &mut observer))
     })?;
     rows.orders.check_ends()?;

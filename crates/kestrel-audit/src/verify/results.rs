@@ -116,23 +116,22 @@ impl ResultChecker {
     }
 
     fn replay_proven(&mut self, proven: ProvenBatches) -> Result<Replayed> {
+        let last_index = proven.batches.len() - 1;
         let mut batches = Vec::with_capacity(proven.batches.len());
-        let mut results_digest = Digest::default();
-        for batch in proven.batches {
-            batches.push(self.replay_batch(batch, &mut results_digest));
-        }
-
-        if let Some((signed_digest, last)) = proven.results_digest.zip(batches.last()) {
-            if signed_digest != results_digest {
+        for (index, batch) in proven.batches.into_iter().enumerate() {
+            let signed_digest = proven.results_digest.filter(|_| index == last_index);
+            let (replayed, results_digest) = self.replay_batch(batch, signed_digest.is_some());
+            if signed_digest.is_some_and(|digest| digest != results_digest) {
                 let reason =
                     "the replayed results differ from those that the quorum signed".to_owned();
                 return Err(self.report_defect(
-                    last.first_position,
-                    last.batch.get_sequence(),
+                    replayed.first_position,
+                    replayed.batch.get_sequence(),
                     reason,
                 ));
             }
-            self.proof_count += 1;
+            self.proof_count += u64::from(signed_digest.is_some());
+            batches.push(replayed);
         }
         Ok(Replayed {
             file_index: self.paths.len() - 1,
@@ -143,30 +142,36 @@ impl ResultChecker {
         })
     }
 
-    /// Executes `batch`, and stores its results digest in `results_digest`.
-    fn replay_batch(&mut self, batch: Arc<Batch>, results_digest: &mut Digest) -> ReplayedBatch {
+    /// Executes `batch`. The digest of its results is meaningful only if `needs_results_digest`.
+    fn replay_batch(
+        &mut self,
+        batch: Arc<Batch>,
+        needs_results_digest: bool,
+    ) -> (ReplayedBatch, Digest) {
         if let BatchKind::ViewStart(view) = batch.kind {
             self.primary = Some(self.cluster.get_primary(view));
         }
         let first_position = self.replayer.engine.get_next_position();
         let mut position_flags = Vec::with_capacity(batch.envelopes.len());
-        let execution = self.replayer.replay_batch(&batch, |outcome| {
-            position_flags.push(has_position(outcome));
-            self.receipts.observe_request(outcome);
-        });
+        let execution = self
+            .replayer
+            .replay_batch(&batch, needs_results_digest, |outcome| {
+                position_flags.push(has_position(outcome));
+                self.receipts.observe_request(outcome);
+            });
 
-        *results_digest = execution.results_digest;
         self.receipts.observe_batch(batch.get_point());
         self.register_clients(execution.changed_clients, batch.get_sequence());
         if batch.get_sequence() == self.replayer.rows_after {
             self.row_start = self.get_next_start();
         }
-        ReplayedBatch {
+        let replayed = ReplayedBatch {
             batch,
             primary: self.primary,
             first_position,
             position_flags,
-        }
+        };
+        (replayed, execution.results_digest)
     }
 
     /// Replays the unproven batches up to the break, to find its position. A client's signature may narrow it to one
@@ -182,7 +187,8 @@ impl ResultChecker {
             .take(chain_break.index + 1)
         {
             if batch.parent == self.replayer.engine.get_point() {
-                replayed.push(self.replay_batch(batch, &mut Digest::default()));
+                let (batch, _) = self.replay_batch(batch, false);
+                replayed.push(batch);
                 self.replayer.take_recording();
                 if index < chain_break.index {
                     start = self.get_next_start();

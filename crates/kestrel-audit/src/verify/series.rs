@@ -1,4 +1,4 @@
-//! Reads a series of signed logs, and yields the batches that a hash chain and a commit proof make final.
+//! Follows a series of signed logs, and yields the batches that a hash chain and a commit proof make final.
 //!
 //! This is the only part of a verification that checks the signatures of replicas.
 
@@ -13,13 +13,13 @@ use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::consensus::CommitProof;
 
+use super::log_files::{DecodedEntry, LOG_KIND, LogHeader};
 use crate::error::{AuditError, Result};
 use crate::pipeline::split_batches;
-use crate::signed_file::{Entry, EntryReader, FormatVersion};
+use crate::signed_file::{Entry, EntryError, FormatVersion};
 
 /// Bytes of batches that may precede one commit proof. A replica's longest run is a quarter of it.
 const RUN_BYTES_MAX: usize = 192 << 20;
-const LOG_KIND: &str = "log";
 
 pub(super) enum SeriesItem {
     /// The following items are from the next file.
@@ -52,7 +52,9 @@ pub(super) struct ChainBreak {
 
 /// The progress within one file.
 struct OpenLog {
-    reader: EntryReader,
+    header: LogHeader,
+    /// The offset of the latest entry.
+    offset: u64,
     /// The end of the file's proven batches, or its start.
     point: HistoryPoint,
     has_checkpoint: bool,
@@ -64,44 +66,53 @@ struct OpenLog {
     batch_bytes: usize,
 }
 
-pub(super) struct LogSeries {
+pub(super) struct LogSeries<I> {
     cluster: Arc<Cluster>,
-    readers: VecDeque<EntryReader>,
+    /// Of the files that have not begun.
+    headers: VecDeque<LogHeader>,
+    entries: I,
     log: Option<OpenLog>,
     /// The end of the history that the earlier files, or an earlier verification, cover. `None` in the first file.
     covered: Option<HistoryPoint>,
     earlier_bytes: u64,
-    pub total_bytes: u64,
+
     output: VecDeque<SeriesItem>,
 }
 
-impl LogSeries {
-    /// Opens `paths`, each of which must begin at or before the end of the previous one, or of `covered`.
-    pub fn open(
+impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
+    /// Each file must begin at or before the end of the previous one, or of `covered`.
+    pub fn new(
         cluster: &Arc<Cluster>,
-        paths: &[PathBuf],
+        headers: VecDeque<LogHeader>,
+        entries: I,
         covered: Option<HistoryPoint>,
-    ) -> Result<Self> {
-        let readers = paths
-            .iter()
-            .map(|path| EntryReader::open(LOG_KIND, path, cluster))
-            .collect::<Result<VecDeque<_>>>()?;
-        Ok(Self {
+    ) -> Self {
+        Self {
             cluster: cluster.clone(),
-            total_bytes: readers.iter().map(|reader| reader.file_bytes).sum(),
-            readers,
+            headers,
+            entries,
             log: None,
             covered,
             earlier_bytes: 0,
             output: VecDeque::new(),
-        })
+        }
     }
 
-    fn begin_file(&mut self, reader: EntryReader) {
-        let path = reader.path.clone();
+    fn take_entry(&mut self, log: &mut OpenLog) -> std::result::Result<Entry, EntryError> {
+        let decoded = self
+            .entries
+            .next()
+            .expect("a file's entries end with its end marker or an error");
+        log.offset = decoded.offset;
+        decoded.entry
+    }
+
+    fn begin_file(&mut self, header: LogHeader) {
+        let path = header.path.clone();
         self.output.push_back(SeriesItem::File { path });
         self.log = Some(OpenLog {
-            reader,
+            header,
+            offset: 0,
             point: self.cluster.get_genesis_point(),
             has_checkpoint: false,
             has_batches: false,
@@ -113,7 +124,7 @@ impl LogSeries {
 
     /// Handles the next entry of `log`, and returns it unless that was its end.
     fn read_entry(&mut self, mut log: OpenLog) -> std::result::Result<Option<OpenLog>, Failure> {
-        let entry = match log.reader.read_entry() {
+        let entry = match self.take_entry(&mut log) {
             Ok(entry) => entry,
             Err(error) => return Err(log.report_break(log.batches.len(), error)),
         };
@@ -123,7 +134,7 @@ impl LogSeries {
                 self.read_checkpoint(&mut log, &manifest, proof)?;
             }
             Entry::Continuation(point)
-                if is_at_start && log.reader.version == FormatVersion::Continued =>
+                if is_at_start && log.header.version == FormatVersion::Continued =>
             {
                 log.continuation = Some(point).filter(|point| *point != log.point);
                 if self.covered.is_none() {
@@ -162,7 +173,7 @@ impl LogSeries {
 
         let mut snapshot = Vec::new();
         for (index, digest) in manifest.chunk_digests.iter().enumerate() {
-            let fault = match log.reader.read_entry() {
+            let fault = match self.take_entry(log) {
                 Ok(Entry::Chunk(chunk)) if compute_chunk_digest(&chunk) == *digest => {
                     if self.covered.is_none() {
                         snapshot.extend(chunk);
@@ -236,7 +247,7 @@ impl LogSeries {
             self.output.push_back(SeriesItem::Batches(ProvenBatches {
                 batches,
                 results_digest: is_last.then_some(statement.results_digest),
-                read_bytes: self.earlier_bytes + log.reader.offset,
+                read_bytes: self.earlier_bytes + log.offset,
             }));
         }
         Ok(())
@@ -260,25 +271,25 @@ impl LogSeries {
             )));
         }
         self.covered = Some(log.point);
-        self.earlier_bytes += log.reader.offset;
+        self.earlier_bytes += log.header.file_bytes;
         Ok(())
     }
 }
 
-impl Iterator for LogSeries {
+impl<I: Iterator<Item = DecodedEntry>> Iterator for LogSeries<I> {
     type Item = Result<SeriesItem>;
 
     fn next(&mut self) -> Option<Self::Item> {
         while self.output.is_empty() {
             let Some(log) = self.log.take() else {
-                let reader = self.readers.pop_front()?;
-                self.begin_file(reader);
+                let header = self.headers.pop_front()?;
+                self.begin_file(header);
                 continue;
             };
             match self.read_entry(log) {
                 Ok(log) => self.log = log,
                 Err(failure) => {
-                    self.readers.clear();
+                    self.headers.clear();
                     return Some(match failure {
                         Failure::Break(chain_break) => Ok(SeriesItem::Break(chain_break)),
                         Failure::Invalid(error) => Err(error),
@@ -309,7 +320,7 @@ impl OpenLog {
     fn report_invalid(&self, reason: impl ToString) -> Failure {
         Failure::Invalid(AuditError::from_invalid_file(
             LOG_KIND,
-            &self.reader.path,
+            &self.header.path,
             reason,
         ))
     }

@@ -9,6 +9,7 @@ mod clients;
 mod configuration;
 mod encoding;
 mod execution;
+mod observation;
 mod reply;
 mod rules;
 mod sessions;

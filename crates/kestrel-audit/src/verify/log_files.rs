@@ -1,0 +1,71 @@
+//! Opens the logs of a series, and decodes their entries on several threads.
+
+use std::path::PathBuf;
+use std::thread::Scope;
+
+use kestrel_protocol::cluster::Cluster;
+
+use crate::error::Result;
+use crate::pipeline::{DECODER_COUNT_MAX, spawn_parallel_stage};
+use crate::signed_file::{EncodedEntry, Entry, EntryError, EntryReader, FormatVersion};
+
+pub(super) const LOG_KIND: &str = "log";
+
+pub(super) struct LogHeader {
+    pub path: PathBuf,
+    pub version: FormatVersion,
+    /// The length of the file, or 0 for a pipe.
+    pub file_bytes: u64,
+}
+
+pub(super) struct DecodedEntry {
+    /// Its offset in its file.
+    pub offset: u64,
+    pub entry: std::result::Result<Entry, EntryError>,
+}
+
+pub(super) struct LogFiles(Vec<EntryReader>);
+
+impl LogFiles {
+    /// Checks the header of each of `paths`, so that a wrong argument fails before any long work.
+    pub fn open(cluster: &Cluster, paths: &[PathBuf]) -> Result<Self> {
+        let readers = paths
+            .iter()
+            .map(|path| EntryReader::open(LOG_KIND, path, cluster));
+        readers.collect::<Result<_>>().map(Self)
+    }
+
+    pub fn iter_headers(&self) -> impl Iterator<Item = LogHeader> {
+        self.0.iter().map(|reader| LogHeader {
+            path: reader.path.clone(),
+            version: reader.version,
+            file_bytes: reader.file_bytes,
+        })
+    }
+
+    /// Returns the entries of all files in order. Those of each file end with [`Entry::End`] or an error.
+    pub fn spawn_decoders<'scope>(
+        self,
+        scope: &'scope Scope<'scope, '_>,
+        thread_count: usize,
+    ) -> impl Iterator<Item = DecodedEntry> + Send {
+        let read_file =
+            |mut reader: EntryReader| std::iter::from_fn(move || reader.read_encoded_entries());
+        let decode = |entries: Vec<EncodedEntry>| {
+            let decoded = entries.into_iter().map(|encoded| DecodedEntry {
+                offset: encoded.offset,
+                entry: encoded.decode(),
+            });
+            decoded.collect::<Vec<_>>()
+        };
+        let items = self.0.into_iter().flat_map(read_file);
+        spawn_parallel_stage(
+            scope,
+            "audit-decode",
+            thread_count.min(DECODER_COUNT_MAX),
+            items,
+            decode,
+        )
+        .flatten()
+    }
+}
