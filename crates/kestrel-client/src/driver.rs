@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kestrel_protocol::client::{Client, ClientOptions, Event, ReplicaSet, Tuning};
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Signer};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
@@ -128,6 +129,10 @@ impl Driver {
             .endpoints
             .get_relays(self.slots[index].connection.client.get_id());
         [&self.endpoints.replicas, relays].concat()
+    }
+
+    pub fn get_cluster(&self) -> &Arc<Cluster> {
+        &self.endpoints.cluster
     }
 
     pub fn get_waker(&self) -> Waker {

@@ -17,6 +17,7 @@ mod route;
 mod session;
 mod status;
 mod stream;
+mod subscriptions;
 
 pub use client::{Client, Options};
 pub use driver::{Driver, Waker};
@@ -33,3 +34,4 @@ pub use response::Response;
 pub use session::{Pending, Session};
 pub use status::query_status;
 pub use stream::EventStream;
+pub use subscriptions::{SubscriptionHandle, Subscriptions};

@@ -53,7 +53,7 @@ fn query_replica(
     let address = RemoteAddress::from(address.clone());
     address.resolve()?;
     let mut link = BlockingLink::connect(address, target, endpoints.cluster.id, deadline)?;
-    link.queue_message(&ToReplica::StatusRequest)?;
+    link.queue_frame(&codec::encode(&ToReplica::StatusRequest))?;
 
     match codec::decode(&link.receive_frame(deadline)?) {
         Ok(FromReplica::Status(status)) if status.id == replica => Ok(*status),

@@ -1,6 +1,7 @@
 //! Event streams for the async client. `docs/streams.md` describes them.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_protocol::ids::ReplicaId;
@@ -55,15 +56,14 @@ impl Client {
 impl EventStream {
     /// Waits for the next events, or for progress without events, which an idle cluster reports every second.
     ///
-    /// It waits for as long as fewer than `f + 1` replicas answer. It is cancel-safe, so it can be given a timeout.
+    /// It waits for as long as fewer than `f + 1` replicas serve the cursor and enough may still hold it. It is
+    ///  cancel-safe, so it can be given a timeout.
     pub async fn next(&mut self) -> Result<Update, StreamError> {
         loop {
-            let update = self.subscriber.poll_update(self.start_time.elapsed())?;
-            self.send_requests();
-            match update {
-                Some(update) => return Ok(update),
-                None => self.receive_frames().await?,
+            if let Some(update) = self.poll_subscriber()? {
+                return Ok(update);
             }
+            self.wait_for_frame().await?;
         }
     }
 
@@ -75,23 +75,39 @@ impl EventStream {
     }
 
     async fn wait_for_start(&mut self) -> Result<(), StreamError> {
-        self.send_requests();
+        // The poll that finds the start returns no update.
         while self.subscriber.get_cursor().is_none() {
-            self.subscriber.poll_update(self.start_time.elapsed())?;
-            self.receive_frames().await?;
-            self.send_requests();
+            self.poll_subscriber()?;
+            if self.subscriber.get_cursor().is_none() {
+                self.wait_for_frame().await?;
+            }
         }
+        self.send_requests(self.start_time.elapsed());
         Ok(())
     }
 
-    fn send_requests(&mut self) {
-        let send = |replica, request| self.client.send_stream_request(replica, request);
-        self.subscriber
-            .send_requests(self.start_time.elapsed(), send);
+    /// Handles the frames that have arrived first, so that no replica seems late while the application was busy.
+    fn poll_subscriber(&mut self) -> Result<Option<Update>, StreamError> {
+        for _ in 0..self.frames.len() {
+            if let Ok((replica, payload)) = self.frames.try_recv() {
+                self.subscriber.handle_response(replica, &payload);
+            }
+        }
+
+        let now = self.start_time.elapsed();
+        let update = self.subscriber.poll_update(now)?;
+        self.send_requests(now);
+        Ok(update)
     }
 
-    /// Waits for a frame or the subscriber's deadline, and handles the frames that have arrived.
-    async fn receive_frames(&mut self) -> Result<(), StreamError> {
+    fn send_requests(&mut self, now: Duration) {
+        self.subscriber.send_requests(now, |replica, request| {
+            self.client.send_stream_request(replica, request)
+        });
+    }
+
+    /// Waits for a frame or the subscriber's deadline.
+    async fn wait_for_frame(&mut self) -> Result<(), StreamError> {
         if self
             .client
             .get_mailbox()
@@ -100,17 +116,12 @@ impl EventStream {
         {
             return Err(StreamError::UnknownKey);
         }
-        let (deadline, limit) = (
-            self.start_time + self.subscriber.get_next_deadline(),
-            self.frames.max_capacity(),
-        );
-        let mut frames = Vec::new();
-        if timeout_at(deadline, self.frames.recv_many(&mut frames, limit)).await == Ok(0) {
-            return Err(StreamError::Closed);
+
+        let deadline = self.start_time + self.subscriber.get_next_deadline();
+        if let Ok(frame) = timeout_at(deadline, self.frames.recv()).await {
+            let (replica, payload) = frame.ok_or(StreamError::Closed)?;
+            self.subscriber.handle_response(replica, &payload);
         }
-        frames
-            .iter()
-            .for_each(|(replica, payload)| self.subscriber.handle_response(*replica, payload));
         Ok(())
     }
 }

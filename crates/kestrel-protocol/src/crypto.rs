@@ -33,6 +33,7 @@ pub enum Domain {
     FromClient = 17,
     MacKey = 18,
     Approval = 32,
+    StreamEvents = 48,
 }
 
 /// A BLAKE3 digest.

@@ -15,6 +15,7 @@ mod clients;
 mod connector;
 mod consensus;
 mod error;
+mod event_backfill;
 mod filter;
 mod http;
 mod ledger;

@@ -58,18 +58,16 @@ pub(crate) struct BlockStore {
 impl BlockStore {
     /// Accesses no file.
     pub fn new(disk: Arc<dyn Disk>, cluster_id: Digest, extent_bytes: usize) -> Self {
-        let (file, manifest, generation, extent_count, free_extents, released_extents) =
-            Default::default();
         Self {
             disk,
             cluster_id,
             extent_bytes,
-            file,
-            manifest,
-            generation,
-            extent_count,
-            free_extents,
-            released_extents,
+            file: None,
+            manifest: Manifest::default(),
+            generation: 0,
+            extent_count: 0,
+            free_extents: BTreeSet::new(),
+            released_extents: Vec::new(),
         }
     }
 
@@ -88,7 +86,7 @@ impl BlockStore {
     }
 
     /// Frees everything except `blocks`, and returns those of `blocks` that are not stored.
-    pub fn reconcile_blocks(&mut self, blocks: BTreeSet<BlockNumber>) -> Vec<BlockNumber> {
+    pub fn reconcile_blocks(&mut self, blocks: BTreeSet<BlockNumber>) -> BTreeSet<BlockNumber> {
         self.manifest
             .extents
             .retain(|number, _| blocks.contains(number));

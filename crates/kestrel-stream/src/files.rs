@@ -1,5 +1,5 @@
-//! The thread that writes and reads blocks. A failure here costs the events that it affects, which subscribers then get
-//! from other replicas, and never stops the replica.
+//! The thread that writes and reads blocks. A failure here costs the events that it affects, which the backfill then
+//! fetches from other replicas, and never stops the replica.
 
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Instant;
@@ -8,59 +8,67 @@ use bytes::Bytes;
 
 use crate::block_store::BlockStore;
 use crate::inbox::Inbox;
+use crate::index::{BlockId, Index};
 use crate::partition::BlockNumber;
 
 /// Jobs run in order, so a read finds every block whose write was queued before it.
 pub(crate) enum FileJob {
-    WriteBlock(BlockNumber, Bytes),
-    ReadBlock(BlockNumber),
+    LoadIndex {
+        partition_count: usize,
+        reply: Sender<Index>,
+    },
+    WriteBlock(BlockId, Bytes),
+    ReadBlock(BlockId),
     RemoveBlock(BlockNumber),
-    WriteIndex(Vec<u8>),
+    /// The sender is dropped once the attempt has ended.
+    WriteIndex(Vec<u8>, Sender<()>),
 }
 
 pub(crate) enum FileResult {
+    /// `file_bytes` is `None` if the write has failed.
     Written {
-        number: BlockNumber,
-        file_bytes: u64,
+        block: BlockId,
+        file_bytes: Option<u64>,
     },
     /// `records` is `None` if the block is missing or damaged.
     Read {
-        number: BlockNumber,
+        block: BlockId,
         records: Option<Bytes>,
     },
 }
 
-/// Runs `jobs` until their sender is dropped. It reports each attempt to write the index on `index_writes`.
-pub(crate) fn run_jobs(
-    mut store: BlockStore,
-    jobs: Receiver<FileJob>,
-    inbox: &Inbox,
-    index_writes: &Sender<()>,
-) {
+/// Runs `jobs` until their sender is dropped.
+pub(crate) fn run_jobs(mut store: BlockStore, jobs: Receiver<FileJob>, inbox: &Inbox) {
     for job in jobs {
         match job {
-            FileJob::WriteBlock(number, records) => {
-                let result = store.write_block(number, &records);
-                if let Some(file_bytes) = store.log_failure(result) {
-                    inbox.add_file_result(FileResult::Written { number, file_bytes });
-                }
+            FileJob::LoadIndex {
+                partition_count,
+                reply,
+            } => {
+                reply
+                    .send(Index::load(&mut store, partition_count))
+                    .expect("the recorder waits for the index");
             }
-            FileJob::ReadBlock(number) => {
-                let start_time = Instant::now();
-                let result = store.read_block(number);
-                inbox.add_file_result(FileResult::Read {
-                    number,
-                    records: store.log_failure(result).map(Bytes::from),
+            FileJob::WriteBlock(block, records) => {
+                let result = store.write_block(block.number, &records);
+                inbox.add_file_result(FileResult::Written {
+                    block,
+                    file_bytes: store.log_failure(result),
                 });
-                // Subscribers that catch up get at most half of this thread's time.
+            }
+            FileJob::ReadBlock(block) => {
+                let start_time = Instant::now();
+                let result = store.read_block(block.number);
+                let records = store.log_failure(result).map(Bytes::from);
+                inbox.add_file_result(FileResult::Read { block, records });
+
+                // Subscribers and peers that catch up get at most half of this thread's time.
                 std::thread::sleep(start_time.elapsed());
             }
             FileJob::RemoveBlock(number) => store.remove_block(number),
-            FileJob::WriteIndex(index) => {
+            FileJob::WriteIndex(index, _completion) => {
                 let result = store.write_index(index);
                 store.log_failure(result);
-                // An error means that the recorder has been dropped.
-                let _ = index_writes.send(());
             }
         }
     }

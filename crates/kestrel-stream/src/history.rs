@@ -4,20 +4,20 @@
 //! request, so its blocks wait in memory for the next checkpoint and are written only if they all still fit there.
 
 use std::collections::VecDeque;
-use std::sync::mpsc::SyncSender;
+use std::mem;
+use std::ops::Range;
+use std::sync::mpsc::{self, Receiver, SyncSender};
 
 use bytes::Bytes;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{Sequence, Timestamp};
+use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{Cursor, PageEvent};
-use serde::{Deserialize, Serialize};
 
 use crate::StreamOptions;
-use crate::block_store::BlockStore;
 use crate::files::{FileJob, FileResult};
-use crate::partition::{Block, BlockNumber, PUBLIC_STATE_PARTITION, Partition, PartitionMap};
-use crate::recorder::Entry;
+use crate::index::{BlockId, Index};
+use crate::partition::{Block, PUBLIC_STATE_PARTITION, Partition, PartitionMap};
 
 /// Recently closed or read blocks that stay in memory.
 const CACHED_BLOCK_COUNT: usize = 32;
@@ -27,17 +27,8 @@ const UNWRITTEN_BLOCK_COUNT: usize = 48;
 const REQUESTED_BLOCK_COUNT_MAX: usize = 256;
 /// One part in this many of `disk_bytes_max` is left for the extents that wait to be used again.
 const RESERVE_DIVISOR: u64 = 8;
-
-/// What the manifest stores.
-#[derive(Serialize, Deserialize)]
-struct Index {
-    partitions: Vec<Partition>,
-    /// The cursor after the last recorded event or batch.
-    end: Cursor,
-    /// Timestamp of the last recorded batch.
-    timestamp: Timestamp,
-    next_block_number: BlockNumber,
-}
+/// A block below one part in this many of `block_bytes` is written again with the events of the next checkpoint.
+const SMALL_BLOCK_DIVISOR: usize = 4;
 
 /// What a partition holds at one cursor.
 pub(crate) enum Lookup<'a> {
@@ -53,65 +44,68 @@ pub(crate) enum Lookup<'a> {
     Gap { end: Cursor },
 }
 
+/// Ends when the events that were recorded before it are durable, or their write has failed.
+pub(crate) struct IndexWrite(Receiver<()>);
+
+impl IndexWrite {
+    pub fn wait_for_completion(self) {
+        _ = self.0.recv();
+    }
+}
+
 pub(crate) struct History {
     index: Index,
     pub partition_map: PartitionMap,
     options: StreamOptions,
     /// Sending blocks when the file thread is behind.
     jobs: SyncSender<FileJob>,
-    cached_blocks: VecDeque<(BlockNumber, Bytes)>,
-    unwritten_blocks: VecDeque<(BlockNumber, Bytes)>,
+    queued_write_count: usize,
+    cached_blocks: VecDeque<(BlockId, Bytes)>,
+    unwritten_blocks: VecDeque<(BlockId, Bytes)>,
+    /// Indexed by partition: its latest block, if a checkpoint has closed it while it was small.
+    small_blocks: Vec<Option<(BlockId, Bytes)>>,
+    /// Small blocks that a larger one has replaced. They stay stored until an index without them is.
+    replaced_blocks: Vec<Block>,
     /// An unwritten block has been dropped since the last checkpoint.
     has_overflowed: bool,
     /// Only the first has been sent to the file thread, so that reads cannot crowd out writes.
-    requested_blocks: VecDeque<BlockNumber>,
-    /// The current batch was recorded before a restart.
-    is_replaying: bool,
+    requested_blocks: VecDeque<BlockId>,
+    /// There may be a gap that the backfill has not examined.
+    pub has_new_gap: bool,
 }
 
 impl History {
-    /// Restores the history of the manifest, or starts an empty one.
+    /// Blocks until the file thread has read the manifest.
     pub fn open(
-        store: &mut BlockStore,
         partition_map: PartitionMap,
         options: StreamOptions,
         jobs: SyncSender<FileJob>,
     ) -> Self {
         let partition_count = partition_map.get_partition_count();
-        let stored = codec::decode::<Index>(store.load_manifest()).ok();
-        let mut index = stored
-            .filter(|index| index.partitions.len() == partition_count)
-            .unwrap_or_else(|| Index {
-                partitions: (0..partition_count).map(|_| Partition::new()).collect(),
-                end: Cursor::GENESIS,
-                timestamp: Timestamp(0),
-                next_block_number: BlockNumber(0),
-            });
-        let blocks = index
-            .partitions
-            .iter()
-            .flat_map(Partition::get_blocks)
-            .map(|block| block.number)
-            .collect();
-        for number in store.reconcile_blocks(blocks) {
-            index
-                .partitions
-                .iter_mut()
-                .for_each(|partition| partition.remove_block(number));
-        }
+        let (reply, index) = mpsc::channel();
+        jobs.send(FileJob::LoadIndex {
+            partition_count,
+            reply,
+        })
+        .expect("the file thread is running");
+
         Self {
-            index,
+            index: index.recv().expect("the file thread answers"),
             partition_map,
             options,
             jobs,
+            queued_write_count: 0,
             cached_blocks: VecDeque::new(),
             unwritten_blocks: VecDeque::new(),
+            small_blocks: vec![None; partition_count],
+            replaced_blocks: Vec::new(),
             has_overflowed: false,
             requested_blocks: VecDeque::new(),
-            is_replaying: false,
+            has_new_gap: true,
         }
     }
 
+    /// Returns the cursor after the last recorded segment or batch.
     pub fn get_end(&self) -> Cursor {
         self.index.end
     }
@@ -120,42 +114,20 @@ impl History {
         self.index.timestamp
     }
 
-    pub fn get_first_cursor(&self, partition_index: usize) -> Cursor {
-        let partition = &self.index.partitions[partition_index];
-        partition
-            .get_blocks()
-            .front()
-            .map_or(partition.open_start, |block| block.start)
+    pub fn get_partitions(&self) -> &[Partition] {
+        &self.index.partitions
     }
 
-    /// Records a concatenation of encoded [`Entry`] values.
-    pub fn record_entries(&mut self, mut entries: &[u8]) {
-        while !entries.is_empty() {
-            match codec::decode_prefix(&mut entries).expect("the recorder encoded the entry") {
-                Entry::BatchBegin(sequence) => self.begin_batch(sequence),
-                Entry::Event(audience, payload) => self.record_event(audience, payload),
-                Entry::BatchEnd {
-                    timestamp,
-                    is_checkpoint,
-                } => {
-                    if !self.is_replaying {
-                        self.index.end = Cursor::from_sequence(self.index.end.sequence.next());
-                        self.index.timestamp = timestamp;
-                    }
-                    if is_checkpoint {
-                        self.write_checkpoint();
-                    }
-                }
-            }
-        }
+    pub fn get_block_bytes(&self) -> usize {
+        self.options.block_bytes
     }
 
-    fn begin_batch(&mut self, sequence: Sequence) {
-        let start = Cursor::from_sequence(sequence);
-        self.is_replaying = start < self.index.end;
-        if start <= self.index.end {
-            return;
-        }
+    pub fn has_queued_writes(&self) -> bool {
+        self.queued_write_count > 0
+    }
+
+    /// Continues the history at `start`, after batches that this replica has not executed.
+    pub fn skip_to(&mut self, start: Cursor) {
         tracing::info!(start = %self.index.end, end = %start, "the event history has a gap");
         for partition_index in 0..self.index.partitions.len() {
             if self.index.partitions[partition_index].open_start < self.index.end {
@@ -164,137 +136,162 @@ impl History {
             self.index.partitions[partition_index].open_start = start;
         }
         self.index.end = start;
+        self.has_new_gap = true;
     }
 
+    /// Appends an event, and passes its cursor and its encoding as a `PageEvent` to `observe`.
     #[inline]
-    fn record_event(&mut self, audience: Audience, payload: &[u8]) {
-        if self.is_replaying {
-            return;
-        }
+    pub fn record_event(
+        &mut self,
+        audience: Audience,
+        payload: &[u8],
+        observe: impl FnOnce(Cursor, &[u8]),
+    ) {
+        let cursor = self.index.end;
         let partition_index = self.partition_map.find_partition_index(audience);
         let records = &mut self.index.partitions[partition_index].open_records;
-        codec::encode_into(
-            &(
-                audience,
-                PageEvent {
-                    cursor: self.index.end,
-                    payload,
-                },
-            ),
-            records,
-        );
-        self.index.end = self.index.end.next();
+
+        codec::encode_into(&audience, records);
+        let event_offset = records.len();
+        codec::encode_into(&PageEvent { cursor, payload }, records);
+        observe(cursor, &records[event_offset..]);
+
+        self.index.end = cursor.next();
         if records.len() >= self.options.block_bytes {
             self.close_block(partition_index);
         }
     }
 
+    pub fn end_batch(&mut self, timestamp: Timestamp) {
+        self.index.end = Cursor::from_sequence(self.index.end.sequence.next());
+        self.index.timestamp = timestamp;
+    }
+
     fn close_block(&mut self, partition_index: usize) {
-        let (number, end) = (self.index.next_block_number, self.index.end);
-        self.index.next_block_number.0 += 1;
+        let end = self.index.end;
         let partition = &mut self.index.partitions[partition_index];
+        let start = mem::replace(&mut partition.open_start, end);
         let records = Bytes::copy_from_slice(&partition.open_records);
         partition.open_records.clear();
-        let start = std::mem::replace(&mut partition.open_start, end);
-        partition.push_block(Block {
-            number,
-            start,
-            end,
-            charged_bytes: 0,
-        });
-        if partition_index != PUBLIC_STATE_PARTITION {
-            return self.write_block(number, records);
+
+        let block = self.index.add_block(partition_index, start, end);
+        if partition_index == PUBLIC_STATE_PARTITION {
+            return self.defer_block(block, records);
         }
-        self.unwritten_blocks.push_back((number, records));
-        if self.unwritten_blocks.len() > UNWRITTEN_BLOCK_COUNT {
+        let is_small = records.len() < self.options.block_bytes / SMALL_BLOCK_DIVISOR;
+        self.small_blocks[partition_index] = is_small.then(|| (block, records.clone()));
+        self.write_block(block, records);
+    }
+
+    /// Moves the partition's small block back into its open block. Each block takes a whole extent, so otherwise a
+    /// rival that causes frequent checkpoints would shorten a quiet firm's retention.
+    fn reopen_small_block(&mut self, partition_index: usize) {
+        let partition = &mut self.index.partitions[partition_index];
+        if let Some((id, records)) = self.small_blocks[partition_index].take()
+            && partition
+                .get_block(id)
+                .is_some_and(|block| block.end == partition.open_start)
+        {
+            self.replaced_blocks.extend(partition.remove_block(id));
+            partition.open_start = id.start;
+            partition.open_records.splice(..0, records);
+        }
+    }
+
+    /// Keeps a block of `Audience::PublicState` in memory. Dropping one drops all earlier ones, which leaves no hole.
+    fn defer_block(&mut self, block: BlockId, records: Bytes) {
+        self.unwritten_blocks.push_back((block, records));
+        while self.unwritten_blocks.len() > UNWRITTEN_BLOCK_COUNT {
             self.has_overflowed = true;
-            let (dropped, _) = self.unwritten_blocks[0];
-            let blocks = self.index.partitions[partition_index].get_blocks();
-            let numbers: Vec<_> = blocks
-                .iter()
-                .map(|block| block.number)
-                .take_while(|it| *it <= dropped)
-                .collect();
-            numbers
-                .into_iter()
-                .for_each(|number| self.remove_block(number));
+            let oldest = self.index.partitions[PUBLIC_STATE_PARTITION].get_blocks()[0];
+            self.remove_block(BlockId::new(PUBLIC_STATE_PARTITION, &oldest));
         }
+    }
+
+    /// Fills `range` of a gap with `records`. It may be evicted at once.
+    pub fn insert_block(&mut self, partition_index: usize, range: Range<Cursor>, records: Bytes) {
+        let block = self
+            .index
+            .add_block(partition_index, range.start, range.end);
+        self.write_block(block, records);
     }
 
     /// Makes room and queues the write. Until it has finished, the block is charged its uncompressed size.
-    fn write_block(&mut self, number: BlockNumber, records: Bytes) {
-        self.set_charge(number, records.len() as u64);
+    fn write_block(&mut self, block: BlockId, records: Bytes) {
+        self.set_charge(block, records.len().max(1) as u64);
+
+        let replaced_bytes: u64 = self
+            .replaced_blocks
+            .iter()
+            .map(|block| block.charged_bytes)
+            .sum();
         let charged_bytes_max =
             self.options.disk_bytes_max - self.options.disk_bytes_max / RESERVE_DIVISOR;
-        while self
-            .index
-            .partitions
-            .iter()
-            .map(Partition::get_charged_bytes)
-            .sum::<u64>()
-            > charged_bytes_max
+        while self.index.get_charged_bytes() + replaced_bytes > charged_bytes_max
+            && let Some(victim) = self.index.find_block_to_evict()
         {
-            let largest = self
-                .index
-                .partitions
-                .iter()
-                .max_by_key(|partition| partition.get_charged_bytes());
-            let oldest = largest.expect("there are partitions").get_blocks()[0].number;
-            self.remove_block(oldest);
-            if oldest == number {
+            if let Some(evicted) = self.remove_block(victim) {
+                let partition = &mut self.index.partitions[victim.partition_index];
+                partition.evicted_end = partition.evicted_end.max(evicted.end);
+            }
+            if victim == block {
                 return;
             }
         }
-        self.send_job(FileJob::WriteBlock(number, records.clone()));
-        self.cache_block(number, records);
+
+        self.queued_write_count += 1;
+        self.send_job(FileJob::WriteBlock(block, records.clone()));
+        self.cache_block(block, records);
     }
 
-    fn set_charge(&mut self, number: BlockNumber, file_bytes: u64) {
+    fn set_charge(&mut self, block: BlockId, file_bytes: u64) {
         let charged_bytes = file_bytes.next_multiple_of(self.options.get_extent_bytes() as u64);
-        self.index
-            .partitions
-            .iter_mut()
-            .for_each(|partition| partition.set_charge(number, charged_bytes));
+        self.index.partitions[block.partition_index].set_charge(block, charged_bytes);
     }
 
-    fn remove_block(&mut self, number: BlockNumber) {
-        self.index
-            .partitions
-            .iter_mut()
-            .for_each(|partition| partition.remove_block(number));
+    fn remove_block(&mut self, id: BlockId) -> Option<Block> {
+        let block = self.index.partitions[id.partition_index].remove_block(id)?;
         if self
             .unwritten_blocks
-            .pop_front_if(|(unwritten, _)| *unwritten == number)
+            .pop_front_if(|(unwritten, _)| *unwritten == id)
             .is_none()
         {
-            self.send_job(FileJob::RemoveBlock(number));
+            self.send_job(FileJob::RemoveBlock(id.number));
         }
+        Some(block)
     }
 
-    /// Queues the writes of all events in memory, and then that of the manifest. The manifest may name unwritten
-    /// blocks: a start drops those that are not stored.
-    fn write_checkpoint(&mut self) {
+    /// Queues the writes of all events in memory, and then that of the manifest, between two batches. The manifest may
+    /// name unwritten blocks: a start drops those that are not stored.
+    pub fn write_index(&mut self) -> IndexWrite {
         for partition_index in 0..self.index.partitions.len() {
             if !self.index.partitions[partition_index]
                 .open_records
                 .is_empty()
             {
+                self.reopen_small_block(partition_index);
                 self.close_block(partition_index);
             }
         }
-        if !std::mem::take(&mut self.has_overflowed) {
-            while let Some((number, records)) = self.unwritten_blocks.pop_front() {
-                self.write_block(number, records);
+        if !mem::take(&mut self.has_overflowed) {
+            while let Some((block, records)) = self.unwritten_blocks.pop_front() {
+                self.write_block(block, records);
             }
         }
-        self.send_job(FileJob::WriteIndex(codec::encode(&self.index)));
+
+        let (sender, receiver) = mpsc::channel();
+        self.send_job(FileJob::WriteIndex(codec::encode(&self.index), sender));
+        for block in mem::take(&mut self.replaced_blocks) {
+            self.send_job(FileJob::RemoveBlock(block.number));
+        }
+        IndexWrite(receiver)
     }
 
-    fn cache_block(&mut self, number: BlockNumber, records: Bytes) {
+    fn cache_block(&mut self, block: BlockId, records: Bytes) {
         if self.cached_blocks.len() == CACHED_BLOCK_COUNT {
             self.cached_blocks.pop_front();
         }
-        self.cached_blocks.push_back((number, records));
+        self.cached_blocks.push_back((block, records));
     }
 
     fn send_job(&self, job: FileJob) {
@@ -305,13 +302,22 @@ impl History {
 
     pub fn handle_file_result(&mut self, result: FileResult) {
         match result {
-            FileResult::Written { number, file_bytes } => self.set_charge(number, file_bytes),
-            FileResult::Read { number, records } => {
-                match records {
-                    Some(records) => self.cache_block(number, records),
-                    None => self.remove_block(number),
+            FileResult::Written { block, file_bytes } => {
+                self.queued_write_count -= 1;
+                if let Some(file_bytes) = file_bytes {
+                    self.set_charge(block, file_bytes);
                 }
-                self.requested_blocks.pop_front();
+            }
+            FileResult::Read { block, records } => {
+                match records {
+                    Some(records) => self.cache_block(block, records),
+                    None => self.has_new_gap |= self.remove_block(block).is_some(),
+                }
+
+                let partitions = &self.index.partitions;
+                self.requested_blocks.retain(|id| {
+                    *id != block && partitions[id.partition_index].get_block(*id).is_some()
+                });
                 if let Some(next) = self.requested_blocks.front() {
                     self.send_job(FileJob::ReadBlock(*next));
                 }
@@ -323,35 +329,37 @@ impl History {
     pub fn look_up_records(&mut self, partition_index: usize, cursor: Cursor) -> Lookup<'_> {
         let partition = &self.index.partitions[partition_index];
         if cursor >= partition.open_start {
-            let (start, end) = (partition.open_start, self.index.end);
             return Lookup::Records {
-                start,
-                end,
+                start: partition.open_start,
+                end: self.index.end,
                 records: &partition.open_records,
             };
         }
-        let Some(block) = partition.find_block(cursor) else {
-            return Lookup::Gap {
-                end: partition.open_start,
-            };
+        let block = match partition.find_block(cursor) {
+            Some(block) if block.start <= cursor => block,
+            next => {
+                return Lookup::Gap {
+                    end: next.map_or(partition.open_start, |block| block.start),
+                };
+            }
         };
-        if cursor < block.start {
-            return Lookup::Gap { end: block.start };
-        }
+
+        let id = BlockId::new(partition_index, block);
         let mut blocks_in_memory = self.cached_blocks.iter().chain(&self.unwritten_blocks);
-        if let Some((_, records)) = blocks_in_memory.find(|(number, _)| *number == block.number) {
+        if let Some((_, records)) = blocks_in_memory.find(|(other, _)| *other == id) {
             return Lookup::Records {
                 start: block.start,
                 end: block.end,
                 records,
             };
         }
-        if !self.requested_blocks.contains(&block.number)
+
+        if !self.requested_blocks.contains(&id)
             && self.requested_blocks.len() < REQUESTED_BLOCK_COUNT_MAX
         {
-            self.requested_blocks.push_back(block.number);
+            self.requested_blocks.push_back(id);
             if self.requested_blocks.len() == 1 {
-                self.send_job(FileJob::ReadBlock(block.number));
+                self.send_job(FileJob::ReadBlock(id));
             }
         }
         Lookup::Pending

@@ -1,16 +1,24 @@
 //! The replica side of the event streams.
 //!
-//! The final engine emits events into an [`EventRecorder`]. The service thread sorts them into partitions and sends
-//! pages to subscribers. The file thread compresses, writes and reads blocks of events. No thread on the path of a
-//! request takes part. The messages and the client side are in [`kestrel_protocol::stream`].
+//! The final engine emits events into an [`EventRecorder`], which sorts them into partitions and sends each client's own
+//! events at once. The service thread handles requests, paces the public topics and serves stored events. The file
+//! thread compresses, writes and reads blocks. No thread on the path of a request takes part. The messages and the
+//! client side are in [`kestrel_protocol::stream`].
 
+#![forbid(unsafe_code)]
+
+mod backfill;
 mod block_store;
+mod feeds;
 mod files;
 mod history;
 mod inbox;
+mod index;
 mod partition;
 mod recorder;
+mod segment_writer;
 mod service;
+mod state;
 mod subscription;
 mod subscriptions;
 
@@ -35,7 +43,7 @@ pub struct StreamMessage {
 /// Local sizes and limits. Replicas may differ in them.
 #[derive(Clone, Debug)]
 pub struct StreamOptions {
-    /// Size of the event file. Near it, the largest partition loses its oldest block.
+    /// Size of the event file. Near it, the firm or public topic with the most bytes loses its oldest events.
     pub disk_bytes_max: u64,
     /// Uncompressed size at which a block is closed. It is also about the largest write, so it stays small.
     pub block_bytes: usize,

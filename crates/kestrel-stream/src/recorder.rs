@@ -1,42 +1,44 @@
 //! The event sink of the final engine.
 
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
-use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
-use serde::{Deserialize, Serialize};
+use kestrel_protocol::stream::{Cursor, SEGMENT_EVENT_COUNT};
 
-use crate::inbox::{Inbox, WAKEUP_BYTES};
+use crate::state::{Phase, Shared, State};
 
-/// One call of the [`EventSink`].
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Entry<'a> {
-    Event(Audience, #[serde(with = "serde_bytes")] &'a [u8]),
-    BatchBegin(Sequence),
-    BatchEnd {
-        timestamp: Timestamp,
-        is_checkpoint: bool,
-    },
-}
+pub(crate) type OpenState = Box<dyn FnOnce() -> State + Send>;
 
-/// Passes the events of final batches to the service thread. Batches that it has recorded before a restart are
-/// skipped, and batches that it never sees become a gap.
+/// Stores the events of final batches, and sends each client's own events from the calling thread. Batches that it has
+/// recorded before a restart are skipped, and batches that it never sees become a gap.
 ///
 /// The end of a checkpoint's batch blocks until the events so far are durable, because a restart from that checkpoint
 /// does not compute them again. Dropping the recorder stops the service and waits for its threads.
 pub struct EventRecorder {
-    entries: Vec<u8>,
-    inbox: Arc<Inbox>,
-    manifest_writes: Receiver<()>,
+    shared: Arc<Shared>,
+    /// Runs at the first batch.
+    open_state: Option<OpenState>,
+    /// The start of the batch after the last recorded one.
+    next_batch_start: Cursor,
+    /// The current batch was recorded before a restart.
+    is_replaying: bool,
+    /// The audience and the length of each event of the current segment. The state is locked only to add a whole one.
+    events: Vec<(Audience, usize)>,
+    payloads: Vec<u8>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl Drop for EventRecorder {
     fn drop(&mut self) {
-        self.inbox.stop_service();
+        // The file thread ends when the sender of its jobs is dropped, which one of these holds.
+        self.open_state = None;
+        *self.shared.phase.lock() = Phase::Stopped;
+        self.shared.history_changed.notify_all();
+        self.shared.inbox.wake_service();
+
         for thread in self.threads.drain(..) {
             // A thread that panicked has already reported it.
             let _ = thread.join();
@@ -46,50 +48,106 @@ impl Drop for EventRecorder {
 
 impl EventRecorder {
     pub(crate) fn new(
-        inbox: Arc<Inbox>,
-        manifest_writes: Receiver<()>,
+        shared: Arc<Shared>,
+        open_state: OpenState,
         threads: Vec<JoinHandle<()>>,
     ) -> Self {
         Self {
-            entries: Vec::new(),
-            inbox,
-            manifest_writes,
+            shared,
+            open_state: Some(open_state),
+            next_batch_start: Cursor::default(),
+            is_replaying: false,
+            events: Vec::new(),
+            payloads: Vec::new(),
             threads,
         }
     }
 
-    fn flush_entries(&mut self, is_urgent: bool) {
-        self.inbox.add_entries(&self.entries, is_urgent);
-        self.entries.clear();
+    /// Records the buffered events, calls `update`, and sends the messages that are then due.
+    fn update_state<T>(&mut self, update: impl FnOnce(&mut State) -> T) -> T {
+        let mut phase = self.shared.phase.lock();
+        let state = phase.get_state().expect("begin_batch has opened the state");
+
+        let mut remainder = &self.payloads[..];
+        for (audience, length) in self.events.drain(..) {
+            let payload = remainder
+                .split_off(..length)
+                .expect("each event has its payload");
+            let feeds = &mut state.subscriptions.feeds;
+            state
+                .history
+                .record_event(audience, payload, |cursor, encoded| {
+                    feeds.add_event(audience, cursor, encoded)
+                });
+        }
+        self.payloads.clear();
+
+        let result = update(state);
+        state.subscriptions.send_messages();
+
+        let needs_public_flush =
+            state.subscriptions.feeds.has_pending_audiences() && !state.is_public_flush_scheduled;
+        state.is_public_flush_scheduled |= needs_public_flush;
+        if needs_public_flush || state.subscriptions.has_runnable_scans() {
+            drop(phase);
+            self.shared.inbox.wake_service();
+        }
+        result
     }
 }
 
 impl EventSink for EventRecorder {
+    fn begin_batch(&mut self, sequence: Sequence) {
+        if let Some(open_state) = self.open_state.take() {
+            let state = open_state();
+            self.next_batch_start = state.history.get_end();
+            *self.shared.phase.lock() = Phase::Running(Box::new(state));
+            self.shared.history_changed.notify_all();
+        }
+
+        let start = Cursor::from_sequence(sequence);
+        self.is_replaying = start < self.next_batch_start;
+        if start > self.next_batch_start {
+            let shared = Arc::clone(&self.shared);
+            self.update_state(|state| {
+                state.subscriptions.close_feeds(&state.history);
+                state.history.skip_to(start);
+                shared.is_backfilled.store(false, Ordering::Relaxed);
+            });
+            shared.history_changed.notify_all();
+        }
+        self.next_batch_start = self
+            .next_batch_start
+            .max(Cursor::from_sequence(sequence.next()));
+    }
+
     #[inline]
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
-        codec::encode_into(&Entry::Event(audience, event), &mut self.entries);
+        if self.is_replaying {
+            return;
+        }
+        self.events.push((audience, event.len()));
+        self.payloads.extend_from_slice(event);
+
         // One order can sweep millions of others, so a batch's events have no useful bound.
-        if self.entries.len() >= WAKEUP_BYTES {
-            self.flush_entries(false);
+        if self.events.len() == SEGMENT_EVENT_COUNT as usize {
+            self.update_state(|state| state.subscriptions.flush_feeds(&state.history, |_| false));
         }
     }
 
-    fn begin_batch(&mut self, sequence: Sequence) {
-        codec::encode_into(&Entry::BatchBegin(sequence), &mut self.entries);
-    }
-
     fn end_batch(&mut self, timestamp: Timestamp, is_checkpoint: bool) {
-        codec::encode_into(
-            &Entry::BatchEnd {
-                timestamp,
-                is_checkpoint,
-            },
-            &mut self.entries,
-        );
-        self.flush_entries(is_checkpoint);
-        if is_checkpoint {
-            // An error means that the file thread has panicked.
-            let _ = self.manifest_writes.recv();
+        if !self.is_replaying {
+            self.update_state(|state| {
+                state.history.end_batch(timestamp);
+                state.subscriptions.flush_feeds(&state.history, |audience| {
+                    matches!(audience, Audience::Client(_))
+                });
+            });
+        }
+
+        if is_checkpoint && !self.is_replaying {
+            self.update_state(|state| state.history.write_index())
+                .wait_for_completion();
         }
     }
 }

@@ -1,41 +1,45 @@
 //! Starts the two threads, and runs the service thread's loop.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::mpsc::{self, Sender, SyncSender};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::directory::ClientDirectory;
-use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::stream::PUBLIC_PAGE_INTERVAL;
 use kestrel_storage::Disk;
+use parking_lot::MutexGuard;
 
+use crate::backfill::{self, Backfill};
 use crate::block_store::BlockStore;
-use crate::files::{FileJob, run_jobs};
+use crate::files::{FileResult, run_jobs};
 use crate::history::History;
-use crate::inbox::{Inbox, Input};
+use crate::inbox::{Input, Request};
 use crate::partition::PartitionMap;
 use crate::recorder::EventRecorder;
-use crate::subscription::PROGRESS_INTERVAL;
+use crate::state::{Phase, Shared, State};
 use crate::subscriptions::Subscriptions;
 use crate::{LinkId, StreamMessage, StreamOptions};
 
-/// Jobs that may wait for the file thread. It covers the writes of one checkpoint.
-const FILE_JOB_COUNT_MAX: usize = 64;
-/// Each response delays the next pass by this much. A replica thus sends at most 40,000 stream frames a second, and
-/// more subscribers get larger pages.
-const RESPONSE_INTERVAL: Duration = Duration::from_micros(25);
-/// Without subscribers, nothing depends on time.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Jobs that may wait for the file thread. It covers the writes and removals of one checkpoint.
+const FILE_JOB_COUNT_MAX: usize = 256;
+/// Scans run for this long, and then pause for as long, so subscribers that catch up get half a core at most.
+const SCAN_DURATION: Duration = Duration::from_micros(500);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Requests that are handled in one hold of the lock.
+const REQUESTS_PER_TURN_MAX: usize = 64;
 
 /// Accepts requests for the running service, which lasts as long as its [`EventRecorder`].
 #[derive(Clone)]
-pub struct StreamService(Arc<Inbox>);
+pub struct StreamService(Arc<Shared>);
 
 impl StreamService {
-    /// Starts the service. `send` gets all messages that are due together, and must not block.
+    /// Starts the service. `send` gets all messages that are due together, on the recorder's thread or the service's.
+    /// It must keep their order, and must not block.
     ///
     /// The service neither touches `disk` nor answers before the first recorded batch, so it may be started before the
     /// data directory is locked.
@@ -46,108 +50,185 @@ impl StreamService {
         options: StreamOptions,
         send: impl FnMut(Vec<StreamMessage>) + Send + 'static,
     ) -> io::Result<(Self, EventRecorder)> {
-        let inbox = Arc::new(Inbox::default());
-        let (job_sender, job_receiver) = mpsc::sync_channel(FILE_JOB_COUNT_MAX);
-        let (manifest_sender, manifest_receiver) = mpsc::channel();
+        let shared = Arc::new(Shared::default());
+        let (job_sender, jobs) = mpsc::sync_channel(FILE_JOB_COUNT_MAX);
         let store = BlockStore::new(disk, cluster.id, options.get_extent_bytes());
-        let (store_sender, store_receiver) = mpsc::channel();
-        let partition_map = PartitionMap::new(cluster);
-        let subscriptions = Subscriptions::new(
-            partition_map.get_firm_count(),
-            directory,
-            options.clone(),
-            Box::new(send),
-        );
-        let thread_inbox = inbox.clone();
-        let run_files = move || {
-            if let Ok(store) = store_receiver.recv() {
-                run_jobs(store, job_receiver, &thread_inbox, &manifest_sender);
-            }
-        };
+
+        let file_shared = Arc::clone(&shared);
+        let run_files = move || run_jobs(store, jobs, &file_shared.inbox);
         let file_thread = thread::Builder::new()
             .name("stream-files".into())
             .spawn(run_files)?;
+
         let service = ServiceThread {
-            inbox: inbox.clone(),
-            store,
-            store_sender,
-            partition_map,
-            options,
-            job_sender,
-            subscriptions,
+            shared: Arc::clone(&shared),
+            public_flush_time: Instant::now(),
+            scan_time: Instant::now(),
+            expiry_time: Instant::now(),
         };
         let service_thread = thread::Builder::new()
             .name("stream".into())
             .spawn(|| service.run_loop())?;
+
+        let partition_map = PartitionMap::new(cluster);
+        let open_state = move || State {
+            subscriptions: Subscriptions::new(
+                partition_map.get_firm_count(),
+                directory,
+                options.clone(),
+                Box::new(send),
+            ),
+            history: History::open(partition_map, options, job_sender),
+            is_public_flush_scheduled: false,
+        };
         let recorder = EventRecorder::new(
-            inbox.clone(),
-            manifest_receiver,
+            Arc::clone(&shared),
+            Box::new(open_state),
             vec![service_thread, file_thread],
         );
-        Ok((Self(inbox), recorder))
+        Ok((Self(shared), recorder))
     }
 
     /// Queues the content of a `ToReplica::Stream` whose MAC `client`'s key has verified. It does not block, and
     /// ignores a malformed request.
     pub fn handle_request(&self, client: ClientId, link: LinkId, request: &[u8]) {
-        if let Ok((id, request)) = codec::decode(request) {
-            self.0.add_request(client, link, id, request);
+        if let Ok((id, content)) = codec::decode(request) {
+            self.0.inbox.add_request(Request {
+                client,
+                link,
+                id,
+                content,
+            });
         }
+    }
+
+    /// Fills the gaps of replica `id`'s history from its peers, until the service stops. `exchange` passes a request to
+    /// a peer's [`Self::answer_backfill_request`] over an authenticated link, and waits a bounded time for the answer.
+    pub fn run_backfill(
+        &self,
+        cluster: &Cluster,
+        id: ReplicaId,
+        exchange: impl FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>,
+    ) {
+        Backfill::new(&self.0, cluster, id, exchange).run_loop();
+    }
+
+    /// Blocks while it reads the events. It returns `None` for a malformed request, or if the service is not running.
+    pub fn answer_backfill_request(&self, request: &[u8]) -> Option<Vec<u8>> {
+        let answer = backfill::answer_request(&self.0, codec::decode(request).ok()?)?;
+        Some(codec::encode(&answer))
+    }
+
+    /// Returns false while peers may hold events that this replica lacks. Another replica's disk should not be
+    /// replaced meanwhile. It does not block.
+    pub fn is_backfilled(&self) -> bool {
+        self.0.is_backfilled.load(Ordering::Relaxed)
     }
 }
 
+/// Handles requests, scans stored events and paces the public feeds. Private events do not pass through it.
 struct ServiceThread {
-    inbox: Arc<Inbox>,
-    store: BlockStore,
-    /// Passes `store` to the file thread once it has been opened.
-    store_sender: Sender<BlockStore>,
-    partition_map: PartitionMap,
-    options: StreamOptions,
-    job_sender: SyncSender<FileJob>,
-    subscriptions: Subscriptions,
+    shared: Arc<Shared>,
+    /// The earliest times of the next flush of the public feeds, turn of the scans and removal of expired leases.
+    public_flush_time: Instant,
+    scan_time: Instant,
+    expiry_time: Instant,
 }
 
 impl ServiceThread {
     fn run_loop(mut self) {
-        let mut input = Input::default();
-        while input.entries.is_empty() {
-            input.requests.clear();
-            if !self.inbox.take_input(&mut input, true, IDLE_TIMEOUT) {
-                return;
-            }
-        }
-        let mut history = History::open(
-            &mut self.store,
-            self.partition_map,
-            self.options,
-            self.job_sender,
-        );
-        self.store_sender
-            .send(self.store)
-            .expect("the file thread waits for the store");
+        let shared = Arc::clone(&self.shared);
+        let mut deadline = self.expiry_time;
         loop {
-            history.record_entries(&input.entries);
-            input.entries.clear();
-            input
-                .file_results
-                .drain(..)
-                .for_each(|result| history.handle_file_result(result));
-            let now = Instant::now();
-            input
-                .requests
-                .drain(..)
-                .for_each(|request| self.subscriptions.handle_request(&history, request, now));
-            let pass = self.subscriptions.send_responses(&mut history, now);
-            thread::sleep((RESPONSE_INTERVAL * pass.response_count).saturating_sub(now.elapsed()));
-            let has_subscribers = !self.subscriptions.is_empty();
-            let timeout = match (pass.has_more, has_subscribers) {
-                (true, _) => Duration::ZERO,
-                (false, true) => PROGRESS_INTERVAL,
-                (false, false) => IDLE_TIMEOUT,
+            let input = shared.inbox.take_input(deadline);
+            let mut phase = shared.phase.lock();
+            deadline = match self.run_pass(&mut phase, input) {
+                Some(deadline) => deadline,
+                None if matches!(*phase, Phase::Starting) => Instant::now() + EXPIRY_INTERVAL,
+                None => return,
             };
-            if !self.inbox.take_input(&mut input, has_subscribers, timeout) {
-                return;
+        }
+    }
+
+    /// Returns when the next pass is due without input, or `None` unless the service is running.
+    fn run_pass(&mut self, phase: &mut MutexGuard<'_, Phase>, input: Input) -> Option<Instant> {
+        let now = Instant::now();
+        for result in input.file_results {
+            self.handle_file_result(phase.get_state()?, result);
+        }
+        for (index, request) in input.requests.into_iter().enumerate() {
+            if (index + 1) % REQUESTS_PER_TURN_MAX == 0 {
+                MutexGuard::bump(phase);
+            }
+            let state = phase.get_state()?;
+            state
+                .subscriptions
+                .handle_request(&state.history, request, now);
+        }
+
+        if now >= self.scan_time {
+            self.run_scans(phase)?;
+        }
+
+        let state = phase.get_state()?;
+        if state.is_public_flush_scheduled && now >= self.public_flush_time {
+            state.is_public_flush_scheduled = state.subscriptions.feeds.has_pending_audiences();
+            if state.is_public_flush_scheduled {
+                state.subscriptions.flush_feeds(&state.history, |_| true);
+                self.public_flush_time = now + PUBLIC_PAGE_INTERVAL;
             }
         }
+        if now >= self.expiry_time {
+            state.subscriptions.remove_expired_subscriptions(now);
+            self.expiry_time = now + EXPIRY_INTERVAL;
+        }
+        state.subscriptions.send_messages();
+
+        let deadlines = [
+            state
+                .is_public_flush_scheduled
+                .then_some(self.public_flush_time),
+            state
+                .subscriptions
+                .has_runnable_scans()
+                .then_some(self.scan_time),
+        ];
+        Some(
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(self.expiry_time, Instant::min),
+        )
+    }
+
+    fn handle_file_result(&self, state: &mut State, result: FileResult) {
+        if matches!(result, FileResult::Read { .. }) {
+            state.subscriptions.handle_read_result();
+        }
+        state.history.handle_file_result(result);
+
+        if state.history.has_new_gap {
+            self.shared.is_backfilled.store(false, Ordering::Relaxed);
+        }
+        self.shared.history_changed.notify_all();
+    }
+
+    fn run_scans(&mut self, phase: &mut MutexGuard<'_, Phase>) -> Option<()> {
+        let start_time = Instant::now();
+        let mut now = start_time;
+        while now < start_time + SCAN_DURATION {
+            let state = phase.get_state()?;
+            if !state
+                .subscriptions
+                .advance_next_scan(&mut state.history, now)
+            {
+                break;
+            }
+            MutexGuard::bump(phase);
+            now = Instant::now();
+        }
+
+        self.scan_time = now + (now - start_time).min(SCAN_DURATION);
+        Some(())
     }
 }

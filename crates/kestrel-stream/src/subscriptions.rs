@@ -1,33 +1,57 @@
 //! The table of subscriptions, with its limits.
+//!
+//! A subscription first scans the stored events, in turns with others. At the end of the history it joins the feed of
+//! its audience, where it costs nothing until there is an event for it. A full window returns it to the scan.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
 use std::time::Instant;
 
 use kestrel_protocol::codec;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::ids::ClientId;
-use kestrel_protocol::stream::{StreamRequest, StreamResponse, SubscriptionId};
+use kestrel_protocol::state_machine::Audience;
+use kestrel_protocol::stream::{
+    Cursor, Detail, Segment, StreamRequest, StreamResponse, SubscriptionId,
+};
 
+use crate::feeds::Feeds;
 use crate::history::History;
-use crate::subscription::Subscription;
+use crate::inbox::Request;
+use crate::subscription::{Lease, ScanState, Subscription};
 use crate::{LinkId, StreamMessage, StreamOptions};
 
-pub(crate) struct Subscriptions {
-    entries: BTreeMap<(ClientId, SubscriptionId), (LinkId, Subscription)>,
-    directory: ClientDirectory,
-    messages: Vec<StreamMessage>,
-    counts_by_firm: Vec<usize>,
-    options: StreamOptions,
-    send: Box<dyn FnMut(Vec<StreamMessage>) + Send>,
+pub(crate) type SubscriptionKey = (ClientId, SubscriptionId);
+pub(crate) type SendMessages = Box<dyn FnMut(Vec<StreamMessage>) + Send>;
+
+struct Entry {
+    subscription: Subscription,
+    /// It is `Finished` exactly while the subscription is a member of its feed.
+    scan_state: ScanState,
+    firm_index: usize,
 }
 
-/// What one pass over the subscriptions did.
-#[derive(Default)]
-pub(crate) struct Pass {
-    pub response_count: u32,
-    /// Another pass can make progress without new input.
-    pub has_more: bool,
+#[derive(Clone, Default)]
+struct FirmSubscriptions {
+    count: usize,
+    /// The runnable scans, next first.
+    scans: VecDeque<SubscriptionKey>,
+}
+
+pub(crate) struct Subscriptions {
+    entries: BTreeMap<SubscriptionKey, Entry>,
+    pub feeds: Feeds,
+    firms: Vec<FirmSubscriptions>,
+    /// The firm whose scan has had the latest turn.
+    scanned_firm_index: usize,
+    /// The scans that may be in `ScanState::AwaitingRead`.
+    reading_scans: BTreeSet<SubscriptionKey>,
+    directory: ClientDirectory,
+    options: StreamOptions,
+    messages: Vec<StreamMessage>,
+    send: SendMessages,
 }
 
 impl Subscriptions {
@@ -35,116 +59,302 @@ impl Subscriptions {
         firm_count: usize,
         directory: ClientDirectory,
         options: StreamOptions,
-        send: Box<dyn FnMut(Vec<StreamMessage>) + Send>,
+        send: SendMessages,
     ) -> Self {
         Self {
             entries: BTreeMap::new(),
+            feeds: Feeds::default(),
+            firms: vec![FirmSubscriptions::default(); firm_count],
+            scanned_firm_index: 0,
+            reading_scans: BTreeSet::new(),
             directory,
-            messages: Vec::new(),
-            counts_by_firm: vec![0; firm_count],
             options,
+            messages: Vec::new(),
             send,
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+    pub fn has_runnable_scans(&self) -> bool {
+        self.firms.iter().any(|firm| !firm.scans.is_empty())
     }
 
-    /// Handles a request that `client` has authenticated.
-    pub fn handle_request(
-        &mut self,
-        history: &History,
-        (client, link, id, request): (ClientId, LinkId, SubscriptionId, StreamRequest),
-        now: Instant,
-    ) {
-        let partition_map = &history.partition_map;
-        let firm_index = partition_map.find_firm_index(client);
-        let response = match request {
-            _ if is_revoked(&self.directory, client) => StreamResponse::Revoked,
-            StreamRequest::GetRange(topic) => {
-                let first = history.get_first_cursor(
-                    partition_map.find_partition_index(topic.to_audience(client)),
-                );
-                StreamResponse::Range {
-                    first,
-                    end: history.get_end(),
-                }
-            }
-            StreamRequest::Subscribe {
-                topic,
-                cursor,
-                attempt,
-            } => {
-                if let Some((stored_link, subscription)) = self.entries.get_mut(&(client, id)) {
-                    *stored_link = link;
-                    return subscription.renew_lease(cursor, attempt, now);
-                }
-                if !self.is_at_limit(client, firm_index) {
-                    let audience = topic.to_audience(client);
-                    let partition_index = partition_map.find_partition_index(audience);
-                    self.entries.insert(
-                        (client, id),
-                        (
-                            link,
-                            Subscription::new(audience, partition_index, cursor, attempt, now),
-                        ),
-                    );
-                    self.counts_by_firm[firm_index] += 1;
-                    return;
-                }
-                StreamResponse::TooManySubscriptions
-            }
-            StreamRequest::Unsubscribe => {
-                self.counts_by_firm[firm_index] -=
-                    usize::from(self.entries.remove(&(client, id)).is_some());
-                return;
-            }
-        };
+    /// Passes the queued messages to the replica.
+    pub fn send_messages(&mut self) {
+        if !self.messages.is_empty() {
+            (self.send)(mem::take(&mut self.messages));
+        }
+    }
+
+    /// Every response passes here. The directory shows a revocation before its batch is recorded, so no later event
+    /// reaches the key. A suspended key keeps its streams, because its resting orders still fill.
+    fn queue_response(&mut self, key: SubscriptionKey, link: LinkId, mut response: StreamResponse) {
+        let (client, id) = key;
+        if self
+            .directory
+            .get_entry(client)
+            .is_some_and(|entry| entry.profile.status == ClientStatus::Revoked)
+        {
+            self.remove_subscription(key);
+            response = StreamResponse::Revoked;
+        }
+
+        let payload = codec::encode(&(id, response)).into();
         self.messages.push(StreamMessage {
             client,
             link,
-            payload: codec::encode(&(id, response)).into(),
+            payload,
         });
     }
 
-    fn is_at_limit(&self, client: ClientId, firm_index: usize) -> bool {
-        let own_entries = self
-            .entries
-            .range((client, SubscriptionId(0))..=(client, SubscriptionId(u64::MAX)));
-        self.counts_by_firm[firm_index] >= self.options.subscriptions_per_firm_max
-            || own_entries.count() >= self.options.subscriptions_per_client_max
-    }
+    pub fn handle_request(&mut self, history: &History, request: Request, now: Instant) {
+        let key = (request.client, request.id);
+        let previous_lease = self.entries.get(&key).map(|entry| entry.subscription.lease);
 
-    /// Sends each subscription at most one response, and removes the expired ones.
-    pub fn send_responses(&mut self, history: &mut History, now: Instant) -> Pass {
-        let mut pass = Pass::default();
-        self.entries.retain(|(client, id), (link, subscription)| {
-            if subscription.is_expired(now) || is_revoked(&self.directory, *client) {
-                self.counts_by_firm[history.partition_map.find_firm_index(*client)] -= 1;
-                return false;
+        match request.content {
+            StreamRequest::GetRange(topic) => {
+                let partition_index = history
+                    .partition_map
+                    .find_partition_index(topic.to_audience(request.client));
+                let first = history.get_partitions()[partition_index].get_first_cursor();
+                self.queue_response(
+                    key,
+                    request.link,
+                    StreamResponse::Range {
+                        first,
+                        end: history.get_end(),
+                    },
+                );
             }
-            let (response, has_more) = subscription.poll_response(history, now);
-            pass.has_more |= has_more;
-            if let Some(response) = response {
-                pass.response_count += 1;
-                self.messages.push(StreamMessage {
-                    client: *client,
-                    link: *link,
-                    payload: codec::encode(&(id, response)).into(),
-                });
+            StreamRequest::Subscribe {
+                number,
+                topic,
+                cursor,
+                attempt,
+                detail,
+            } => {
+                let lease = Lease {
+                    number,
+                    attempt,
+                    detail,
+                    link: request.link,
+                    renewal_time: now,
+                };
+                match previous_lease {
+                    Some(previous) if number <= previous.number => {}
+                    Some(previous) if attempt == previous.attempt => {
+                        self.renew_subscription(history, key, cursor, lease)
+                    }
+                    _ => self.start_subscription(
+                        history,
+                        key,
+                        Subscription::new(topic.to_audience(request.client), cursor, lease),
+                    ),
+                }
             }
-            true
-        });
-        if !self.messages.is_empty() {
-            (self.send)(std::mem::take(&mut self.messages));
+            StreamRequest::Unsubscribe { number } => {
+                if previous_lease.is_some_and(|previous| number >= previous.number) {
+                    self.remove_subscription(key);
+                }
+            }
         }
-        pass
     }
-}
 
-fn is_revoked(directory: &ClientDirectory, client: ClientId) -> bool {
-    directory
-        .get_entry(client)
-        .is_some_and(|entry| entry.profile.status == ClientStatus::Revoked)
+    fn start_subscription(
+        &mut self,
+        history: &History,
+        key: SubscriptionKey,
+        subscription: Subscription,
+    ) {
+        self.remove_subscription(key);
+
+        let (client, _) = key;
+        let firm_index = history.partition_map.find_firm_index(client);
+        let client_count = self
+            .entries
+            .range((client, SubscriptionId(0))..=(client, SubscriptionId(u64::MAX)))
+            .count();
+        if self.firms[firm_index].count >= self.options.subscriptions_per_firm_max
+            || client_count >= self.options.subscriptions_per_client_max
+        {
+            return self.queue_response(
+                key,
+                subscription.lease.link,
+                StreamResponse::TooManySubscriptions,
+            );
+        }
+
+        self.firms[firm_index].count += 1;
+        self.entries.insert(
+            key,
+            Entry {
+                subscription,
+                scan_state: ScanState::AwaitingRenewal,
+                firm_index,
+            },
+        );
+        self.schedule_scan(key);
+    }
+
+    fn renew_subscription(
+        &mut self,
+        history: &History,
+        key: SubscriptionKey,
+        cursor: Cursor,
+        lease: Lease,
+    ) {
+        let entry = self
+            .entries
+            .get_mut(&key)
+            .expect("the caller has found the subscription");
+        entry.subscription.renew_lease(cursor, lease);
+        if entry.scan_state != ScanState::Finished {
+            entry.subscription.skip_to(cursor);
+            return self.schedule_scan(key);
+        }
+
+        // Unsent events answer the request when their feed is due.
+        if !self.feeds.has_unsent_events(entry.subscription.audience) {
+            let page = entry
+                .subscription
+                .create_page(history, history.get_end(), Vec::new());
+            self.queue_response(key, lease.link, page);
+        }
+    }
+
+    fn remove_subscription(&mut self, key: SubscriptionKey) {
+        let Some(entry) = self.entries.remove(&key) else {
+            return;
+        };
+        let firm = &mut self.firms[entry.firm_index];
+        firm.count -= 1;
+        self.reading_scans.remove(&key);
+
+        match entry.scan_state {
+            ScanState::Runnable => firm.scans.retain(|other| *other != key),
+            ScanState::Finished => self.feeds.remove_member(entry.subscription.audience, key),
+            ScanState::AwaitingRead | ScanState::AwaitingRenewal => {}
+        }
+    }
+
+    pub fn remove_expired_subscriptions(&mut self, now: Instant) {
+        let expired = self
+            .entries
+            .iter()
+            .filter(|(_, entry)| entry.subscription.is_expired(now));
+        for key in expired.map(|(key, _)| *key).collect::<Vec<_>>() {
+            self.remove_subscription(key);
+        }
+    }
+
+    /// Makes the scan of `key` runnable, unless it has finished.
+    fn schedule_scan(&mut self, key: SubscriptionKey) {
+        if let Some(entry) = self.entries.get_mut(&key)
+            && matches!(
+                entry.scan_state,
+                ScanState::AwaitingRead | ScanState::AwaitingRenewal
+            )
+        {
+            entry.scan_state = ScanState::Runnable;
+            self.firms[entry.firm_index].scans.push_back(key);
+        }
+    }
+
+    /// Continues the scans that have waited for a block.
+    pub fn handle_read_result(&mut self) {
+        for key in mem::take(&mut self.reading_scans) {
+            self.schedule_scan(key);
+        }
+    }
+
+    /// Gives one scan of the next firm its turn, and returns whether there was one.
+    pub fn advance_next_scan(&mut self, history: &mut History, now: Instant) -> bool {
+        let Some(key) = (0..self.firms.len()).find_map(|_| {
+            self.scanned_firm_index = (self.scanned_firm_index + 1) % self.firms.len();
+            self.firms[self.scanned_firm_index].scans.pop_front()
+        }) else {
+            return false;
+        };
+
+        let entry = self
+            .entries
+            .get_mut(&key)
+            .expect("removing a subscription removes its scan");
+        let (scan_state, response) = entry.subscription.advance_scan(history, now);
+        let audience = entry.subscription.audience;
+        let link = entry.subscription.lease.link;
+        entry.scan_state = scan_state;
+
+        match scan_state {
+            ScanState::Runnable => self.firms[entry.firm_index].scans.push_back(key),
+            ScanState::AwaitingRead => _ = self.reading_scans.insert(key),
+            ScanState::AwaitingRenewal => {}
+            ScanState::Finished => {
+                self.flush_feed(history, audience);
+                self.feeds.add_member(audience, key);
+            }
+        }
+        if let Some(response) = response {
+            self.queue_response(key, link, response);
+        }
+        true
+    }
+
+    /// Queues the unsent events of the feeds that `is_due` selects, and of those that fill a page.
+    pub fn flush_feeds(&mut self, history: &History, is_due: impl Fn(Audience) -> bool) {
+        for audience in self.feeds.take_due_audiences(is_due) {
+            self.flush_feed(history, audience);
+        }
+    }
+
+    fn flush_feed(&mut self, history: &History, audience: Audience) {
+        let end = history.get_end();
+        let Some((segments, members)) = self.feeds.take_segments(audience, end) else {
+            return;
+        };
+        let first = segments[0].first;
+        let summaries =
+            LazyCell::new(|| segments.iter().map(Segment::summarize).collect::<Vec<_>>());
+
+        for key in members {
+            let subscription = &mut self
+                .entries
+                .get_mut(&key)
+                .expect("a member has an entry")
+                .subscription;
+            if subscription.get_sent_end() >= end {
+                // The subscriber has started beyond these events.
+                continue;
+            }
+            if subscription.get_sent_end() > first || !subscription.has_window() {
+                self.leave_feed(key, first);
+                continue;
+            }
+
+            let lease = subscription.lease;
+            let segments = if lease.detail == Detail::Events {
+                &segments
+            } else {
+                &*summaries
+            };
+            let page = subscription.create_page(history, end, segments.clone());
+            self.queue_response(key, lease.link, page);
+        }
+    }
+
+    /// Returns every member of a feed to the scan, before the history continues after a gap.
+    pub fn close_feeds(&mut self, history: &History) {
+        self.flush_feeds(history, |_| true);
+        for key in self.feeds.list_members() {
+            self.leave_feed(key, history.get_end());
+        }
+    }
+
+    /// The member has been sent every event before `cursor`.
+    fn leave_feed(&mut self, key: SubscriptionKey, cursor: Cursor) {
+        let entry = self.entries.get_mut(&key).expect("a member has an entry");
+        self.feeds.remove_member(entry.subscription.audience, key);
+        entry.subscription.resume_scan(cursor);
+        entry.scan_state = ScanState::AwaitingRenewal;
+        self.schedule_scan(key);
+    }
 }

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use kestrel_protocol::crypto::Digest;
 use mio::{Events, Poll, Token};
-use serde::Serialize;
 
 use crate::dialer::{DialEvent, Dialer};
 use crate::error::LinkError;
@@ -67,9 +66,9 @@ impl BlockingLink {
         })
     }
 
-    /// Queues `message`. [`Self::receive_frame`] sends it.
-    pub fn queue_message(&mut self, message: &impl Serialize) -> Result<(), LinkError> {
-        self.link.queue_message(message)
+    /// [`Self::receive_frame`] sends it.
+    pub fn queue_frame(&mut self, frame: &[u8]) -> Result<(), LinkError> {
+        self.link.queue_frame(frame)
     }
 
     /// Sends everything that is queued, and then waits for the next frame.

@@ -3,26 +3,29 @@
 //! A [`Page`] is a statement about final state: "these are all the topic's events between two cursors". It stays true
 //! whenever it arrives, so lost, repeated and reordered messages cost only time.
 
+mod page;
+mod selection;
 mod source;
 mod subscriber;
 
+use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-
+pub use self::page::{Page, PageEvent, SEGMENT_EVENT_COUNT, Segment, SegmentContent};
 pub use self::subscriber::{Start, StreamError, StreamEvent, Subscriber, Update};
-use crate::ids::{ClientId, Sequence, Timestamp};
+use crate::codec;
+use crate::ids::{ClientId, Sequence};
 use crate::state_machine::Audience;
 
 /// A replica sends no further events while this many bytes of pages are unacknowledged. It allows 250 MB/s at a round
 /// trip of 2 ms.
 pub const WINDOW_BYTES: usize = 512 << 10;
-/// A replica ends a page after the event that reaches this size, so that replies do not wait behind a long frame.
+/// A replica ends a page after the segment that reaches this size, so that replies do not wait behind a long frame.
 pub const PAGE_BYTES: usize = 32 << 10;
-/// Each page with events counts at least this much against the window, which bounds the number of pages.
-const PAGE_COST_BYTES_MIN: usize = 256;
+/// Least time between two pages of a public topic, unless one is full. Private events are sent with each final batch.
+pub const PUBLIC_PAGE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A point between two events. All topics share one order of cursors.
 #[derive(
@@ -106,19 +109,38 @@ impl Topic {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SubscriptionId(pub u64);
 
+impl SubscriptionId {
+    /// Returns the id with which an encoded request or response begins.
+    pub fn from_message(mut message: &[u8]) -> Option<Self> {
+        codec::decode_prefix(&mut message).ok()
+    }
+}
+
+/// How a replica sends the segments of a subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    Events,
+    /// As [`Segment::summarize`] returns them.
+    Digests,
+}
+
 /// The content of `ToReplica::Stream`, after a [`SubscriptionId`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StreamRequest {
     /// Asks for [`StreamResponse::Range`].
     GetRange(Topic),
     /// Creates or renews the subscription, and acknowledges the pages before `cursor`. The replica sends from `cursor`
-    /// if the subscription is new to it, if it has not got that far, or if `attempt` has increased.
+    /// if the subscription is new to it or `attempt` has increased, and always answers. It ignores a request whose
+    /// `number` has not increased, so a relay cannot divert the subscription by repeating one.
     Subscribe {
+        number: u64,
         topic: Topic,
         cursor: Cursor,
         attempt: u32,
+        detail: Detail,
     },
-    Unsubscribe,
+    /// Ends the subscription, unless a request after `number` has renewed it.
+    Unsubscribe { number: u64 },
 }
 
 /// The content of `ToClient::Stream`, after a [`SubscriptionId`].
@@ -139,33 +161,4 @@ pub enum StreamResponse {
     TooManySubscriptions,
     /// The client's firm has revoked its key.
     Revoked,
-}
-
-/// All of a topic's events from `start` to before `end`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
-    pub start: Cursor,
-    pub end: Cursor,
-    /// The timestamp of a final batch that ends at or before `end`, or 0.
-    pub timestamp: Timestamp,
-    /// A concatenation of encoded [`PageEvent`]s, in order.
-    pub events: Bytes,
-}
-
-impl Page {
-    /// Returns the bytes that the page counts against [`WINDOW_BYTES`].
-    pub fn get_cost(&self) -> usize {
-        if self.events.is_empty() {
-            0
-        } else {
-            self.events.len().max(PAGE_COST_BYTES_MIN)
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PageEvent<'a> {
-    pub cursor: Cursor,
-    #[serde(with = "serde_bytes")]
-    pub payload: &'a [u8],
 }

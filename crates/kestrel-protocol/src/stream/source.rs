@@ -1,145 +1,259 @@
-//! What one replica has stated about a stream, from the subscriber's cursor on.
+//! What one replica has stated about a stream, from the subscriber's cursor on, and when to send it a request.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Buf;
-
-use super::{Cursor, Page, PageEvent, StreamEvent, WINDOW_BYTES};
-use crate::codec;
+use super::{Cursor, Detail, Page, Segment, StreamRequest, StreamResponse, Topic, WINDOW_BYTES};
 use crate::ids::Timestamp;
 
 /// Pages beyond this cost are dropped. A correct replica exceeds one window by less than a page, except after a restart.
-const BUFFERED_BYTES_MAX: usize = 2 * WINDOW_BYTES;
+pub(super) const BUFFERED_BYTES_MAX: usize = 2 * WINDOW_BYTES;
 /// Consumed pages are acknowledged at this cost, so that the replica's window never empties.
 const ACKNOWLEDGEMENT_BYTES: usize = WINDOW_BYTES / 4;
-/// Time between renewals of a subscription. It also bounds the time to notice a lost page or a restarted replica.
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-/// Time between requests while the replica has never answered, or a page is missing.
+/// Time between renewals of a subscription. The answers are the only messages of an idle stream.
+pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Time until a request is repeated. It doubles with each unanswered one, up to [`RENEWAL_INTERVAL`].
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// Requests at [`RETRY_INTERVAL`] to a replica that has never answered.
-const INITIAL_RETRY_COUNT: u32 = 20;
+/// After this many unanswered requests, a replica's gap no longer counts: it may have filled the gap since.
+const STALE_REQUEST_COUNT: u32 = 4;
+
+/// The timestamp of the last batch before `end`.
+#[derive(Clone, Copy)]
+pub(super) struct Progress {
+    pub end: Cursor,
+    pub timestamp: Timestamp,
+}
+
+struct BufferedSegment {
+    segment: Segment,
+    cost: usize,
+    /// That of the latest page that has arrived before the next segment.
+    progress: Option<Progress>,
+}
 
 #[derive(Default)]
 pub(super) struct Source {
+    /// `None` for a standby, which has no subscription.
+    detail: Option<Detail>,
     /// The replica's answer to `GetRange`.
     pub range: Option<Range<Cursor>>,
-    /// The events that the replica has said it lacks.
-    pub gap: Option<Range<Cursor>>,
-    pub has_refused: bool,
+    gap: Option<Range<Cursor>>,
+    pub is_at_limit: bool,
     pub has_reported_revocation: bool,
-    /// The first event at or after the subscriber's cursor. The later ones are in `pages`.
-    head: Option<StreamEvent>,
-    /// Each page's cost, and its events that have not been decoded.
-    pages: VecDeque<(usize, bytes::Bytes)>,
+    /// The segments that end after the subscriber's cursor.
+    segments: VecDeque<BufferedSegment>,
     buffered_bytes: usize,
     consumed_bytes: usize,
     /// The pages cover the stream without a gap from the subscriber's cursor to here.
     end: Cursor,
-    timestamp: Timestamp,
+    /// The latest progress before the first of `segments`.
+    progress: Option<Progress>,
+    /// The latest page reached the end of the replica's events.
+    is_current: bool,
     attempt: u32,
-    is_page_missing: bool,
-    last_request_time: Option<Duration>,
-    request_count: u32,
+    /// The replica's position is not the one that the subscriber needs, so the next request begins a new attempt.
+    needs_restart: bool,
+    request_number: u64,
+    /// `None` if a request is due at once.
+    request_time: Option<Duration>,
+    unanswered_count: u32,
 }
 
 impl Source {
-    pub fn get_head(&self) -> Option<&StreamEvent> {
-        self.head.as_ref()
+    pub fn new() -> Self {
+        Self {
+            detail: Some(Detail::Events),
+            ..Self::default()
+        }
+    }
+
+    pub fn get_detail(&self) -> Option<Detail> {
+        self.detail
+    }
+
+    /// A change to or from a standby discards the pages. An active source never goes from digests to events.
+    pub fn set_detail(&mut self, detail: Option<Detail>) {
+        if detail.is_some() != self.detail.is_some() {
+            *self = Self {
+                attempt: self.attempt.saturating_add(1),
+                request_number: self.request_number,
+                has_reported_revocation: self.has_reported_revocation,
+                ..Self::default()
+            };
+        }
+        if detail != self.detail {
+            self.detail = detail;
+            self.expedite_request();
+        }
+    }
+
+    pub fn get_head(&self) -> Option<&Segment> {
+        self.segments.front().map(|buffered| &buffered.segment)
+    }
+
+    /// Returns the cursor of the last buffered segment.
+    pub fn get_last_claim(&self) -> Option<Cursor> {
+        self.segments.back().map(|buffered| buffered.segment.first)
+    }
+
+    pub fn get_end(&self) -> Cursor {
+        self.end
     }
 
     /// Returns the cursor up to which the replica states that there is no event.
     pub fn get_empty_end(&self) -> Cursor {
-        self.head.as_ref().map_or(self.end, |event| event.cursor)
+        self.get_head().map_or(self.end, |segment| segment.first)
     }
 
-    /// Returns a batch timestamp through which the replica states that the subscriber has every event.
-    pub fn get_complete_timestamp(&self) -> Timestamp {
-        if self.head.is_none() {
-            self.timestamp
-        } else {
-            Timestamp(0)
+    pub fn get_progress(&self) -> Option<Progress> {
+        self.progress
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    /// Returns the end of the gap at `cursor`, if the replica has recently reported one.
+    pub fn get_gap_end(&self, cursor: Cursor) -> Option<Cursor> {
+        let gap = self.gap.as_ref().filter(|gap| gap.contains(&cursor))?;
+        (self.unanswered_count < STALE_REQUEST_COUNT).then_some(gap.end)
+    }
+
+    pub fn is_refusing(&self, cursor: Cursor) -> bool {
+        self.is_at_limit || self.has_reported_revocation || self.get_gap_end(cursor).is_some()
+    }
+
+    /// `cursor` is the subscriber's, once its start is known.
+    pub fn handle_response(&mut self, response: StreamResponse, cursor: Option<Cursor>) {
+        match (response, cursor) {
+            (StreamResponse::Revoked, _) => self.has_reported_revocation = true,
+            _ if self.detail.is_none() => return,
+            (StreamResponse::Range { first, end }, None) => self.range = Some(first..end),
+            (StreamResponse::Page(page), Some(cursor)) if page.attempt == self.attempt => {
+                self.add_page(page, cursor)
+            }
+            (StreamResponse::Gap { start, end }, Some(cursor)) => {
+                self.needs_restart |= start > self.end.max(cursor);
+                self.gap = Some(start..end);
+                self.skip_to(cursor);
+            }
+            (StreamResponse::TooManySubscriptions, _) => self.is_at_limit = true,
+            _ => return,
         }
+        self.unanswered_count = 0;
     }
 
-    /// Stores `page` if it extends the covered range. Its events need no validation: only agreement is believed.
-    pub fn add_page(&mut self, page: Page, cursor: Cursor) {
-        self.has_refused = false;
-        if page.start > self.end.max(cursor)
-            || self.buffered_bytes + page.get_cost() > BUFFERED_BYTES_MAX
-        {
-            self.is_page_missing = true;
+    /// Stores `page` if it extends the covered range. Its segments need no validation: only agreement is believed.
+    fn add_page(&mut self, page: Page, cursor: Cursor) {
+        let mut cost = page.get_cost();
+        self.is_at_limit = false;
+        if page.start > self.end.max(cursor) || self.buffered_bytes + cost > BUFFERED_BYTES_MAX {
+            self.needs_restart = true;
             return;
         }
-        self.timestamp = self.timestamp.max(page.timestamp);
-        self.buffered_bytes += page.get_cost();
-        if !page.events.is_empty() {
-            self.pages.push_back((page.get_cost(), page.events));
+
+        // A restarted replica repeats segments. The first new one carries the cost of the whole page.
+        for segment in page
+            .segments
+            .into_iter()
+            .filter(|segment| segment.first >= self.end)
+        {
+            let cost = std::mem::take(&mut cost);
+            self.buffered_bytes += cost;
+            self.segments.push_back(BufferedSegment {
+                segment,
+                cost,
+                progress: None,
+            });
         }
-        if page.end > self.end {
-            self.end = page.end;
-            self.is_page_missing = false;
+        self.consumed_bytes += cost;
+
+        self.is_current = page.timestamp != Timestamp(0);
+        if self.is_current && page.end >= self.end {
+            let progress = Some(Progress {
+                end: page.end,
+                timestamp: page.timestamp,
+            });
+            match self.segments.back_mut() {
+                Some(last) => last.progress = progress,
+                None => self.progress = progress,
+            }
         }
+
+        self.end = self.end.max(page.end);
+        self.gap.take_if(|gap| gap.start < page.end);
         self.skip_to(cursor);
     }
 
-    /// Discards the events before `cursor`.
+    /// Discards the segments that end at or before `cursor`.
     pub fn skip_to(&mut self, cursor: Cursor) {
-        if self
-            .head
-            .as_ref()
-            .is_some_and(|event| event.cursor >= cursor)
+        while let Some(buffered) = self
+            .segments
+            .pop_front_if(|buffered| buffered.segment.first.get_segment_end() <= cursor)
         {
-            return;
+            self.buffered_bytes -= buffered.cost;
+            self.consumed_bytes += buffered.cost;
+            self.progress = buffered.progress.or(self.progress);
         }
-        self.head = None;
-        while let Some((cost, events)) = self.pages.front_mut() {
-            let mut remainder = &events[..];
-            let mut decoded =
-                std::iter::from_fn(|| codec::decode_prefix::<PageEvent<'_>>(&mut remainder).ok());
-            if let Some(event) = decoded.find(|event| event.cursor >= cursor) {
-                self.head = Some(StreamEvent {
-                    cursor: event.cursor,
-                    payload: events.slice_ref(event.payload),
-                });
-                events.advance(events.len() - remainder.len());
-                return;
-            }
-            self.buffered_bytes -= *cost;
-            self.consumed_bytes += *cost;
-            self.pages.pop_front();
-        }
+
+        // The replica waits at the start of its gap until it is told that others have served it.
+        self.needs_restart |= self.gap.take_if(|gap| gap.end <= cursor).is_some();
     }
 
     /// Returns the time at which the next request is due.
     pub fn get_deadline(&self) -> Duration {
-        let is_starting = self.end == Cursor::default() && self.request_count < INITIAL_RETRY_COUNT;
-        let interval = if self.is_page_missing || is_starting {
-            RETRY_INTERVAL
-        } else {
-            RENEWAL_INTERVAL
+        let Some(request_time) = self
+            .request_time
+            .filter(|_| self.consumed_bytes < ACKNOWLEDGEMENT_BYTES)
+        else {
+            return Duration::ZERO;
         };
-        match self.last_request_time {
-            Some(time) if self.consumed_bytes < ACKNOWLEDGEMENT_BYTES => time + interval,
-            _ => Duration::ZERO,
-        }
+        let interval = match self.unanswered_count.checked_sub(1) {
+            _ if self.detail.is_none() => return Duration::MAX,
+            Some(exponent) => RETRY_INTERVAL.saturating_mul(2u32.saturating_pow(exponent)),
+            None if self.needs_restart => RETRY_INTERVAL,
+            None => RENEWAL_INTERVAL,
+        };
+        request_time + interval.min(RENEWAL_INTERVAL)
     }
 
     /// Makes a request due at once.
     pub fn expedite_request(&mut self) {
-        self.last_request_time = None;
-        self.request_count = 0;
+        self.request_time = None;
     }
 
-    /// Records a request at `now`, and returns its attempt number.
-    pub fn begin_request(&mut self, now: Duration) -> u32 {
-        self.attempt = self
-            .attempt
-            .saturating_add(u32::from(std::mem::take(&mut self.is_page_missing)));
-        self.last_request_time = Some(now);
-        self.request_count = self.request_count.saturating_add(1);
+    /// Returns the request to send at `now`. `cursor` is the subscriber's, once its start is known.
+    pub fn create_request(
+        &mut self,
+        topic: Topic,
+        cursor: Option<Cursor>,
+        now: Duration,
+    ) -> StreamRequest {
+        if std::mem::take(&mut self.needs_restart) {
+            self.attempt = self.attempt.saturating_add(1);
+        }
+        self.request_number += 1;
+        self.request_time = Some(now);
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
         self.consumed_bytes = 0;
-        self.attempt
+
+        match (cursor, self.detail) {
+            (None, _) => StreamRequest::GetRange(topic),
+            (Some(_), None) => self.create_unsubscribe(),
+            (Some(cursor), Some(detail)) => StreamRequest::Subscribe {
+                number: self.request_number,
+                topic,
+                cursor,
+                attempt: self.attempt,
+                detail,
+            },
+        }
+    }
+
+    pub fn create_unsubscribe(&self) -> StreamRequest {
+        StreamRequest::Unsubscribe {
+            number: self.request_number,
+        }
     }
 }

@@ -1,19 +1,25 @@
 //! The client side of one stream, without I/O.
 
+use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Deserialize;
 
-use super::source::Source;
-use super::{Cursor, StreamRequest, StreamResponse, SubscriptionId, Topic};
+use super::selection::Selection;
+use super::source::{BUFFERED_BYTES_MAX, Source};
+use super::{Cursor, PageEvent, SegmentContent, SubscriptionId, Topic};
 use crate::cluster::{Cluster, REPLICA_COUNT_MAX};
 use crate::codec::{self, DecodeError};
 use crate::ids::{ReplicaId, Timestamp};
 
-/// When `f + 1` replicas cannot serve the cursor, the others have this long to do so before the stream fails.
+/// How long the other replicas are awaited once `f + 1` refuse the cursor, where giving up misses no private or public
+/// event that the subscriber has asked for.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Events in one [`Update`].
+/// How long [`Start::Earliest`] waits for the remaining ranges once it has `2f + 1`.
+const RANGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// An [`Update`] ends after the segment that reaches this many events.
 const UPDATE_EVENTS_MAX: usize = 4096;
 
 /// Where a stream begins.
@@ -47,7 +53,8 @@ pub struct Update {
     pub events: Vec<StreamEvent>,
     /// Resume here with [`Start::At`].
     pub cursor: Cursor,
-    /// Every event of a batch with an earlier timestamp has been delivered. It is 0 until the stream has caught up.
+    /// The events of a batch with this timestamp, and of all batches before it, have been delivered. It is 0 until the
+    /// stream has caught up. It decreases when the cluster's time steps back after a clock fault.
     pub timestamp: Timestamp,
 }
 
@@ -86,11 +93,20 @@ pub struct Subscriber {
     topic: Topic,
     /// It becomes [`Start::At`] once the start is known, and then advances.
     position: Start,
+    /// The start was [`Start::Earliest`], and no event has been returned.
+    may_skip_gap: bool,
     timestamp: Timestamp,
+    /// The cursor at the latest change of `timestamp`.
+    timestamp_cursor: Cursor,
     fault_limit: usize,
     sources: Vec<Source>,
+    selection: Selection,
+    /// When [`Start::Earliest`] stops waiting for further ranges.
+    range_deadline: Option<Duration>,
     /// Since when `f + 1` replicas have refused the current cursor.
     refusal_time: Option<Duration>,
+    /// The time of the latest [`Self::send_requests`].
+    request_time: Duration,
 }
 
 impl Subscriber {
@@ -104,10 +120,20 @@ impl Subscriber {
             } else {
                 start
             },
+            may_skip_gap: start == Start::Earliest,
             timestamp: Timestamp(0),
+            timestamp_cursor: Cursor::GENESIS,
             fault_limit: cluster.get_fault_limit(),
-            sources: cluster.iter_replicas().map(|_| Source::default()).collect(),
+            sources: cluster.iter_replicas().map(|_| Source::new()).collect(),
+            selection: Selection::new(
+                cluster.get_replica_count(),
+                cluster.get_fault_limit(),
+                topic,
+                id.0,
+            ),
+            range_deadline: None,
             refusal_time: None,
+            request_time: Duration::ZERO,
         }
     }
 
@@ -124,47 +150,88 @@ impl Subscriber {
     /// subscriptions.
     pub fn handle_response(&mut self, replica: ReplicaId, mut payload: &[u8]) {
         let cursor = self.get_cursor();
-        let Some(source) = self.sources.get_mut(replica.to_index()) else {
-            return;
-        };
-        if codec::decode_prefix(&mut payload) != Ok(self.id) {
-            return;
-        }
-        match (codec::decode(payload), cursor) {
-            (Ok(StreamResponse::Range { first, end }), None) => {
-                source.range = Some(first..end);
-                self.choose_start();
-            }
-            (Ok(StreamResponse::Page(page)), Some(cursor)) => source.add_page(page, cursor),
-            (Ok(StreamResponse::Gap { start, end }), _) => source.gap = Some(start..end),
-            (Ok(StreamResponse::TooManySubscriptions), _) => source.has_refused = true,
-            (Ok(StreamResponse::Revoked), _) => source.has_reported_revocation = true,
-            _ => {}
+        if payload.len() <= BUFFERED_BYTES_MAX
+            && codec::decode_prefix(&mut payload) == Ok(self.id)
+            && let Some(source) = self.sources.get_mut(replica.to_index())
+            && let Ok(response) = codec::decode(payload)
+        {
+            source.handle_response(response, cursor);
         }
     }
 
-    /// Starts at the median of `2f + 1` answers, which lies between those of two correct replicas.
-    fn choose_start(&mut self) {
-        if self
+    /// Returns the next events or progress, if there is any.
+    pub fn poll_update(&mut self, now: Duration) -> Result<Option<Update>, StreamError> {
+        if self.find_attested(|source| source.has_reported_revocation) {
+            return Err(StreamError::Revoked);
+        }
+        let Some(start) = self.get_cursor() else {
+            self.choose_start(now);
+            return Ok(None);
+        };
+
+        let mut events = Vec::new();
+        let cursor = self.take_attested_events(start, &mut events);
+        let timestamp = self.find_attested_timestamp();
+        self.position = Start::At(cursor);
+        self.may_skip_gap &= events.is_empty();
+        if events.len() < UPDATE_EVENTS_MAX {
+            self.selection
+                .update_sources(&mut self.sources, cursor, now);
+        }
+
+        if timestamp != self.timestamp {
+            self.timestamp = timestamp;
+            self.timestamp_cursor = cursor;
+        } else if cursor == start {
+            return self.check_refusals(now, cursor).map(|()| None);
+        }
+        self.refusal_time = None;
+        Ok(Some(Update {
+            events,
+            cursor,
+            timestamp,
+        }))
+    }
+
+    /// Chooses the start once `2f + 1` replicas have answered. `f + 1` of their answers are at or before it, and
+    /// `f + 1` at or after it, so it lies between those of two correct replicas.
+    fn choose_start(&mut self, now: Duration) {
+        let is_latest = self.position == Start::Latest;
+        let ranges = self
             .sources
             .iter()
-            .filter(|source| source.range.is_some())
-            .count()
-            > 2 * self.fault_limit
-        {
-            let is_latest = self.position == Start::Latest;
-            let get_answer = |source: &Source| {
-                source
-                    .range
-                    .as_ref()
-                    .map(|it| if is_latest { it.end } else { it.start })
-            };
-            self.position = Start::At(
-                self.find_attested(get_answer)
-                    .expect("2f + 1 replicas have answered"),
-            );
-            self.sources.iter_mut().for_each(Source::expedite_request);
+            .filter_map(|source| source.range.as_ref());
+        let mut answers: Vec<_> = ranges
+            .map(|range| if is_latest { range.end } else { range.start })
+            .collect();
+        if answers.len() <= 2 * self.fault_limit {
+            return;
         }
+
+        answers.sort_unstable();
+        let start = answers[if is_latest {
+            answers.len() - 1 - self.fault_limit
+        } else {
+            self.fault_limit
+        }];
+
+        // The first answers may be those of replicas whose disks have been replaced.
+        let may_be_earlier =
+            !is_latest && start > Cursor::GENESIS && answers.len() < self.sources.len();
+        if may_be_earlier && now < *self.range_deadline.get_or_insert(now + RANGE_TIMEOUT) {
+            return;
+        }
+        self.range_deadline = None;
+        self.move_start(start);
+    }
+
+    fn move_start(&mut self, cursor: Cursor) {
+        self.position = Start::At(cursor);
+        self.refusal_time = None;
+        for source in &mut self.sources {
+            source.skip_to(cursor);
+        }
+        self.request_progress();
     }
 
     /// Returns the highest value that `f + 1` replicas reach.
@@ -178,127 +245,160 @@ impl Subscriber {
             .1
     }
 
-    /// Returns the next events or progress, if there is any.
-    pub fn poll_update(&mut self, now: Duration) -> Result<Option<Update>, StreamError> {
-        if self.find_attested(|source| source.has_reported_revocation) {
-            return Err(StreamError::Revoked);
-        }
-        let Some(previous) = self.get_cursor() else {
-            return Ok(None);
-        };
-        let (mut cursor, mut events) = (previous, Vec::new());
+    /// Appends the events from `cursor` that `f + 1` replicas agree on, and returns the cursor after them.
+    fn take_attested_events(
+        &mut self,
+        mut cursor: Cursor,
+        events: &mut Vec<StreamEvent>,
+    ) -> Cursor {
         while events.len() < UPDATE_EVENTS_MAX {
             let empty_end = self.find_attested(Source::get_empty_end);
             if empty_end > cursor {
                 cursor = empty_end;
-            } else if let Some(event) = self.find_attested_event(cursor) {
-                events.push(event.clone());
-                cursor = cursor.next();
+            } else if let Some(encoded) = self.find_attested_segment(cursor) {
+                let mut remainder = &encoded[..];
+                while let Ok(event) = codec::decode_prefix::<PageEvent<'_>>(&mut remainder) {
+                    events.push(StreamEvent {
+                        cursor: event.cursor,
+                        payload: encoded.slice_ref(event.payload),
+                    });
+                }
+                cursor = cursor.get_segment_end();
             } else {
                 break;
             }
-            self.sources
-                .iter_mut()
-                .for_each(|source| source.skip_to(cursor));
+
+            for source in &mut self.sources {
+                source.skip_to(cursor);
+            }
         }
-        let timestamp = self
-            .timestamp
-            .max(self.find_attested(Source::get_complete_timestamp));
-        if (cursor, timestamp) == (previous, self.timestamp) {
-            return self.check_refusals(now, cursor).map(|()| None);
-        }
-        (self.position, self.timestamp, self.refusal_time) = (Start::At(cursor), timestamp, None);
-        Ok(Some(Update {
-            events,
-            cursor,
-            timestamp,
-        }))
+        cursor
     }
 
-    /// Returns the event at `cursor`, if `f + 1` replicas agree on it.
-    fn find_attested_event(&self, cursor: Cursor) -> Option<&StreamEvent> {
-        let events = self
+    /// Returns the events of the segment at `cursor`, if `f + 1` replicas have sent them or their digest.
+    fn find_attested_segment(&self, cursor: Cursor) -> Option<&Bytes> {
+        let heads = self
             .sources
             .iter()
             .filter_map(Source::get_head)
-            .filter(|event| event.cursor == cursor);
-        events.clone().find(|event| {
-            events
+            .filter(|segment| segment.first == cursor);
+        heads.clone().nth(self.fault_limit)?;
+
+        heads.clone().find_map(|segment| {
+            let SegmentContent::Events(events) = &segment.content else {
+                return None;
+            };
+            let summary = LazyCell::new(|| segment.summarize());
+            let mut matching = heads
                 .clone()
-                .filter(|other| other == event)
-                .nth(self.fault_limit)
-                .is_some()
+                .filter(|other| *other == segment || **other == *summary);
+            matching.nth(self.fault_limit).map(|_| events)
         })
     }
 
-    /// Fails if too few replicas are left to serve `cursor`, or if `f + 1` refuse it and the others do not serve it.
-    fn check_refusals(&mut self, now: Duration, cursor: Cursor) -> Result<(), StreamError> {
-        let get_gap_end = |source: &Source| {
-            source
-                .gap
-                .as_ref()
-                .filter(|gap| gap.contains(&cursor))
-                .map(|gap| gap.end)
+    /// The timestamp changes only in a direction that `f + 1` replicas report from beyond its previous change.
+    fn find_attested_timestamp(&self) -> Timestamp {
+        let get_timestamp = |source: &Source| {
+            let progress = source
+                .get_progress()
+                .filter(|progress| progress.end >= self.timestamp_cursor);
+            progress.map(|progress| progress.timestamp)
         };
-        let count = self
-            .sources
-            .iter()
-            .filter(|source| source.has_refused || get_gap_end(source).is_some())
-            .count();
-        if count <= self.fault_limit {
+        let lower_bound = self.find_attested(get_timestamp);
+        let upper_bound = self.find_attested(|source| get_timestamp(source).map(Reverse));
+
+        match lower_bound.zip(upper_bound) {
+            Some((lower, Reverse(upper))) => self.timestamp.min(upper).max(lower),
+            None => self.timestamp,
+        }
+    }
+
+    /// Fails once fewer than `f + 1` replicas can hold `cursor`. A replica that does not answer may hold it, so the
+    /// subscriber waits for it, except where [`REFUSAL_TIMEOUT`] applies.
+    fn check_refusals(&mut self, now: Duration, cursor: Cursor) -> Result<(), StreamError> {
+        let count_sources = |is_counted: &dyn Fn(&Source) -> bool| {
+            self.sources
+                .iter()
+                .filter(|source| is_counted(source))
+                .count()
+        };
+        let gap_count = count_sources(&|source| source.get_gap_end(cursor).is_some());
+        let limit_count = count_sources(&|source| source.is_at_limit);
+        if gap_count.max(limit_count) <= self.fault_limit {
             self.refusal_time = None;
             return Ok(());
         }
+
         let is_timed_out = now >= *self.refusal_time.get_or_insert(now) + REFUSAL_TIMEOUT;
-        if count <= 2 * self.fault_limit && !is_timed_out {
-            return Ok(());
+        let is_decided = |count: usize, may_time_out: bool| {
+            count >= self.sources.len() - self.fault_limit
+                || count > self.fault_limit && may_time_out && is_timed_out
+        };
+        if is_decided(limit_count, true) {
+            return Err(StreamError::TooManySubscriptions);
         }
-        match self.find_attested(get_gap_end) {
-            Some(resume) => Err(StreamError::Expired { cursor, resume }),
-            None if is_timed_out || self.find_attested(|it| it.has_refused) => {
-                Err(StreamError::TooManySubscriptions)
+
+        // The public state can be read again, and the replicas retain little of it.
+        if is_decided(
+            gap_count,
+            self.may_skip_gap || self.topic == Topic::PublicState,
+        ) {
+            let resume = self
+                .find_attested(|source| source.get_gap_end(cursor))
+                .expect("f + 1 replicas have a gap");
+            if !self.may_skip_gap {
+                return Err(StreamError::Expired { cursor, resume });
             }
-            None => Ok(()),
+            self.move_start(resume);
+        }
+        Ok(())
+    }
+
+    /// Asks the replicas how far the stream has advanced without events. Otherwise they say so once a second.
+    pub fn request_progress(&mut self) {
+        for source in self
+            .sources
+            .iter_mut()
+            .filter(|source| source.get_detail().is_some())
+        {
+            source.expedite_request();
         }
     }
 
     /// Passes each request that is due to `send`, as the content of a `ToReplica::Stream`.
     pub fn send_requests(&mut self, now: Duration, mut send: impl FnMut(ReplicaId, Bytes)) {
-        for (index, source) in self
-            .sources
-            .iter_mut()
-            .enumerate()
-            .filter(|(_, source)| source.get_deadline() <= now)
-        {
-            let attempt = source.begin_request(now);
-            let request = match self.position {
-                Start::At(cursor) => StreamRequest::Subscribe {
-                    topic: self.topic,
-                    cursor,
-                    attempt,
-                },
-                Start::Latest | Start::Earliest => StreamRequest::GetRange(self.topic),
-            };
-            send(
-                ReplicaId(index as u16),
-                codec::encode(&(self.id, request)).into(),
-            );
+        let cursor = self.get_cursor();
+        for (id, source) in (0..).zip(&mut self.sources) {
+            if source.get_deadline() <= now {
+                let request = source.create_request(self.topic, cursor, now);
+                send(ReplicaId(id), codec::encode(&(self.id, request)).into());
+            }
         }
+        self.request_time = now;
     }
 
     pub fn get_next_deadline(&self) -> Duration {
+        // A deadline of `poll_update` that has passed is omitted, so a caller that has paused polling does not spin.
+        let poll_deadlines = self
+            .range_deadline
+            .into_iter()
+            .chain([self.selection.get_deadline()]);
+        let poll_deadlines = poll_deadlines.filter(|deadline| *deadline > self.request_time);
         self.sources
             .iter()
             .map(Source::get_deadline)
+            .chain(poll_deadlines)
             .min()
             .expect("a cluster has replicas")
     }
 
     /// Ends the subscription. Without this, the replicas drop it when it is not renewed.
     pub fn send_unsubscribe(&self, mut send: impl FnMut(ReplicaId, Bytes)) {
-        let request = Bytes::from(codec::encode(&(self.id, StreamRequest::Unsubscribe)));
-        for index in 0..self.sources.len() {
-            send(ReplicaId(index as u16), request.clone());
+        for (id, source) in (0..).zip(&self.sources) {
+            send(
+                ReplicaId(id),
+                codec::encode(&(self.id, source.create_unsubscribe())).into(),
+            );
         }
     }
 }

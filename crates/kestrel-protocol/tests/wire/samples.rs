@@ -20,7 +20,8 @@ use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 use kestrel_protocol::stream::{
-    Cursor, Page, StreamRequest, StreamResponse, SubscriptionId, Topic,
+    Cursor, Detail, Page, Segment, SegmentContent, StreamRequest, StreamResponse, SubscriptionId,
+    Topic,
 };
 use serde::Serialize;
 
@@ -353,19 +354,33 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
     let stream_requests = [
         StreamRequest::GetRange(Topic::Private),
         StreamRequest::Subscribe {
+            number: 4,
             topic: Topic::PublicState,
             cursor: end,
             attempt: 1,
+            detail: Detail::Digests,
         },
-        StreamRequest::Unsubscribe,
+        StreamRequest::Unsubscribe { number: 4 },
     ];
     let stream_responses = [
         StreamResponse::Range { first: start, end },
         StreamResponse::Page(Page {
             start,
             end,
+            attempt: 1,
             timestamp: Timestamp(5),
-            events: DATA.into(),
+            segments: [
+                SegmentContent::Events(DATA.into()),
+                SegmentContent::Digest {
+                    digest: DIGEST,
+                    length: 200,
+                },
+            ]
+            .map(|content| Segment {
+                first: start,
+                content,
+            })
+            .into(),
         }),
         StreamResponse::Gap { start, end },
         StreamResponse::TooManySubscriptions,

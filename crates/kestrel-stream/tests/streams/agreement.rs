@@ -4,11 +4,13 @@ use std::time::{Duration, Instant};
 
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Timestamp;
-use kestrel_protocol::stream::{Cursor, Page, PageEvent, Start, StreamResponse, Topic};
+use kestrel_protocol::stream::{
+    Cursor, Page, PageEvent, Segment, SegmentContent, Start, StreamResponse, Topic,
+};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::fixture::{Fixture, TEST_TIMEOUT, create_small_options, get_cursor};
+use crate::fixture::{Fixture, POLL_TIMEOUT, TEST_TIMEOUT, create_small_options, get_cursor};
 
 fn create_recorded_fixture() -> Fixture {
     let mut fixture = Fixture::new(create_small_options());
@@ -16,45 +18,60 @@ fn create_recorded_fixture() -> Fixture {
     fixture
 }
 
+/// Replaces the events of each segment.
+fn map_events(mut page: Page, replace: impl Fn(Cursor, &[u8]) -> Vec<u8>) -> StreamResponse {
+    for segment in &mut page.segments {
+        if let SegmentContent::Events(events) = &mut segment.content {
+            *events = replace(segment.first, events).into();
+        }
+    }
+    StreamResponse::Page(page)
+}
+
 fn alter_last_byte(page: Page) -> StreamResponse {
-    let mut events = page.events.to_vec();
-    events.last_mut().into_iter().for_each(|byte| *byte ^= 1);
-    StreamResponse::Page(Page {
-        events: events.into(),
-        ..page
+    map_events(page, |_, events| {
+        let (last, others) = events.split_last().unwrap();
+        [others, &[last ^ 1]].concat()
     })
 }
 
 fn omit_events(page: Page) -> StreamResponse {
     StreamResponse::Page(Page {
-        events: Vec::new().into(),
+        segments: Vec::new(),
         ..page
     })
 }
 
 fn insert_event(page: Page) -> StreamResponse {
-    let events = [
-        &codec::encode(&PageEvent {
-            cursor: page.start,
-            payload: b"forged",
-        })[..],
-        &page.events,
-    ]
-    .concat();
+    map_events(page, |cursor, events| {
+        [
+            &codec::encode(&PageEvent {
+                cursor,
+                payload: b"forged",
+            }),
+            events,
+        ]
+        .concat()
+    })
+}
+
+fn withhold_events(page: Page) -> StreamResponse {
+    let segments = page.segments.iter().map(Segment::summarize).collect();
+    StreamResponse::Page(Page { segments, ..page })
+}
+
+fn claim_empty_future(page: Page) -> StreamResponse {
     StreamResponse::Page(Page {
-        events: events.into(),
+        start: Cursor::GENESIS,
+        end: get_cursor(u64::MAX),
+        timestamp: Timestamp(u64::MAX),
+        segments: Vec::new(),
         ..page
     })
 }
 
-fn claim_empty_future(_: Page) -> StreamResponse {
-    let (start, end) = (Cursor::GENESIS, get_cursor(u64::MAX));
-    StreamResponse::Page(Page {
-        start,
-        end,
-        timestamp: Timestamp(u64::MAX),
-        events: Vec::new().into(),
-    })
+fn claim_revocation(_: Page) -> StreamResponse {
+    StreamResponse::Revoked
 }
 
 fn claim_gap(_: Page) -> StreamResponse {
@@ -65,10 +82,7 @@ fn claim_gap(_: Page) -> StreamResponse {
 }
 
 fn send_garbage(page: Page) -> StreamResponse {
-    StreamResponse::Page(Page {
-        events: vec![0xff; 100].into(),
-        ..page
-    })
+    map_events(page, |_, _| vec![0xff; 100])
 }
 
 fn install_liars(fixture: &mut Fixture, liar_count: usize, lie: fn(Page) -> StreamResponse) {
@@ -105,13 +119,15 @@ fn resuming_within_a_batch_repeats_and_skips_nothing() {
 #[test]
 fn two_colluding_liars_and_two_dead_replicas_change_nothing() {
     let mut fixture = create_recorded_fixture();
-    (fixture.replicas[5], fixture.replicas[6]) = (None, None);
+    (5..7).for_each(|index| fixture.stop_replica(index));
     for lie in [
         alter_last_byte,
         omit_events,
         insert_event,
         claim_empty_future,
         claim_gap,
+        claim_revocation,
+        withhold_events,
         send_garbage,
     ] {
         install_liars(&mut fixture, 2, lie);
@@ -123,7 +139,7 @@ fn two_colluding_liars_and_two_dead_replicas_change_nothing() {
 #[should_panic(expected = "events differ")]
 fn the_check_detects_the_omissions_of_three_liars() {
     let mut fixture = create_recorded_fixture();
-    (3..7).for_each(|index| fixture.replicas[index] = None);
+    (3..7).for_each(|index| fixture.stop_replica(index));
     install_liars(&mut fixture, 3, omit_events);
     fixture.assert_stream(Topic::Private, 1..=220);
 }
@@ -131,11 +147,14 @@ fn the_check_detects_the_omissions_of_three_liars() {
 #[test]
 fn two_replicas_prove_neither_events_nor_progress() {
     let mut fixture = create_recorded_fixture();
-    (2..7).for_each(|index| fixture.replicas[index] = None);
+    (2..7).for_each(|index| fixture.stop_replica(index));
     let mut subscriber = fixture.create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
     let deadline = Instant::now() + Duration::from_millis(500);
     while Instant::now() < deadline {
-        assert_eq!(fixture.poll_subscriber(&mut subscriber), Ok(None));
+        assert_eq!(
+            fixture.poll_subscriber(&mut subscriber, POLL_TIMEOUT),
+            Ok(None)
+        );
     }
     fixture.restart_replica(2);
     fixture.record_batches([2], 201..=220);
@@ -148,7 +167,7 @@ fn two_replicas_prove_neither_events_nor_progress() {
 #[test]
 fn lost_repeated_and_reordered_pages_cost_only_time() {
     let mut fixture = create_recorded_fixture();
-    (3..7).for_each(|index| fixture.replicas[index] = None);
+    (3..7).for_each(|index| fixture.stop_replica(index));
     let (mut random, mut delayed) = (StdRng::seed_from_u64(1), [None, None, None]);
     fixture.filter = Box::new(move |index, response| match random.gen_range(0..8) {
         0 => Vec::new(),
@@ -178,7 +197,9 @@ fn liars_cannot_move_the_start_and_an_idle_stream_advances() {
     let deadline = Instant::now() + TEST_TIMEOUT;
     while subscriber.get_cursor().is_none() {
         assert!(Instant::now() < deadline, "the start was not found");
-        fixture.poll_subscriber(&mut subscriber).unwrap();
+        fixture
+            .poll_subscriber(&mut subscriber, POLL_TIMEOUT)
+            .unwrap();
     }
     assert!((get_cursor(201)..=get_cursor(221)).contains(&subscriber.get_cursor().unwrap()));
     fixture.read_events(&mut subscriber, 220).unwrap();

@@ -1,23 +1,23 @@
 //! Seven stream services, a generated event history, and a network that tests can alter.
 
 use std::ops::RangeInclusive;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey};
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
 use kestrel_protocol::stream::{
-    Cursor, Start, StreamError, StreamEvent, StreamResponse, Subscriber, SubscriptionId, Topic,
-    Update,
+    Cursor, Start, StreamError, StreamEvent, StreamRequest, StreamResponse, Subscriber,
+    SubscriptionId, Topic, Update,
 };
 use kestrel_storage::RealDisk;
 use kestrel_stream::{EventRecorder, LinkId, StreamMessage, StreamOptions, StreamService};
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
+use rand::{Rng, RngCore, SeedableRng};
 use tempfile::TempDir;
 
 pub const CLIENT: ClientId = ClientId(0);
@@ -26,21 +26,33 @@ pub const PARTITION_PEER: ClientId = ClientId(4);
 /// A client of another firm.
 pub const RIVAL: ClientId = ClientId(1);
 pub const CHECKPOINT_INTERVAL: u64 = 50;
+pub const POLL_TIMEOUT: Duration = Duration::from_millis(2);
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns the responses that a subscriber receives instead of one that a replica sent.
 pub type Filter = Box<dyn FnMut(usize, StreamResponse) -> Vec<StreamResponse>>;
 
+/// Returns the answer of the replica with the given index and service to a backfill request.
+pub type AnswerBackfill =
+    Arc<dyn Fn(usize, &StreamService, &[u8]) -> Option<Vec<u8>> + Send + Sync>;
+
 pub struct Fixture {
-    pub cluster: Cluster,
-    pub replicas: Vec<Option<(EventRecorder, StreamService)>>,
+    cluster: Arc<Cluster>,
+    recorders: Vec<Option<EventRecorder>>,
+    services: Arc<Mutex<Vec<Option<StreamService>>>>,
     pub directories: Vec<TempDir>,
-    pub responses: mpsc::Receiver<(usize, ClientId, Bytes)>,
+    pub responses: mpsc::Receiver<(usize, StreamMessage)>,
     pub filter: Filter,
     /// The events of each batch.
     pub generate_events: fn(u64) -> Vec<(Audience, Vec<u8>)>,
-    options: StreamOptions,
-    response_sender: mpsc::Sender<(usize, ClientId, Bytes)>,
+    pub get_timestamp: fn(u64) -> Timestamp,
+    /// Replicas that start while it is set run a backfill.
+    pub answer_backfill: Option<AnswerBackfill>,
+    /// The subscribers' clock is the elapsed time times `clock_rate`, plus `clock_offset`.
+    pub clock_rate: u32,
+    pub clock_offset: Duration,
+    pub options: StreamOptions,
+    response_sender: mpsc::Sender<(usize, StreamMessage)>,
     start_time: Instant,
     subscription_count: u64,
 }
@@ -57,6 +69,24 @@ fn generate_mixed_events(sequence: u64) -> Vec<(Audience, Vec<u8>)> {
         (audiences[random.gen_range(0..audiences.len())], payload)
     };
     (0..count).map(generate_event).collect()
+}
+
+pub fn generate_incompressible_payload(seed: u64) -> Vec<u8> {
+    let mut payload = vec![0; 1024];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut payload);
+    payload
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while !is_done() {
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
+        thread::sleep(Duration::from_millis(1));
+    }
 }
 
 pub fn create_small_options() -> StreamOptions {
@@ -96,12 +126,19 @@ impl Fixture {
         };
         let (response_sender, responses) = mpsc::channel();
         let mut fixture = Self {
-            cluster: Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap(),
-            replicas: (0..7).map(|_| None).collect(),
+            cluster: Cluster::new(genesis, Arc::new(Ed25519Verifier))
+                .unwrap()
+                .into(),
+            recorders: (0..7).map(|_| None).collect(),
+            services: Arc::new(Mutex::new(vec![None; 7])),
             directories: (0..7).map(|_| tempfile::tempdir().unwrap()).collect(),
             responses,
             filter: Box::new(|_, response| vec![response]),
             generate_events: generate_mixed_events,
+            get_timestamp: Timestamp,
+            answer_backfill: None,
+            clock_rate: 1,
+            clock_offset: Duration::ZERO,
             options,
             response_sender,
             start_time: Instant::now(),
@@ -111,15 +148,48 @@ impl Fixture {
         fixture
     }
 
+    pub fn get_service(&self, index: usize) -> StreamService {
+        self.services.lock().unwrap()[index].clone().unwrap()
+    }
+
+    pub fn stop_replica(&mut self, index: usize) {
+        self.recorders[index] = None;
+        self.services.lock().unwrap()[index] = None;
+    }
+
+    pub fn replace_disk(&mut self, index: usize) {
+        self.stop_replica(index);
+        self.directories[index] = tempfile::tempdir().unwrap();
+        self.restart_replica(index);
+    }
+
     pub fn restart_replica(&mut self, index: usize) {
-        self.replicas[index] = None;
+        self.restart_replica_alone(index);
+        let Some(answer_backfill) = self.answer_backfill.clone() else {
+            return;
+        };
+
+        let services = self.services.clone();
+        let exchange = move |peer: ReplicaId, request: &[u8]| {
+            let service = services.lock().unwrap()[peer.to_index()].clone()?;
+            answer_backfill(peer.to_index(), &service, request)
+        };
+        let service = self.get_service(index);
+        let cluster = self.cluster.clone();
+        thread::spawn(move || service.run_backfill(&cluster, ReplicaId(index as u16), exchange));
+    }
+
+    /// Restarts a replica without a backfill.
+    pub fn restart_replica_alone(&mut self, index: usize) {
+        self.stop_replica(index);
         let disk = Arc::new(RealDisk::new(self.directories[index].path()));
         let sender = self.response_sender.clone();
         let send = move |messages: Vec<StreamMessage>| {
             for message in messages {
-                _ = sender.send((index, message.client, message.payload));
+                _ = sender.send((index, message));
             }
         };
+
         let (service, recorder) = StreamService::start(
             disk,
             &self.cluster,
@@ -128,17 +198,18 @@ impl Fixture {
             send,
         )
         .unwrap();
-        self.replicas[index] = Some((recorder, service));
+        self.recorders[index] = Some(recorder);
+        self.services.lock().unwrap()[index] = Some(service);
     }
 
-    /// Records the batches with `sequences` at each running replica of `indexes`. A batch's timestamp is its sequence.
+    /// Records the batches with `sequences` at each running replica of `indexes`.
     pub fn record_batches(
         &mut self,
         indexes: impl IntoIterator<Item = usize>,
         sequences: RangeInclusive<u64>,
     ) {
         for index in indexes {
-            let Some((recorder, _)) = &mut self.replicas[index] else {
+            let Some(recorder) = &mut self.recorders[index] else {
                 continue;
             };
             for sequence in sequences.clone() {
@@ -146,7 +217,10 @@ impl Fixture {
                 for (audience, payload) in (self.generate_events)(sequence) {
                     recorder.emit_event(audience, &payload);
                 }
-                recorder.end_batch(Timestamp(sequence), sequence % CHECKPOINT_INTERVAL == 0);
+                recorder.end_batch(
+                    (self.get_timestamp)(sequence),
+                    sequence % CHECKPOINT_INTERVAL == 0,
+                );
             }
         }
     }
@@ -187,33 +261,94 @@ impl Fixture {
     }
 
     pub fn send_request(&self, index: usize, client: ClientId, request: &[u8]) {
-        if let Some((_, service)) = &self.replicas[index] {
+        if let Some(service) = &self.services.lock().unwrap()[index] {
             service.handle_request(client, LinkId(0), request);
         }
     }
 
-    /// Exchanges the messages of one subscriber of [`CLIENT`] for up to 10 ms.
+    /// Waits up to `timeout` for a message to a subscriber of [`CLIENT`], passes it those that have arrived, and polls it.
     pub fn poll_subscriber(
         &mut self,
         subscriber: &mut Subscriber,
+        timeout: Duration,
     ) -> Result<Option<Update>, StreamError> {
-        let now = self.start_time.elapsed();
+        let first = self.responses.recv_timeout(timeout).ok();
+        let responses: Vec<_> = first.into_iter().chain(self.responses.try_iter()).collect();
+        self.deliver_responses(subscriber, responses);
+
+        let now = self.start_time.elapsed() * self.clock_rate + self.clock_offset;
+        let update = subscriber.poll_update(now)?;
         subscriber.send_requests(now, |replica, request| {
             self.send_request(replica.to_index(), CLIENT, &request)
         });
-        if let Some(update) = subscriber.poll_update(now)? {
-            return Ok(Some(update));
-        }
-        if let Ok((index, client, payload)) = self.responses.recv_timeout(Duration::from_millis(10))
-        {
-            assert_eq!(client, CLIENT);
-            let (id, response): (SubscriptionId, StreamResponse) = codec::decode(&payload).unwrap();
+        Ok(update)
+    }
+
+    fn deliver_responses(
+        &mut self,
+        subscriber: &mut Subscriber,
+        responses: Vec<(usize, StreamMessage)>,
+    ) {
+        for (index, message) in responses {
+            assert_eq!(message.client, CLIENT);
+            let (id, response): (SubscriptionId, StreamResponse) =
+                codec::decode(&message.payload).unwrap();
             for response in (self.filter)(index, response) {
                 subscriber
                     .handle_response(ReplicaId(index as u16), &codec::encode(&(id, response)));
             }
         }
-        Ok(None)
+    }
+
+    /// Polls `subscriber` until the replicas have handled its requests and it has their answers. Returns its events.
+    pub fn finish_exchange(&mut self, subscriber: &mut Subscriber) -> Vec<StreamEvent> {
+        let mut events = Vec::new();
+        // A scan that a request starts can end one pass after the marker's answer.
+        for _ in 0..4 {
+            let update = self.poll_subscriber(subscriber, POLL_TIMEOUT).unwrap();
+            events.extend(update.into_iter().flat_map(|update| update.events));
+            let responses = self.wait_for_services();
+            self.deliver_responses(subscriber, responses);
+        }
+        events
+    }
+
+    /// Sends each replica a marker request, and returns the responses that precede the answers.
+    fn wait_for_services(&self) -> Vec<(usize, StreamMessage)> {
+        let marker = codec::encode(&(SubscriptionId(0), StreamRequest::GetRange(Topic::Public)));
+        let mut responses = Vec::new();
+        for index in (0..7).filter(|index| self.recorders[*index].is_some()) {
+            self.send_request(index, RIVAL, &marker);
+            let received =
+                std::iter::repeat_with(|| self.responses.recv_timeout(TEST_TIMEOUT).unwrap());
+            responses.extend(received.take_while(|(_, message)| message.client != RIVAL));
+        }
+
+        responses
+    }
+
+    /// Returns the events that `subscriber` delivers, up to the update that satisfies `is_last`.
+    pub fn read_updates(
+        &mut self,
+        subscriber: &mut Subscriber,
+        mut is_last: impl FnMut(&Update) -> bool,
+    ) -> Result<Vec<StreamEvent>, StreamError> {
+        let deadline = Instant::now() + TEST_TIMEOUT;
+        let mut events = Vec::new();
+        loop {
+            assert!(
+                Instant::now() < deadline,
+                "the stream stalled at {:?}",
+                subscriber.get_cursor()
+            );
+            if let Some(update) = self.poll_subscriber(subscriber, POLL_TIMEOUT)? {
+                let is_last = is_last(&update);
+                events.extend(update.events);
+                if is_last {
+                    return Ok(events);
+                }
+            }
+        }
     }
 
     /// Returns the events that `subscriber` delivers until its timestamp reaches that of `last_sequence`.
@@ -222,24 +357,31 @@ impl Fixture {
         subscriber: &mut Subscriber,
         last_sequence: u64,
     ) -> Result<Vec<StreamEvent>, StreamError> {
-        let (mut events, deadline) = (Vec::new(), Instant::now() + TEST_TIMEOUT);
-        loop {
+        self.read_updates(subscriber, |update| {
+            let is_last = update.timestamp >= Timestamp(last_sequence);
+            let expected = (get_cursor(last_sequence + 1), Timestamp(last_sequence));
             assert!(
-                Instant::now() < deadline,
-                "the stream stalled at {:?}",
-                subscriber.get_cursor()
+                !is_last || (update.cursor, update.timestamp) == expected,
+                "{update:?}"
             );
-            if let Some(update) = self.poll_subscriber(subscriber)? {
-                events.extend(update.events);
-                if update.timestamp >= Timestamp(last_sequence) {
-                    assert_eq!(
-                        (update.cursor, update.timestamp),
-                        (get_cursor(last_sequence + 1), Timestamp(last_sequence))
-                    );
-                    return Ok(events);
-                }
-            }
+            is_last
+        })
+    }
+
+    /// Returns the next events that `subscriber` delivers, at least `count` of them.
+    pub fn read_event_count(
+        &mut self,
+        subscriber: &mut Subscriber,
+        mut count: usize,
+    ) -> Vec<StreamEvent> {
+        if count == 0 {
+            return Vec::new();
         }
+        let is_last = |update: &Update| {
+            count = count.saturating_sub(update.events.len());
+            count == 0
+        };
+        self.read_updates(subscriber, is_last).unwrap()
     }
 
     /// Asserts that a new subscriber from the first of `sequences` receives exactly their events.

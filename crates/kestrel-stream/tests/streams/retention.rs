@@ -1,18 +1,16 @@
 //! Restarts, gaps, damaged files and the disk budget.
 
+use std::time::Duration;
+
+use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{Cursor, Start, StreamError, Topic};
 use kestrel_stream::StreamOptions;
-use rand::rngs::StdRng;
-use rand::{RngCore, SeedableRng};
 
-use crate::fixture::{CLIENT, Fixture, RIVAL, create_small_options, get_cursor};
-
-fn generate_incompressible_payload(seed: u64) -> Vec<u8> {
-    let mut payload = vec![0; 1024];
-    StdRng::seed_from_u64(seed).fill_bytes(&mut payload);
-    payload
-}
+use crate::fixture::{
+    CLIENT, Fixture, POLL_TIMEOUT, RIVAL, create_small_options, generate_incompressible_payload,
+    get_cursor,
+};
 
 #[test]
 fn a_stream_continues_when_every_replica_restarts() {
@@ -29,7 +27,7 @@ fn a_stream_continues_when_every_replica_restarts() {
         events,
         fixture.list_expected_events(Topic::Private, 1..=180)
     );
-    (3..7).for_each(|index| fixture.replicas[index] = None);
+    (3..7).for_each(|index| fixture.stop_replica(index));
     for topic in [Topic::Private, Topic::Public, Topic::PublicState] {
         fixture.assert_stream(topic, 1..=180);
     }
@@ -59,17 +57,123 @@ fn replicas_with_different_gaps_together_serve_the_whole_stream() {
 }
 
 #[test]
-fn three_gaps_fail_the_stream_when_no_other_replica_serves_it() {
+fn subscriber_waits_for_stopped_replicas_that_may_hold_its_events() {
+    for topic in [Topic::Private, Topic::Public] {
+        let mut fixture = create_fixture_with_three_gaps();
+        let mut subscriber = fixture.create_subscriber(topic, Start::At(Cursor::GENESIS));
+        for _ in 0..60 {
+            fixture.clock_offset += Duration::from_secs(1);
+            assert_eq!(
+                fixture.poll_subscriber(&mut subscriber, POLL_TIMEOUT),
+                Ok(None)
+            );
+        }
+
+        fixture.restart_replica(5);
+        fixture.record_batches([5], 101..=120);
+        assert_eq!(
+            fixture.read_events(&mut subscriber, 120),
+            Ok(fixture.list_expected_events(topic, 1..=120))
+        );
+    }
+}
+
+/// Replicas 0 and 1 hold every event, 2 to 4 lack the first 100 batches, and 5 and 6 hold them but are stopped.
+fn create_fixture_with_three_gaps() -> Fixture {
     let mut fixture = Fixture::new(create_small_options());
-    (5..7).for_each(|index| fixture.replicas[index] = None);
-    fixture.record_batches(0..2, 1..=120);
+    fixture.record_batches([0, 1, 5, 6], 1..=120);
     fixture.record_batches(2..5, 101..=120);
-    let mut subscriber = fixture.create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
+    (5..7).for_each(|index| fixture.stop_replica(index));
+    fixture
+}
+
+#[test]
+fn subscriber_of_the_public_state_does_not_wait_for_stopped_replicas() {
+    let mut fixture = create_fixture_with_three_gaps();
+    fixture.clock_rate = 10;
+    let mut subscriber = fixture.create_subscriber(Topic::PublicState, Start::At(Cursor::GENESIS));
     let expected = StreamError::Expired {
         cursor: Cursor::GENESIS,
         resume: get_cursor(101),
     };
     assert_eq!(fixture.read_events(&mut subscriber, 120), Err(expected));
+}
+
+#[test]
+fn earliest_start_ignores_that_replaced_disks_answer_first() {
+    let mut fixture = create_fixture_with_three_gaps();
+    fixture.clock_rate = 0;
+    let mut subscriber = fixture.create_subscriber(Topic::Private, Start::Earliest);
+    for _ in 0..20 {
+        fixture
+            .poll_subscriber(&mut subscriber, POLL_TIMEOUT)
+            .unwrap();
+    }
+
+    fixture.restart_replica(5);
+    fixture.record_batches([5], 101..=120);
+    fixture.clock_offset += Duration::from_millis(100);
+
+    let expected = fixture.list_expected_events(Topic::Private, 1..=120);
+    assert!(fixture.read_events(&mut subscriber, 120) == Ok(expected));
+}
+
+#[test]
+fn firm_within_its_share_loses_nothing_to_all_rivals_together() {
+    let mut fixture = Fixture::new(StreamOptions {
+        disk_bytes_max: 1 << 20,
+        block_bytes: 8 << 10,
+        ..StreamOptions::default()
+    });
+    (3..7).for_each(|index| fixture.stop_replica(index));
+    // The client's 90 KiB are within a ninth of the file, and above a thirtieth.
+    fixture.generate_events = |sequence| {
+        let rivals = (1..7).flat_map(|firm| {
+            (0..4).map(move |index| ClientId(ClientId::from_firm(ReplicaId(firm)).0 + index))
+        });
+        let clients = rivals.chain((sequence <= 90).then_some(CLIENT));
+        clients
+            .map(|client| {
+                (
+                    Audience::Client(client),
+                    generate_incompressible_payload(sequence),
+                )
+            })
+            .collect()
+    };
+
+    fixture.record_batches(0..3, 1..=100);
+
+    let mut subscriber = fixture.create_subscriber(Topic::Private, Start::At(Cursor::GENESIS));
+    assert!(
+        fixture.read_events(&mut subscriber, 100)
+            == Ok(fixture.list_expected_events(Topic::Private, 1..=100))
+    );
+}
+
+#[test]
+fn frequent_checkpoints_do_not_use_up_the_share_of_a_quiet_firm() {
+    let mut fixture = Fixture::new(StreamOptions {
+        disk_bytes_max: 32 << 10,
+        block_bytes: 8 << 10,
+        ..StreamOptions::default()
+    });
+    (3..7).for_each(|index| fixture.stop_replica(index));
+    fixture.generate_events = |sequence| match sequence % 50 {
+        1 => vec![(Audience::Client(CLIENT), vec![7])],
+        2 => vec![(
+            Audience::Client(RIVAL),
+            generate_incompressible_payload(sequence),
+        )],
+        _ => Vec::new(),
+    };
+
+    // Each of the 40 checkpoints would take an extent of its own, and the file has 64.
+    fixture.record_batches(0..3, 1..=2000);
+    (0..3).for_each(|index| fixture.restart_replica(index));
+    fixture.record_batches(0..3, 2001..=2001);
+
+    fixture.assert_stream(Topic::Private, 1..=2001);
 }
 
 #[test]

@@ -1,5 +1,10 @@
 //! `kestrel watch`.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_client::{Driver, Endpoints, Event, Start, StreamError, Subscriptions, Topic};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use serde_json::Value;
 
@@ -119,4 +124,94 @@ fn watch_with_an_unregistered_key_names_the_key() {
         assert_contains(&output, "not registered");
         assert!(!output.contains("kestrel status"), "{output}");
     }
+}
+
+/// Trades `count` times, and then until a later checkpoint is stable, so that no replay computes the fills again.
+fn trade_before_checkpoint(fixture: &Fixture, count: usize) {
+    for _ in 0..count {
+        fixture.run("order sell ACME 1 --price 5 --client 1");
+        fixture.run("order buy ACME 1 --price 5 --client 0");
+    }
+
+    let get_sequence = |name: &str| fixture.read_json("status")["replicas"][0][name].as_u64();
+    for _ in 0..2 {
+        let executed_sequence = get_sequence("executed_sequence");
+        wait_until("a later checkpoint is stable", || {
+            fixture.run("order sell OTHER 1 --price 5 --client 2");
+            get_sequence("stable_sequence") > executed_sequence
+        });
+    }
+}
+
+#[test]
+fn replacing_every_disk_in_turn_loses_no_fill() {
+    let mut fixture = Fixture::create_cluster_with_checkpoints().start();
+    for id in 0..4 {
+        trade_before_checkpoint(&fixture, 2);
+        // Restarted peers hold no old batches in memory, so the replaced replica fetches a checkpoint.
+        (0..4).for_each(|id| fixture.stop_replica(id));
+        fixture.remove_data(id);
+        (0..4).for_each(|id| fixture.start_replica(id));
+        fixture.wait_for_all();
+        let log_name = format!("replica-{id}/test.log");
+        assert_contains(&fixture.read_file(&log_name), "the event history has a gap");
+    }
+
+    for topic in ["executions", "trades"] {
+        let arguments = format!("watch {topic} --client 1 --after 1:0 --count 8");
+        assert_eq!(parse_lines(&fixture.run(&arguments)).len(), 8);
+    }
+}
+
+#[test]
+fn one_driver_follows_the_streams_of_several_clients() {
+    let fixture = Fixture::create_cluster(4).start();
+    let config = fixture.load_config();
+    let mut driver = Driver::new(Endpoints::from_config(&config)).unwrap();
+    let mut subscriptions = Subscriptions::default();
+    for id in (0..3).map(ClientId) {
+        let key = fixture
+            .get_directory()
+            .load_client_key(&config, id)
+            .unwrap();
+        driver.add_client(id, Arc::new(key), Default::default());
+    }
+    let topics = [
+        (0, Topic::Private),
+        (1, Topic::Private),
+        (1, Topic::Public),
+        (2, Topic::Private),
+    ];
+    let handles = topics
+        .map(|(index, topic)| subscriptions.subscribe(&driver, index, topic, Start::Earliest));
+
+    fixture.run("order sell ACME 10 --price 5 --client 0");
+    fixture.run("order sell ACME 10 --price 5 --client 1");
+    fixture.run("order buy ACME 15 --price 5 --client 1");
+    fixture.run("firm revoke 2 --firm 2");
+
+    let mut results = BTreeMap::from(handles.map(|handle| (handle, Ok(0))));
+    let expected = [Ok(1), Ok(3), Ok(2), Err(true)];
+    wait_until("each subscription has its result", || {
+        let timeout = subscriptions.get_timeout().min(Duration::from_millis(100));
+        let handle_event = |index, event: Event<'_>| {
+            if let Event::Stream { replica, payload } = event {
+                subscriptions.handle_message(index, replica, &payload);
+            }
+        };
+        driver.poll(timeout, handle_event).unwrap();
+
+        subscriptions.poll_updates(&mut driver, |handle, update| {
+            let count = results[&handle].unwrap();
+            let is_key_error =
+                |error| matches!(error, StreamError::Revoked | StreamError::UnknownKey);
+            results.insert(
+                handle,
+                update
+                    .map(|update| count + update.events.len())
+                    .map_err(is_key_error),
+            );
+        });
+        handles.map(|handle| results[&handle]) == expected
+    });
 }

@@ -1,0 +1,200 @@
+//! Chooses the replicas that send a stream (`journal/event-streams.md`).
+//!
+//! Normally `f + 1` do: one sends events, and the others digests. At least one of them is correct, so the subscriber
+//! learns of every event. If they do not agree on it in time, it *hedges*: it subscribes to all other replicas too, and
+//! later keeps the `f + 1` that have taken part in the fewest such delays. At most `f` replicas ever send digests, so any
+//! `f + 1` correct ones include one that sends events.
+
+use std::time::Duration;
+
+use super::source::{RENEWAL_INTERVAL, Source};
+use super::{Cursor, Detail, PUBLIC_PAGE_INTERVAL, Topic};
+
+/// Time from the first report of an event to the hedge. Each hedge doubles it, so that an overloaded cluster does not
+/// also have to send every stream from all replicas.
+const HEDGE_TIMEOUT_MIN: Duration = Duration::from_millis(2);
+const HEDGE_TIMEOUT_MAX: Duration = Duration::from_millis(256);
+/// The hedge timeout halves after each interval of this length without a hedge.
+const HEDGE_DECAY_INTERVAL: Duration = Duration::from_secs(4);
+/// How long all replicas send after a hedge.
+const HEDGE_DURATION: Duration = Duration::from_millis(100);
+/// Time without any progress until the hedge. An idle cluster orders a batch every second.
+const STALL_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_mul(3);
+
+/// An event that a replica has reported, and that has not been agreed on.
+#[derive(Clone, Copy)]
+struct Claim {
+    cursor: Cursor,
+    deadline: Duration,
+}
+
+enum State {
+    /// All replicas send until `deadline`, and then until `f + 1` of them have reached `cursor`.
+    Hedging {
+        cursor: Cursor,
+        deadline: Duration,
+    },
+    Selected {
+        claim: Option<Claim>,
+    },
+}
+
+pub(super) struct Selection {
+    state: State,
+    /// Indexed by replica. Replicas with a lower penalty are preferred.
+    penalties: Vec<u32>,
+    /// The replica that is preferred among equal penalties. It is random, which spreads the subscribers.
+    first_index: usize,
+    selected_count: usize,
+    /// The delay that the replicas add to the topic by design.
+    pacing_delay: Duration,
+    hedge_timeout: Duration,
+    decay_time: Duration,
+    cursor: Cursor,
+    /// When `cursor` was first seen.
+    progress_time: Duration,
+}
+
+impl Selection {
+    pub fn new(replica_count: usize, fault_limit: usize, topic: Topic, seed: u64) -> Self {
+        Self {
+            state: State::Hedging {
+                cursor: Cursor::GENESIS,
+                deadline: Duration::MAX,
+            },
+            penalties: vec![0; replica_count],
+            first_index: (seed % replica_count as u64) as usize,
+            selected_count: fault_limit + 1,
+            pacing_delay: if topic == Topic::Private {
+                Duration::ZERO
+            } else {
+                PUBLIC_PAGE_INTERVAL
+            },
+            hedge_timeout: HEDGE_TIMEOUT_MIN,
+            decay_time: Duration::ZERO,
+            cursor: Cursor::default(),
+            progress_time: Duration::ZERO,
+        }
+    }
+
+    /// Returns when [`Self::update_sources`] must be called without new input.
+    pub fn get_deadline(&self) -> Duration {
+        match self.state {
+            State::Hedging { deadline, .. } => deadline,
+            State::Selected { claim: Some(claim) } => claim.deadline,
+            State::Selected { claim: None } => self.progress_time + STALL_TIMEOUT,
+        }
+    }
+
+    /// Sets each source's detail. `cursor` is the end of everything that the sources agree on.
+    pub fn update_sources(&mut self, sources: &mut [Source], cursor: Cursor, now: Duration) {
+        if std::mem::replace(&mut self.cursor, cursor) != cursor {
+            self.progress_time = now;
+        }
+        if now >= self.decay_time {
+            self.hedge_timeout = HEDGE_TIMEOUT_MIN.max(self.hedge_timeout / 2);
+            self.decay_time = now + HEDGE_DECAY_INTERVAL;
+        }
+
+        match self.state {
+            State::Hedging {
+                cursor: required,
+                deadline,
+            } => {
+                if now >= deadline && self.select_sources(sources, required) {
+                    self.progress_time = now;
+                    self.state = State::Selected {
+                        claim: self.find_claim(sources, now),
+                    };
+                } else if now >= deadline || deadline == Duration::MAX {
+                    self.state = State::Hedging {
+                        cursor,
+                        deadline: now + HEDGE_DURATION,
+                    };
+                }
+            }
+            State::Selected { claim } => {
+                let claim = claim
+                    .filter(|claim| claim.cursor >= cursor)
+                    .or_else(|| self.find_claim(sources, now));
+                self.state = State::Selected { claim };
+
+                if now >= self.get_deadline()
+                    || sources.iter().any(|source| source.is_refusing(cursor))
+                {
+                    self.start_hedge(sources, claim.map_or(cursor, |claim| claim.cursor), now);
+                }
+            }
+        }
+    }
+
+    /// Returns the latest reported event. Timing that one, and not the next, exposes a replica with a constant delay.
+    fn find_claim(&self, sources: &[Source], now: Duration) -> Option<Claim> {
+        let claims = sources
+            .iter()
+            .filter_map(|source| Some((source.get_last_claim()?, source.is_current())));
+        let (cursor, is_current) = claims.max()?;
+
+        // Replicas that read old events from their disks differ by far more.
+        let timeout = if is_current {
+            self.hedge_timeout + self.pacing_delay
+        } else {
+            HEDGE_TIMEOUT_MAX
+        };
+        Some(Claim {
+            cursor,
+            deadline: now + timeout,
+        })
+    }
+
+    /// A replica that has not reached `disputed_cursor` is late. One that has may have lied, and gets a lower penalty.
+    fn start_hedge(&mut self, sources: &mut [Source], disputed_cursor: Cursor, now: Duration) {
+        for (source, penalty) in sources.iter_mut().zip(&mut self.penalties) {
+            match source.get_detail() {
+                Some(_) => {
+                    *penalty =
+                        penalty.saturating_add(1 + u32::from(source.get_end() <= disputed_cursor))
+                }
+                None => source.set_detail(Some(Detail::Events)),
+            }
+        }
+
+        self.hedge_timeout = HEDGE_TIMEOUT_MAX.min(2 * self.hedge_timeout);
+        self.decay_time = now + HEDGE_DECAY_INTERVAL;
+        self.state = State::Hedging {
+            cursor: self.cursor,
+            deadline: now + HEDGE_DURATION,
+        };
+    }
+
+    /// Keeps `f + 1` sources that have reached `required_cursor`, and returns whether there are that many.
+    fn select_sources(&self, sources: &mut [Source], required_cursor: Cursor) -> bool {
+        let is_eligible = |source: &Source| {
+            source.get_end() >= required_cursor && !source.is_refusing(self.cursor)
+        };
+        let mut indexes: Vec<usize> = (self.first_index..sources.len())
+            .chain(0..self.first_index)
+            .filter(|index| is_eligible(&sources[*index]))
+            .collect();
+        if indexes.len() < self.selected_count {
+            return false;
+        }
+
+        indexes.sort_by_key(|index| self.penalties[*index]);
+        indexes.truncate(self.selected_count);
+        let events_index = indexes
+            .iter()
+            .copied()
+            .find(|index| sources[*index].get_detail() == Some(Detail::Events));
+
+        for (index, source) in sources.iter_mut().enumerate() {
+            let detail = if Some(index) == events_index {
+                Detail::Events
+            } else {
+                Detail::Digests
+            };
+            source.set_detail(indexes.contains(&index).then_some(detail));
+        }
+        true
+    }
+}
