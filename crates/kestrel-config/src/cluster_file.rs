@@ -21,7 +21,7 @@ pub const CLUSTER_FILE_VERSION: u32 = 2;
 /// The version without `[quotas]`.
 const INITIAL_FILE_VERSION: u32 = 1;
 /// The name that `kestrel cluster init` writes.
-pub(crate) const DEVELOPMENT_NAME: &str = "development";
+pub const DEVELOPMENT_NAME: &str = "development";
 
 const HEADER_COMMENT: &str = "\
 # A Kestrel cluster. This file holds public data only.

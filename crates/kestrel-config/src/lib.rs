@@ -14,7 +14,7 @@ mod settings;
 
 pub use address::Address;
 pub use cluster_file::{
-    CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, ReplicaEntry,
+    CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, DEVELOPMENT_NAME, ReplicaEntry,
 };
 pub use development::{DEFAULT_BASE_PORT, DevelopmentOptions, create_development_cluster};
 pub use directory::ClusterDirectory;

@@ -34,6 +34,7 @@ pub enum Domain {
     MacKey = 18,
     Approval = 32,
     StreamEvents = 48,
+    Salvage = 64,
 }
 
 /// A BLAKE3 digest.

@@ -217,9 +217,8 @@ impl DataDirectory {
     pub(crate) fn move_aside(&self, path: &str) -> Result<()> {
         let names = self.list_names(get_parent(path))?;
         let is_unused = |target: &String| {
-            names
-                .iter()
-                .all(|name| target.rsplit('/').next() != Some(name))
+            let target_name = target.rsplit('/').next().unwrap_or_default();
+            names.iter().all(|name| !name.starts_with(target_name))
         };
         let target = (1..)
             .map(|index| format!("{path}{DAMAGED_INFIX}{index}"))

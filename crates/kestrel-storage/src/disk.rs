@@ -62,6 +62,11 @@ pub trait Disk: Send + Sync {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64>;
+
+    /// Returns whether the files are only in memory, so that a sync makes nothing durable.
+    fn is_volatile(&self) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// An open file.

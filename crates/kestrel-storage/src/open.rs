@@ -46,6 +46,7 @@ impl Store {
     /// costs no vote. It may leave the engines at an earlier batch than the votes, and [`Background::poll`] reports it.
     pub fn open<S: StateMachine>(&self, events: &mut (impl EventSink + Send)) -> Result<Opened<S>> {
         let shared = Shared::new(self.lock()?);
+        let durability_warning = self.check_durability()?;
         let mut recovery = Recovery::begin(self, Arc::clone(&shared))?;
         let checkpoint = recovery.recover_checkpoint()?;
         let stable = recovery.recover_stable_checkpoint()?;
@@ -85,6 +86,7 @@ impl Store {
         replay.replay_files(&mut archive, &summary, events)?;
 
         let mut warnings = recovery.warnings;
+        warnings.extend(durability_warning);
         let final_sequence = replay.state.get_final_sequence();
         if final_sequence < summary.dropped_sequence_max {
             warnings.push(format!(

@@ -36,7 +36,12 @@ pub struct StorageOptions {
     pub free_bytes_min: u64,
     /// Whether `open` may read the files and run the two engines at the same time, on three threads.
     pub is_recovery_parallel: bool,
+    /// Whether any cluster may keep its data on tmpfs or ramfs. A development cluster always may.
+    pub allows_volatile_disk: bool,
 }
+
+/// The environment variable that sets [`StorageOptions::allows_volatile_disk`] when it is 1. It is for trials and tests.
+pub(crate) const VOLATILE_DISK_VARIABLE: &str = "KESTREL_ALLOW_VOLATILE_DATA";
 
 impl Default for StorageOptions {
     /// The production values, with a random seed. `docs/storage.md` gives the reason for each.
@@ -59,6 +64,8 @@ impl Default for StorageOptions {
             free_bytes_warning: 4 << 30,
             free_bytes_min: 256 << 20,
             is_recovery_parallel: true,
+            allows_volatile_disk: std::env::var_os(VOLATILE_DISK_VARIABLE)
+                .is_some_and(|value| value == "1"),
         }
     }
 }
@@ -84,6 +91,7 @@ impl StorageOptions {
             free_bytes_warning: 64 << 10,
             free_bytes_min: 16 << 10,
             is_recovery_parallel: false,
+            allows_volatile_disk: true,
         }
     }
 }

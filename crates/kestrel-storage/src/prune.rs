@@ -114,7 +114,7 @@ impl Store {
     }
 
     /// Links a checkpoint durably into `target_directory`, after its proof.
-    fn link_checkpoint(
+    pub(crate) fn link_checkpoint(
         &self,
         source_directory: &str,
         target_directory: &str,

@@ -21,6 +21,9 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const RELEASE_BYTES: u64 = 256 << 10;
 const RELEASE_INTERVAL: Duration = Duration::from_millis(5);
 
+/// The `statfs` types of tmpfs and ramfs.
+const VOLATILE_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     root: PathBuf,
@@ -152,14 +155,13 @@ impl Disk for RealDisk {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
-        let directory = File::open(&self.root)?;
-        // SAFETY: `statvfs` holds only integers, for which zero is a valid value.
-        let mut statistics: libc::statvfs = unsafe { std::mem::zeroed() };
-        // SAFETY: the descriptor is open, and `statistics` is valid for writes.
-        if unsafe { libc::fstatvfs(directory.as_raw_fd(), &raw mut statistics) } != 0 {
-            return Err(io::Error::last_os_error());
-        }
+        let statistics = rustix::fs::statvfs(&self.root)?;
         Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    fn is_volatile(&self) -> io::Result<bool> {
+        let file_system_type = rustix::fs::statfs(&self.root)?.f_type;
+        Ok(VOLATILE_FILE_SYSTEM_TYPES.contains(&(file_system_type as u32)))
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use kestrel_config::DEVELOPMENT_NAME;
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::record::{DurableState, Record};
@@ -18,6 +19,7 @@ use crate::log::format::{SEGMENT_EXTENSION, format_segment_path};
 use crate::log::pool::SegmentPool;
 use crate::log::scan::LogSummary;
 use crate::log::writer::Log;
+use crate::options::VOLATILE_DISK_VARIABLE;
 use crate::shared::Shared;
 use crate::store::{
     ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DIRECTORIES, EVIDENCE_DIRECTORY, LOG_DIRECTORY,
@@ -188,6 +190,11 @@ impl<'a> Recovery<'a> {
         for number in self.store.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)? {
             self.store.move_aside(&format_segment_path(number))?;
         }
+        // A retired segment may have unreadable sectors too, and holds batches that a salvage can use.
+        for number in self.store.list_numbers(LOG_DIRECTORY, RETIRED_EXTENSION)? {
+            self.store
+                .move_aside(&format_path(LOG_DIRECTORY, number, RETIRED_EXTENSION))?;
+        }
         self.create_log()
     }
 
@@ -217,8 +224,27 @@ impl Store {
     /// Writes the genesis record into an empty or missing data directory. No other new directory starts unfenced.
     pub fn initialize(&self) -> Result<()> {
         let shared = Shared::new(self.lock()?);
+        self.check_durability()?;
         self.check_empty()?;
         Recovery::begin(self, shared)?.create_log().map(drop)
+    }
+
+    /// Refuses a data directory that a power loss would empty, or returns a warning if the cluster may use one.
+    pub(crate) fn check_durability(&self) -> Result<Option<String>> {
+        const PROBLEM: &str = "it is on tmpfs or ramfs, so a power loss or a reboot loses every vote and completed request";
+        if !self.check_io("read the file system type of", "", self.disk.is_volatile())? {
+            return Ok(None);
+        }
+        if self.options.allows_volatile_disk || self.cluster.genesis.name == DEVELOPMENT_NAME {
+            return Ok(Some(format!(
+                "{} is not durable: {PROBLEM}",
+                self.disk.describe_path("")
+            )));
+        }
+        let detail = format!(
+            "{PROBLEM}; use a directory on a disk, or set {VOLATILE_DISK_VARIABLE}=1 for a trial"
+        );
+        Err(self.report_unusable("", detail))
     }
 
     pub(crate) fn check_empty(&self) -> Result<()> {

@@ -21,7 +21,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::partition::BlockNumber;
 
 const FORMAT_VERSION: u16 = 2;
-const DIRECTORY: &str = "streams";
+/// The subdirectory of a data directory that holds the event files.
+pub const DIRECTORY: &str = "streams";
 const BLOCKS_PATH: &str = "streams/blocks";
 const MANIFEST_PATHS: [&str; 2] = ["streams/manifest-0", "streams/manifest-1"];
 /// The fastest regular level.

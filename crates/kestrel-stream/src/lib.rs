@@ -14,6 +14,7 @@ mod files;
 mod history;
 mod inbox;
 mod index;
+mod inspection;
 mod partition;
 mod recorder;
 mod segment_writer;
@@ -22,7 +23,9 @@ mod state;
 mod subscription;
 mod subscriptions;
 
+pub use block_store::DIRECTORY;
 use bytes::Bytes;
+pub use inspection::read_last_sequence;
 use kestrel_protocol::ids::ClientId;
 pub use recorder::EventRecorder;
 pub use service::StreamService;

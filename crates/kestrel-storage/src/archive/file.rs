@@ -17,7 +17,7 @@ use crate::store::{ARCHIVE_DIRECTORY, File, Store, format_path};
 pub(crate) const OPEN_EXTENSION: &str = "open";
 const SEALED_SUFFIX: &str = ".runs";
 /// zstd's fastest level with entropy coding. Most of the gain on order flow comes from that stage.
-const COMPRESSION_LEVEL: i32 = 1;
+pub(crate) const COMPRESSION_LEVEL: i32 = 1;
 
 /// The sequences from `first` to `last`, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,12 +64,15 @@ pub(crate) fn trim_run(mut run: FinalRun, first: Sequence) -> FinalRun {
     run
 }
 
-/// Appends to `output` the bytes of the zstd frame at the front of `input`. After an error it holds those before it.
-pub(crate) fn decompress_frame(input: &[u8], output: &mut Vec<u8>) -> io::Result<usize> {
+/// Appends to `output` at most `length_max` bytes of the zstd frame at the front of `input`. After an error it holds
+/// those before it.
+pub(crate) fn decompress_frame(
+    input: &[u8],
+    length_max: usize,
+    output: &mut Vec<u8>,
+) -> io::Result<usize> {
     let decoder = zstd::Decoder::with_buffer(input)?.single_frame();
-    decoder
-        .take(PEER_MESSAGE_BYTES_MAX as u64)
-        .read_to_end(output)
+    decoder.take(length_max as u64).read_to_end(output)
 }
 
 /// Decodes the `payload` of a block that holds `range`.
@@ -78,7 +81,8 @@ pub(crate) fn decode_run(
     range: SequenceRange,
 ) -> std::result::Result<FinalRun, String> {
     let mut encoded_run = Vec::with_capacity(3 * payload.len());
-    decompress_frame(payload, &mut encoded_run).map_err(|error| error.to_string())?;
+    decompress_frame(payload, PEER_MESSAGE_BYTES_MAX, &mut encoded_run)
+        .map_err(|error| error.to_string())?;
     let run: FinalRun = codec::decode(&encoded_run).map_err(|error| error.to_string())?;
 
     if !run.is_chained() || SequenceRange::from_run(&run) != range {

@@ -13,7 +13,8 @@ use super::file::format_checkpoint_path;
 use crate::disk::OpenMode;
 use crate::error::Result;
 use crate::store::{
-    CHECKPOINT_DIRECTORY, File, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, format_path,
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, File, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION,
+    format_path,
 };
 
 /// Checkpoints that are kept beside the stable one. With two, a proof that arrives late still finds its checkpoint.
@@ -140,6 +141,9 @@ impl CheckpointWriter {
             &temporary_path,
             &format_checkpoint_path(CHECKPOINT_DIRECTORY, manifest.point.sequence),
         )?;
+        if snapshot.stable.is_some() {
+            self.replace_archive_base(manifest.point.sequence)?;
+        }
         self.snapshots.pop_front();
         self.retire_obsolete_files()?;
         Ok(Some(manifest))
@@ -177,10 +181,26 @@ impl CheckpointWriter {
             Ok((_, manifest)) if manifest == stable.manifest => {
                 self.store
                     .write_proof(CHECKPOINT_DIRECTORY, &stable.proof)?;
+                self.replace_archive_base(manifest.point.sequence)?;
                 self.retire_obsolete_files()
             }
             Err(error) if !error.is_not_found() && !error.is_damage() => Err(error),
             _ => Ok(()),
+        }
+    }
+
+    /// A checkpoint that becomes stable after it was pruned to has been rebuilt, so the base is a link to the damaged file.
+    fn replace_archive_base(&self, sequence: Sequence) -> Result<()> {
+        if self.store.find_base_sequence()? != Some(sequence) {
+            return Ok(());
+        }
+        match self
+            .store
+            .link_checkpoint(CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY, sequence)
+        {
+            // A concurrent prune has removed the temporary link, and makes its own.
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result,
         }
     }
 

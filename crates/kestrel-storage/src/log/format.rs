@@ -176,3 +176,10 @@ impl SegmentHeader {
         })
     }
 }
+
+/// Returns the payload and the unpadded length of what claims to be a frame at the front of `input`. Nothing is verified.
+pub(crate) fn split_unverified_frame(input: &[u8]) -> Option<(&[u8], usize)> {
+    let payload_bytes = u64::from_le_bytes(*input.strip_prefix(FRAME_MAGIC)?.first_chunk()?);
+    let frame_bytes = FRAME_HEADER_BYTES.checked_add(payload_bytes.try_into().ok()?)?;
+    Some((input.get(FRAME_HEADER_BYTES..frame_bytes)?, frame_bytes))
+}

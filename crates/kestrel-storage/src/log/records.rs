@@ -9,15 +9,12 @@ use super::scan::LogSummary;
 use crate::error::Result;
 use crate::store::Store;
 
-impl Frame<'_> {
-    pub fn decode_records(&self) -> std::result::Result<Vec<Record>, DecodeError> {
-        let mut remainder = self.payload;
-        let mut records = Vec::new();
-        while !remainder.is_empty() {
-            records.push(codec::decode_prefix(&mut remainder)?);
-        }
-        Ok(records)
+pub(crate) fn decode_records(mut payload: &[u8]) -> std::result::Result<Vec<Record>, DecodeError> {
+    let mut records = Vec::new();
+    while !payload.is_empty() {
+        records.push(codec::decode_prefix(&mut payload)?);
     }
+    Ok(records)
 }
 
 /// Returns the sequence through which a checkpoint must reach before `record` may be dropped.
@@ -38,7 +35,7 @@ impl Store {
         mut visit: impl FnMut(Record),
     ) -> Result<()> {
         for frame in frames {
-            let records = frame.decode_records();
+            let records = decode_records(frame.payload);
             let records = records
                 .map_err(|error| self.report_unusable(&format_segment_path(number), error))?;
             records.into_iter().for_each(&mut visit);

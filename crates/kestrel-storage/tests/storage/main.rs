@@ -11,3 +11,4 @@ mod pins;
 mod real_disk;
 mod record_log;
 mod repair;
+mod salvage;

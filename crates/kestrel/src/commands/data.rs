@@ -8,20 +8,13 @@ use indicatif::HumanBytes;
 use kestrel_config::{ClusterDirectory, write_public_file};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_protocol::status::ReplicaState;
+
 use kestrel_storage::{Inspection, RealDisk, StorageError, Store};
 
+use super::data_recover::{RecoverArguments, SalvageArguments, recover_replica, salvage_data};
 use crate::arguments::{DataArguments, LocalReplica, create_store};
-use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
-use crate::output::{Progress, format_count};
 
-/// What `data recover` cannot guarantee.
-const RECOVERY_WARNING: &str = "\
-A replica whose fence is lifted may contradict votes that it has lost. Kestrel then cannot guarantee that:
-  - a completed request survives. It is lost if no remaining disk holds it, and may be lost if it was not yet final;
-  - positions and results stay as clients saw them, or that a retry executes only once;
-  - earlier receipts and exports agree with the history that follows.
-Afterwards, every firm must reconcile its own records against `kestrel audit export`.";
+use crate::output::{Progress, format_count};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -56,18 +49,10 @@ pub enum Command {
         #[arg(long, value_name = "DIRECTORY")]
         from: PathBuf,
     },
-    /// Lift the fence of a stopped replica, after more than f disks were lost; completed requests may be lost
-    #[command(after_help = RECOVERY_WARNING)]
-    Recover {
-        #[command(flatten)]
-        data: DataArguments,
-        /// Confirm the warning below; without it, the command only checks and explains
-        #[arg(long)]
-        accept_data_loss: bool,
-        /// Skip the checks against the running peers
-        #[arg(long)]
-        ignore_peers: bool,
-    },
+    /// Write all that a stopped replica's files still hold, damaged ones included, to a file for the other firms
+    Salvage(SalvageArguments),
+    /// Rebuild a stopped replica from every firm's salvage file and lift its fence, after more than f logs were lost
+    Recover(RecoverArguments),
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -115,11 +100,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             )
         }
         Command::Restore { data, from } => restore_data(&data.load()?, &from),
-        Command::Recover {
-            data,
-            accept_data_loss,
-            ignore_peers,
-        } => recover_replica(&data.load()?, accept_data_loss, ignore_peers),
+        Command::Salvage(arguments) => salvage_data(arguments),
+        Command::Recover(arguments) => recover_replica(arguments),
     }
 }
 
@@ -269,67 +251,4 @@ fn format_inspection(inspection: &Inspection) -> String {
     lines
         .map(|(name, value)| format!("{name:<19}{value}"))
         .join("\n")
-}
-
-fn recover_replica(
-    replica: &LocalReplica,
-    is_accepted: bool,
-    ignores_peers: bool,
-) -> anyhow::Result<()> {
-    let id = replica.id;
-    let status = ClusterStatus::query_replicas(&replica.config, STATUS_TIMEOUT);
-    ensure!(
-        status.replicas[id.to_index()].is_err(),
-        "replica {id} is running; stop it first"
-    );
-    let inspection = replica
-        .store
-        .inspect()
-        .context("start the replica once, so that it follows the log")?;
-    ensure!(
-        inspection.is_fenced,
-        "replica {id} is not fenced, so there is nothing to recover"
-    );
-    if !ignores_peers {
-        check_peers(&status, inspection.certified_sequence)
-            .context("refused (--ignore-peers overrides this)")?;
-    }
-    print_notice!(
-        "Replica {id} holds certified history through batch {}.\n{RECOVERY_WARNING}",
-        inspection.certified_sequence
-    );
-    ensure!(
-        is_accepted,
-        "nothing was changed; repeat the command with --accept-data-loss to lift the fence"
-    );
-    replica.store.lift_fence()?;
-    print_line!("Lifted the fence of replica {id}. Start it again.")
-}
-
-/// Fails unless the peers show that recovery is needed, and that they hold no certificate past `certified_sequence`.
-fn check_peers(status: &ClusterStatus, certified_sequence: Sequence) -> anyhow::Result<()> {
-    let peers: Vec<_> = status.replicas.iter().flatten().collect();
-    let unfenced_count = peers
-        .iter()
-        .filter(|peer| peer.state != ReplicaState::Fenced)
-        .count();
-    ensure!(
-        unfenced_count < status.quorum_size,
-        "{unfenced_count} peers are not fenced; start the replica, and it rejoins safely"
-    );
-    let silent_count = status.replicas.len() - 1 - peers.len();
-    let silent_peers = format_count(silent_count as u64, "peer");
-    ensure!(
-        silent_count == 0,
-        "{silent_peers} did not answer and may hold later history; start every other replica"
-    );
-    for peer in peers {
-        ensure!(
-            peer.certified_sequence <= certified_sequence,
-            "replica {} holds batch {} and this one only {certified_sequence}; run this one until it has caught up",
-            peer.id,
-            peer.certified_sequence
-        );
-    }
-    Ok(())
 }

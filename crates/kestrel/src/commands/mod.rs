@@ -10,6 +10,7 @@ mod cluster_digest;
 mod cluster_init;
 mod cluster_up;
 mod data;
+mod data_recover;
 mod demo;
 mod firm;
 mod gateway;

@@ -9,6 +9,7 @@ mod monitoring;
 mod operations;
 #[path = "../../../kestrel-gateway/tests/quickfix_data/mod.rs"]
 mod quickfix_data;
+mod recovery;
 mod relay_selection;
 mod samples;
 mod streams;

@@ -1,0 +1,332 @@
+//! Merges the batches of all salvage files in order of sequence, and finds the final history among them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
+use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::ids::{ReplicaId, Sequence, View};
+use kestrel_protocol::message::consensus::{Certificate, CommitProof, Rank, Statement};
+
+use super::copies::merge_copies;
+
+use super::format::{HistoryItem, Holders, ItemKey, SalvageFile};
+use crate::error::Result;
+
+/// Bytes of one replica's items after the final history that are kept. It is many times what a replica may vote for.
+const HELD_BYTES_MAX: usize = 128 << 20;
+/// What a batch takes in memory besides its encoding.
+const BATCH_MEMORY_BYTES: usize = 256;
+/// Damaged copies of one sequence that are merged, per replica.
+const COPY_COUNT_MAX: usize = 4;
+
+pub(super) struct HeldBatch {
+    pub batch: Arc<Batch>,
+    /// The replicas that claim to have stored the batch.
+    pub intact_holders: Holders,
+    /// Those, and the replicas that have carved it from damaged bytes.
+    pub holders: Holders,
+}
+
+/// One batch of the final history.
+#[derive(Clone, Copy)]
+pub(super) struct FinalLink {
+    pub parent: HistoryPoint,
+    pub batch_digest: Digest,
+}
+
+pub(super) struct MergedHistory<'a> {
+    cluster: &'a Cluster,
+    /// The end of the final history that continues the base.
+    pub final_point: HistoryPoint,
+    /// The statement of the commit proof of `final_point`, if one survives.
+    pub final_statement: Option<Statement>,
+    /// The last `speculation_window` batches of the runs so far, or fewer after a gap.
+    pub final_links: VecDeque<FinalLink>,
+    /// The batches after the runs so far, on all branches.
+    pub batches: BTreeMap<HistoryPoint, HeldBatch>,
+    pub certificates: BTreeMap<(Rank, HistoryPoint), Certificate>,
+    /// The highest commit proof that `final_point` does not lead to.
+    pub unreachable_statement: Option<Statement>,
+    /// The highest view of a commit proof or certificate.
+    pub highest_view: View,
+    /// The end of the last run. It precedes `final_point` while the runs are before the base.
+    run_end: HistoryPoint,
+    pending_proofs: BTreeMap<HistoryPoint, CommitProof>,
+    /// Histories that are known not to continue `final_point`. A search ends at them, so each batch is visited once.
+    unreachable_points: BTreeSet<HistoryPoint>,
+    /// For each replica, the last sequence and the size of its items after `run_end`.
+    held_items: BTreeMap<ReplicaId, Vec<(Sequence, usize)>>,
+}
+
+/// Passes every final run in `files` to `visit_run`, in order. The runs after `base` continue it without a gap.
+pub(super) fn merge_history<'a>(
+    cluster: &'a Cluster,
+    files: &mut [SalvageFile],
+    base: HistoryPoint,
+    mut visit_run: impl FnMut(FinalRun) -> Result<()>,
+) -> Result<MergedHistory<'a>> {
+    let mut entries = Vec::new();
+    for (file_index, file) in files.iter().enumerate() {
+        for entry in &file.entries {
+            if let ItemKey::History { first_sequence } = entry.get_key() {
+                entries.push((first_sequence, file_index, *entry));
+            }
+        }
+    }
+    entries.sort_by_key(|(first_sequence, ..)| *first_sequence);
+
+    let mut history = MergedHistory::new(cluster, base);
+    for (first_sequence, file_index, entry) in entries {
+        history.apply_proofs_before(first_sequence, &mut visit_run)?;
+        let file = &mut files[file_index];
+        if let Some(item) = file.read_item(entry)
+            && let Err(detail) = history.add_item(file.replica, item)
+        {
+            file.reject(detail);
+        }
+    }
+    history.apply_proofs_before(Sequence(u64::MAX), &mut visit_run)?;
+    history.drop_through(history.final_point.sequence);
+    if history.run_end != history.final_point {
+        history.final_links.clear();
+    }
+    Ok(history)
+}
+
+impl<'a> MergedHistory<'a> {
+    fn new(cluster: &'a Cluster, base: HistoryPoint) -> Self {
+        Self {
+            cluster,
+            final_point: base,
+            final_statement: None,
+            final_links: VecDeque::new(),
+            batches: BTreeMap::new(),
+            certificates: BTreeMap::new(),
+            unreachable_statement: None,
+            highest_view: View(0),
+            run_end: cluster.get_genesis_point(),
+            pending_proofs: BTreeMap::new(),
+            unreachable_points: BTreeSet::new(),
+            held_items: BTreeMap::new(),
+        }
+    }
+
+    /// Fails if `item` holds an invalid signature.
+    fn add_item(
+        &mut self,
+        replica: ReplicaId,
+        item: HistoryItem,
+    ) -> std::result::Result<(), &'static str> {
+        let is_within_budget = self.charge_item(replica, &item);
+        if is_within_budget {
+            for batch in item.intact_batches {
+                self.insert_batch(batch, replica)
+                    .intact_holders
+                    .insert(replica);
+            }
+            for batch in item.carved_batches {
+                self.insert_batch(batch, replica);
+            }
+        }
+
+        for proof in item.commit_proofs {
+            let statement = proof.body.0;
+            if statement.point.sequence > self.run_end.sequence
+                && !self.pending_proofs.contains_key(&statement.point)
+            {
+                if !proof.is_valid(self.cluster) {
+                    return Err("it holds an invalid commit proof");
+                }
+                self.highest_view = self.highest_view.max(statement.view);
+                self.pending_proofs.insert(statement.point, proof);
+            }
+        }
+
+        for certificate in item.certificates {
+            let statement = certificate.body.0;
+            let key = (statement.get_rank(), statement.point);
+            if self.is_near_final(statement.point) && !self.certificates.contains_key(&key) {
+                if !certificate.is_valid(self.cluster) {
+                    return Err("it holds an invalid certificate");
+                }
+                self.highest_view = self.highest_view.max(statement.view);
+                self.certificates.insert(key, certificate);
+            }
+        }
+        Ok(())
+    }
+
+    /// Charges `replica` for the batches of `item`, and returns whether they may be kept.
+    fn charge_item(&mut self, replica: ReplicaId, item: &HistoryItem) -> bool {
+        let batches = || item.intact_batches.iter().chain(&item.carved_batches);
+        let last_sequence = batches()
+            .map(|batch| batch.get_sequence())
+            .max()
+            .unwrap_or_default();
+        let size = batches()
+            .map(|batch| batch.get_size() + BATCH_MEMORY_BYTES)
+            .sum::<usize>();
+
+        let held_items = self.held_items.entry(replica).or_default();
+        held_items.retain(|(sequence, _)| *sequence > self.run_end.sequence);
+        let is_within_budget =
+            held_items.iter().map(|(_, size)| size).sum::<usize>() < HELD_BYTES_MAX;
+        if is_within_budget {
+            held_items.push((last_sequence, size));
+        }
+        is_within_budget
+    }
+
+    fn insert_batch(&mut self, batch: Arc<Batch>, replica: ReplicaId) -> &mut HeldBatch {
+        let held = self.batches.entry(batch.get_point()).or_insert(HeldBatch {
+            batch,
+            intact_holders: Holders::default(),
+            holders: Holders::default(),
+        });
+        held.holders.insert(replica);
+        held
+    }
+
+    /// Returns whether a report with a certificate of `point` could reach the final history.
+    fn is_near_final(&self, point: HistoryPoint) -> bool {
+        point
+            .sequence
+            .0
+            .saturating_add(self.cluster.get_limits().speculation_window)
+            >= self.final_point.sequence.0
+    }
+
+    /// Applies the proofs before `end`. Every batch before `end` has been added.
+    fn apply_proofs_before(
+        &mut self,
+        end: Sequence,
+        visit_run: &mut impl FnMut(FinalRun) -> Result<()>,
+    ) -> Result<()> {
+        while let Some(entry) = self.pending_proofs.first_entry()
+            && entry.key().sequence < end
+        {
+            let proof = entry.remove();
+            if let Some(run) = self.apply_proof(proof) {
+                visit_run(run)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_proof(&mut self, proof: CommitProof) -> Option<FinalRun> {
+        let statement = proof.body.0;
+        let batches = self.find_batches_before(statement.point);
+        if statement.point.sequence > self.final_point.sequence {
+            if !batches.iter().any(|batch| batch.parent == self.final_point) {
+                self.unreachable_statement = Some(statement);
+                return None;
+            }
+            self.final_point = statement.point;
+        }
+        if statement.point == self.final_point {
+            self.final_statement = Some(statement);
+        }
+
+        let first_parent = batches.first()?.parent;
+        if first_parent != self.run_end {
+            self.final_links.clear();
+        }
+        self.final_links
+            .extend(batches.iter().map(|batch| FinalLink {
+                parent: batch.parent,
+                batch_digest: batch.get_digest(),
+            }));
+        let window = self.cluster.get_limits().speculation_window as usize;
+        self.final_links
+            .drain(..self.final_links.len().saturating_sub(window));
+
+        self.run_end = statement.point;
+        self.drop_through(statement.point.sequence);
+        Some(FinalRun { batches, proof })
+    }
+
+    fn drop_through(&mut self, sequence: Sequence) {
+        while let Some(entry) = self.batches.first_entry()
+            && entry.key().sequence <= sequence
+        {
+            entry.remove();
+        }
+        while let Some(((_, point), _)) = self.certificates.first_key_value()
+            && !self.is_near_final(*point)
+        {
+            self.certificates.pop_first();
+        }
+    }
+
+    /// Returns the batches that lead to `point`, oldest first, back to the last run or to a missing batch.
+    pub fn find_batches_before(&mut self, target: HistoryPoint) -> Vec<Arc<Batch>> {
+        let mut point = target;
+        let mut batches = Vec::new();
+        while point.sequence > self.run_end.sequence && !self.unreachable_points.contains(&point) {
+            if !self.batches.contains_key(&point) {
+                self.restore_batch(point.sequence, |batch| batch.get_point() == point);
+            }
+            let Some(held) = self.batches.get(&point) else {
+                break;
+            };
+            batches.push(Arc::clone(&held.batch));
+            point = held.batch.parent;
+        }
+        batches.reverse();
+
+        if target.sequence > self.final_point.sequence
+            && batches.iter().all(|batch| batch.parent != self.final_point)
+        {
+            self.unreachable_points
+                .extend(batches.iter().map(|batch| batch.get_point()));
+        }
+        batches
+    }
+
+    /// Iterates over the held batches at `sequence`.
+    pub fn iter_batches_at(&self, sequence: Sequence) -> impl Iterator<Item = &HeldBatch> {
+        let first = HistoryPoint {
+            sequence,
+            digest: Digest::default(),
+        };
+        let later_batches = self.batches.range(first..);
+        later_batches
+            .take_while(move |(point, _)| point.sequence == sequence)
+            .map(|(_, held)| held)
+    }
+
+    /// Adds a batch for which `is_acceptable` holds, if a majority of the damaged copies at `sequence` gives one.
+    pub fn restore_batch(&mut self, sequence: Sequence, is_acceptable: impl Fn(&Batch) -> bool) {
+        let mut copies_by_length = BTreeMap::<usize, (Vec<Vec<u8>>, Holders)>::new();
+        for replica in self.cluster.iter_replicas() {
+            let is_carved = |held: &&HeldBatch| {
+                held.holders.contains(replica) && !held.intact_holders.contains(replica)
+            };
+            let mut carved: Vec<_> = self.iter_batches_at(sequence).filter(is_carved).collect();
+            carved.sort_by_key(|held| std::cmp::Reverse(held.batch.get_size()));
+            for held in carved.into_iter().take(COPY_COUNT_MAX) {
+                let copy = codec::encode(&held.batch);
+                let (copies, holders) = copies_by_length.entry(copy.len()).or_default();
+                copies.push(copy);
+                holders.insert(replica);
+            }
+        }
+
+        for (copies, holders) in copies_by_length.into_values() {
+            let copies: Vec<&[u8]> = copies.iter().map(Vec::as_slice).collect();
+            let decode = |merged: Vec<u8>| {
+                codec::decode::<Arc<Batch>>(&merged)
+                    .ok()
+                    .filter(|batch| is_acceptable(batch))
+            };
+            if let Some(batch) = merge_copies(&copies, decode) {
+                for replica in holders.to_ids() {
+                    self.insert_batch(Arc::clone(&batch), replica);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! Computes a recovery from the salvage files, without changing the data directory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_protocol::batch::{Batch, HistoryPoint};
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::crypto::{Digest, Signer};
+use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp, View};
+use kestrel_protocol::message::consensus::{
+    Certificate, Statement, Timeout, TimeoutCertificate, Vote,
+};
+use kestrel_protocol::signed::{Quorum, Signable, Signed};
+use kestrel_protocol::state_machine::{Mode, NoEvents, StateMachine};
+
+use super::base::{Base, select_base};
+use super::chain::{Chain, TailSelection, is_unused_view_start};
+use super::format::{Endorsement, Holders, SALVAGE_SUFFIX, SalvageFile, Trust};
+use super::history::{MergedHistory, merge_history};
+use super::report::{PossibleLoss, RecoveryAction, SalvageReport};
+use crate::disk::Disk;
+use crate::error::Result;
+use crate::shared::Shared;
+use crate::store::Store;
+
+pub struct RecoveryOptions {
+    /// The directory with the salvage files. The replica's own data is read afresh, through a temporary file there.
+    pub salvage_directory: Arc<dyn Disk>,
+    pub key: Arc<dyn Signer>,
+    pub now: Timestamp,
+    /// A replica whose claims count as true, as those of `f + 1` replicas do.
+    pub trusted_replica: Option<ReplicaId>,
+    /// Lifts the fence even if a quorum of the files claims to need no recovery.
+    pub ignores_intact_peers: bool,
+}
+
+/// A recovery that has been computed and not applied. The data directory stays locked while it exists.
+pub struct RecoveryPlan {
+    pub report: SalvageReport,
+    pub(super) store: Store,
+    pub(super) shared: Arc<Shared>,
+    pub(super) options: RecoveryOptions,
+    pub(super) files: Vec<SalvageFile>,
+    pub(super) base: Base,
+    pub(super) chain: Chain,
+    pub(super) timeout_certificate: Option<TimeoutCertificate>,
+    /// What this replica signs for [`RecoveryAction::Endorse`].
+    pub(super) endorsed_statement: Statement,
+    /// The histories after the final one that the files hold without a gap.
+    pub(super) reachable_points: Vec<HistoryPoint>,
+}
+
+impl Store {
+    /// Locks the data directory of this stopped replica, and computes its recovery.
+    pub fn plan_recovery<S: StateMachine>(&self, options: RecoveryOptions) -> Result<RecoveryPlan> {
+        let shared = Shared::new(self.lock()?);
+        let (mut files, mut file_problems) = self.open_salvage_files(&options)?;
+        let cluster = &*self.cluster;
+        let trust = Trust {
+            fault_limit: cluster.get_fault_limit(),
+            trusted_replica: options.trusted_replica,
+        };
+
+        let base = select_base(cluster, &mut files, trust);
+        let mut engine = self.restore_engine::<S>(base.checkpoint.as_ref(), Mode::Final)?;
+        let base_point = engine.get_point();
+        let mut history = merge_history(cluster, &mut files, base_point, |run| {
+            let is_new = |batch: &&Arc<Batch>| batch.get_sequence() > base_point.sequence;
+            for batch in run.batches.iter().filter(is_new) {
+                engine.execute(batch, &mut NoEvents);
+            }
+            Ok(())
+        })?;
+        let final_timestamp = engine.get_timestamp();
+
+        let mut start = select_start(cluster, &files, &mut history);
+        for batch in &start.chain.batches {
+            engine.execute(batch, &mut NoEvents);
+        }
+        let mut selection = TailSelection {
+            cluster,
+            trust,
+            now: options.now,
+            highest_view: start.endorsed_statement.view,
+            engine: &mut engine,
+        };
+        selection.extend_chain(&mut start.chain, &mut history);
+
+        let (present, intact) = check_files(cluster, &files, final_timestamp, &mut file_problems);
+        let report = SalvageReport {
+            missing_replicas: cluster
+                .iter_replicas()
+                .filter(|id| !present.contains(*id))
+                .collect(),
+            file_problems,
+            intact_replicas: intact.to_ids(),
+            checkpoint_sequence: base_point.sequence,
+            final_sequence: history.final_point.sequence,
+            tip: start.chain.tip,
+            timestamp: engine.get_timestamp(),
+            next_position: engine.get_next_position(),
+            losses: list_losses(&base, &history, &start.chain),
+            action: select_action(
+                cluster,
+                &files[0],
+                intact,
+                start.lacking_endorsement_count,
+                &options,
+            ),
+        };
+        Ok(RecoveryPlan {
+            report,
+            store: self.clone(),
+            shared,
+            options,
+            files,
+            base,
+            reachable_points: list_reachable_points(&history),
+            chain: start.chain,
+            timeout_certificate: start.timeout_certificate,
+            endorsed_statement: start.endorsed_statement,
+        })
+    }
+
+    /// Returns a new export of this replica, then the valid files of the salvage directory, and the others' problems.
+    fn open_salvage_files(
+        &self,
+        options: &RecoveryOptions,
+    ) -> Result<(Vec<SalvageFile>, Vec<String>)> {
+        let directory = self.with_disk(options.salvage_directory.clone());
+        directory.check_io("list", "", directory.disk.list_directory(""))?;
+        let own_name = format!("replica-{}.current", self.replica);
+        self.export_files(&directory, &own_name, &[], &*options.key, options.now)?;
+        let mut files = vec![SalvageFile::open(&directory, &own_name)?];
+        directory.remove_file(&own_name)?;
+
+        let mut problems = Vec::new();
+        for name in directory.list_names("")? {
+            if name.ends_with(SALVAGE_SUFFIX) {
+                match SalvageFile::open(&directory, &name) {
+                    Ok(file) => files.push(file),
+                    Err(error) => problems.push(error.to_string()),
+                }
+            }
+        }
+        Ok((files, problems))
+    }
+}
+
+/// The certified part of the recovered history, and the view in which the replica starts.
+struct Start {
+    chain: Chain,
+    timeout_certificate: Option<TimeoutCertificate>,
+    endorsed_statement: Statement,
+    /// The matching endorsements, if a quorum of them is needed and they are fewer.
+    lacking_endorsement_count: Option<usize>,
+}
+
+fn select_start(
+    cluster: &Cluster,
+    files: &[SalvageFile],
+    history: &mut MergedHistory<'_>,
+) -> Start {
+    let timeout_certificate = (files.iter())
+        .filter_map(|file| file.summary.timeout_certificate.clone())
+        .filter(|certificate| certificate.is_valid(cluster))
+        .max_by_key(|certificate| certificate.body.0);
+    let entered_view = timeout_certificate
+        .as_ref()
+        .map_or(View(0), |certificate| certificate.body.0.next());
+    let endorsed_statement = Statement {
+        view: history.highest_view.max(entered_view),
+        point: history.final_point,
+        results_digest: history
+            .final_statement
+            .map_or(Digest::default(), |statement| statement.results_digest),
+    };
+
+    let certified = Chain::select_certified(cluster, history);
+    let needs_endorsements = certified.is_none() || entered_view < history.highest_view;
+    let endorsements = || files.iter().filter_map(|file| file.summary.endorsement);
+    let vote = Vote(endorsed_statement);
+    let timeout = Timeout(endorsed_statement.view);
+    let certificate: Certificate = collect_signatures(
+        cluster,
+        vote,
+        endorsements().map(|Endorsement { vote, .. }| vote),
+    );
+    let timeouts = collect_signatures(
+        cluster,
+        timeout,
+        endorsements().map(|Endorsement { timeout, .. }| timeout),
+    );
+    let endorsement_count = certificate.signatures.len().min(timeouts.signatures.len());
+
+    let chain = certified.or_else(|| Chain::from_certificate(history, &certificate));
+    Start {
+        chain: chain.expect("a certificate of the final history needs no batch"),
+        timeout_certificate: if needs_endorsements {
+            Some(timeouts)
+        } else {
+            timeout_certificate
+        },
+        endorsed_statement,
+        lacking_endorsement_count: Some(endorsement_count)
+            .filter(|count| needs_endorsements && *count < cluster.get_quorum_size()),
+    }
+}
+
+/// Returns the valid signatures of `body` among `messages`. They may be fewer than a quorum.
+fn collect_signatures<T: Signable + PartialEq>(
+    cluster: &Cluster,
+    body: T,
+    messages: impl Iterator<Item = Signed<T>>,
+) -> Quorum<T> {
+    let signatures: BTreeMap<_, _> = messages
+        .filter(|message| message.body == body && message.is_valid(cluster))
+        .map(|message| (message.signer, message.signature))
+        .collect();
+    let signatures = signatures
+        .into_iter()
+        .take(cluster.get_quorum_size())
+        .collect();
+    Quorum { body, signatures }
+}
+
+/// Returns the replicas with a complete and current file, and those among them that hold their votes.
+fn check_files(
+    cluster: &Cluster,
+    files: &[SalvageFile],
+    final_timestamp: Timestamp,
+    problems: &mut Vec<String>,
+) -> (Holders, Holders) {
+    let mut present = Holders::default();
+    let mut intact = Holders::default();
+    let oldest_time = final_timestamp
+        .0
+        .saturating_sub(cluster.get_limits().clock_skew_max_us);
+    for file in files
+        .iter()
+        .filter(|file| file.summary.endorsement.is_none())
+    {
+        if let Some(failure) = &file.failure {
+            problems.push(failure.to_string());
+        } else if file.summary.created_at.0 < oldest_time {
+            problems.push(format!(
+                "{} was written before the last final batch",
+                file.get_description()
+            ));
+        } else if !present.contains(file.replica) {
+            present.insert(file.replica);
+            if file.summary.has_votes {
+                intact.insert(file.replica);
+            }
+        }
+    }
+    (present, intact)
+}
+
+fn select_action(
+    cluster: &Cluster,
+    own_file: &SalvageFile,
+    intact: Holders,
+    lacking_endorsement_count: Option<usize>,
+    options: &RecoveryOptions,
+) -> RecoveryAction {
+    if let Some(endorsement_count) = lacking_endorsement_count {
+        RecoveryAction::Endorse { endorsement_count }
+    } else if own_file.summary.has_votes {
+        RecoveryAction::Import
+    } else if intact.get_count() >= cluster.get_quorum_size() && !options.ignores_intact_peers {
+        RecoveryAction::ImportFenced
+    } else {
+        RecoveryAction::LiftFence
+    }
+}
+
+fn list_reachable_points(history: &MergedHistory<'_>) -> Vec<HistoryPoint> {
+    let mut points = vec![history.final_point];
+    for (point, held) in &history.batches {
+        if points.binary_search(&held.batch.parent).is_ok() {
+            points.push(*point);
+        }
+    }
+    points
+}
+
+fn list_losses(base: &Base, history: &MergedHistory<'_>, chain: &Chain) -> Vec<PossibleLoss> {
+    let final_sequence = history.final_point.sequence;
+    let is_lost = |point: &HistoryPoint| point.sequence > final_sequence && !chain.contains(*point);
+    let certified_rank = chain.report.certificate.body.0.get_rank();
+    let mut losses = Vec::new();
+
+    let proven_points = history
+        .unreachable_statement
+        .map(|statement| statement.point)
+        .into_iter()
+        .chain(base.newest_point);
+    let lost_final = proven_points
+        .filter(is_lost)
+        .max()
+        .map(|point| point.sequence);
+    let mut known_sequence = chain.tip.sequence.max(lost_final.unwrap_or_default());
+    if let Some(last) = lost_final {
+        let first = find_first_lost_sequence(final_sequence, chain, last);
+        losses.push(PossibleLoss::FinalBatches { first, last });
+    }
+
+    if let Some((rank, point)) = history.certificates.keys().next_back()
+        && *rank > certified_rank
+        && is_lost(point)
+        && lost_final.is_none_or(|last| point.sequence > last)
+    {
+        losses.push(PossibleLoss::CertifiedBatches {
+            last: point.sequence,
+        });
+        known_sequence = known_sequence.max(point.sequence);
+    }
+
+    let mut later_batches = history
+        .batches
+        .values()
+        .rev()
+        .take_while(|held| held.batch.get_sequence() > known_sequence);
+    if let Some(held) = later_batches.find(|held| {
+        held.intact_holders.get_count() > 0 && !is_unused_view_start(history, &held.batch)
+    }) {
+        losses.push(PossibleLoss::VotedBatches {
+            last: held.batch.get_sequence(),
+            holders: held.intact_holders.to_ids(),
+        });
+    }
+    if let Some((sequence, holders)) = base
+        .unvouched
+        .filter(|(sequence, _)| *sequence > chain.tip.sequence)
+    {
+        let holders = holders.to_ids();
+        losses.push(PossibleLoss::UnvouchedCheckpoint { sequence, holders });
+    }
+    losses.extend(chain.losses.iter().cloned());
+    losses
+}
+
+/// Returns the first batch of the lost history through `last` that `chain` certainly lacks.
+fn find_first_lost_sequence(final_sequence: Sequence, chain: &Chain, last: Sequence) -> Sequence {
+    if chain.tip.sequence < last {
+        chain.tip.sequence.next()
+    } else {
+        final_sequence.next()
+    }
+}
