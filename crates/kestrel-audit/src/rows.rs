@@ -3,8 +3,8 @@
 use std::ops::{AddAssign, Range};
 
 use kestrel_book::{
-    Event, EventKind, Execution, Liquidity, Operation, OperationResult, OrderResult, RejectReason,
-    Side, Symbol,
+    Event, EventKind, Execution, ExtendedOperation, Liquidity, Operation, OperationResult,
+    OrderResult, RejectReason, Request, Side, Symbol,
 };
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position};
@@ -33,6 +33,8 @@ pub(crate) struct OrderRow {
     pub context: Context,
     pub monotonic_us: u64,
     pub operation: Operation,
+    /// Whether it is a tagged replace that makes its order post-only.
+    pub sets_post_only: bool,
     pub result: Result<OrderResult, RejectReason>,
     /// The symbol and side of the order that an accepted cancel or replace named.
     pub target: Option<(Symbol, Side)>,
@@ -91,15 +93,16 @@ impl Recording {
 
     /// Returns `None` for a read, and for bytes that are no trading operation. Neither changes the book.
     fn decode_order(&self, request: &RecordedRequest) -> Option<OrderRow> {
-        let result = codec::decode(&self.bytes[request.result.clone()]);
-        let result = match result.expect("the book encoded the result") {
-            // The bytes may be an operation of later rules than those of their batch.
-            OperationResult::Rejected(RejectReason::Malformed) => return None,
-            OperationResult::Rejected(reason) => Err(reason),
-            result => Ok(result.get_quantities()),
+        let bytes = &self.bytes[request.operation.clone()];
+        let decoded = Request::decode(bytes, request.context.rules_version)?;
+        let operation = decoded.get_operation()?;
+        let sets_post_only = match decoded {
+            Request::Basic(_) => false,
+            Request::Extended(extended) => {
+                matches!(*extended, ExtendedOperation::Tagged(tagged) if tagged.replaces_as_post_only)
+            }
         };
 
-        let operation = codec::decode(&self.bytes[request.operation.clone()]).ok()?;
         let target_event = match operation {
             Operation::New(_) | Operation::MassCancel { .. } => None,
             Operation::Cancel { .. } | Operation::Replace(_) => request.first_public_event.as_ref(),
@@ -117,7 +120,13 @@ impl Recording {
             Some(EventKind::Depth(update)) => Some((update.symbol, update.side)),
             _ => None,
         };
+        let result: OperationResult = codec::decode(&self.bytes[request.result.clone()])
+            .expect("the book encoded the result");
+        let result = result
+            .get_reject_reason()
+            .map_or_else(|| Ok(result.get_quantities()), Err);
         Some(OrderRow {
+            sets_post_only,
             context: request.context,
             monotonic_us: request.monotonic_us,
             operation,

@@ -1,6 +1,8 @@
 //! The CSV text of orders and trades. Only a symbol can hold text that a client chose.
 
-use kestrel_book::{ClientOrderId, Operation, Price, SelfTradePrevention, Side, Symbol};
+use kestrel_book::{
+    ClientOrderId, Operation, Price, Quantity, Replacement, SelfTradePrevention, Side, Symbol,
+};
 use kestrel_protocol::ids::Timestamp;
 
 use crate::notice::{ClockStep, format_time};
@@ -134,21 +136,25 @@ fn extract_terms(row: &OrderRow) -> Terms {
             original_id: Some(original_client_order_id),
             ..Terms::default()
         },
-        Operation::Replace(replacement) => Terms {
-            action: "replace",
-            symbol,
-            side,
-            price: Some(replacement.price),
-            quantity: Some(replacement.quantity.0),
-            time_in_force: "",
-            original_id: Some(replacement.original_client_order_id),
-            options: if replacement.includes_fills {
-                "includes-fills"
-            } else {
-                ""
-            },
+        Operation::Replace(replacement) => {
+            let open_quantity = find_open_quantity(&replacement, row);
+            let includes_fills = replacement.includes_fills && open_quantity.is_none();
+            Terms {
+                action: "replace",
+                symbol,
+                side,
+                price: Some(replacement.price),
+                quantity: Some(open_quantity.unwrap_or(replacement.quantity).0),
+                time_in_force: "",
+                original_id: Some(replacement.original_client_order_id),
+                options: match (row.sets_post_only, includes_fills) {
+                    (false, false) => "",
+                    (false, true) => "includes-fills",
+                    (true, false) => "post-only",
+                    (true, true) => "post-only includes-fills",
+                },
+            }
         }
-        .convert_to_open_quantity(row),
         Operation::MassCancel {
             symbol,
             side,
@@ -164,18 +170,12 @@ fn extract_terms(row: &OrderRow) -> Terms {
     }
 }
 
-impl Terms {
-    /// Gives an accepted replace the open quantity that it set, as the order flow format defines the column.
-    fn convert_to_open_quantity(self, row: &OrderRow) -> Self {
-        let Ok(result) = row.result else { return self };
-        let quantity =
-            result.filled_quantity.0 + result.open_quantity.0 + result.canceled_quantity.0;
-        Self {
-            quantity: Some(quantity),
-            options: "",
-            ..self
-        }
-    }
+/// Returns the open quantity that a replace set, as the order flow format defines the column. It is `None` if the
+/// replace was rejected or removed its order; the row then shows the request as it was sent.
+fn find_open_quantity(replacement: &Replacement, row: &OrderRow) -> Option<Quantity> {
+    let result = row.result.ok()?;
+    let earlier_fills = Quantity(result.cumulative_quantity.0 - result.filled_quantity.0);
+    Some(replacement.compute_open_quantity(earlier_fills)).filter(|quantity| quantity.0 > 0)
 }
 
 /// The text of the latest timestamp, which all rows of a batch share.

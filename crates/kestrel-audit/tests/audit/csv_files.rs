@@ -3,10 +3,18 @@
 use std::fs;
 
 use kestrel_audit::{AuditError, LogInputs, LogReport, verify_logs};
-use kestrel_book::Side;
+use kestrel_book::{
+    ClientOrderId, ClientTag, ExtendedOperation, Operation, Quantity, Replacement, Side,
+    TaggedOperation,
+};
 use kestrel_protocol::batch::BatchKind;
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::request::Action;
 
-use crate::fixture::{Venue, assert_error, get_sample_path, load_sample_cluster};
+use crate::fixture::{
+    Venue, assert_error, encode_order, encode_request, get_sample_path, load_sample_cluster,
+};
 
 /// Returns a venue with two trades, and the text of its orders file.
 fn export_orders() -> (Venue, String) {
@@ -162,4 +170,62 @@ fn export_of_many_slices_verifies_and_an_edit_of_its_last_row_does_not() {
     verify_orders(&venue, format!("{head}SELL{tail}")).unwrap();
     let expected = format!("position {}: line {} of", row_count - 1, row_count + 1);
     assert_error(verify_orders(&venue, format!("{head}buy{tail}")), &expected);
+}
+
+/// Exports a tagged sell order of client 2 that trades 1000 of 3000, two replaces of it, and a cancel.
+fn export_tagged_flow(kind: BatchKind) -> Venue {
+    let mut venue = Venue::create(kind);
+    let id = ClientOrderId(1);
+    let create_replace = |quantity| {
+        Operation::Replace(Replacement {
+            client_order_id: id,
+            original_client_order_id: id,
+            price: "10.25".parse().unwrap(),
+            quantity: Quantity(quantity),
+            includes_fills: true,
+        })
+    };
+    let cancel = Operation::Cancel {
+        client_order_id: id,
+        original_client_order_id: id,
+    };
+    let entry = codec::decode(&encode_order(id.0, Side::Sell, "10.25")).unwrap();
+
+    for (number, operation) in (1..).zip([entry, create_replace(3000), create_replace(600), cancel])
+    {
+        let tagged = ExtendedOperation::Tagged(TaggedOperation {
+            term: 0,
+            operation,
+            replaces_as_post_only: number == 2,
+            tag: ClientTag::default(),
+        });
+        let body = encode_request(number, Action::Execute(&tagged.encode()));
+        let mut envelopes = vec![venue.sign_envelope(ClientId(2), &body, false)];
+        envelopes.extend((number == 2).then(|| venue.sign_order(1, Side::Buy)));
+        venue.append_batch(envelopes);
+    }
+    venue.export_history("day", false);
+    venue
+}
+
+#[test]
+fn tagged_operations_have_rows_under_the_rules_that_know_them() {
+    let venue = export_tagged_flow(BatchKind::PROPOSED);
+    let read_column = |column| venue.read_column("day.orders", column);
+    assert_eq!(
+        read_column("action"),
+        ["new", "replace", "new", "replace", "cancel"]
+    );
+    assert_eq!(read_column("quantity"), ["1000", "3000", "1000", "600", ""]);
+    assert_eq!(
+        read_column("options"),
+        ["", "post-only", "", "includes-fills", ""]
+    );
+    assert_eq!(
+        read_column("reject_reason"),
+        ["", "", "", "", "unknown_order"]
+    );
+
+    let venue = export_tagged_flow(BatchKind::InitialRequests);
+    assert_eq!(venue.read_column("day.orders", "client"), ["1"]);
 }
