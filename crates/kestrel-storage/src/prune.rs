@@ -4,6 +4,9 @@
 //! export first *pins* the stable checkpoint with a link in [`PIN_DIRECTORY`]. A later prune makes that checkpoint the
 //! archive's base. The replica itself never reads a pin.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
 use kestrel_protocol::ids::Sequence;
 use serde::Serialize;
 
@@ -16,6 +19,8 @@ use crate::store::{
 
 /// Holds `S.checkpoint` and `S.proof` for each pin.
 pub(crate) const PIN_DIRECTORY: &str = "pinned";
+/// A gradual removal frees about 40 MB/s. With one signature per request, 150,000 requests/s add 13 MB/s.
+const REMOVAL_THREAD_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct PruneReport {
@@ -59,15 +64,17 @@ impl Store {
             removed_file_count: 0,
             removed_bytes: 0,
         };
+        let mut paths = Vec::new();
         for range in self.list_sealed_ranges()? {
             if range.last <= base_sequence {
                 let path = range.format_sealed_path();
                 report.removed_bytes += self.open_file(&path, OpenMode::Read)?.get_length()?;
                 report.removed_file_count += 1;
-                self.remove_file_gradually(&path)?;
+                paths.push(path);
             }
         }
 
+        self.remove_files(&paths)?;
         self.remove_checkpoints(ARCHIVE_DIRECTORY, |sequence| sequence < base_sequence)?;
         self.sync_directory(ARCHIVE_DIRECTORY)?;
         // While the pin exists, a prune that was interrupted can be repeated.
@@ -133,6 +140,24 @@ impl Store {
         self.rename_durably(&temporary_path, &target)?;
         // A rename between two links of one file leaves both.
         self.remove_file(&temporary_path)
+    }
+
+    /// Removes `paths` gradually, and [`REMOVAL_THREAD_COUNT`] at a time if the options permit threads.
+    fn remove_files(&self, paths: &[String]) -> Result<()> {
+        let next_index = AtomicUsize::new(0);
+        let remove_next_files = || {
+            std::iter::from_fn(|| paths.get(next_index.fetch_add(1, Ordering::Relaxed)))
+                .try_for_each(|path| self.remove_file_gradually(path))
+        };
+        if !self.options.is_recovery_parallel {
+            return remove_next_files();
+        }
+        thread::scope(|scope| {
+            let threads = [(); REMOVAL_THREAD_COUNT].map(|()| scope.spawn(remove_next_files));
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("a removal does not panic"))
+        })
     }
 
     /// Removes the checkpoints in `directory` for which `is_obsolete` holds, and then their proofs.

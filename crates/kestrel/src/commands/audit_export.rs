@@ -73,7 +73,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .join("archive");
     arguments
         .resources
-        .lower_priority(measure_directory(&archive_directory));
+        .prepare_process(measure_directory(&archive_directory));
 
     let record = ReplicaRecord::new(&replica.directory, replica.config.cluster, replica.id);
     let mut progress_bar = None;

@@ -23,7 +23,7 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let replica = arguments.data.load()?;
-    ResourceArguments::default().lower_priority(measure_files(&arguments.log));
+    ResourceArguments::default().prepare_process(measure_files(&arguments.log));
     let scope = if arguments.discard_unexported {
         PruneScope::All
     } else if arguments.log.is_empty() {

@@ -30,18 +30,27 @@ fn parse_thread_count(text: &str) -> Result<NonZeroUsize, String> {
 }
 
 impl ResourceArguments {
-    /// Moves this thread, and those that it starts, to the idle classes of the CPU and I/O schedulers, for a job that
-    /// reads `input_bytes`. A refusal only costs other processes latency, so it is ignored.
-    pub fn lower_priority(&self, input_bytes: u64) {
-        if self.has_normal_priority || input_bytes < BACKGROUND_BYTES_MIN {
+    /// Prepares this process for a job that reads `input_bytes`.
+    pub fn prepare_process(&self, input_bytes: u64) {
+        if input_bytes < BACKGROUND_BYTES_MIN {
             return;
         }
-        // SAFETY: `sched_param` holds only integers and outlives the call. `ioprio_set` takes no pointer.
-        unsafe {
-            let parameters: libc::sched_param = std::mem::zeroed();
-            libc::sched_setscheduler(0, libc::SCHED_IDLE, &raw const parameters);
-            libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE);
+        if !self.has_normal_priority {
+            lower_priority();
         }
+        // Without it, the replay takes the page faults of the growing book, which is only slower.
+        _ = kestrel_memory::start_prefault_thread();
+    }
+}
+
+/// Moves this thread, and those that it starts, to the idle classes of the CPU and I/O schedulers. A refusal only costs
+/// other processes latency, so it is ignored.
+fn lower_priority() {
+    // SAFETY: `sched_param` holds only integers and outlives the call. `ioprio_set` takes no pointer.
+    unsafe {
+        let parameters: libc::sched_param = std::mem::zeroed();
+        libc::sched_setscheduler(0, libc::SCHED_IDLE, &raw const parameters);
+        libc::syscall(libc::SYS_ioprio_set, IOPRIO_WHO_PROCESS, 0, IOPRIO_IDLE);
     }
 }
 

@@ -8,10 +8,12 @@ use kestrel_audit::{
     LogInputs, LogReport, Notice, OperationEvidence, ReceiptOutcome, ReceiptReport, format_time,
     verify_evidence, verify_logs, verify_receipt,
 };
+use kestrel_book::Request;
 use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::{AdminOperation, AdminResult};
+use kestrel_protocol::ids::RulesVersion;
 
 use super::audit_resources::{ResourceArguments, measure_files, update_progress};
 use crate::describe::{describe_operation, describe_result};
@@ -111,7 +113,7 @@ fn check_logs(
     };
     arguments
         .resources
-        .lower_priority(measure_files(&inputs.logs));
+        .prepare_process(measure_files(&inputs.logs));
 
     let mut progress_bar = None;
     let report = verify_logs(cluster, &inputs, receipts, |notice| match notice {
@@ -198,12 +200,8 @@ fn describe_receipt(receipt: &ReceiptReport) -> String {
             let result = codec::decode(result).map_or("gave an unknown result".into(), |result| {
                 describe_result(&result)
             });
-            let describe = |bytes: &[u8]| {
-                codec::decode(bytes).map_or("unknown operation".into(), |operation| {
-                    describe_operation(&operation)
-                })
-            };
-            let (operation, remark) = describe_operation_evidence(&receipt.operation, describe);
+            let (operation, remark) =
+                describe_operation_evidence(&receipt.operation, describe_request);
             (format!("position {position}, {operation} {result}"), remark)
         }
         ReceiptOutcome::Administered(result) => {
@@ -268,5 +266,17 @@ fn describe_operation_evidence(
             let remark = "the receipt proves the result, and names no operation for it; the log of its execution does.";
             (UNPROVEN.to_owned(), remark.to_owned())
         }
+    }
+}
+
+fn describe_request(bytes: &[u8]) -> String {
+    let request = Request::decode(bytes, RulesVersion::CURRENT);
+    match request
+        .as_ref()
+        .map(|request| (request, request.get_operation()))
+    {
+        Some((_, Some(operation))) => describe_operation(&operation),
+        Some((request, None)) => format!("{request:?}"),
+        None => "unknown operation".to_owned(),
     }
 }
