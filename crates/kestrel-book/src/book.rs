@@ -2,7 +2,7 @@
 
 use kestrel_memory::Slot;
 use kestrel_protocol::codec::DecodeError;
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 use kestrel_protocol::state_machine::{
     Audience, Authority, Context, EventSink, Mode, StateMachine, UndoMark,
 };
@@ -307,6 +307,14 @@ impl Book {
 
 impl StateMachine for Book {
     type Prepared = PreparedOperation;
+
+    fn is_cancellation(operation: &[u8]) -> bool {
+        let request = Request::decode(operation, RulesVersion::CURRENT);
+        matches!(
+            request.and_then(|request| request.get_operation()),
+            Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
+        )
+    }
 
     fn create(configuration: &[u8], mode: Mode) -> Result<Self, DecodeError> {
         let mut configuration = BookConfiguration::decode(configuration)?;

@@ -22,6 +22,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Task {
     Open(Arc<SharedSession>),
+    Close(Arc<SharedSession>),
     /// The range indexes `Queue::operations`.
     Submit(Arc<SharedSession>, Range<usize>, RequestOptions),
     Void(Arc<SharedSession>, RequestNumber),
@@ -151,9 +152,11 @@ impl Dispatcher {
                 next_number,
                 ..
             } => {
-                self.sessions[&session].lock_results().start_at(next_number);
+                let recovered = self.recovered.remove(&session).unwrap_or_default();
                 self.sessions[&session]
-                    .finish_opening(Ok(self.recovered.remove(&session).unwrap_or_default()));
+                    .lock_results()
+                    .start_at(next_number, recovered.len());
+                self.sessions[&session].finish_opening(Ok(recovered));
             }
             Event::Completed(completion) => {
                 self.mailbox.backlog.fetch_sub(1, Ordering::Relaxed);
@@ -230,7 +233,12 @@ impl Dispatcher {
             Task::Acknowledge(session, through) if self.is_current(&session) => {
                 client.acknowledge(session.id, through)
             }
-            Task::Void(..) | Task::Acknowledge(..) => {}
+            Task::Close(session) if self.is_current(&session) => {
+                client
+                    .close_session(session.id)
+                    .expect("a handle exists only for a session that has opened");
+            }
+            Task::Void(..) | Task::Acknowledge(..) | Task::Close(_) => {}
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
             Task::SendStreamRequest(replica, request) => {
                 driver.send_stream_request(0, replica, request)

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -131,12 +131,26 @@ impl Client {
         Ok(session)
     }
 
-    fn find_or_open(&self, id: SessionId, acknowledgement: Acknowledgement) -> Arc<SharedSession> {
-        let mut sessions = self
-            .0
+    fn lock_sessions(&self) -> MutexGuard<'_, HashMap<SessionId, Arc<SharedSession>>> {
+        self.0
             .sessions
             .lock()
-            .expect("no holder of the lock panics");
+            .expect("no holder of the lock panics")
+    }
+
+    /// Removes a closed session, unless its id has been opened again.
+    pub(crate) fn forget_session(&self, session: &Arc<SharedSession>) {
+        let mut sessions = self.lock_sessions();
+        if sessions
+            .get(&session.id)
+            .is_some_and(|current| Arc::ptr_eq(current, session))
+        {
+            sessions.remove(&session.id);
+        }
+    }
+
+    fn find_or_open(&self, id: SessionId, acknowledgement: Acknowledgement) -> Arc<SharedSession> {
+        let mut sessions = self.lock_sessions();
         if let Some(session) = sessions
             .get(&id)
             .filter(|session| session.lock_results().ending.is_none())

@@ -6,6 +6,7 @@ use kestrel_book::RejectReason;
 use kestrel_protocol::client::SubmitError;
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::ids::RequestNumber;
+use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,6 +59,10 @@ pub enum NotSent {
         "the unclaimed result of request {0} fills the session's window; call Session::take_unclaimed"
     )]
     UnclaimedResult(RequestNumber),
+    #[error("the session holds session_window ({0}) received results; call Session::acknowledge")]
+    UnacknowledgedResults(u32),
+    #[error("the public key has a small order, so anyone could sign for it")]
+    WeakKey,
     #[error("the client is closed")]
     Closed,
 }
@@ -70,6 +75,8 @@ pub enum Rejection {
     Expired,
     #[error("the request was voided before it executed")]
     Voided,
+    #[error(transparent)]
+    OverLimit(ReachedLimit),
     /// The session could not be opened.
     #[error(transparent)]
     Session(SessionError),

@@ -3,11 +3,18 @@
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::AdminOperation;
 
+use crate::NotSent;
+
 pub trait Operation {
     /// Whether the engine executes it on a firm's authority, instead of the application.
     const IS_ADMINISTRATIVE: bool = false;
 
     fn encode_into(&self, output: &mut Vec<u8>);
+
+    /// Refuses an operation that must not be sent.
+    fn validate(&self) -> Result<(), NotSent> {
+        Ok(())
+    }
 }
 
 /// An operation of the application that is already encoded.
@@ -30,6 +37,13 @@ impl Operation for kestrel_book::Operation {
 /// Its result is a [`kestrel_protocol::engine::AdminResult`].
 impl Operation for AdminOperation<'_> {
     const IS_ADMINISTRATIVE: bool = true;
+
+    fn validate(&self) -> Result<(), NotSent> {
+        match self {
+            Self::RegisterClient { key, .. } if key.has_small_order() => Err(NotSent::WeakKey),
+            _ => Ok(()),
+        }
+    }
 
     fn encode_into(&self, output: &mut Vec<u8>) {
         codec::encode_into(self, output);

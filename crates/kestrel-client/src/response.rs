@@ -19,7 +19,7 @@ pub struct Response {
     /// `None` for a result that was recovered from an earlier process.
     pub path: Option<Path>,
     pub receipt: Option<Box<Receipt>>,
-    /// Set if a recovered or unclaimed request had expired or was voided. An awaited one returns an error instead.
+    /// Set if a recovered or unclaimed request had expired, was voided or was over a limit. An awaited one returns an error instead.
     pub rejection: Option<Rejection>,
 }
 
@@ -30,6 +30,7 @@ impl Response {
             Outcome::Administered(result) => (None, result, None),
             Outcome::Expired => (None, &[][..], Some(Rejection::Expired)),
             Outcome::Voided => (None, &[][..], Some(Rejection::Voided)),
+            Outcome::OverLimit(limit) => (None, &[][..], Some(Rejection::OverLimit(limit))),
             _ => unreachable!("only an outcome that consumes its request number is delivered"),
         };
         Self {

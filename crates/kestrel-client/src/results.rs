@@ -49,6 +49,7 @@ pub struct SharedSession {
     /// Set when the session has opened or failed to open.
     pub recovered: OnceLock<Result<Vec<Response>, Error>>,
     pub opened: Notify,
+    pub ended: Notify,
     results: Mutex<Results>,
 }
 
@@ -59,6 +60,7 @@ impl SharedSession {
             acknowledgement,
             recovered: OnceLock::new(),
             opened: Notify::new(),
+            ended: Notify::new(),
             results: Mutex::default(),
         }
     }
@@ -83,6 +85,7 @@ impl SharedSession {
             .for_each(Waker::wake);
         drop(results);
         self.finish_opening(Err(ending.to_open_error()));
+        self.ended.notify_waiters();
     }
 }
 
@@ -109,17 +112,29 @@ pub struct Results {
     /// The application has received every result up to this number. `cells` follow it.
     released_through: u64,
     completed_through: u64,
+    /// Maintained for `Acknowledgement::Explicit` only.
+    acknowledged_through: u64,
     /// Requests above this number were not sent, once the session has ended.
     pub sent_through: u64,
     cells: VecDeque<Cell>,
+    pub is_closing: bool,
     pub ending: Option<Ending>,
 }
 
 impl Results {
-    pub fn start_at(&mut self, next_number: RequestNumber) {
-        self.released_through = next_number.0 - 1;
-        (self.completed_through, self.sent_through) =
-            (self.released_through, self.released_through);
+    /// The `recovered_count` results before `next_number` are unacknowledged.
+    pub fn start_at(&mut self, next_number: RequestNumber, recovered_count: usize) {
+        let last_number = next_number.0 - 1;
+        self.released_through = last_number;
+        self.completed_through = last_number;
+        self.sent_through = last_number;
+        self.acknowledged_through = last_number - recovered_count as u64;
+    }
+
+    pub fn record_acknowledgement(&mut self, through: RequestNumber) {
+        self.acknowledged_through = self
+            .acknowledged_through
+            .max(through.0.min(self.completed_through));
     }
 
     pub fn get_next_number(&self) -> RequestNumber {
@@ -130,15 +145,33 @@ impl Results {
         RequestNumber(self.released_through)
     }
 
-    /// Returns the oldest result if it is unclaimed and `session_window` requests follow it.
-    pub fn find_blocking_result(&self, session_window: u32) -> Option<RequestNumber> {
-        let oldest = self
-            .cells
-            .front()
-            .filter(|cell| cell.claim == Claim::Unclaimed && cell.response.is_some());
-        oldest
-            .filter(|_| self.cells.len() >= session_window as usize)
-            .map(|_| RequestNumber(self.released_through + 1))
+    /// Refuses a request if the session has ended, or if only the application can make room for it in the window.
+    pub fn check_submission(
+        &self,
+        session_window: u32,
+        acknowledgement: Acknowledgement,
+    ) -> Result<(), Error> {
+        let closing = self
+            .is_closing
+            .then_some(Ending::Failed(SessionError::Closed));
+        if let Some(ending) = self.ending.or(closing) {
+            return Err(ending.to_not_sent());
+        }
+
+        let is_unclaimed = |cell: &Cell| cell.claim == Claim::Unclaimed && cell.response.is_some();
+        if self.cells.front().is_some_and(is_unclaimed)
+            && self.cells.len() >= session_window as usize
+        {
+            return Err(NotSent::UnclaimedResult(RequestNumber(self.released_through + 1)).into());
+        }
+
+        let held_count = self
+            .released_through
+            .saturating_sub(self.acknowledged_through);
+        if acknowledgement == Acknowledgement::Explicit && held_count >= session_window.into() {
+            return Err(NotSent::UnacknowledgedResults(session_window).into());
+        }
+        Ok(())
     }
 
     pub fn add_request(&mut self) {

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use kestrel_protocol::client::{Acknowledgement, RequestOptions};
 use kestrel_protocol::ids::{RequestNumber, SessionId};
+use kestrel_protocol::request::SessionError;
 
 use crate::background::Task;
-use crate::results::{Claim, Results, SharedSession};
-use crate::{Client, Error, NotSent, Operation, Response, UnknownCause};
+use crate::results::{Claim, Ending, Results, SharedSession};
+use crate::{Client, Error, Operation, Response, UnknownCause};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
 #[derive(Clone)]
@@ -58,17 +59,13 @@ impl Session {
         operation: &T,
         mut options: RequestOptions,
     ) -> Result<Pending, Error> {
+        operation.validate()?;
         options.is_administrative |= T::IS_ADMINISTRATIVE;
+
         // The lock is held until the task is queued, so that the order of the queue is the order of the numbers.
         let mut results = self.shared.lock_results();
-        if let Some(ending) = results.ending {
-            return Err(ending.to_not_sent());
-        }
-        if let Some(number) =
-            results.find_blocking_result(self.client.get_cluster().get_limits().session_window)
-        {
-            return Err(NotSent::UnclaimedResult(number).into());
-        }
+        let session_window = self.client.get_cluster().get_limits().session_window;
+        results.check_submission(session_window, self.shared.acknowledgement)?;
         let number = results.get_next_number();
         self.client
             .get_mailbox()
@@ -81,19 +78,59 @@ impl Session {
         })
     }
 
-    /// Withdraws an unfinished request. It then completes as `Rejection::Voided`, or with its result if it has executed.
+    /// Withdraws an unfinished request. It then completes as `Rejection::Voided`, or, if it has executed, with its
+    /// result and the receipt that it has asked for.
     pub fn void(&self, number: RequestNumber) {
         self.client
             .get_mailbox()
             .queue_task(Task::Void(self.shared.clone(), number));
     }
 
-    /// Lets the replicas discard the completed results up to `through`. An `Acknowledgement::Explicit` session stalls
-    /// once `session_window` results are unacknowledged.
+    /// Lets the replicas discard the completed results up to `through`. An `Acknowledgement::Explicit` session accepts
+    /// no request while `session_window` received results are unacknowledged.
     pub fn acknowledge(&self, through: RequestNumber) {
+        if self.shared.acknowledgement == Acknowledgement::Explicit {
+            self.shared.lock_results().record_acknowledgement(through);
+        }
         self.client
             .get_mailbox()
             .queue_task(Task::Acknowledge(self.shared.clone(), through));
+    }
+
+    /// Waits until the submitted requests have completed, and removes the session from the cluster, which frees its
+    /// share of the quotas. Its unacknowledged results are discarded there, and its resting orders stay. Opening the id
+    /// again creates a new session.
+    ///
+    /// After `Options::request_timeout` the client keeps trying, and this may be called again.
+    pub async fn close(&self) -> Result<(), Error> {
+        let ended = self.shared.ended.notified();
+        let number = self.get_next_number();
+        let ending = {
+            let mut results = self.shared.lock_results();
+            if !std::mem::replace(&mut results.is_closing, true) {
+                self.client
+                    .get_mailbox()
+                    .queue_task(Task::Close(self.shared.clone()));
+            }
+            results.ending
+        };
+        let timeout = self.client.get_options().request_timeout;
+        if ending.is_none() {
+            _ = tokio::time::timeout(timeout, ended).await;
+        }
+
+        let ending = self.shared.lock_results().ending;
+        match ending {
+            Some(Ending::Failed(SessionError::Closed)) => {
+                self.client.forget_session(&self.shared);
+                Ok(())
+            }
+            Some(ending) => Err(ending.to_open_error()),
+            None => Err(Error::OutcomeUnknown {
+                number,
+                cause: UnknownCause::Timeout(timeout),
+            }),
+        }
     }
 
     /// Returns the results that have arrived for requests whose [`Pending`] was dropped or whose [`Self::execute`]

@@ -13,7 +13,8 @@ use kestrel_client::{
     Acknowledgement, Client, ClientId, Endpoints, Error, NotSent, Options, RawOperation, Rejection,
     RequestNumber, RequestOptions, SessionId, SubmitError, Tuning, UnknownCause, query_status,
 };
-use kestrel_protocol::crypto::SecretKey;
+use kestrel_protocol::crypto::{PublicKey, SecretKey};
+use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::request::SessionError;
 
@@ -257,5 +258,47 @@ async fn unregistered_key_is_rejected() {
     assert_eq!(
         error,
         Some(Rejection::Session(SessionError::UnknownClient).into())
+    );
+}
+
+#[tokio::test]
+async fn closed_session_completes_its_requests_and_its_id_opens_anew() {
+    let fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    let pending = session.submit(&create_order(1)).unwrap();
+    for _ in 0..2 {
+        session.close().await.unwrap();
+    }
+    pending.await.unwrap().get_order_result().unwrap();
+    let expected = NotSent::SessionFailed(SessionError::Closed);
+    assert_eq!(
+        session.submit(&create_order(2)).err(),
+        Some(expected.into())
+    );
+
+    let reopened = client
+        .open_session(session.get_id(), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    assert_eq!(reopened.get_recovered(), []);
+    let response = reopened.execute(&create_order(2)).await.unwrap();
+    assert_eq!(response.number, RequestNumber(2));
+}
+
+#[tokio::test]
+async fn key_of_small_order_is_not_sent_for_registration() {
+    let fixture = Fixture::start(|_| {});
+    let (_client, session) = fixture.open_session().await;
+    let key = PublicKey {
+        signing: [0; 32],
+        exchange: [9; 32],
+    };
+    let operation = AdminOperation::RegisterClient {
+        client: ClientId(1_000_001),
+        key,
+    };
+    assert_eq!(
+        session.submit(&operation).err(),
+        Some(NotSent::WeakKey.into())
     );
 }

@@ -3,8 +3,6 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use curve25519_dalek::MontgomeryPoint;
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use kestrel_protocol::crypto::{PublicKey, SecretKey};
 use rand::RngCore;
 
@@ -67,24 +65,11 @@ pub fn parse_public_key(text: &str) -> Result<PublicKey, String> {
         signing: halves[0],
         exchange: halves[1],
     };
-    if is_usable(&key) {
+    if key.is_usable() {
         Ok(key)
     } else {
         Err("the public key is damaged or has a small order".to_owned())
     }
-}
-
-/// Anyone can sign for an Ed25519 key of small order, which ZIP 215 accepts. Every secret that is shared with an X25519
-/// key of small order is zero, which Noise does not check.
-fn is_usable(key: &PublicKey) -> bool {
-    const COFACTOR_BITS: [bool; 4] = [true, false, false, false];
-    CompressedEdwardsY(key.signing)
-        .decompress()
-        .is_some_and(|point| !point.is_small_order())
-        && MontgomeryPoint(key.exchange)
-            .mul_bits_be(COFACTOR_BITS.into_iter())
-            .0
-            != [0; 32]
 }
 
 /// Stores a [`PublicKey`] field as text, with `#[serde(with = "public_key_text")]`.

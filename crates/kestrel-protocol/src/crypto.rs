@@ -33,6 +33,7 @@ pub enum Domain {
     FromClient = 17,
     MacKey = 18,
     Approval = 32,
+    QuorumChange = 33,
     StreamEvents = 48,
     Salvage = 64,
 }

@@ -30,3 +30,4 @@ pub mod state_machine;
 pub mod status;
 pub mod stream;
 pub mod varint;
+mod weak_keys;

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{Epoch, Position, RequestNumber, SessionId, Timestamp};
+use crate::ids::{Epoch, Position, RequestNumber, RulesVersion, SessionId, Timestamp};
+use crate::quota::ReachedLimit;
 
 /// Largest operation. A longer one is refused with [`SessionError::Malformed`].
 pub const OPERATION_BYTES_MAX: usize = 256;
@@ -31,14 +32,27 @@ pub enum Action<'a> {
     Void,
     /// Only applies `acknowledged_through`. It ignores `number` and is exempt from caps.
     Acknowledge,
-    /// Opens the session under `epoch`, which must be the successor of the current epoch, so 1 for a new session.
+    /// Opens the session under `epoch`, which must be the successor of the current epoch. For a new session that is
+    /// the highest epoch of the client's closed sessions, so 0 at first.
     /// A repetition with the same `nonce` succeeds again. It ignores `number` and `acknowledged_through`.
     Open { nonce: u64 },
     /// Executes an encoded administrative operation of a firm.
     Administer(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Removes the session and its cached outcomes. It ignores `number` and is exempt from caps.
+    Close,
 }
 
-/// What executing one request produced. The first four variants consume the request number and are cached.
+impl Action<'_> {
+    /// Returns the first rules that have this action. Under earlier ones it is malformed, and ends its envelope.
+    pub fn get_first_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::Close => RulesVersion(2),
+            _ => RulesVersion::INITIAL,
+        }
+    }
+}
+
+/// What executing one request produced. The order of the variants is part of the stored formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome<'a> {
     Executed {
@@ -57,18 +71,40 @@ pub enum Outcome<'a> {
         next_number: RequestNumber,
     },
     /// Not executed, because the session's next request is `next_number`. It may execute later.
-    AheadOfTurn {
+    OutOfOrder {
         next_number: RequestNumber,
     },
     /// Not executed, because too many results are unacknowledged. It may execute later.
     RetryLater,
     /// This transmission did not execute, for a reason that a retry does not remove.
     Refused(SessionError),
+    /// The encoded cached outcome of the request number, which is not known to belong to this request's operation.
+    /// It answers a `Void`, and a retry of a request that executed under the initial rules. It makes no receipt.
+    Unbound(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Not executed, and final: the unacknowledged results of the client or its firm have stayed at a limit.
+    OverLimit(ReachedLimit),
+    Closed,
+}
+
+impl Outcome<'_> {
+    /// Returns whether the outcome consumes its request number, and is cached.
+    pub fn is_final(&self) -> bool {
+        matches!(
+            self,
+            Self::Executed { .. }
+                | Self::Administered(_)
+                | Self::Expired
+                | Self::Voided
+                | Self::OverLimit(_)
+        )
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum SessionError {
-    #[error("the session is at epoch {current}: another process has opened it")]
+    #[error(
+        "the session is at epoch {current}: another process has opened it, or the client was reinstated"
+    )]
     WrongEpoch { current: Epoch },
     #[error("the request's result was acknowledged and is no longer cached")]
     AlreadyAcknowledged,
@@ -82,4 +118,15 @@ pub enum SessionError {
     Revoked,
     #[error("the request is malformed or its operation exceeds {OPERATION_BYTES_MAX} bytes")]
     Malformed,
+    #[error("the session is closed")]
+    Closed,
+    #[error("a quorum of firms has suspended the client")]
+    Suspended,
+    #[error("{0}; close unused sessions")]
+    OverQuota(ReachedLimit),
+    /// The client concludes this itself, from an epoch or a next request number that has gone back.
+    #[error(
+        "the cluster has lost completed requests of the session, as `kestrel data recover` can; resume it and reconcile its orders"
+    )]
+    HistoryLost,
 }

@@ -14,8 +14,9 @@ use kestrel_client::{
 use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_storage::Store;
 
-use crate::arguments::{DirectoryArgument, parse_seconds};
+use crate::arguments::{DirectoryArgument, create_store, parse_seconds};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
 
 /// The default session is this plus the client id. Applications count their sessions from 0, and opening one of
@@ -76,6 +77,16 @@ impl ClientArguments {
 impl FirmArguments {
     pub fn get_directory(&self) -> ClusterDirectory {
         self.common.directory.get_directory()
+    }
+
+    /// Returns the data directory of the firm's replica on this machine.
+    pub fn create_own_store(&self, config: &ClusterConfig) -> Store {
+        let replica = ReplicaId(self.firm);
+        create_store(
+            config.cluster.clone(),
+            replica,
+            self.get_directory().get_data_directory(replica),
+        )
     }
 
     pub fn connect(&self) -> anyhow::Result<Connection> {
@@ -164,6 +175,10 @@ impl Connection {
                 .context("do not resend the request before the session's next command has shown whether it executed"),
             _ => error.into(),
         })
+    }
+
+    pub fn close_session(&self) -> anyhow::Result<()> {
+        Ok(self.runtime.block_on(self.session.close())?)
     }
 
     /// Executes one operation of the book, and decodes its result.

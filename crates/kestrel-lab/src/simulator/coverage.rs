@@ -48,7 +48,7 @@ pub enum Counter {
     LateClientCompleted,
     /// A retry passed through the log and returned the cached outcome.
     CachedOutcome,
-    AheadOfTurn,
+    OutOfOrder,
     RetryLaterOutcome,
     RefusedOutcome,
     Twins,

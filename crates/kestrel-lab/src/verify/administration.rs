@@ -1,121 +1,70 @@
 //! Plain rules for the firms' operations, as far as they decide which requests execute and what the book holds.
 
-use foldhash::HashMap;
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::engine::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminOperation};
-use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::crypto::{Domain, PublicKey, SignatureCheck};
+use kestrel_protocol::engine::{
+    AdminOperation, CLOSED_SESSIONS_MAX, QuorumChange, SignatureEvidence,
+};
+use kestrel_protocol::ids::{ClientId, RulesVersion, Sequence, SessionId};
+use kestrel_protocol::quota::{Resource, UNLIMITED};
 use kestrel_protocol::state_machine::{Authority, Context};
 
-pub(super) struct Registration {
-    pub firm: ReplicaId,
-    pub is_revoked: bool,
-}
-
-#[derive(Default)]
-struct Firm {
-    registered_count: u32,
-    /// The expiry of each pending approval.
-    approvals: HashMap<Vec<u8>, u64>,
-}
-
-pub(super) struct Registry {
-    clients: HashMap<ClientId, Registration>,
-    firms: Vec<Firm>,
-    rounds: HashMap<Vec<u8>, u64>,
-    quorum_size: usize,
-    clients_per_firm_max: u32,
-}
+use super::approvals::Subject;
+use super::registry::{Client, Registry};
 
 impl Registry {
-    pub fn new(cluster: &Cluster) -> Self {
-        let firms = cluster
-            .iter_replicas()
-            .map(|firm| (ClientId::from_firm(firm), firm));
-        let clients = cluster
-            .genesis
-            .clients
-            .iter()
-            .map(|client| (client.id, client.firm))
-            .chain(firms);
-        Self {
-            clients: clients
-                .map(|(id, firm)| {
-                    (
-                        id,
-                        Registration {
-                            firm,
-                            is_revoked: false,
-                        },
-                    )
-                })
-                .collect(),
-            firms: cluster.iter_replicas().map(|_| Firm::default()).collect(),
-            rounds: HashMap::default(),
-            quorum_size: cluster.get_quorum_size(),
-            clients_per_firm_max: cluster.get_limits().clients_per_firm_max,
-        }
-    }
-
-    pub fn find_client(&self, client: ClientId) -> Option<&Registration> {
-        self.clients.get(&client)
-    }
-
-    /// Applies the operation of `sender`, and returns the operation of the book that it triggers, if any.
+    /// Applies the operation of `sender` in the batch at `sequence`, and returns the operation of the book that it
+    /// triggers, if any.
     pub fn administer<'a>(
         &mut self,
+        cluster: &Cluster,
+        sequence: Sequence,
         sender: &Context,
         operation: AdminOperation<'a>,
     ) -> Option<(Context, &'a [u8])> {
-        let firm = Some(self.clients[&sender.client].firm)
-            .filter(|firm| ClientId::from_firm(*firm) == sender.client)?;
-        let is_own_client = |client| {
-            client != sender.client && self.find_client(client).is_some_and(|it| it.firm == firm)
+        let firm = sender.firm;
+        if sender.client != ClientId::from_firm(firm)
+            || operation.get_first_rules_version() > sender.rules_version
+        {
+            return None;
+        }
+        let is_own_client = |id| {
+            id != sender.client
+                && self
+                    .clients
+                    .get(&id)
+                    .is_some_and(|client| client.firm == firm)
         };
+
         match operation {
-            AdminOperation::RegisterClient { client, .. } => {
-                let registered_count = &mut self.firms[firm.to_index()].registered_count;
-                let is_in_range =
-                    client.0 / ClientId::RANGE_SIZE == sender.client.0 / ClientId::RANGE_SIZE;
-                if is_in_range
-                    && !self.clients.contains_key(&client)
-                    && *registered_count < self.clients_per_firm_max
-                {
-                    *registered_count += 1;
-                    self.clients.insert(
-                        client,
-                        Registration {
-                            firm,
-                            is_revoked: false,
-                        },
-                    );
-                }
+            AdminOperation::RegisterClient { client, key } => {
+                self.register_client(sender, client, key)
             }
             AdminOperation::RevokeClient { client } if is_own_client(client) => {
-                self.clients.insert(
-                    client,
-                    Registration {
-                        firm,
-                        is_revoked: true,
-                    },
-                );
+                self.get_client(client).is_revoked = true
             }
             AdminOperation::ExecuteForClient {
                 client,
                 session,
                 operation,
             } if is_own_client(client) => {
+                let authority = Authority::Firm(firm);
                 return Some((
                     Context {
                         client,
                         session,
-                        authority: Authority::Firm(firm),
+                        authority,
                         ..*sender
                     },
                     operation,
                 ));
             }
             AdminOperation::Approve { round, operation } => {
-                let is_quorum = self.add_approval(firm, round, operation, sender.timestamp.0);
+                let is_quorum = self.approvals.add_approval(
+                    sender,
+                    round,
+                    Subject::Operation(operation.to_vec()),
+                );
                 return is_quorum.then_some((
                     Context {
                         authority: Authority::Quorum,
@@ -124,42 +73,133 @@ impl Registry {
                     operation,
                 ));
             }
-            AdminOperation::Withdraw { operation } => {
-                self.firms[firm.to_index()].approvals.remove(operation);
+            AdminOperation::Withdraw { operation } => self
+                .approvals
+                .remove_approval(firm, &Subject::Operation(operation.to_vec())),
+            AdminOperation::ApproveChange {
+                round,
+                change,
+                evidence,
+            } => {
+                let is_valid = self.is_change_valid(cluster, sequence, change, evidence);
+                if is_valid
+                    && self
+                        .approvals
+                        .add_approval(sender, round, Subject::from_change(change))
+                {
+                    self.apply_change(sequence, change);
+                }
+            }
+            AdminOperation::WithdrawChange(change) => self
+                .approvals
+                .remove_approval(firm, &Subject::from_change(change)),
+            AdminOperation::SetClientQuota {
+                client,
+                resource,
+                value,
+            } if is_own_client(client) => {
+                let firm_quota = self.firms[firm.to_index()].quotas[resource];
+                if value == UNLIMITED || value <= firm_quota {
+                    self.get_client(client).quotas[resource] = value;
+                }
+            }
+            AdminOperation::CloseSessions {
+                client,
+                first,
+                last,
+            } if is_own_client(client) => {
+                self.close_sessions(client, |id| first <= id && id <= last);
             }
             _ => {}
         }
         None
     }
 
-    /// Returns whether the approval completes a quorum.
-    fn add_approval(&mut self, firm: ReplicaId, round: u64, operation: &[u8], now_us: u64) -> bool {
-        self.firms
-            .iter_mut()
-            .for_each(|firm| firm.approvals.retain(|_, expiry_us| now_us <= *expiry_us));
-        let approvals = &mut self.firms[firm.to_index()].approvals;
-        let has_capacity =
-            approvals.len() < APPROVALS_PER_FIRM_MAX || approvals.contains_key(operation);
-        if round != self.rounds.get(operation).copied().unwrap_or(0) || !has_capacity {
-            return false;
+    fn register_client(&mut self, sender: &Context, id: ClientId, key: PublicKey) {
+        let is_in_range =
+            |id: ClientId| id.0 / ClientId::RANGE_SIZE == sender.client.0 / ClientId::RANGE_SIZE;
+        let mut registered_count = 0;
+        let mut active_count = 0;
+        for (id, client) in &self.clients {
+            if client.firm == sender.firm && *id != sender.client {
+                registered_count += u32::from(is_in_range(*id));
+                active_count += u64::from(!client.is_revoked);
+            }
         }
-        approvals.insert(
-            operation.to_vec(),
-            now_us.saturating_add(APPROVAL_LIFETIME_US),
-        );
-        if self
-            .firms
-            .iter()
-            .filter(|firm| firm.approvals.contains_key(operation))
-            .count()
-            < self.quorum_size
-        {
-            return false;
+
+        let quota = self.firms[sender.firm.to_index()].quotas[Resource::Clients];
+        let is_refused = sender.rules_version > RulesVersion::INITIAL
+            && (active_count >= quota || key.has_small_order());
+        if is_in_range(id) && registered_count < self.limits.clients_per_firm_max && !is_refused {
+            self.clients
+                .entry(id)
+                .or_insert(Client::new(sender.firm, key));
         }
-        for firm in &mut self.firms {
-            firm.approvals.remove(operation);
+    }
+
+    fn close_sessions(&mut self, client: ClientId, is_selected: impl Fn(SessionId) -> bool) {
+        let mut ids = Vec::from_iter(self.clients[&client].sessions.keys().copied());
+        ids.retain(|id| is_selected(*id));
+        ids.sort_unstable();
+        for id in ids.into_iter().take(CLOSED_SESSIONS_MAX) {
+            self.close_session(client, id);
         }
-        self.rounds.insert(operation.to_vec(), round + 1);
-        true
+    }
+
+    fn is_change_valid(
+        &self,
+        cluster: &Cluster,
+        sequence: Sequence,
+        change: QuorumChange,
+        evidence: Option<SignatureEvidence>,
+    ) -> bool {
+        match change {
+            QuorumChange::SetQuota {
+                firm,
+                resource,
+                value,
+            } => {
+                let firm = self.firms.get(firm.to_index());
+                resource.check_quota(value).is_ok()
+                    && firm.is_some_and(|firm| firm.quotas[resource] != value)
+            }
+            QuorumChange::Reinstate(client) => self
+                .clients
+                .get(&client)
+                .is_some_and(|client| client.is_suspended),
+            QuorumChange::Suspend(client) => {
+                let Some((client, evidence)) = self.clients.get(&client).zip(evidence) else {
+                    return false;
+                };
+                let check = SignatureCheck {
+                    key: &client.key,
+                    digest: cluster
+                        .compute_signing_digest(Domain::Envelope, &evidence.envelope_digest.0),
+                    signature: &evidence.signature,
+                };
+                !client.is_suspended
+                    && (client.reinstated_sequence.next()..sequence).contains(&evidence.sequence)
+                    && !cluster.verifier.verify_all(&[check])
+            }
+        }
+    }
+
+    fn apply_change(&mut self, sequence: Sequence, change: QuorumChange) {
+        match change {
+            QuorumChange::SetQuota {
+                firm,
+                resource,
+                value,
+            } => self.firms[firm.to_index()].quotas[resource] = value,
+            QuorumChange::Suspend(client) => self.get_client(client).is_suspended = true,
+            QuorumChange::Reinstate(client) => {
+                let client = self.get_client(client);
+                client.is_suspended = false;
+                client.reinstated_sequence = sequence;
+                for session in client.sessions.values_mut() {
+                    session.epoch = session.epoch.next();
+                }
+            }
+        }
     }
 }

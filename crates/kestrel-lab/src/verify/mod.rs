@@ -4,11 +4,15 @@
 //! and the reference book, and compares each execution with the row that claims its position.
 
 mod administration;
+mod approvals;
 mod checker;
 mod final_order;
 mod incremental;
 mod partitions;
+mod registry;
 mod rows;
+#[cfg(test)]
+mod rules_tests;
 mod sessions;
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
 use foldhash::HashMap;
-use kestrel_book::{BookConfiguration, ClientOrderId, Operation, OperationResult, Symbol};
+use kestrel_book::{BookConfiguration, ClientOrderId, Operation, OperationResult, Request, Symbol};
 use kestrel_protocol::ids::{ClientId, SessionId};
 
 use super::final_order::FinalOrder;
@@ -42,15 +42,19 @@ impl Router {
     fn route_request(&mut self, request: &AdmittedRequest) -> Result<u8, NotSeparable> {
         let to_key = |id| (request.context.client, request.context.session, id);
         // Every partition gives the same result for a malformed operation or an unknown order.
-        let (id, partition) = match request.operation {
+        let operation = match request.request {
             None => return Ok(0),
-            Some(Operation::Cancel {
+            Some(Request::Basic(operation)) => operation,
+            Some(Request::Extended(_)) => return Err(NotSeparable),
+        };
+        let (id, partition) = match operation {
+            Operation::Cancel {
                 original_client_order_id: id,
                 ..
-            }) => {
+            } => {
                 return Ok(self.orders.remove(&to_key(id)).unwrap_or(0));
             }
-            Some(Operation::Replace(replacement)) => {
+            Operation::Replace(replacement) => {
                 match self
                     .orders
                     .get(&to_key(replacement.original_client_order_id))
@@ -59,14 +63,14 @@ impl Router {
                     None => return Ok(0),
                 }
             }
-            Some(Operation::New(order)) => {
+            Operation::New(order) => {
                 let next_partition = (self.symbols.len() % self.partition_count) as u8;
                 (
                     order.client_order_id,
                     *self.symbols.entry(order.symbol).or_insert(next_partition),
                 )
             }
-            Some(_) => return Err(NotSeparable),
+            _ => return Err(NotSeparable),
         };
         let is_id_elsewhere = self
             .orders
@@ -307,7 +311,7 @@ mod tests {
         AdmittedRequest {
             context,
             epoch: Epoch(1),
-            operation: Some(operation),
+            request: Some(Request::Basic(operation)),
         }
     }
 

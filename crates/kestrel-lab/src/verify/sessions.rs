@@ -1,19 +1,19 @@
-//! Plain session rules: which requests of the final batches execute, and at which positions.
-//!
-//! Two limits on the bytes of replies are not modelled. Only a client that leaves megabytes of large query results
-//! unacknowledged, or asks for them in one batch, reaches them.
+//! Which requests of the final batches execute, and at which positions.
 
-use foldhash::HashMap;
-use kestrel_book::{BookConfiguration, EventKind, Operation, OperationResult, RejectReason};
+use std::sync::Arc;
+
+use kestrel_book::{
+    BookConfiguration, EventKind, Operation, OperationResult, RejectReason, Request as BookRequest,
+};
 use kestrel_protocol::batch::Batch;
-use kestrel_protocol::cluster::{Cluster, Limits};
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ClientId, Epoch, Position, SessionId};
-use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
+use kestrel_protocol::ids::{ClientId, Epoch, Position, RulesVersion, SessionId};
+use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 use serde::{Deserialize, Serialize};
 
-use super::administration::Registry;
+use super::registry::Registry;
 use crate::reference_book::{EventHandler, ReferenceBook};
 
 /// One request that consumed a position.
@@ -23,7 +23,7 @@ pub struct Execution {
     pub client: ClientId,
     pub session: SessionId,
     pub epoch: Epoch,
-    /// `None` if the operation is malformed.
+    /// Without its tag. `None` if the operation is malformed, or is an extended one that enters no order.
     pub operation: Option<Operation>,
     pub result: OperationResult,
 }
@@ -36,76 +36,13 @@ pub struct ClientLog {
     pub events: Vec<EventKind>,
 }
 
-#[derive(Default)]
-struct Session {
-    epoch: Epoch,
-    /// The highest request number that has been consumed.
-    last_number: u64,
-    acknowledged_number: u64,
-}
-
-#[derive(Default)]
-struct ClientSessions {
-    sessions: HashMap<SessionId, Session>,
-    unacknowledged_count: u64,
-}
-
-impl ClientSessions {
-    /// Applies `request`, and returns whether it consumes its request number.
-    fn admit_request(&mut self, request: &Request<'_>, is_revoked: bool, limits: &Limits) -> bool {
-        if let Action::Open { .. } = request.action {
-            let current = self
-                .sessions
-                .get(&request.session)
-                .map(|session| session.epoch);
-            let has_capacity =
-                current.is_some() || self.sessions.len() < limits.sessions_per_client_max as usize;
-            if !is_revoked
-                && has_capacity
-                && current.unwrap_or_default().0.checked_add(1) == Some(request.epoch.0)
-            {
-                self.sessions.entry(request.session).or_default().epoch = request.epoch;
-            }
-            return false;
-        }
-        let Some(session) = self
-            .sessions
-            .get_mut(&request.session)
-            .filter(|it| it.epoch == request.epoch)
-        else {
-            return false;
-        };
-        if (session.acknowledged_number..=session.last_number)
-            .contains(&request.acknowledged_through.0)
-        {
-            self.unacknowledged_count -=
-                request.acknowledged_through.0 - session.acknowledged_number;
-            session.acknowledged_number = request.acknowledged_through.0;
-        }
-        let is_numbered = match request.action {
-            Action::Execute(operation) | Action::Administer(operation) => {
-                operation.len() <= OPERATION_BYTES_MAX
-            }
-            action => action == Action::Void,
-        };
-        let is_admitted = is_numbered
-            && !is_revoked
-            && request.number.0 == session.last_number + 1
-            && session.last_number - session.acknowledged_number < u64::from(limits.session_window)
-            && self.unacknowledged_count < u64::from(limits.results_per_client_max);
-        session.last_number += u64::from(is_admitted);
-        self.unacknowledged_count += u64::from(is_admitted);
-        is_admitted
-    }
-}
-
 /// A request that has been given a position.
 #[derive(Clone)]
 pub(super) struct AdmittedRequest {
     pub context: Context,
     pub epoch: Epoch,
     /// `None` if the operation is malformed.
-    pub operation: Option<Operation>,
+    pub request: Option<BookRequest>,
 }
 
 impl AdmittedRequest {
@@ -114,11 +51,13 @@ impl AdmittedRequest {
         book: &mut ReferenceBook,
         emit: &mut impl EventHandler,
     ) -> OperationResult {
-        let result = self
-            .operation
-            .as_ref()
-            .map(|operation| book.execute(&self.context, operation, emit));
-        result.unwrap_or(OperationResult::Rejected(RejectReason::Malformed))
+        match &self.request {
+            Some(BookRequest::Basic(operation)) => book.execute(&self.context, operation, emit),
+            Some(BookRequest::Extended(operation)) => {
+                book.execute_extended(&self.context, operation, emit)
+            }
+            None => OperationResult::Rejected(RejectReason::Malformed),
+        }
     }
 
     pub fn to_execution(&self, result: OperationResult) -> Execution {
@@ -133,7 +72,7 @@ impl AdmittedRequest {
             client,
             session,
             epoch: self.epoch,
-            operation: self.operation,
+            operation: self.request.as_ref().and_then(BookRequest::get_operation),
             result,
         }
     }
@@ -147,26 +86,38 @@ pub(super) enum Step<'a> {
 }
 
 pub(super) struct SessionRules {
-    limits: Limits,
+    cluster: Arc<Cluster>,
+    rules_version: RulesVersion,
     registry: Registry,
-    clients: HashMap<ClientId, ClientSessions>,
     next_position: u64,
 }
 
 impl SessionRules {
-    pub fn new(cluster: &Cluster) -> Self {
-        let (limits, registry) = (*cluster.get_limits(), Registry::new(cluster));
+    pub fn new(cluster: &Arc<Cluster>) -> Self {
         Self {
-            limits,
-            registry,
-            clients: HashMap::default(),
+            cluster: Arc::clone(cluster),
+            rules_version: RulesVersion::INITIAL,
+            registry: Registry::new(cluster),
             next_position: 0,
         }
     }
 
     pub fn admit_batch(&mut self, batch: &Batch, handle_step: &mut impl FnMut(Step<'_>)) {
+        let rules_version = batch
+            .kind
+            .get_rules_version()
+            .unwrap_or_default()
+            .max(self.rules_version);
+        if self.rules_version == RulesVersion::INITIAL && rules_version > RulesVersion::INITIAL {
+            self.registry.leave_initial_rules(&self.cluster);
+        }
+        self.rules_version = rules_version;
+        self.registry.approvals.set_time(batch.timestamp);
+
         for envelope in &batch.envelopes {
-            for request in envelope.iter_requests() {
+            let is_known =
+                |request: &Request<'_>| request.action.get_first_rules_version() <= rules_version;
+            for request in envelope.iter_requests().take_while(is_known) {
                 if let Some(step) = self.admit_request(envelope.get_client(), &request, batch) {
                     handle_step(step);
                 }
@@ -180,42 +131,41 @@ impl SessionRules {
         request: &Request<'a>,
         batch: &Batch,
     ) -> Option<Step<'a>> {
-        let timestamp = batch.timestamp;
-        let registration = self.registry.find_client(client)?;
-        let firm = registration.firm;
-        let is_revoked = registration.is_revoked;
-        let is_admitted = self.clients.entry(client).or_default().admit_request(
-            request,
-            is_revoked,
-            &self.limits,
-        );
-        if !is_admitted || request.expiry.is_some_and(|expiry| timestamp > expiry) {
-            return None;
-        }
-        let position = Position(self.next_position);
         let context = Context {
-            firm,
-            rules_version: batch.kind.get_rules_version()?,
+            firm: self.registry.clients.get(&client)?.firm,
+            rules_version: self.rules_version,
             client,
             session: request.session,
             authority: Authority::Client,
-            position,
-            timestamp,
+            position: Position(self.next_position),
+            timestamp: batch.timestamp,
         };
+        let is_admitted = self.registry.admit_request(&context, request);
+        if !is_admitted
+            || request
+                .expiry
+                .is_some_and(|expiry| batch.timestamp > expiry)
+        {
+            return None;
+        }
+
         match request.action {
             Action::Execute(bytes) => {
                 self.next_position += 1;
-                let operation = codec::decode(bytes).ok();
+
                 Some(Step::Request(AdmittedRequest {
                     context,
                     epoch: request.epoch,
-                    operation,
+                    request: BookRequest::decode(bytes, self.rules_version),
                 }))
             }
             Action::Administer(bytes) => {
-                let (context, operation) = self
-                    .registry
-                    .administer(&context, codec::decode(bytes).ok()?)?;
+                let (context, operation) = self.registry.administer(
+                    &self.cluster,
+                    batch.get_sequence(),
+                    &context,
+                    codec::decode(bytes).ok()?,
+                )?;
                 Some(Step::Administration(context, operation))
             }
             _ => None,
@@ -231,7 +181,7 @@ pub(super) struct ReferenceEngine {
 }
 
 impl ReferenceEngine {
-    pub fn new(cluster: &Cluster, configuration: BookConfiguration) -> Self {
+    pub fn new(cluster: &Arc<Cluster>, configuration: BookConfiguration) -> Self {
         Self {
             rules: SessionRules::new(cluster),
             book: ReferenceBook::new(configuration),

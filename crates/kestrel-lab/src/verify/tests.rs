@@ -129,7 +129,7 @@ fn create_row(
     }
 }
 
-/// A correct run. The order holds a retransmission and a request that is ahead of its turn.
+/// A correct run. The order holds a retransmission and a request that is out of order.
 struct Scenario {
     requests: Vec<Vec<u8>>,
     files: Vec<Vec<Row>>,
@@ -180,7 +180,7 @@ impl Scenario {
             drop(recorder);
             writer.finish().unwrap();
         }
-        let cluster = create_cluster();
+        let cluster = Arc::new(create_cluster());
         let mut checker = Checker::new(
             Histories::load(&paths, &mut Progress::new(true)).unwrap(),
             self.clock_error_ns,

@@ -32,7 +32,7 @@ fn list_expected_counters() -> Vec<Counter> {
         Backfilled, CrashWithUnsyncedRecords, CrashInViewChange, CrashInStateTransfer, CrashInRecovery,
         StoppedOnDiskError, OldDiskDetected, OldDiskUndetected, CompletedOnFastPath, CompletedOnCommitPath,
         CompletedWithReceipt, CompletedAsExpired, CompletedAsVoided, RecoveredResult, LateClientCompleted,
-        CachedOutcome, AheadOfTurn, RetryLaterOutcome, RefusedOutcome, Twins, HealedWithLiars, ReadBackfilledArchive,
+        CachedOutcome, OutOfOrder, RetryLaterOutcome, RefusedOutcome, Twins, HealedWithLiars, ReadBackfilledArchive,
     ];
     let reasons = [
         Rotation,

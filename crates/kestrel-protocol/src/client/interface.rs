@@ -109,7 +109,7 @@ pub struct Completion<'a> {
     pub session: SessionId,
     pub number: RequestNumber,
     pub token: u64,
-    /// `Executed`, `Administered`, `Expired` or `Voided`.
+    /// `Executed`, `Administered`, `Expired`, `Voided` or `OverLimit`.
     pub outcome: Outcome<'a>,
     pub path: Path,
     pub receipt: Option<Box<Receipt>>,
@@ -138,7 +138,7 @@ pub enum Event<'a> {
         token: u64,
         was_sent: bool,
     },
-    /// The session is closed. This follows its `Abandoned` events.
+    /// The session has ended, with `SessionError::Closed` if it was closed. This follows its `Abandoned` events.
     SessionFailed {
         session: SessionId,
         error: SessionError,

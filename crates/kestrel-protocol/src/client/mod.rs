@@ -150,6 +150,12 @@ impl Client {
         self.sessions.open_session(session, acknowledgement);
     }
 
+    /// Accepts no further commands for an open session, and removes it from the cluster with its cached results once
+    /// its requests have completed. `Event::SessionFailed` with `SessionError::Closed` follows.
+    pub fn close_session(&mut self, session: SessionId) -> Result<(), SubmitError> {
+        self.sessions.close_session(session)
+    }
+
     /// Queues a command. A session's commands execute in the order of these calls, once each.
     #[inline]
     pub fn submit(
@@ -169,7 +175,8 @@ impl Client {
         Ok(number)
     }
 
-    /// Withdraws an unfinished request. It completes as `Outcome::Voided`, or with its result if it has executed.
+    /// Withdraws an unfinished request. It completes as `Outcome::Voided`, or, if it has executed, with its result
+    /// and the receipt that it has asked for.
     pub fn void(&mut self, session: SessionId, number: RequestNumber) {
         self.sessions.void(session, number);
     }

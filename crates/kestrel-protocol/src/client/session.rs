@@ -17,9 +17,12 @@ const IDLE_SLOT_CAPACITY: usize = 16;
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
     pub session_index: u32,
-    pub epoch: Epoch,
-    /// [`Self::CONTROL`] for an `Open` or a standalone acknowledgement.
+    /// [`Session::generation`] when the request was sent.
+    pub generation: u32,
+    /// [`Self::CONTROL`] for an `Open`, a `Close` or a standalone acknowledgement.
     pub number: u64,
+    /// [`Session::first_number`] when the request was sent. The earlier requests had completed, so they precede it.
+    pub first_number: u64,
 }
 
 impl Entry {
@@ -39,6 +42,13 @@ pub(super) struct Slot {
     pub early_result: Option<Box<EarlyResult>>,
 }
 
+impl Slot {
+    /// Returns whether its next transmission asks for a receipt. That of a `Void` would show no operation.
+    pub fn needs_receipt(&self) -> bool {
+        self.options.needs_receipt && !self.is_void
+    }
+}
+
 pub(super) struct EarlyResult {
     outcome: Vec<u8>,
     path: Path,
@@ -55,11 +65,17 @@ pub(super) enum Phase {
     /// Fetching the unacknowledged results of an earlier process.
     Recovering,
     Open,
+    /// It accepts no commands, and sends a `Close` once its requests have completed.
+    Closing,
 }
 
 pub(super) struct Session {
     pub id: SessionId,
     pub epoch: Epoch,
+    /// Identifies this process's attempt to open the session.
+    pub nonce: u64,
+    /// Advances whenever the outcomes of earlier transmissions stop applying, also when the record is reused.
+    pub generation: u32,
     pub phase: Phase,
     pub acknowledgement: Acknowledgement,
     /// The number of `slots[0]`.
@@ -73,7 +89,7 @@ pub(super) struct Session {
     pub acknowledged: u64,
     /// The highest value of `acknowledged` that has been transmitted.
     pub acknowledged_sent: u64,
-    /// An `Open` or a standalone acknowledgement is due.
+    /// An `Open`, a `Close` or a standalone acknowledgement is due.
     pub needs_control: bool,
     /// The next transmission follows a loss, so it also goes to the backups.
     pub needs_watch: bool,
@@ -88,6 +104,8 @@ impl Session {
         Self {
             id,
             epoch: Epoch(0),
+            nonce: 0,
+            generation: 0,
             phase: Phase::Closed,
             acknowledgement: Acknowledgement::Explicit,
             first_number: 1,
@@ -101,6 +119,27 @@ impl Session {
             is_queued: false,
             scheduled_acknowledgement: None,
         }
+    }
+
+    /// Sends an `Open` for the successor of `current`, which the cluster has reported, or which is 0.
+    ///
+    /// An `Open` for a guessed epoch would be refused now, but a replay of it would end the session that has reached
+    /// the preceding epoch by then.
+    pub fn request_open(&mut self, current: Epoch, attempt_count: u8) {
+        self.phase = Phase::Opening { attempt_count };
+        self.epoch = current.next();
+        self.generation = self.generation.wrapping_add(1);
+        self.needs_control = true;
+    }
+
+    /// Returns whether the outcome of `entry` applies to the session in its current state.
+    pub fn is_current(&self, entry: Entry) -> bool {
+        self.generation == entry.generation && self.phase != Phase::Closed
+    }
+
+    /// Returns how many results have been delivered and are kept until the application acknowledges them.
+    pub fn get_held_count(&self) -> u64 {
+        self.first_number - 1 - self.acknowledged
     }
 
     pub fn get_next_number(&self) -> u64 {
@@ -129,13 +168,7 @@ impl Session {
     }
 
     /// Appends request `number`, or the control request, to the `body` of envelope `envelope`.
-    pub fn encode_request(
-        &mut self,
-        number: u64,
-        envelope: EnvelopeIndex,
-        open_nonce: u64,
-        body: &mut Vec<u8>,
-    ) {
+    pub fn encode_request(&mut self, number: u64, envelope: EnvelopeIndex, body: &mut Vec<u8>) {
         let mut request = Request {
             session: self.id,
             epoch: self.epoch,
@@ -143,7 +176,8 @@ impl Session {
             acknowledged_through: RequestNumber(self.acknowledged),
             expiry: None,
             action: match self.phase {
-                Phase::Opening { .. } => Action::Open { nonce: open_nonce },
+                Phase::Opening { .. } => Action::Open { nonce: self.nonce },
+                Phase::Closing if self.slots.is_empty() => Action::Close,
                 _ => Action::Acknowledge,
             },
         };
@@ -195,6 +229,7 @@ impl Session {
         }
         if self.slots.is_empty() {
             self.slots.shrink_to(IDLE_SLOT_CAPACITY);
+            self.needs_control |= self.phase == Phase::Closing;
             self.finish_recovery(environment);
         }
         (self.first_number - first_number) as usize
@@ -243,6 +278,7 @@ impl Session {
         environment: &mut dyn ClientEnvironment,
     ) {
         self.phase = Phase::Recovering;
+        self.generation = self.generation.wrapping_add(1);
         self.needs_control = false;
         (self.acknowledged, self.acknowledged_sent) = (acknowledged, acknowledged);
         (self.first_number, self.cursor) = (acknowledged + 1, acknowledged + 1);
@@ -272,7 +308,7 @@ impl Session {
     /// Closes the session, and reports each request that the application has submitted and not received.
     pub fn abandon_requests(&mut self, environment: &mut dyn ClientEnvironment) {
         let slots = std::mem::take(&mut self.slots);
-        if self.phase == Phase::Open {
+        if matches!(self.phase, Phase::Open | Phase::Closing) {
             for (slot, number) in slots.iter().zip((self.first_number..).map(RequestNumber)) {
                 let (token, was_sent) = (slot.token, slot.envelope != 0);
                 environment.handle_event(Event::Abandoned {
@@ -284,7 +320,7 @@ impl Session {
             }
         }
         *self = Self {
-            epoch: self.epoch,
+            generation: self.generation,
             is_queued: self.is_queued,
             scheduled_acknowledgement: self.scheduled_acknowledgement,
             ..Self::new(self.id)

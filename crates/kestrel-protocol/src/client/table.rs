@@ -1,5 +1,7 @@
 //! All sessions of one client, and the order in which they transmit.
 
+mod outcomes;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -7,19 +9,17 @@ use foldhash::HashMap;
 
 use super::flight::EnvelopeIndex;
 use super::session::{Entry, Phase, Session, Slot};
-use super::{Acknowledgement, ClientEnvironment, Command, Event, Path, Receipt, SubmitError};
+use super::{Acknowledgement, Command, Path, Receipt, SubmitError};
 use crate::cluster::Limits;
 use crate::envelope::{ENVELOPE_BYTES_MAX, ENVELOPE_OVERHEAD_BYTES};
-use crate::ids::{RequestNumber, SessionId};
-use crate::request::{OPERATION_BYTES_MAX, Outcome, SessionError};
+use crate::ids::{Epoch, RequestNumber, SessionId};
+use crate::request::OPERATION_BYTES_MAX;
 
 /// An envelope takes no further request at this size. 64 bytes cover a request's fields other than its operation.
 const BODY_BYTES_FULL: usize =
     ENVELOPE_BYTES_MAX - ENVELOPE_OVERHEAD_BYTES - OPERATION_BYTES_MAX - 64;
 /// Requests that a session sends before the next session's turn, so that a busy one cannot starve the others.
 const REQUESTS_PER_TURN: usize = 128;
-/// Epoch discovery takes two attempts. More mean that other processes are opening the same session.
-const OPEN_ATTEMPTS_MAX: u8 = 4;
 
 /// The content of an envelope under construction.
 #[derive(Default)]
@@ -40,10 +40,13 @@ pub(super) struct Evidence {
 
 pub(super) struct SessionTable {
     limits: Limits,
+    /// The nonce of the latest attempt to open a session. It begins at a random value.
     open_nonce: u64,
     sessions: Vec<Session>,
-    /// Used for lookups only, so its order has no effect.
+    /// The sessions that are not closed. Used for lookups only, so its order has no effect.
     indexes: HashMap<SessionId, u32>,
+    /// The records of closed sessions, which the next ones reuse.
+    free_indexes: Vec<u32>,
     send_queue: VecDeque<u32>,
     /// Sessions whose next request would exceed `results_per_client_max`.
     capped_queue: Vec<u32>,
@@ -55,6 +58,8 @@ pub(super) struct SessionTable {
     backlog: usize,
     /// Sum of [`Session::get_cached_count`].
     cached_count: u64,
+    /// Sum of [`Session::get_held_count`].
+    held_count: u64,
 }
 
 impl SessionTable {
@@ -64,12 +69,14 @@ impl SessionTable {
             open_nonce,
             sessions: Vec::new(),
             indexes: HashMap::default(),
+            free_indexes: Vec::new(),
             send_queue: VecDeque::new(),
             capped_queue: Vec::new(),
             acknowledgement_queue: VecDeque::new(),
             now: Duration::ZERO,
             backlog: 0,
             cached_count: 0,
+            held_count: 0,
         }
     }
 
@@ -107,24 +114,37 @@ impl SessionTable {
     }
 
     pub fn open_session(&mut self, id: SessionId, acknowledgement: Acknowledgement) {
-        let index = *self.indexes.entry(id).or_insert_with(|| {
+        if self.indexes.contains_key(&id) {
+            return;
+        }
+        let index = self.free_indexes.pop().unwrap_or_else(|| {
             self.sessions.push(Session::new(id));
             self.sessions.len() as u32 - 1
         });
+        self.indexes.insert(id, index);
+        self.open_nonce = self.open_nonce.wrapping_add(1);
+
         let session = &mut self.sessions[index as usize];
-        if session.phase == Phase::Closed {
-            session.phase = Phase::Opening { attempt_count: 0 };
-            session.epoch = session.epoch.next();
-            session.acknowledgement = acknowledgement;
-            session.needs_control = true;
-            self.schedule_uncapped(index);
-        }
+        session.id = id;
+        session.nonce = self.open_nonce;
+        session.acknowledgement = acknowledgement;
+        session.request_open(Epoch(0), 0);
+        self.schedule_uncapped(index);
     }
 
+    pub fn close_session(&mut self, id: SessionId) -> Result<(), SubmitError> {
+        let (index, session) = self.find_open(id).ok_or(SubmitError::SessionNotOpen(id))?;
+        session.phase = Phase::Closing;
+        session.needs_control |= session.slots.is_empty();
+        self.schedule_uncapped(index);
+        Ok(())
+    }
+
+    /// Returns the session if it is open or closing.
     fn find_open(&mut self, id: SessionId) -> Option<(u32, &mut Session)> {
         let index = *self.indexes.get(&id)?;
         Some((index, &mut self.sessions[index as usize]))
-            .filter(|(_, session)| session.phase == Phase::Open)
+            .filter(|(_, session)| matches!(session.phase, Phase::Open | Phase::Closing))
     }
 
     pub fn submit(
@@ -132,7 +152,10 @@ impl SessionTable {
         id: SessionId,
         command: Command<'_>,
     ) -> Result<RequestNumber, SubmitError> {
-        let (index, session) = self.find_open(id).ok_or(SubmitError::SessionNotOpen(id))?;
+        let open = self
+            .find_open(id)
+            .filter(|(_, session)| session.phase == Phase::Open);
+        let (index, session) = open.ok_or(SubmitError::SessionNotOpen(id))?;
         let number = RequestNumber(session.get_next_number());
         let Command {
             operation,
@@ -155,8 +178,6 @@ impl SessionTable {
             && let Some(slot) = session.get_slot(number.0).filter(|slot| !slot.is_void)
         {
             slot.is_void = true;
-            // The outcome of a `Void` is not bound to the operation, so it would make no useful receipt.
-            slot.options.needs_receipt = false;
             session.rewind_to(number.0);
             self.schedule_uncapped(index);
         }
@@ -164,9 +185,10 @@ impl SessionTable {
 
     pub fn acknowledge(&mut self, id: SessionId, through: RequestNumber) {
         if let Some((index, session)) = self.find_open(id) {
-            session.acknowledged = session
-                .acknowledged
-                .max(through.0.min(session.first_number - 1));
+            let through = through.0.min(session.first_number - 1);
+            let released_count = through.saturating_sub(session.acknowledged);
+            session.acknowledged += released_count;
+            self.held_count -= released_count;
             self.schedule_session(index);
         }
     }
@@ -216,24 +238,32 @@ impl SessionTable {
     fn append_request(&mut self, index: u32, number: u64, draft: &mut Draft) {
         let session = &mut self.sessions[index as usize];
         self.cached_count -= session.get_cached_count();
-        session.encode_request(number, draft.index, self.open_nonce, &mut draft.body);
+        session.encode_request(number, draft.index, &mut draft.body);
         self.cached_count += session.get_cached_count();
         draft.needs_watch |= std::mem::take(&mut session.needs_watch);
         draft.needs_receipt |= session
             .get_slot(number)
-            .is_some_and(|slot| slot.options.needs_receipt);
+            .is_some_and(|slot| slot.needs_receipt());
         draft.entries.push(Entry {
             session_index: index,
-            epoch: session.epoch,
+            generation: session.generation,
             number,
+            first_number: session.first_number,
         });
     }
 
-    /// Returns whether request `number` of the session would add a result beyond `results_per_client_max`.
+    /// Returns whether requests must wait while the replicas hold `cached_count` results. If the application holds
+    /// all of `results_per_client_max`, no completion makes room. Requests are then sent, and the replicas execute the
+    /// cancels and refuse the others.
+    fn is_capped(&self, cached_count: u64) -> bool {
+        let count_max = u64::from(self.limits.results_per_client_max);
+        cached_count >= count_max && self.held_count < count_max
+    }
+
+    /// Returns whether request `number` of the session must wait for the per-client cap.
     fn exceeds_cap(&self, session: &Session, number: u64) -> bool {
         let released_count = session.acknowledged - session.acknowledged_sent;
-        number > session.sent_through
-            && self.cached_count - released_count >= u64::from(self.limits.results_per_client_max)
+        number > session.sent_through && self.is_capped(self.cached_count - released_count)
     }
 
     /// Fills `draft` from the queued sessions in turn. A request that needs a receipt gets an envelope of its own,
@@ -253,7 +283,7 @@ impl SessionTable {
                     && !self.exceeds_cap(session, cursor)
                 {
                     let slot = &session.slots[(cursor - session.first_number) as usize];
-                    if slot.options.needs_receipt && !draft.entries.is_empty() {
+                    if slot.needs_receipt() && !draft.entries.is_empty() {
                         return;
                     }
                     self.append_request(index, cursor, draft);
@@ -277,7 +307,7 @@ impl SessionTable {
 
     /// Lets the sessions that wait for the per-client cap send again, if there is room.
     pub fn release_capped(&mut self) {
-        if self.cached_count < u64::from(self.limits.results_per_client_max) {
+        if !self.is_capped(self.cached_count) {
             self.send_queue.extend(self.capped_queue.drain(..));
         }
     }
@@ -310,7 +340,7 @@ impl SessionTable {
 
     fn go_back(&mut self, entry: Entry, envelope: EnvelopeIndex, number: u64, needs_watch: bool) {
         let session = &mut self.sessions[entry.session_index as usize];
-        if session.epoch != entry.epoch || session.phase == Phase::Closed {
+        if !session.is_current(entry) {
             return;
         }
         if entry.number == Entry::CONTROL {
@@ -326,103 +356,5 @@ impl SessionTable {
         }
         session.needs_watch |= needs_watch;
         self.schedule_uncapped(entry.session_index);
-    }
-
-    /// Applies the completed outcome of one transmission.
-    pub fn handle_outcome(
-        &mut self,
-        entry: Entry,
-        outcome: Outcome<'_>,
-        evidence: &mut Evidence,
-        environment: &mut dyn ClientEnvironment,
-    ) {
-        let index = entry.session_index;
-        let session = &mut self.sessions[index as usize];
-        if session.epoch != entry.epoch || session.phase == Phase::Closed {
-            return;
-        }
-        let is_finished = entry.number != Entry::CONTROL && entry.number < session.first_number;
-        match (outcome, session.phase) {
-            (
-                Outcome::Opened {
-                    acknowledged_through,
-                    next_number,
-                },
-                Phase::Opening { .. },
-            ) => {
-                session.start_recovery(acknowledged_through.0, next_number.0, environment);
-                self.backlog += session.slots.len();
-                self.cached_count += session.get_cached_count();
-            }
-            (
-                Outcome::Refused(SessionError::WrongEpoch { current }),
-                Phase::Opening { attempt_count },
-            ) if attempt_count + 1 < OPEN_ATTEMPTS_MAX => {
-                session.phase = Phase::Opening {
-                    attempt_count: attempt_count + 1,
-                };
-                session.epoch = current.next();
-                session.needs_control = true;
-            }
-            (Outcome::Opened { .. } | Outcome::Acknowledged, _) => {}
-            _ if is_finished => {}
-            (
-                Outcome::Executed { .. }
-                | Outcome::Administered(_)
-                | Outcome::Expired
-                | Outcome::Voided,
-                _,
-            ) => {
-                let receipt = evidence.receipt.take();
-                self.backlog -= session.complete_request(
-                    entry.number,
-                    outcome,
-                    evidence.path,
-                    receipt,
-                    environment,
-                );
-            }
-            // An earlier envelope was dropped or overtaken, which is what a censoring primary causes.
-            (Outcome::AheadOfTurn { next_number }, _) => {
-                self.go_back(entry, evidence.envelope, next_number.0, true)
-            }
-            (Outcome::RetryLater, _) => self.handle_loss(entry, evidence.envelope, false),
-            // This process's own `Void` has consumed the number, and will return the outcome.
-            (Outcome::Refused(SessionError::OperationMismatch), _)
-                if session
-                    .get_slot(entry.number)
-                    .is_some_and(|slot| slot.is_void) => {}
-            (Outcome::Refused(error), _) => self.fail_session(index, error, environment),
-        }
-        self.schedule_session(index);
-    }
-
-    fn fail_session(
-        &mut self,
-        index: u32,
-        error: SessionError,
-        environment: &mut dyn ClientEnvironment,
-    ) {
-        let session = &mut self.sessions[index as usize];
-        self.backlog -= session.slots.len();
-        self.cached_count -= session.get_cached_count();
-        session.abandon_requests(environment);
-        environment.handle_event(Event::SessionFailed {
-            session: session.id,
-            error,
-        });
-    }
-
-    /// Fails every session whose `Open` is unanswered.
-    pub fn fail_opening_sessions(
-        &mut self,
-        error: SessionError,
-        environment: &mut dyn ClientEnvironment,
-    ) {
-        for index in 0..self.sessions.len() {
-            if matches!(self.sessions[index].phase, Phase::Opening { .. }) {
-                self.fail_session(index as u32, error, environment);
-            }
-        }
     }
 }

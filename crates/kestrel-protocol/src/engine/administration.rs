@@ -1,94 +1,14 @@
-//! The operations that a firm sends as `Action::Administer`, under the client id [`ClientId::from_firm`].
+//! Executes a firm's [`AdminOperation`]s.
 
-use serde::{Deserialize, Serialize};
-
-use super::approvals::APPROVALS_PER_FIRM_MAX;
 use super::clients::{ClientIndex, Registration};
 use super::execution::Executor;
 use super::undo::Change;
+use super::{AdminError, AdminOperation, AdminResult};
 use crate::codec;
 use crate::crypto::{Digest, Domain, PublicKey};
 use crate::ids::{ClientId, ReplicaId, SessionId};
+use crate::quota::{ReachedLimit, Resource, UNLIMITED};
 use crate::state_machine::{Authority, EventSink, StateMachine};
-
-/// Encode it with [`codec::encode`]. The encoding must fit `OPERATION_BYTES_MAX`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AdminOperation<'a> {
-    /// Registers `client`, an unused id in the firm's range. Its key never changes.
-    RegisterClient { client: ClientId, key: PublicKey },
-    /// Permanently refuses the new requests of one of the firm's clients. Its cached outcomes stay readable.
-    RevokeClient { client: ClientId },
-    /// Executes `operation` for one of the firm's clients, revoked or not, under [`Authority::Firm`].
-    ExecuteForClient {
-        client: ClientId,
-        session: SessionId,
-        #[serde(with = "serde_bytes")]
-        operation: &'a [u8],
-    },
-    /// Approves `operation`. The approval that completes a quorum executes it under [`Authority::Quorum`].
-    ///
-    /// `round` is the number of times that these bytes have executed, so 0 at first. It keeps an approval that
-    /// arrives after the quorum from counting toward a later execution.
-    Approve {
-        round: u64,
-        #[serde(with = "serde_bytes")]
-        operation: &'a [u8],
-    },
-    /// Withdraws the firm's pending approval of `operation`.
-    Withdraw {
-        #[serde(with = "serde_bytes")]
-        operation: &'a [u8],
-    },
-    /// Returns [`AdminResult::Pending`] for `operation`, and changes nothing.
-    GetApprovals {
-        #[serde(with = "serde_bytes")]
-        operation: &'a [u8],
-    },
-}
-
-/// The content of `Outcome::Administered`. Decode it with [`codec::decode`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AdminResult {
-    Registered,
-    Revoked,
-    /// The state machine executed the operation, and returned `result`.
-    Executed {
-        #[serde(with = "serde_bytes")]
-        result: Vec<u8>,
-    },
-    /// `firms` have approved the operation in its current `round`, and are fewer than a quorum.
-    Pending {
-        round: u64,
-        firms: Vec<ReplicaId>,
-    },
-    Withdrawn,
-    /// Nothing changed.
-    Refused(AdminError),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum AdminError {
-    #[error("the administrative operation is malformed")]
-    Malformed,
-    #[error("only a firm's key may send administrative operations")]
-    NotFirm,
-    #[error("the client id is outside the firm's range, {first} to {last}")]
-    OutOfRange { first: ClientId, last: ClientId },
-    #[error("the client id is already registered")]
-    AlreadyRegistered,
-    #[error("the firm has reached clients_per_firm_max")]
-    TooManyClients,
-    #[error("the client id is not one of the firm's clients")]
-    NotOwnClient,
-    #[error(
-        "the operation has executed {current} times, so a new approval must name round {current}"
-    )]
-    WrongRound { current: u64 },
-    #[error("the firm has {APPROVALS_PER_FIRM_MAX} pending approvals")]
-    TooManyApprovals,
-    #[error("the firm has no pending approval of the operation")]
-    NotApproved,
-}
 
 fn compute_operation_digest(operation: &[u8]) -> Digest {
     Digest::from_parts(Domain::Approval, &[operation])
@@ -103,21 +23,22 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         session: SessionId,
         encoded: &'a [u8],
     ) -> Result<AdminResult, AdminError> {
-        let Registration { id, firm, .. } = self.state.clients[sender].registration;
-        if id != ClientId::from_firm(firm) {
+        let registration = self.state.clients[sender].registration;
+        if !registration.is_firm_key() {
             return Err(AdminError::NotFirm);
         }
-        match codec::decode(encoded).map_err(|_| AdminError::Malformed)? {
+        let rules_version = self.state.configuration.rules_version;
+        let operation = codec::decode::<AdminOperation<'_>>(encoded).ok();
+        let operation =
+            operation.filter(|operation| operation.get_first_rules_version() <= rules_version);
+
+        let firm = registration.firm;
+        match operation.ok_or(AdminError::Malformed)? {
             AdminOperation::RegisterClient { client, key } => {
                 self.register_client(firm, client, key)
             }
             AdminOperation::RevokeClient { client } => {
-                let index = self.find_own_client(firm, client)?;
-                if !std::mem::replace(&mut self.state.clients[index].registration.is_revoked, true)
-                {
-                    self.undo.record_change(Change::ClientRevoked(index));
-                    self.publish_client(index);
-                }
+                self.revoke_client(self.find_own_client(firm, client)?);
                 Ok(AdminResult::Revoked)
             }
             AdminOperation::ExecuteForClient {
@@ -125,44 +46,52 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 session,
                 operation,
             } => {
-                let index = self.find_own_client(firm, client)?;
-                self.apply_operation(index, session, Authority::Firm(firm), operation);
-                Ok(AdminResult::Executed {
-                    result: self.result.clone(),
-                })
+                let client = self.find_own_client(firm, client)?;
+                Ok(self.apply_operation(client, session, Authority::Firm(firm), operation))
             }
             AdminOperation::Approve { round, operation } => {
-                self.approve_operation(sender, session, round, operation)
+                let pending =
+                    self.count_approval(firm, round, compute_operation_digest(operation))?;
+                Ok(pending.unwrap_or_else(|| {
+                    self.apply_operation(sender, session, Authority::Quorum, operation)
+                }))
             }
             AdminOperation::Withdraw { operation } => {
-                let existed = self.state.approvals.remove_approval(
-                    firm,
-                    compute_operation_digest(operation),
-                    self.undo,
-                );
-                if existed {
-                    Ok(AdminResult::Withdrawn)
-                } else {
-                    Err(AdminError::NotApproved)
-                }
+                self.withdraw_approval(firm, compute_operation_digest(operation))
             }
             AdminOperation::GetApprovals { operation } => {
-                let digest = compute_operation_digest(operation);
-                let firms = self
-                    .state
-                    .approvals
-                    .list_firms(&digest, self.state.counters.timestamp);
-                Ok(AdminResult::Pending {
-                    round: self.state.approvals.get_round(&digest),
-                    firms,
-                })
+                Ok(self.get_approvals(compute_operation_digest(operation)))
+            }
+            AdminOperation::ApproveChange {
+                round,
+                change,
+                evidence,
+            } => self.approve_change(firm, round, change, evidence),
+            AdminOperation::WithdrawChange(change) => {
+                self.withdraw_approval(firm, change.compute_digest())
+            }
+            AdminOperation::GetChangeApprovals(change) => {
+                Ok(self.get_approvals(change.compute_digest()))
+            }
+            AdminOperation::SetClientQuota {
+                client,
+                resource,
+                value,
+            } => self.set_client_quota(firm, client, resource, value),
+            AdminOperation::GetClientKey(client) => {
+                let client = &self.state.clients[self.find_client(client)?];
+                Ok(AdminResult::ClientKey(client.registration.key))
+            }
+            AdminOperation::GetQuotas(client) => self.get_quotas(firm, client),
+            AdminOperation::CloseSessions {
+                client,
+                first,
+                last,
+            } => {
+                let count = self.close_sessions(self.find_own_client(firm, client)?, first..=last);
+                Ok(AdminResult::SessionsClosed { count })
             }
         }
-    }
-
-    fn publish_client(&mut self, index: ClientIndex) {
-        let profile = self.state.clients[index].to_profile(&self.state.configuration);
-        self.changed_clients.push(profile);
     }
 
     fn find_own_client(
@@ -185,45 +114,101 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         id: ClientId,
         key: PublicKey,
     ) -> Result<AdminResult, AdminError> {
-        let (first, last) = (
-            ClientId::from_firm(firm).next(),
-            ClientId(ClientId::from_firm(firm.next()).0 - 1),
-        );
+        let clients = &self.state.clients;
+        let configuration = &self.state.configuration;
+        let first = ClientId::from_firm(firm).next();
+        let last = ClientId(ClientId::from_firm(firm.next()).0 - 1);
         if !(first..=last).contains(&id) {
             return Err(AdminError::OutOfRange { first, last });
         }
-        if self.state.clients.find_index(id).is_some() {
+        if clients.find_index(id).is_some() {
             return Err(AdminError::AlreadyRegistered);
         }
-        if self.state.clients.count_registered(firm)
-            >= self.state.configuration.limits.clients_per_firm_max as usize
+        if clients.iter_registered(firm).count()
+            >= configuration.limits.clients_per_firm_max as usize
         {
             return Err(AdminError::TooManyClients);
         }
-        let registration = Registration {
-            id,
-            firm,
-            key,
-            is_revoked: false,
-        };
-        let index = self.state.clients.push_client(registration);
+        if !configuration.has_initial_rules() {
+            let quota = configuration.get_quotas(firm).clients;
+            if clients.get_firm_usage(firm).clients >= quota {
+                return Err(AdminError::OverQuota(ReachedLimit::FirmQuota(
+                    Resource::Clients,
+                    quota,
+                )));
+            }
+            if key.has_small_order() {
+                return Err(AdminError::WeakKey);
+            }
+        }
+
+        let index = self
+            .state
+            .clients
+            .push_client(Registration::new(id, firm, key));
         self.undo.record_change(Change::ClientRegistered);
         self.publish_client(index);
         Ok(AdminResult::Registered)
     }
 
-    fn approve_operation(
+    pub(super) fn revoke_client(&mut self, index: ClientIndex) {
+        if !self.state.clients[index].registration.is_revoked {
+            self.state.clients.set_revoked(index, true);
+            self.undo.record_change(Change::ClientRevoked(index));
+            self.publish_client(index);
+        }
+    }
+
+    fn set_client_quota(
         &mut self,
-        sender: ClientIndex,
-        session: SessionId,
-        round: u64,
-        operation: &'a [u8],
+        firm: ReplicaId,
+        client: ClientId,
+        resource: Resource,
+        value: u64,
     ) -> Result<AdminResult, AdminError> {
-        let firm = self.state.clients[sender].registration.firm;
-        let (digest, now) = (
-            compute_operation_digest(operation),
-            self.state.counters.timestamp,
-        );
+        let index = self.find_own_client(firm, client)?;
+        if resource == Resource::Clients {
+            return Err(AdminError::NotClientQuota(resource));
+        }
+        resource.check_quota(value)?;
+        let firm_quota = self.state.configuration.get_quotas(firm)[resource];
+        if value > firm_quota && value != UNLIMITED {
+            return Err(AdminError::AboveFirmQuota { firm_quota });
+        }
+
+        self.update_client(index, |state| state.quotas[resource] = value);
+        if resource == Resource::LogBytesPerSecond {
+            self.publish_client(index);
+        }
+        Ok(AdminResult::Applied)
+    }
+
+    fn get_quotas(
+        &self,
+        firm: ReplicaId,
+        client: Option<ClientId>,
+    ) -> Result<AdminResult, AdminError> {
+        let Some(client) = client else {
+            return Ok(AdminResult::Quotas {
+                quotas: *self.state.configuration.get_quotas(firm),
+                usage: *self.state.clients.get_firm_usage(firm),
+            });
+        };
+        let client = &self.state.clients[self.find_own_client(firm, client)?];
+        Ok(AdminResult::Quotas {
+            quotas: client.state.quotas,
+            usage: client.usage,
+        })
+    }
+
+    /// Adds the approval of `firm`. Returns the pending approvals, or `None` if it has completed a quorum.
+    pub(super) fn count_approval(
+        &mut self,
+        firm: ReplicaId,
+        round: u64,
+        digest: Digest,
+    ) -> Result<Option<AdminResult>, AdminError> {
+        let now = self.state.counters.timestamp;
         let approvals = &mut self.state.approvals;
         let current = approvals.get_round(&digest);
         if round != current {
@@ -232,14 +217,34 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         if !approvals.add_approval(firm, digest, now, self.undo) {
             return Err(AdminError::TooManyApprovals);
         }
+
         let firms = approvals.list_firms(&digest, now);
         if firms.len() < self.cluster.get_quorum_size() {
-            return Ok(AdminResult::Pending { round, firms });
+            return Ok(Some(AdminResult::Pending { round, firms }));
         }
         approvals.end_round(digest, self.undo);
-        self.apply_operation(sender, session, Authority::Quorum, operation);
-        Ok(AdminResult::Executed {
-            result: self.result.clone(),
-        })
+        Ok(None)
+    }
+
+    fn withdraw_approval(
+        &mut self,
+        firm: ReplicaId,
+        digest: Digest,
+    ) -> Result<AdminResult, AdminError> {
+        let existed = self
+            .state
+            .approvals
+            .remove_approval(firm, digest, self.undo);
+        existed
+            .then_some(AdminResult::Withdrawn)
+            .ok_or(AdminError::NotApproved)
+    }
+
+    fn get_approvals(&self, digest: Digest) -> AdminResult {
+        let approvals = &self.state.approvals;
+        AdminResult::Pending {
+            round: approvals.get_round(&digest),
+            firms: approvals.list_firms(&digest, self.state.counters.timestamp),
+        }
     }
 }

@@ -1,34 +1,72 @@
-//! The client registry.
+//! The client registry, and what each client and each firm holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+use super::cache::CachedOutcome;
 use super::configuration::Configuration;
-use super::sessions::CachedOutcome;
-use crate::cluster::{Cluster, Limits};
+use crate::cluster::Cluster;
 use crate::crypto::PublicKey;
-use crate::ids::{ClientId, ReplicaId};
-use crate::quota::UNLIMITED;
-
-/// Mean size of a client's cached outcomes at `results_per_client_max`. With the count limit alone, one client could
-/// fill 256 MiB with unacknowledged 1 KiB results.
-const CACHED_OUTCOME_MEAN_BYTES: u64 = 64;
-/// Added to the byte limit, so that a small `results_per_client_max` is reached before it.
-const CACHED_BYTES_MIN: u64 = 64 << 10;
+use crate::ids::{ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp};
+use crate::quota::{Quotas, UNLIMITED, Usage};
 
 /// Index of a client in order of registration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct ClientIndex(pub u32);
 
-/// The part of a client's state that snapshots store. The rest is derived from the sessions.
+/// The part of a client's state that snapshots of every version store.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Registration {
     pub id: ClientId,
     pub firm: ReplicaId,
     pub key: PublicKey,
     pub is_revoked: bool,
+}
+
+impl Registration {
+    pub fn new(id: ClientId, firm: ReplicaId, key: PublicKey) -> Self {
+        Self {
+            id,
+            firm,
+            key,
+            is_revoked: false,
+        }
+    }
+
+    pub fn is_firm_key(&self) -> bool {
+        self.id == ClientId::from_firm(self.firm)
+    }
+}
+
+/// The part of a client's state that the initial rules leave at its default.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ClientState {
+    /// The share that its firm has given it.
+    pub quotas: Quotas,
+    pub is_suspended: bool,
+    /// The batch of the latest reinstatement. An invalid signature up to it no longer suspends the client.
+    pub reinstated_sequence: Sequence,
+    /// The highest epoch of its closed sessions. A new session begins above it, so no earlier request matches it.
+    pub closed_epoch: Epoch,
+    /// The highest request number of its closed sessions. A new session begins above it, so no number is used twice.
+    pub closed_number: RequestNumber,
+    /// When a full cache first deferred one of its requests, unless one has found room since.
+    pub blocked_since: Option<Timestamp>,
+}
+
+impl Default for ClientState {
+    fn default() -> Self {
+        Self {
+            quotas: Quotas::UNLIMITED,
+            is_suspended: false,
+            reinstated_sequence: Sequence(0),
+            closed_epoch: Epoch(0),
+            closed_number: RequestNumber(0),
+            blocked_since: None,
+        }
+    }
 }
 
 /// What the code outside the engine needs in order to authenticate and admit a client.
@@ -53,79 +91,70 @@ pub enum ClientStatus {
     Suspended,
 }
 
+/// Snapshots store `registration` and `state`. The rest is derived from the sessions.
 pub(super) struct Client {
     pub registration: Registration,
-    pub session_count: u32,
-    cached_count: u64,
-    cached_bytes: u64,
+    pub state: ClientState,
+    pub usage: Usage,
+    /// The part of `usage.cached_result_bytes` that is outcomes.
+    pub cached_outcome_bytes: u64,
+    pub session_ids: BTreeSet<SessionId>,
 }
 
 impl Client {
+    #[inline(always)]
+    pub fn get_status(&self) -> ClientStatus {
+        if self.registration.is_revoked {
+            ClientStatus::Revoked
+        } else if self.state.is_suspended {
+            ClientStatus::Suspended
+        } else {
+            ClientStatus::Active
+        }
+    }
+
     pub fn to_profile(&self, configuration: &Configuration) -> ClientProfile {
-        let Registration {
-            id,
-            firm,
-            key,
-            is_revoked,
-        } = self.registration;
+        let Registration { id, firm, key, .. } = self.registration;
         let firm_quota = configuration.get_quotas(firm).log_bytes_per_second;
         let to_option = |quota| (quota != UNLIMITED).then_some(quota);
         ClientProfile {
             id,
             firm,
             key,
-            status: if is_revoked {
-                ClientStatus::Revoked
-            } else {
-                ClientStatus::Active
-            },
-            log_bytes_per_second: to_option(firm_quota),
+            status: self.get_status(),
+            log_bytes_per_second: to_option(self.state.quotas.log_bytes_per_second.min(firm_quota)),
             firm_log_bytes_per_second: to_option(firm_quota),
         }
     }
-
-    pub fn add_cached(&mut self, outcome: &CachedOutcome) {
-        self.cached_count += 1;
-        self.cached_bytes += outcome.get_bytes().len() as u64;
-    }
-
-    pub fn remove_cached(&mut self, outcome: &CachedOutcome) {
-        self.cached_count -= 1;
-        self.cached_bytes -= outcome.get_bytes().len() as u64;
-    }
-
-    pub fn is_cache_full(&self, limits: &Limits) -> bool {
-        let count_max = u64::from(limits.results_per_client_max);
-        self.cached_count >= count_max
-            || self.cached_bytes >= count_max * CACHED_OUTCOME_MEAN_BYTES + CACHED_BYTES_MIN
-    }
 }
 
-#[derive(Default)]
 pub(super) struct ClientRegistry {
     clients: Vec<Client>,
     indexes: BTreeMap<ClientId, ClientIndex>,
+    /// For each firm, the sum of its clients' usage.
+    firm_usages: Vec<Usage>,
 }
 
 impl ClientRegistry {
+    pub fn new(firm_count: usize) -> Self {
+        Self {
+            clients: Vec::new(),
+            indexes: BTreeMap::new(),
+            firm_usages: vec![Usage::default(); firm_count],
+        }
+    }
+
     pub fn from_genesis(cluster: &Cluster) -> Self {
-        let mut registry = Self::default();
+        let mut registry = Self::new(cluster.get_replica_count());
         for (firm, member) in cluster.iter_replicas().zip(&cluster.genesis.members) {
-            let id = ClientId::from_firm(firm);
-            registry.push_client(Registration {
-                id,
+            registry.push_client(Registration::new(
+                ClientId::from_firm(firm),
                 firm,
-                key: member.firm_key,
-                is_revoked: false,
-            });
+                member.firm_key,
+            ));
         }
         for client in &cluster.genesis.clients {
-            registry.push_client(Registration {
-                id: client.id,
-                firm: client.firm,
-                key: client.key,
-                is_revoked: false,
-            });
+            registry.push_client(Registration::new(client.id, client.firm, client.key));
         }
         registry
     }
@@ -138,15 +167,19 @@ impl ClientRegistry {
         self.clients.len()
     }
 
-    /// Returns the number of clients that `firm` has registered in its id range.
-    pub fn count_registered(&self, firm: ReplicaId) -> usize {
-        self.indexes
-            .range(ClientId::from_firm(firm).next()..ClientId::from_firm(firm.next()))
-            .count()
+    /// Iterates over the clients that `firm` has registered in its id range.
+    pub fn iter_registered(&self, firm: ReplicaId) -> impl Iterator<Item = ClientIndex> {
+        let ids = ClientId::from_firm(firm).next()..ClientId::from_firm(firm.next());
+        self.indexes.range(ids).map(|(_, index)| *index)
     }
 
     pub fn iter_clients(&self) -> impl Iterator<Item = &Client> {
         self.clients.iter()
+    }
+
+    #[inline(always)]
+    pub fn get_firm_usage(&self, firm: ReplicaId) -> &Usage {
+        &self.firm_usages[firm.to_index()]
     }
 
     /// Adds a client whose id is not registered.
@@ -155,10 +188,12 @@ impl ClientRegistry {
         self.indexes.insert(registration.id, index);
         self.clients.push(Client {
             registration,
-            session_count: 0,
-            cached_count: 0,
-            cached_bytes: 0,
+            state: ClientState::default(),
+            usage: Usage::default(),
+            cached_outcome_bytes: 0,
+            session_ids: BTreeSet::new(),
         });
+        self.set_revoked(index, registration.is_revoked);
         index
     }
 
@@ -169,18 +204,69 @@ impl ClientRegistry {
             .pop()
             .expect("each undo entry matches one registration");
         self.indexes.remove(&client.registration.id);
+        self.firm_usages[client.registration.firm.to_index()].clients -= client.usage.clients;
+    }
+
+    pub fn set_revoked(&mut self, index: ClientIndex, is_revoked: bool) {
+        let client = &mut self[index];
+        client.registration.is_revoked = is_revoked;
+        let previous_count = client.usage.clients;
+        let count = u64::from(!is_revoked && !client.registration.is_firm_key());
+        self.update_usage(index, |usage| {
+            usage.clients = usage.clients + count - previous_count
+        });
+    }
+
+    pub fn add_session(&mut self, index: ClientIndex, id: SessionId) {
+        self[index].session_ids.insert(id);
+        self.update_usage(index, |usage| usage.sessions += 1);
+    }
+
+    pub fn remove_session(&mut self, index: ClientIndex, id: SessionId) {
+        self[index].session_ids.remove(&id);
+        self.update_usage(index, |usage| usage.sessions -= 1);
+    }
+
+    #[inline(always)]
+    pub fn add_cached(&mut self, index: ClientIndex, outcome: &CachedOutcome) {
+        let (outcome_length, length) = outcome.get_lengths();
+        self[index].cached_outcome_bytes += outcome_length as u64;
+        self.update_usage(index, |usage| {
+            usage.cached_results += 1;
+            usage.cached_result_bytes += length as u64;
+        });
+    }
+
+    #[inline(always)]
+    pub fn remove_cached(&mut self, index: ClientIndex, outcome: &CachedOutcome) {
+        let (outcome_length, length) = outcome.get_lengths();
+        self[index].cached_outcome_bytes -= outcome_length as u64;
+        self.update_usage(index, |usage| {
+            usage.cached_results -= 1;
+            usage.cached_result_bytes -= length as u64;
+        });
+    }
+
+    /// Applies `update` to the usage of a client and to that of its firm.
+    #[inline(always)]
+    fn update_usage(&mut self, index: ClientIndex, update: impl Fn(&mut Usage)) {
+        let client = &mut self.clients[index.0 as usize];
+        update(&mut client.usage);
+        update(&mut self.firm_usages[client.registration.firm.to_index()]);
     }
 }
 
 impl Index<ClientIndex> for ClientRegistry {
     type Output = Client;
 
+    #[inline(always)]
     fn index(&self, index: ClientIndex) -> &Client {
         &self.clients[index.0 as usize]
     }
 }
 
 impl IndexMut<ClientIndex> for ClientRegistry {
+    #[inline(always)]
     fn index_mut(&mut self, index: ClientIndex) -> &mut Client {
         &mut self.clients[index.0 as usize]
     }

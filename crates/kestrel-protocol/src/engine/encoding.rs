@@ -1,7 +1,7 @@
 //! Faster equivalents of the derived encoding, for `Action::Execute` and `Outcome::Executed`.
 
 use crate::codec;
-use crate::ids::{Epoch, Position, RequestNumber, SessionId, Timestamp};
+use crate::ids::{Epoch, Position, RequestNumber, RulesVersion, SessionId, Timestamp};
 use crate::request::{Action, RESULT_BYTES_MAX, Request};
 use crate::varint::{Reader, write_varint};
 
@@ -11,26 +11,40 @@ const EXECUTED_TAG: u8 = 0;
 /// The largest length whose encoding is one byte.
 const SHORT_LENGTH_MAX: u8 = 0x7f;
 
-/// Decodes the request at the front of `input` into `request`, and returns the bytes after it. It returns `None` where
-/// [`crate::envelope::Envelope::iter_requests`] ends.
+/// Decodes the request at the front of `input` into `request`. Returns its encoded expiry and action, and the bytes
+/// after it. It returns `None` where [`crate::envelope::Envelope::iter_requests`] ends, and for an action that
+/// `rules_version` lacks.
 #[inline(always)]
-pub(super) fn decode_request<'a>(input: &'a [u8], request: &mut Request<'a>) -> Option<&'a [u8]> {
-    read_execute_request(input, request).or_else(|| decode_other_request(input, request))
-}
-
-#[cold]
-fn decode_other_request<'a>(mut input: &'a [u8], request: &mut Request<'a>) -> Option<&'a [u8]> {
-    *request = codec::decode_prefix(&mut input).ok()?;
-    Some(input)
-}
-
-#[inline(always)]
-fn read_execute_request<'a>(input: &'a [u8], request: &mut Request<'a>) -> Option<&'a [u8]> {
+pub(super) fn decode_request<'a>(
+    input: &'a [u8],
+    rules_version: RulesVersion,
+    request: &mut Request<'a>,
+) -> Option<(&'a [u8], &'a [u8])> {
     let mut reader = Reader(input);
     request.session = SessionId(reader.read_u32()?);
     request.epoch = Epoch(reader.read_u32()?);
     request.number = RequestNumber(reader.read_u64()?);
     request.acknowledged_through = RequestNumber(reader.read_u64()?);
+
+    let content = reader.0;
+    let remainder = read_execute_content(content, request)
+        .or_else(|| decode_other_content(content, rules_version, request))?;
+    Some((&content[..content.len() - remainder.len()], remainder))
+}
+
+#[cold]
+fn decode_other_content<'a>(
+    mut input: &'a [u8],
+    rules_version: RulesVersion,
+    request: &mut Request<'a>,
+) -> Option<&'a [u8]> {
+    (request.expiry, request.action) = codec::decode_prefix(&mut input).ok()?;
+    (request.action.get_first_rules_version() <= rules_version).then_some(input)
+}
+
+#[inline(always)]
+fn read_execute_content<'a>(input: &'a [u8], request: &mut Request<'a>) -> Option<&'a [u8]> {
+    let mut reader = Reader(input);
     request.expiry = match reader.read_byte()? {
         0 => None,
         1 => Some(Timestamp(reader.read_u64()?)),
@@ -81,7 +95,8 @@ mod tests {
             .ok()
             .map(|request| (request, remainder));
         assert_eq!(
-            decode_request(input, &mut request).map(|remainder| (request, remainder)),
+            decode_request(input, RulesVersion::CURRENT, &mut request)
+                .map(|(_, remainder)| (request, remainder)),
             expected,
             "{input:x?}"
         );
@@ -101,8 +116,11 @@ mod tests {
                 action: Action::Execute(&[1; 200][..3 * shift]),
             };
             let input = codec::encode(&(request, 7u8));
+            let content = codec::encode(&(request.expiry, request.action));
+            let decoded = decode_request(&input, RulesVersion::CURRENT, &mut { request });
+            assert_eq!(decoded, Some((&content[..], &[7][..])));
             assert_eq!(
-                read_execute_request(&input, &mut { request }).is_some(),
+                read_execute_content(&content, &mut { request }).is_some(),
                 3 * shift < 128
             );
             for index in 0..input.len() {

@@ -1,11 +1,11 @@
 //! The loop over a batch's requests, in groups whose cache misses overlap.
 
-use super::clients::ClientIndex;
+use super::clients::{ClientIndex, ClientState};
 use super::encoding::{decode_request, encode_executed};
 use super::reply::ReplyWriter;
 use super::sessions::SessionHint;
-use super::undo::UndoLog;
-use super::{Applied, ClientProfile, Engine, Execution, RequestOutcome, State};
+use super::undo::{Change, UndoLog};
+use super::{AdminResult, Applied, ClientProfile, Engine, Execution, RequestOutcome, State};
 use crate::batch::Batch;
 use crate::cluster::Cluster;
 use crate::codec;
@@ -27,6 +27,8 @@ pub(super) struct Step<'a> {
     pub client: Option<ClientIndex>,
     pub session: SessionHint,
     pub request: Request<'a>,
+    /// The encoded expiry and action of `request`.
+    pub content: &'a [u8],
     /// For `Action::Execute`, the index of the operation in its group.
     operation_index: usize,
 }
@@ -44,6 +46,7 @@ const EMPTY_STEP: Step<'_> = Step {
         expiry: None,
         action: Action::Void,
     },
+    content: &[],
     operation_index: 0,
 };
 
@@ -118,18 +121,25 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         batch: &'a Batch,
         mut observer: Option<impl FnMut(&RequestOutcome<'_>)>,
     ) {
-        let (mut group, mut step_count) = ([EMPTY_STEP; GROUP_SIZE], 0);
+        let rules_version = self.state.configuration.rules_version;
+        let mut group = [EMPTY_STEP; GROUP_SIZE];
+        let mut step_count = 0;
         for (envelope_index, envelope) in batch.envelopes.iter().enumerate() {
             let (client_id, mut remainder) = (envelope.get_client(), &envelope.get_body()[..]);
             let client = self.state.clients.find_index(client_id);
             while !remainder.is_empty() {
                 let step = &mut group[step_count];
-                let Some(rest) = decode_request(remainder, &mut step.request) else {
+                let Some((content, rest)) =
+                    decode_request(remainder, rules_version, &mut step.request)
+                else {
                     break;
                 };
-                (step.envelope_index, step.client_id, step.client) =
-                    (envelope_index, client_id, client);
-                (remainder, step_count) = (rest, step_count + 1);
+                step.content = content;
+                step.envelope_index = envelope_index;
+                step.client_id = client_id;
+                step.client = client;
+                remainder = rest;
+                step_count += 1;
                 if step_count == GROUP_SIZE {
                     self.execute_group(
                         batch,
@@ -259,6 +269,19 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         });
     }
 
+    pub fn update_client(&mut self, index: ClientIndex, update: impl FnOnce(&mut ClientState)) {
+        let state = &mut self.state.clients[index].state;
+        self.undo
+            .record_change(Change::ClientUpdated(index, Box::new(*state)));
+        update(state);
+    }
+
+    /// Adds the client's current profile to [`Execution::changed_clients`].
+    pub fn publish_client(&mut self, index: ClientIndex) {
+        let profile = self.state.clients[index].to_profile(&self.state.configuration);
+        self.changed_clients.push(profile);
+    }
+
     /// Executes `operation` at the next position, without consuming it, and stores the result in `self.result`.
     pub fn apply_operation(
         &mut self,
@@ -266,7 +289,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         session: SessionId,
         authority: Authority,
         operation: &'a [u8],
-    ) {
+    ) -> AdminResult {
         let context = self.begin_operation((client, session), authority, operation);
         self.result.clear();
         self.state
@@ -277,5 +300,8 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             "the result exceeds RESULT_BYTES_MAX"
         );
         self.result.truncate(RESULT_BYTES_MAX);
+        AdminResult::Executed {
+            result: self.result.clone(),
+        }
     }
 }

@@ -3,13 +3,18 @@
 //! The engine is deterministic, and no batch content makes it panic. In [`Mode::Speculative`] it keeps an undo log
 //! for rollback. In [`Mode::Final`] it writes the snapshots of checkpoints.
 
+mod admin_operations;
 mod administration;
 mod approvals;
+mod cache;
+mod capacity;
 mod clients;
 mod configuration;
 mod encoding;
 mod execution;
+mod lifecycle;
 mod observation;
+mod quorum_changes;
 mod reply;
 mod rules;
 mod sessions;
@@ -21,14 +26,17 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::administration::{AdminError, AdminOperation, AdminResult};
+pub use self::admin_operations::{AdminError, AdminOperation, AdminResult};
 use self::approvals::Approvals;
 pub use self::approvals::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX};
+pub use self::capacity::{REFUSAL_DELAY_US, RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
 use self::clients::ClientRegistry;
 pub use self::clients::{ClientProfile, ClientStatus};
 pub use self::configuration::{Configuration, FirmConfiguration};
+pub use self::lifecycle::CLOSED_SESSIONS_MAX;
+pub use self::quorum_changes::{QuorumChange, SignatureEvidence};
 use self::reply::ReplyWriter;
-use self::sessions::SessionTable;
+use self::sessions::{Session, SessionIndex, SessionTable};
 use self::undo::UndoLog;
 use crate::batch::{Batch, HistoryPoint};
 use crate::cluster::{Cluster, Limits};
@@ -136,6 +144,21 @@ struct State<S> {
     sessions: SessionTable,
     approvals: Approvals,
     state_machine: S,
+}
+
+impl<S> State<S> {
+    /// Adds a session that does not exist and has no cached outcomes.
+    fn push_session(&mut self, session: Session) -> SessionIndex {
+        self.clients.add_session(session.client, session.id);
+        self.sessions.push_session(session)
+    }
+
+    /// Removes the last session of the table, which has no cached outcomes.
+    fn pop_session(&mut self) -> Session {
+        let session = self.sessions.pop_session();
+        self.clients.remove_session(session.client, session.id);
+        session
+    }
 }
 
 /// The replicated state after one history.

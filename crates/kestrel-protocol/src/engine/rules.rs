@@ -1,37 +1,19 @@
 //! The session rules: which outcome one request gets.
 //!
-//! Every change is conditional on a counter that the change advances: the epoch, the next request number or
-//! `acknowledged_through`. A replayed request therefore changes nothing.
-
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+//! Every change of a session is conditional on a counter that the change advances: the epoch, the next request number
+//! or `acknowledged_through`. A replayed request therefore changes no session.
 
 use super::AdminResult;
+use super::cache::{CachedOutcome, RequestIdentity};
+use super::capacity::Admission;
 use super::clients::ClientIndex;
 use super::execution::{Executor, Step};
-use super::sessions::{CachedOutcome, Session, SessionIndex};
+use super::sessions::SessionIndex;
 use super::undo::Change;
 use crate::codec;
-use crate::ids::{Epoch, RequestNumber};
-use crate::request::{Action, OPERATION_BYTES_MAX, Outcome, Request, SessionError};
+use crate::ids::RequestNumber;
+use crate::request::{Action, OPERATION_BYTES_MAX, Outcome, SessionError};
 use crate::state_machine::{EventSink, StateMachine};
-
-/// Fingerprint of a voided request number. It matches every action.
-const VOID_FINGERPRINT: u64 = 0;
-
-/// Identifies the operation of `action`. The hash is not cryptographic: a client that constructs a collision only
-/// receives the cached outcome of its own earlier request.
-#[inline]
-fn compute_fingerprint(action: Action<'_>) -> Result<u64, SessionError> {
-    let (operation, seed) = match action {
-        Action::Execute(operation) => (operation, 0),
-        Action::Administer(operation) => (operation, 1),
-        Action::Void | Action::Acknowledge | Action::Open { .. } => return Ok(VOID_FINGERPRINT),
-    };
-    if operation.len() > OPERATION_BYTES_MAX {
-        return Err(SessionError::Malformed);
-    }
-    Ok(xxh3_64_with_seed(operation, seed) | 1)
-}
 
 impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     /// Executes one request, and writes exactly one outcome.
@@ -57,94 +39,94 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         if let Action::Open { nonce } = request.action {
             let index = self.open_session(client, session, request, nonce)?;
             let session = &self.state.sessions[index];
-            let (acknowledged_through, next_number) = (
-                session.get_acknowledged_through(),
-                session.get_next_number(),
-            );
             self.replies.write_outcome(&Outcome::Opened {
-                acknowledged_through,
-                next_number,
+                acknowledged_through: session.get_acknowledged_through(),
+                next_number: session.get_next_number(),
             });
             return Ok(());
         }
-        let session = session.ok_or(SessionError::WrongEpoch { current: Epoch(0) })?;
+
+        let session = session.ok_or_else(|| self.explain_missing_session(client, request.epoch))?;
         let current = self.state.sessions[session].epoch;
         if request.epoch != current {
             return Err(SessionError::WrongEpoch { current });
         }
+
         self.acknowledge_outcomes(client, session, request.acknowledged_through);
-        if request.action == Action::Acknowledge {
-            self.replies.write_outcome(&Outcome::Acknowledged);
-            return Ok(());
-        }
-        let fingerprint = compute_fingerprint(request.action)?;
-        let next_number = self.state.sessions[session].get_next_number();
-        if request.number < next_number {
-            return self.write_cached_outcome(session, request.number, fingerprint);
-        }
-        // Revocation comes after the cache, so that `Revoked` always means that the request did not execute.
-        if self.state.clients[client].registration.is_revoked {
-            return Err(SessionError::Revoked);
-        }
-        if request.number > next_number {
-            self.replies
-                .write_outcome(&Outcome::AheadOfTurn { next_number });
-        } else if self.is_at_limit(client, session) {
-            self.replies.write_outcome(&Outcome::RetryLater);
-        } else {
-            self.consume_number(step, client, session, fingerprint);
+        match request.action {
+            Action::Acknowledge => self.replies.write_outcome(&Outcome::Acknowledged),
+            Action::Close => {
+                self.close_session(session);
+                self.replies.write_outcome(&Outcome::Closed);
+            }
+            _ => return self.dispatch_numbered(step, client, session),
         }
         Ok(())
     }
 
-    fn open_session(
+    #[inline]
+    fn dispatch_numbered(
         &mut self,
+        step: &Step<'a>,
         client: ClientIndex,
-        existing: Option<SessionIndex>,
-        request: &Request<'_>,
-        nonce: u64,
-    ) -> Result<SessionIndex, SessionError> {
-        if self.state.clients[client].registration.is_revoked {
-            return Err(SessionError::Revoked);
+        session: SessionIndex,
+    ) -> Result<(), SessionError> {
+        let request = &step.request;
+        let identity = self.identify_request(step)?;
+        let next_number = self.state.sessions[session].get_next_number();
+        if request.number < next_number {
+            return self.write_cached_outcome(session, step, identity);
         }
-        let Some(index) = existing else {
-            if request.epoch != Epoch(1) {
-                return Err(SessionError::WrongEpoch { current: Epoch(0) });
+
+        // The status comes after the cache, so that a revoked client still learns what has executed.
+        self.check_client_is_active(client)?;
+        if request.number > next_number {
+            self.replies
+                .write_outcome(&Outcome::OutOfOrder { next_number });
+            return Ok(());
+        }
+
+        let offset = self.replies.get_offset();
+        match self.admit_request(client, session, request) {
+            Admission::Execute => self.perform_action(step, client),
+            Admission::Refuse(limit) => self.replies.write_outcome(&Outcome::OverLimit(limit)),
+            Admission::Defer => {
+                self.replies.write_outcome(&Outcome::RetryLater);
+                return Ok(());
             }
-            let session_count = &mut self.state.clients[client].session_count;
-            if *session_count >= self.state.configuration.limits.sessions_per_client_max {
-                return Err(SessionError::TooManySessions);
-            }
-            *session_count += 1;
-            self.undo.record_change(Change::SessionCreated);
-            let session = Session::new(
-                client,
-                request.session,
-                request.epoch,
-                nonce,
-                RequestNumber(0),
-            );
-            return Ok(self.state.sessions.push_session(session));
+        }
+
+        // An administrative operation can close other sessions, which moves this one in the table.
+        let session = match request.action {
+            Action::Administer(_) => self.state.sessions.get_index(client, request.session),
+            _ => session,
         };
-        let session = &mut self.state.sessions[index];
-        if session.epoch.0.checked_add(1) == Some(request.epoch.0) {
-            self.undo.record_change(Change::SessionReopened {
-                session: index,
-                previous_nonce: session.nonce,
-            });
-            (session.epoch, session.nonce) = (request.epoch, nonce);
-        } else if (session.epoch, session.nonce) != (request.epoch, nonce) {
-            return Err(SessionError::WrongEpoch {
-                current: session.epoch,
-            });
+        let outcome = CachedOutcome::copy_suffix(identity, self.replies.get_output(), offset);
+        self.state.clients.add_cached(client, &outcome);
+        self.state.sessions.push_newest(session, outcome);
+        self.undo.record_change(Change::Cached(session));
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn identify_request(&self, step: &Step<'a>) -> Result<RequestIdentity<'a>, SessionError> {
+        let (Action::Execute(operation) | Action::Administer(operation)) = step.request.action
+        else {
+            return Ok(RequestIdentity::Void);
+        };
+        if operation.len() > OPERATION_BYTES_MAX {
+            Err(SessionError::Malformed)
+        } else if self.state.configuration.has_initial_rules() {
+            Ok(RequestIdentity::compute_fingerprint(step.request.action))
+        } else {
+            Ok(RequestIdentity::Content(step.content))
         }
-        Ok(index)
     }
 
     /// Releases the cached outcomes through `number`. A `number` that has not executed is ignored: the client cannot
     /// have seen its outcome, so it says nothing about the earlier ones.
-    #[inline]
-    fn acknowledge_outcomes(
+    #[inline(always)]
+    pub(super) fn acknowledge_outcomes(
         &mut self,
         client: ClientIndex,
         index: SessionIndex,
@@ -156,56 +138,50 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         }
         for _ in session.get_acknowledged_through().0..number.0 {
             let outcome = self.state.sessions.pop_oldest(index);
-            self.state.clients[client].remove_cached(&outcome);
+            self.state.clients.remove_cached(client, &outcome);
             self.undo.record_release(index, outcome);
         }
     }
 
-    /// Answers a request whose `number` has been consumed.
+    /// Answers a request whose number has been consumed. A receipt pairs a request with its outcome, so the plain
+    /// outcome goes only to a request of which it is true.
     fn write_cached_outcome(
         &mut self,
         index: SessionIndex,
-        number: RequestNumber,
-        fingerprint: u64,
+        step: &Step<'a>,
+        identity: RequestIdentity<'_>,
     ) -> Result<(), SessionError> {
         let session = &self.state.sessions[index];
-        let offset = number
+        let offset = step
+            .request
+            .number
             .0
             .checked_sub(session.get_acknowledged_through().0 + 1);
-        let cached =
-            &session.get_cache()[offset.ok_or(SessionError::AlreadyAcknowledged)? as usize];
-        if fingerprint != cached.fingerprint
-            && ![fingerprint, cached.fingerprint].contains(&VOID_FINGERPRINT)
-        {
-            return Err(SessionError::OperationMismatch);
-        }
-        if self.replies.has_budget() {
-            self.replies.write_encoded(cached.get_bytes());
-        } else {
+        let offset = offset.ok_or(SessionError::AlreadyAcknowledged)?;
+        let (outcome, original) = session.get_cache()[offset as usize].get_parts();
+        let original = RequestIdentity::from_bytes(original);
+
+        let is_bound = match (original, identity) {
+            (RequestIdentity::Void, _) => true,
+            _ if original == identity => true,
+            (_, RequestIdentity::Void) => self.state.configuration.has_initial_rules(),
+            _ if original == RequestIdentity::compute_fingerprint(step.request.action) => false,
+            _ => return Err(SessionError::OperationMismatch),
+        };
+        if !self.replies.has_budget() {
             self.replies.write_outcome(&Outcome::RetryLater);
+        } else if is_bound {
+            self.replies.write_encoded(outcome);
+        } else {
+            self.replies.write_outcome(&Outcome::Unbound(outcome));
         }
         Ok(())
     }
 
-    #[inline]
-    fn is_at_limit(&self, client: ClientIndex, session: SessionIndex) -> bool {
-        let limits = &self.state.configuration.limits;
-        self.state.sessions[session].get_cache().len() >= limits.session_window as usize
-            || self.state.clients[client].is_cache_full(limits)
-            || !self.replies.has_budget()
-    }
-
-    /// Executes the session's next request, and caches its outcome.
-    #[inline]
-    fn consume_number(
-        &mut self,
-        step: &Step<'a>,
-        client: ClientIndex,
-        session: SessionIndex,
-        fingerprint: u64,
-    ) {
+    /// Executes the session's next request, and writes its outcome.
+    #[inline(always)]
+    fn perform_action(&mut self, step: &Step<'a>, client: ClientIndex) {
         let request = &step.request;
-        let offset = self.replies.get_offset();
         let is_expired = request
             .expiry
             .is_some_and(|expiry| self.state.counters.timestamp > expiry);
@@ -222,13 +198,9 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                     .write_outcome(&Outcome::Administered(&codec::encode(&result)));
             }
             Action::Void => self.replies.write_outcome(&Outcome::Voided),
-            Action::Acknowledge | Action::Open { .. } => {
+            Action::Acknowledge | Action::Open { .. } | Action::Close => {
                 unreachable!("these actions consume no request number")
             }
         }
-        let outcome = CachedOutcome::copy_suffix(fingerprint, self.replies.get_output(), offset);
-        self.state.clients[client].add_cached(&outcome);
-        self.state.sessions.push_newest(session, outcome);
-        self.undo.record_change(Change::Cached(session));
     }
 }

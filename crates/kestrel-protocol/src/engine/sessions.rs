@@ -5,83 +5,17 @@ use std::ops::{Index, IndexMut};
 
 use kestrel_memory::{NO_SLOT, SegmentedArray, Slot, SlotIndex, prefetch_line};
 
+use super::cache::CachedOutcome;
 use super::clients::ClientIndex;
 use crate::ids::{Epoch, RequestNumber, SessionId};
 
-/// Longest encoded outcome that needs no allocation. It makes a [`CachedOutcome`] 32 bytes.
-const INLINE_BYTES_MAX: usize = 22;
 /// Capacity that a reply cache always keeps.
-const RETAINED_CAPACITY: usize = 4;
-/// Unused entries (8 MiB) that all reply caches together may keep beyond [`RETAINED_CAPACITY`]. Below this limit,
+const RETAINED_CAPACITY: usize = 2;
+/// Unused entries (16 MiB) that all reply caches together may keep beyond [`RETAINED_CAPACITY`]. Below this limit,
 /// bursts of busy sessions cause no allocation.
 const SPARE_CAPACITY_MAX: usize = 1 << 18;
 
-enum OutcomeBytes {
-    Inline {
-        length: u8,
-        bytes: [u8; INLINE_BYTES_MAX],
-    },
-    Heap(Box<[u8]>),
-}
-
-/// An encoded outcome that the client has not acknowledged.
-pub(super) struct CachedOutcome {
-    /// Identifies the action that consumed the request number.
-    pub fingerprint: u64,
-    bytes: OutcomeBytes,
-}
-
-impl CachedOutcome {
-    #[inline(always)]
-    pub fn new(fingerprint: u64, encoded: &[u8]) -> Self {
-        let mut bytes = [0; INLINE_BYTES_MAX];
-        let Some(prefix) = bytes.get_mut(..encoded.len()) else {
-            return Self {
-                fingerprint,
-                bytes: OutcomeBytes::Heap(encoded.into()),
-            };
-        };
-        prefix.copy_from_slice(encoded);
-        Self {
-            fingerprint,
-            bytes: OutcomeBytes::Inline {
-                length: encoded.len() as u8,
-                bytes,
-            },
-        }
-    }
-
-    /// Equals `new` of `buffer[offset..]`. It pads `buffer` for a moment, so that the copy has a fixed length.
-    #[inline(always)]
-    pub fn copy_suffix(fingerprint: u64, buffer: &mut Vec<u8>, offset: usize) -> Self {
-        let length = buffer.len() - offset;
-        if length > INLINE_BYTES_MAX {
-            return Self::new(fingerprint, &buffer[offset..]);
-        }
-        buffer.extend_from_slice(&[0; INLINE_BYTES_MAX]);
-        let bytes = *buffer[offset..]
-            .first_chunk()
-            .expect("the buffer is padded");
-        buffer.truncate(offset + length);
-        Self {
-            fingerprint,
-            bytes: OutcomeBytes::Inline {
-                length: length as u8,
-                bytes,
-            },
-        }
-    }
-
-    #[inline(always)]
-    pub fn get_bytes(&self) -> &[u8] {
-        match &self.bytes {
-            OutcomeBytes::Inline { length, bytes } => &bytes[..usize::from(*length)],
-            OutcomeBytes::Heap(bytes) => bytes,
-        }
-    }
-}
-
-/// Index of a session in order of creation.
+/// Index of a session in the table. It changes when another session is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct SessionIndex(Slot);
 
@@ -151,7 +85,7 @@ impl SessionTable {
         self.sessions.get_length()
     }
 
-    /// Iterates in order of creation.
+    /// Iterates in an order that depends only on the executed history.
     pub fn iter_sessions(&self) -> impl Iterator<Item = &Session> {
         self.sessions.iter()
     }
@@ -174,6 +108,12 @@ impl SessionTable {
                 self.holds_session(slot, client, id)
             })
             .map(SessionIndex)
+    }
+
+    /// Returns the index of a session that exists.
+    pub fn get_index(&self, client: ClientIndex, id: SessionId) -> SessionIndex {
+        self.find_index(client, id)
+            .expect("the client lists only existing sessions")
     }
 
     /// Equals [`Self::find_index`] for any `hint`.
@@ -210,6 +150,7 @@ impl SessionTable {
         if let Some(session) = self.sessions.get(hint.0) {
             let oldest = session.cache.as_slices().0.as_ptr();
             prefetch_line(oldest);
+            prefetch_line(oldest.wrapping_add(1));
             prefetch_line(
                 oldest
                     .wrapping_add(session.cache.capacity().min(2))
@@ -227,18 +168,35 @@ impl SessionTable {
         SessionIndex(slot)
     }
 
-    /// Reverts the latest [`Self::push_session`].
+    /// Removes the last session, which has no cached outcomes.
     pub fn pop_session(&mut self) -> Session {
-        let session = self
+        let mut session = self
             .sessions
             .pop()
-            .expect("each undo entry matches one session");
+            .expect("the caller knows that a session exists");
         self.index.remove(
             self.compute_hash(session.client, session.id),
             self.get_count() as Slot,
         );
-        self.cache_capacity -= session.cache.capacity();
+        self.cache_capacity -= std::mem::take(&mut session.cache).capacity();
         session
+    }
+
+    /// Exchanges the indexes of a session and of the last one, so that removals leave no holes.
+    pub fn swap_with_last(&mut self, index: SessionIndex) {
+        let last_slot = self.get_count() as Slot - 1;
+        if index.0 == last_slot {
+            return;
+        }
+        for (old_slot, new_slot) in [(index.0, last_slot), (last_slot, index.0)] {
+            let Session { client, id, .. } = self.sessions[old_slot];
+            let hash = self.compute_hash(client, id);
+            self.index.remove(hash, old_slot);
+            self.index.insert(hash, new_slot);
+        }
+        let last = self.sessions.pop().expect("the table is not empty");
+        let session = std::mem::replace(&mut self[index], last);
+        self.sessions.push(session);
     }
 
     /// Caches the outcome of the session's next request, which consumes its number.

@@ -1,7 +1,7 @@
 //! The snapshot format.
 //!
-//! In order: the version, a [`Header`], from version 2 on the [`Configuration`], each session as a [`SessionHeader`]
-//! followed by its cached outcomes, and the state machine's own snapshot.
+//! In order: the version, a [`Header`], each session as a [`SessionHeader`] followed by its cached outcomes, and the
+//! state machine's own snapshot. In version 2, the [`Configuration`] and each [`ClientState`] follow the header.
 //!
 //! A state with the initial rules is written in version 1, whose bytes quorums have signed.
 
@@ -10,8 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::approvals::Approvals;
-use super::clients::{ClientIndex, ClientRegistry, Registration};
-use super::sessions::{CachedOutcome, Session, SessionTable};
+use super::cache::{CachedOutcome, RequestIdentity};
+use super::clients::{ClientIndex, ClientRegistry, ClientState, Registration};
+use super::sessions::{Session, SessionTable};
 use super::{Configuration, Counters, Engine, State};
 use crate::cluster::{Cluster, check_limits};
 use crate::codec::{self, DecodeError};
@@ -19,6 +20,7 @@ use crate::crypto::Digest;
 use crate::ids::{Epoch, RequestNumber, RulesVersion, SessionId};
 use crate::request::Outcome;
 use crate::state_machine::{Mode, StateMachine};
+use crate::varint::write_varint;
 
 const INITIAL_VERSION: u16 = 1;
 const CURRENT_VERSION: u16 = 2;
@@ -34,7 +36,8 @@ struct Header {
     session_count: u32,
 }
 
-/// Each of the `cached_count` outcomes after it is a little-endian fingerprint and an encoded [`Outcome`].
+/// Each of the `cached_count` entries after it is a [`RequestIdentity`] and an encoded [`Outcome`]. The identity is a
+/// little-endian fingerprint in version 1, and a byte string in version 2.
 #[derive(Serialize, Deserialize)]
 struct SessionHeader {
     client: ClientIndex,
@@ -61,11 +64,16 @@ impl<S: StateMachine> Engine<S> {
             approvals: state.approvals.clone(),
             session_count: state.sessions.get_count() as u32,
         };
-        if state.configuration.has_initial_rules() {
+        let has_initial_rules = state.configuration.has_initial_rules();
+        if has_initial_rules {
             codec::encode_into(&(INITIAL_VERSION, header), output);
         } else {
             codec::encode_into(&(CURRENT_VERSION, header, &state.configuration), output);
+            for client in state.clients.iter_clients() {
+                codec::encode_into(&client.state, output);
+            }
         }
+
         for session in state.sessions.iter_sessions() {
             let header = SessionHeader {
                 client: session.client,
@@ -76,9 +84,19 @@ impl<S: StateMachine> Engine<S> {
                 cached_count: session.get_cache().len() as u32,
             };
             codec::encode_into(&header, output);
-            for outcome in session.get_cache() {
-                output.extend_from_slice(&outcome.fingerprint.to_le_bytes());
-                output.extend_from_slice(outcome.get_bytes());
+            for entry in session.get_cache() {
+                let (outcome, identity) = entry.get_parts();
+                if has_initial_rules {
+                    output.extend_from_slice(
+                        &RequestIdentity::from_bytes(identity)
+                            .to_fingerprint()
+                            .to_le_bytes(),
+                    );
+                } else {
+                    write_varint(identity.len() as u64, output);
+                    output.extend_from_slice(identity);
+                }
+                output.extend_from_slice(outcome);
             }
         }
         state.state_machine.write_snapshot(output);
@@ -110,20 +128,10 @@ impl<S: StateMachine> Engine<S> {
             restore_configuration(&mut snapshot, &cluster)?
         };
 
-        let mut clients = ClientRegistry::default();
-        for registration in header.clients {
-            if clients.find_index(registration.id).is_some()
-                || cluster.get_replica_key(registration.firm).is_none()
-            {
-                return Err(DecodeError::Invalid(
-                    "a client of the engine snapshot is repeated or has no firm",
-                ));
-            }
-            clients.push_client(registration);
-        }
+        let mut clients = restore_clients(&mut snapshot, version, &header.clients, &cluster)?;
         let mut sessions = SessionTable::default();
         for _ in 0..header.session_count {
-            restore_session(&mut snapshot, &mut clients, &mut sessions)?;
+            restore_session(&mut snapshot, version, &mut clients, &mut sessions)?;
         }
         let state_machine = S::restore(snapshot, mode)?;
         let state = State {
@@ -164,8 +172,37 @@ fn restore_configuration(
     Ok(configuration)
 }
 
+fn restore_clients(
+    input: &mut &[u8],
+    version: u16,
+    registrations: &[Registration],
+    cluster: &Cluster,
+) -> Result<ClientRegistry, DecodeError> {
+    let mut clients = ClientRegistry::new(cluster.get_replica_count());
+    for registration in registrations {
+        let state = if version == INITIAL_VERSION {
+            ClientState::default()
+        } else {
+            codec::decode_prefix(input)?
+        };
+        if clients.find_index(registration.id).is_some()
+            || cluster.get_replica_key(registration.firm).is_none()
+            || state.closed_number.0 > REQUEST_NUMBER_MAX
+            || state.quotas.validate().is_err()
+        {
+            return Err(DecodeError::Invalid(
+                "a client of the engine snapshot is repeated or out of range",
+            ));
+        }
+        let index = clients.push_client(*registration);
+        clients[index].state = state;
+    }
+    Ok(clients)
+}
+
 fn restore_session(
     input: &mut &[u8],
+    version: u16,
     clients: &mut ClientRegistry,
     sessions: &mut SessionTable,
 ) -> Result<(), DecodeError> {
@@ -186,13 +223,22 @@ fn restore_session(
         ));
     }
     let index = sessions.push_session(Session::new(client, id, epoch, nonce, acknowledged_through));
-    clients[client].session_count += 1;
+    clients.add_session(client, id);
+
+    let mut buffer = Vec::new();
     for _ in 0..cached_count {
-        let fingerprint = u64::from_le_bytes(codec::decode_prefix(input)?);
+        let identity = if version == INITIAL_VERSION {
+            RequestIdentity::from_fingerprint(u64::from_le_bytes(codec::decode_prefix(input)?))
+        } else {
+            RequestIdentity::from_bytes(codec::decode_prefix(input)?)
+        };
         let start = *input;
         codec::decode_prefix::<Outcome<'_>>(input)?;
-        let outcome = CachedOutcome::new(fingerprint, &start[..start.len() - input.len()]);
-        clients[client].add_cached(&outcome);
+        buffer.clear();
+        buffer.extend_from_slice(&start[..start.len() - input.len()]);
+
+        let outcome = CachedOutcome::copy_suffix(identity, &mut buffer, 0);
+        clients.add_cached(client, &outcome);
         sessions.push_newest(index, outcome);
     }
     Ok(())

@@ -13,6 +13,9 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         if let Some(version) = batch.kind.get_rules_version()
             && version > self.state.configuration.rules_version
         {
+            if self.state.configuration.has_initial_rules() {
+                self.revoke_weak_keys();
+            }
             self.update_configuration(|configuration| configuration.rules_version = version);
         }
 
@@ -30,6 +33,21 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         let previous = Box::new(self.state.configuration.clone());
         self.undo.record_change(Change::Configuration(previous));
         update(&mut self.state.configuration);
+    }
+
+    /// The initial rules let a firm register a key for which anyone can sign.
+    fn revoke_weak_keys(&mut self) {
+        let clients = &self.state.clients;
+        let registered = self
+            .cluster
+            .iter_replicas()
+            .flat_map(|firm| clients.iter_registered(firm));
+        let weak_clients = Vec::from_iter(
+            registered.filter(|index| clients[*index].registration.key.has_small_order()),
+        );
+        for index in weak_clients {
+            self.revoke_client(index);
+        }
     }
 
     /// Moves every deadline that was computed from the wrong timestamps to where `timestamp` would put it.

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use kestrel_memory::UndoQueue;
 
 use super::approvals::ApprovalChange;
-use super::clients::ClientIndex;
-use super::sessions::{CachedOutcome, SessionIndex};
+use super::cache::CachedOutcome;
+use super::clients::{ClientIndex, ClientState};
+use super::sessions::{Session, SessionIndex};
 use super::{Configuration, Counters, Engine, State};
 use crate::ids::Sequence;
 use crate::state_machine::{Mode, StateMachine, UndoMark};
@@ -21,8 +22,12 @@ pub(super) enum Change {
         session: SessionIndex,
         previous_nonce: u64,
     },
+    /// Holds the index that the session had, and the session without its cached outcomes.
+    SessionClosed(SessionIndex, Box<Session>),
     ClientRegistered,
     ClientRevoked(ClientIndex),
+    /// Holds the previous state.
+    ClientUpdated(ClientIndex, Box<ClientState>),
     Approval(Box<ApprovalChange>),
     /// Holds the previous configuration.
     Configuration(Box<Configuration>),
@@ -150,15 +155,19 @@ impl<S> State<S> {
         match change {
             Change::Cached(session) => {
                 let outcome = self.sessions.pop_newest(session);
-                self.clients[self.sessions[session].client].remove_cached(&outcome);
+                self.clients
+                    .remove_cached(self.sessions[session].client, &outcome);
             }
             Change::Released(session) => {
                 let outcome = take_released().expect("each release has recorded its outcome");
-                self.clients[self.sessions[session].client].add_cached(&outcome);
+                self.clients
+                    .add_cached(self.sessions[session].client, &outcome);
                 self.sessions.push_oldest(session, outcome);
             }
-            Change::SessionCreated => {
-                self.clients[self.sessions.pop_session().client].session_count -= 1
+            Change::SessionCreated => drop(self.pop_session()),
+            Change::SessionClosed(index, session) => {
+                self.push_session(*session);
+                self.sessions.swap_with_last(index);
             }
             Change::SessionReopened {
                 session,
@@ -168,7 +177,8 @@ impl<S> State<S> {
                 self.sessions[session].nonce = previous_nonce;
             }
             Change::ClientRegistered => self.clients.pop_client(),
-            Change::ClientRevoked(client) => self.clients[client].registration.is_revoked = false,
+            Change::ClientRevoked(client) => self.clients.set_revoked(client, false),
+            Change::ClientUpdated(client, previous) => self.clients[client].state = *previous,
             Change::Configuration(previous) => self.configuration = *previous,
             Change::Approval(change) => self.approvals.revert_change(*change),
         }

@@ -14,7 +14,9 @@ use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::crypto::{Ed25519Verifier, SecretKey, Signer};
 use kestrel_protocol::engine::{ClientReply, Engine};
 use kestrel_protocol::envelope::Envelope;
-use kestrel_protocol::ids::{ClientId, ReplicaId, RequestNumber, SessionId, Timestamp, View};
+use kestrel_protocol::ids::{
+    ClientId, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
+};
 use kestrel_protocol::message::client::{ToClient, ToReplica};
 use kestrel_protocol::message::consensus::{Certificate, LocalCommit, Statement, Vote};
 use kestrel_protocol::request::{Outcome, SessionError};
@@ -23,6 +25,7 @@ use kestrel_protocol::state_machine::{Context, EventSink, Mode, NoEvents, StateM
 
 pub const SESSION: SessionId = SessionId(5);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
+pub const CANCELLATION: &[u8] = b"cancel";
 const CLIENT_SEED: [u8; 32] = [100; 32];
 
 /// Returns each operation as its result.
@@ -30,6 +33,10 @@ pub struct Echo;
 
 impl StateMachine for Echo {
     type Prepared = ();
+
+    fn is_cancellation(operation: &[u8]) -> bool {
+        operation == CANCELLATION
+    }
 
     fn create(_: &[u8], _: Mode) -> Result<Self, DecodeError> {
         Ok(Self)
@@ -80,6 +87,7 @@ pub struct Output {
     pub opened: Vec<(SessionId, u64)>,
     pub abandoned: Vec<(u64, bool)>,
     pub failures: Vec<SessionError>,
+    pub reached_limits: Vec<String>,
 }
 
 impl ClientEnvironment for Output {
@@ -114,6 +122,9 @@ impl ClientEnvironment for Output {
             Event::SessionFailed { error, .. } => return self.failures.push(error),
             Event::Stream { .. } => return,
         };
+        if let Outcome::OverLimit(limit) = outcome {
+            self.reached_limits.push(limit.to_string());
+        }
         let position = if let Outcome::Executed { position, .. } = outcome {
             Some(position.0)
         } else {
@@ -297,6 +308,16 @@ impl Harness {
         }
     }
 
+    /// Discards the batches after `sequence`, as a recovery from damaged disks can.
+    pub fn lose_batches_after(&mut self, sequence: Sequence) {
+        self.engine.roll_back(sequence);
+        self.view = self.view.next();
+    }
+
+    pub fn get_sequence(&self) -> Sequence {
+        self.engine.get_point().sequence
+    }
+
     pub fn send(&mut self, replica: u16, message: ToClient) {
         let mac = message.compute_mac(self.client.get_mac_key(ReplicaId(replica)));
         self.client
@@ -351,6 +372,9 @@ impl Harness {
     pub fn complete(&mut self, envelopes: Vec<Envelope>) {
         let ordered = self.order(envelopes);
         self.send_replies(0..7, &ordered);
+        if ordered.reply.needs_receipt {
+            self.send_receipt_parts(0..7, &ordered);
+        }
     }
 
     /// Completes whatever the client sends, with a latency of 1 ms, until it sends nothing.

@@ -2,5 +2,6 @@
 
 mod completion;
 mod harness;
+mod limits;
 mod retries;
 mod sessions;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kestrel_protocol::client::{Acknowledgement, Command, RequestOptions, SubmitError, Tuning};
 use kestrel_protocol::cluster::Limits;
-use kestrel_protocol::ids::{Epoch, RequestNumber, SessionId, Timestamp};
-use kestrel_protocol::request::SessionError;
+use kestrel_protocol::ids::{Epoch, RequestNumber, Sequence, SessionId, Timestamp};
+use kestrel_protocol::request::{Action, Outcome, SessionError};
 
 use crate::harness::{Harness, MILLISECOND, SESSION};
 
@@ -227,5 +227,162 @@ fn invalid_commands_and_a_full_backlog_are_refused_locally() {
     assert_eq!(
         harness.client.submit(SESSION, command),
         Ok(RequestNumber(3))
+    );
+}
+
+#[test]
+fn void_of_an_executed_request_returns_the_receipt_of_its_operation() {
+    let mut harness = Harness::start();
+    let options = RequestOptions {
+        needs_receipt: true,
+        ..RequestOptions::default()
+    };
+    harness.submit_with(SESSION, options);
+    let unanswered = harness.send_requests(0);
+    harness.order(unanswered);
+    harness.submit_with(SESSION, options);
+    for number in [1, 2] {
+        harness.client.void(SESSION, RequestNumber(number));
+    }
+    harness.settle();
+
+    assert_eq!(harness.list_positions(), [(1, Some(0)), (2, None)]);
+    let receipt = harness.output.deliveries[0].receipt.as_ref().unwrap();
+    let verified = receipt.verify(&harness.cluster).unwrap();
+    assert_eq!(verified.request.action, Action::Execute(b"operation"));
+    assert!(matches!(verified.outcome, Outcome::Executed { .. }));
+}
+
+#[test]
+fn replay_of_any_earlier_envelope_does_not_end_a_live_session() {
+    let mut harness = Harness::start();
+    let session = SessionId(9);
+    let mut envelopes = Vec::new();
+    // Each attempt to open fails before it is ordered, and the last one succeeds.
+    for _ in 0..3 {
+        harness
+            .client
+            .open_session(session, Acknowledgement::OnDelivery);
+        harness.advance(5 * MILLISECOND);
+        harness.client.handle_attach_refusal(&mut harness.output);
+        envelopes.extend(harness.take_envelopes());
+    }
+    harness
+        .client
+        .open_session(session, Acknowledgement::OnDelivery);
+    harness.settle();
+    harness.output.failures.clear();
+
+    assert!(envelopes.len() >= 3);
+    harness.order(envelopes);
+    harness.submit_with(session, RequestOptions::default());
+    harness.settle();
+    assert_eq!(harness.output.failures, []);
+    harness.assert_executed_once(1);
+}
+
+#[test]
+fn session_fails_when_the_cluster_has_lost_a_completed_request_or_open() {
+    for loses_open in [false, true] {
+        let mut harness = Harness::start();
+        let sequence = if loses_open {
+            Sequence(0)
+        } else {
+            harness.get_sequence()
+        };
+        harness.submit(2);
+        harness.settle();
+        harness.lose_batches_after(sequence);
+
+        harness.submit(1);
+        harness.settle();
+        assert_eq!(harness.output.abandoned, [(3, true)]);
+        assert!(
+            harness.output.failures[0].to_string().contains("has lost"),
+            "{:?}",
+            harness.output.failures
+        );
+
+        harness
+            .client
+            .open_session(SESSION, Acknowledgement::OnDelivery);
+        harness.settle();
+        assert_eq!(harness.output.opened.last(), Some(&(SESSION, 1)));
+    }
+}
+
+#[test]
+fn late_answer_to_an_overtaking_request_is_not_taken_for_lost_history() {
+    let mut harness = Harness::start();
+    let first = harness.send_requests(1);
+    let second = harness.send_requests(1);
+    let overtaking = harness.order(second);
+    harness.complete(first);
+    harness.send_replies(0..7, &overtaking);
+    harness.settle();
+    harness.assert_executed_once(2);
+}
+
+#[test]
+fn close_waits_for_the_requests_survives_a_lost_reply_and_frees_the_session() {
+    let limits = Limits {
+        sessions_per_client_max: 1,
+        ..Limits::default()
+    };
+    let mut harness = Harness::start_with(limits, Tuning::default(), Acknowledgement::Explicit);
+    harness.submit(2);
+    harness.client.close_session(SESSION).unwrap();
+    let command = Command {
+        operation: &[],
+        token: 0,
+        options: RequestOptions::default(),
+    };
+    assert_eq!(
+        harness.client.submit(SESSION, command),
+        Err(SubmitError::SessionNotOpen(SESSION))
+    );
+    let requests = harness.send_requests(0);
+    harness.complete(requests);
+    harness.assert_executed_once(2);
+
+    let unanswered_close = harness.send_requests(0);
+    harness.order(unanswered_close);
+    assert_eq!(harness.output.failures, []);
+    harness.advance(100 * MILLISECOND);
+    harness.settle();
+    assert_eq!(harness.output.failures, [SessionError::Closed]);
+    assert!(harness.client.is_idle());
+
+    harness
+        .client
+        .open_session(SessionId(6), Acknowledgement::Explicit);
+    harness.settle();
+    assert_eq!(harness.output.opened.last(), Some(&(SessionId(6), 3)));
+}
+
+#[test]
+fn sessions_open_while_others_of_the_client_are_closing() {
+    let mut harness = Harness::start();
+    let mut closing_count = 1;
+    for id in 100..300 {
+        harness
+            .client
+            .open_session(SessionId(id), Acknowledgement::OnDelivery);
+        for (session, _) in &harness.output.opened[closing_count..] {
+            harness.client.close_session(*session).unwrap();
+        }
+        closing_count = harness.output.opened.len();
+        let envelopes = harness.send_requests(0);
+        harness.complete(envelopes);
+    }
+    harness.settle();
+    assert_eq!(harness.output.opened.len(), 201);
+    assert!(harness.output.failures.len() > 150);
+    assert!(
+        harness
+            .output
+            .failures
+            .iter()
+            .all(|error| *error == SessionError::Closed)
     );
 }

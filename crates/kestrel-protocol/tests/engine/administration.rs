@@ -1,9 +1,11 @@
 //! Registration, revocation, and operations under the authority of a firm or a quorum.
 
+use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::crypto::PublicKey;
 use kestrel_protocol::engine::AdminOperation::*;
 use kestrel_protocol::engine::{
-    APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult,
+    APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult, ClientStatus,
 };
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId};
 use kestrel_protocol::request::{Action, Outcome, SessionError};
@@ -227,4 +229,49 @@ fn pending_approvals_are_bounded_per_firm() {
         administer_as_firm(&mut fixture, 0, APPROVAL),
         create_pending(0, &[0])
     );
+}
+
+#[test]
+fn key_of_small_order_is_refused_and_one_from_the_initial_rules_is_revoked() {
+    let usable_key = create_key(20);
+    let weak_keys = [
+        PublicKey {
+            signing: [0; 32],
+            ..usable_key
+        },
+        PublicKey {
+            exchange: [0; 32],
+            ..usable_key
+        },
+    ];
+    let [old_client, new_client] = [1_000_001, 1_000_002].map(ClientId);
+    for key in weak_keys {
+        let mut fixture = Fixture::create_with_initial_rules(Limits::default());
+        let result = administer_as_firm(
+            &mut fixture,
+            0,
+            RegisterClient {
+                client: old_client,
+                key,
+            },
+        );
+        assert_eq!(result, AdminResult::Registered);
+
+        fixture.kind = BatchKind::PROPOSED;
+        let changed_clients = fixture.execute_envelopes(Vec::new()).changed_clients.iter();
+        let statuses = Vec::from_iter(changed_clients.map(|client| (client.id, client.status)));
+        assert_eq!(statuses, [(old_client, ClientStatus::Revoked)]);
+
+        let result = administer_as_firm(
+            &mut fixture,
+            0,
+            RegisterClient {
+                client: new_client,
+                key,
+            },
+        );
+        assert!(
+            matches!(result, AdminResult::Refused(error) if error.to_string().contains("small order"))
+        );
+    }
 }

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, Signature};
-use kestrel_protocol::engine::{AdminOperation, AdminResult, Engine, Execution};
+use kestrel_protocol::engine::{
+    AdminOperation, AdminResult, Engine, Execution, QuorumChange, SignatureEvidence,
+};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
     ClientId, Epoch, Position, ReplicaId, RequestNumber, SessionId, Timestamp,
 };
+use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
 use kestrel_protocol::state_machine::{
     Authority, Context, EventSink, Mode, NoEvents, StateMachine, UndoMark,
@@ -20,6 +23,8 @@ use serde::{Deserialize, Serialize};
 pub const CLIENT: ClientId = ClientId(0);
 /// An operation that starts with this byte returns `RESULT_BYTES_MAX` bytes. The others return themselves.
 pub const LARGE_RESULT_TAG: u8 = 0xff;
+/// The only cancellation. It is also one of the order book.
+pub const CANCELLATION: &[u8] = &[1, 1, 1];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {
@@ -46,6 +51,10 @@ impl Call {
 
 impl StateMachine for Recorder {
     type Prepared = ();
+
+    fn is_cancellation(operation: &[u8]) -> bool {
+        operation == CANCELLATION
+    }
 
     fn create(_: &[u8], _: Mode) -> Result<Self, DecodeError> {
         Ok(Self::default())
@@ -103,6 +112,10 @@ pub fn create_key(byte: u8) -> PublicKey {
 
 /// Returns four firms, of which firms 0 and 1 have the genesis clients 0 and 1.
 pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
+    create_cluster_with_quotas(limits, None)
+}
+
+pub fn create_cluster_with_quotas(limits: Limits, quotas: Option<Quotas>) -> Arc<Cluster> {
     let members = (0..4).map(|index| Member {
         replica_key: create_key(index),
         firm_key: create_key(10 + index),
@@ -119,7 +132,7 @@ pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
         clients,
         limits,
         application: Vec::new(),
-        quotas: None,
+        quotas,
     };
     Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap())
 }
@@ -166,16 +179,6 @@ pub fn create_raw_envelope(client: ClientId, body: Vec<u8>) -> Envelope {
 
 pub fn create_envelope(client: ClientId, requests: &[Request<'_>]) -> Envelope {
     create_raw_envelope(client, requests.iter().flat_map(codec::encode).collect())
-}
-
-pub fn create_batch(parent: HistoryPoint, timestamp: u64, envelopes: Vec<Envelope>) -> Batch {
-    BatchContent {
-        parent,
-        timestamp: Timestamp(timestamp),
-        kind: BatchKind::PROPOSED,
-        envelopes,
-    }
-    .into()
 }
 
 pub fn decode_outcomes(mut bytes: &[u8]) -> Vec<Outcome<'_>> {
@@ -298,4 +301,24 @@ pub fn create_pending(round: u64, firms: &[u16]) -> AdminResult {
         round,
         firms: firms.iter().copied().map(ReplicaId).collect(),
     }
+}
+
+/// Approves `change` as firms 1 to 3, which are a quorum, and returns the last result.
+pub fn approve_as_quorum(
+    fixture: &mut Fixture,
+    change: QuorumChange,
+    evidence: Option<SignatureEvidence>,
+) -> AdminResult {
+    let AdminResult::Pending { round, .. } =
+        administer_as_firm(fixture, 1, AdminOperation::GetChangeApprovals(change))
+    else {
+        panic!("expected the pending approvals");
+    };
+    let approval = AdminOperation::ApproveChange {
+        round,
+        change,
+        evidence,
+    };
+    let [.., last_result] = [1, 2, 3].map(|firm| administer_as_firm(fixture, firm, approval));
+    last_result
 }

@@ -1,7 +1,12 @@
 //! Tests of the engine with a small state machine.
 
 mod administration;
+mod closing;
 mod fixture;
+mod generator;
 mod properties;
+mod quotas;
+mod retries;
 mod sessions;
+mod suspension;
 mod transitions;

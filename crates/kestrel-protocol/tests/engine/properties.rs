@@ -2,181 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Domain};
-use kestrel_protocol::engine::{AdminOperation, Engine, RequestOutcome};
-use kestrel_protocol::envelope::Envelope;
-use kestrel_protocol::ids::{
-    ClientId, Epoch, Position, RequestNumber, Sequence, SessionId, Timestamp,
-};
-use kestrel_protocol::request::{Action, Outcome, Request};
+use kestrel_protocol::engine::Engine;
+use kestrel_protocol::ids::{Position, RequestNumber, Sequence};
+use kestrel_protocol::request::{Action, Outcome};
 use kestrel_protocol::state_machine::{Mode, NoEvents};
-use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 
 use crate::fixture::*;
+use crate::generator::*;
 
-const CLIENTS: [u32; 8] = [
-    0, 1, 1_000_000, 2_000_000, 3_000_000, 4_000_000, 1_000_001, 2_000_001,
-];
 const SEED_COUNT: u64 = 60;
-
-fn create_small_limits() -> Limits {
-    Limits {
-        session_window: 5,
-        results_per_client_max: 8,
-        sessions_per_client_max: 2,
-        checkpoint_interval_us: 20,
-        ..Limits::default()
-    }
-}
-
-/// Generates requests near each session's current epoch and number, replays and corrupted envelopes.
-struct Generator {
-    random: StdRng,
-    /// The epoch and the next number of each session, as of the latest outcome.
-    sessions: BTreeMap<(ClientId, SessionId), (u32, u64)>,
-    envelopes: Vec<Envelope>,
-}
-
-impl Generator {
-    fn new(seed: u64) -> Self {
-        Self {
-            random: StdRng::seed_from_u64(seed),
-            sessions: BTreeMap::new(),
-            envelopes: Vec::new(),
-        }
-    }
-
-    fn observe_outcome(&mut self, observed: &RequestOutcome<'_>) {
-        use kestrel_protocol::request::SessionError::WrongEpoch;
-        let (epoch, number) = self
-            .sessions
-            .entry((observed.client, observed.request.session))
-            .or_insert((0, 1));
-        match observed.outcome {
-            Outcome::Opened { next_number, .. } => {
-                (*epoch, *number) = (observed.request.epoch.0, next_number.0)
-            }
-            Outcome::AheadOfTurn { next_number } => *number = next_number.0,
-            Outcome::Refused(WrongEpoch { current }) => *epoch = current.0,
-            _ if is_cached(&observed.outcome) => {
-                *number = (*number).max(observed.request.number.0 + 1)
-            }
-            _ => {}
-        }
-    }
-
-    fn generate_admin_operation(&mut self) -> Vec<u8> {
-        let client = ClientId(*CLIENTS.choose(&mut self.random).unwrap());
-        let operation = &[self.random.gen_range(0..2)];
-        codec::encode(&match self.random.gen_range(0..20) {
-            0 => AdminOperation::RevokeClient { client },
-            1..=5 => AdminOperation::RegisterClient {
-                client,
-                key: create_key(self.random.r#gen()),
-            },
-            6..=8 => AdminOperation::ExecuteForClient {
-                client,
-                session: SessionId(0),
-                operation,
-            },
-            9 => AdminOperation::Withdraw { operation },
-            _ => AdminOperation::Approve {
-                round: self.random.gen_range(0..2),
-                operation,
-            },
-        })
-    }
-
-    fn generate_request(&mut self, client: ClientId, timestamp: u64) -> Vec<u8> {
-        let session = SessionId(self.random.gen_range(0..3));
-        let (mut epoch, next_number) = self
-            .sessions
-            .get(&(client, session))
-            .copied()
-            .unwrap_or((0, 1));
-        let number = (next_number + 1)
-            .saturating_sub(*[0, 1, 1, 1, 1, 2, 4].choose(&mut self.random).unwrap());
-        let admin_operation = self.generate_admin_operation();
-        let operation = vec![
-            [number as u8, 0, LARGE_RESULT_TAG][self.random.gen_range(0..3)];
-            number as usize % 50
-        ];
-        let action = match self.random.gen_range(0..16) {
-            0 | 1 => {
-                epoch += self.random.gen_range(0..2);
-                Action::Open {
-                    nonce: self.random.gen_range(0..2),
-                }
-            }
-            2 => Action::Void,
-            3 => Action::Acknowledge,
-            4..=10 if client.0 >= ClientId::RANGE_SIZE => Action::Administer(&admin_operation),
-            _ => Action::Execute(&operation),
-        };
-        let acknowledged_through =
-            RequestNumber(next_number.saturating_sub(self.random.gen_range(0..9)));
-        let expiry = self
-            .random
-            .gen_bool(0.1)
-            .then_some(Timestamp(timestamp - self.random.gen_range(0..2)));
-        let (epoch, number) = (Epoch(epoch), RequestNumber(number));
-        codec::encode(&Request {
-            session,
-            epoch,
-            number,
-            acknowledged_through,
-            expiry,
-            action,
-        })
-    }
-
-    fn generate_envelope(&mut self, timestamp: u64) -> Envelope {
-        if self.random.gen_bool(0.2) && !self.envelopes.is_empty() {
-            return self.envelopes.choose(&mut self.random).unwrap().clone();
-        }
-        let client = ClientId(*CLIENTS.choose(&mut self.random).unwrap());
-        let request_count = self.random.gen_range(0..16);
-        let mut body: Vec<u8> = (0..request_count)
-            .flat_map(|_| self.generate_request(client, timestamp))
-            .collect();
-        if self.random.gen_bool(0.1) && !body.is_empty() {
-            *body.choose_mut(&mut self.random).unwrap() = self.random.r#gen();
-        }
-        self.envelopes.push(create_raw_envelope(client, body));
-        self.envelopes[self.envelopes.len() - 1].clone()
-    }
-
-    fn generate_batch(&mut self, engine: &Engine<Recorder>) -> Batch {
-        let timestamp = engine.get_timestamp().0 + self.random.gen_range(1..5);
-        let envelopes = (0..self.random.gen_range(0..12))
-            .map(|_| self.generate_envelope(timestamp))
-            .collect();
-        create_batch(engine.get_point(), timestamp, envelopes)
-    }
-}
-
-fn is_cached(outcome: &Outcome<'_>) -> bool {
-    matches!(
-        outcome,
-        Outcome::Executed { .. } | Outcome::Administered(_) | Outcome::Expired | Outcome::Voided
-    )
-}
+const CACHED_RESULT_BYTES: u64 = 4000;
 
 #[test]
 fn rollback_and_restore_equal_straight_execution() {
     for seed in 0..SEED_COUNT {
-        let cluster = create_cluster(create_small_limits());
+        let cluster = create_small_cluster(CACHED_RESULT_BYTES);
         let create_engine = |mode| Engine::<Recorder>::create(cluster.clone(), mode).unwrap();
         let (mut speculative, mut straight) =
             (create_engine(Mode::Speculative), create_engine(Mode::Final));
         let mut restored = create_engine(Mode::Final);
         let (mut generator, mut uncommitted) = (Generator::new(seed), Vec::new());
-        for _ in 0..150 {
+        for index in 0..150 {
+            generator.has_initial_rules =
+                index < seed && speculative.get_configuration().has_initial_rules();
             let (batch, snapshot) = (
                 generator.generate_batch(&speculative),
                 create_snapshot(&speculative),
@@ -225,10 +77,12 @@ fn each_request_takes_effect_at_most_once_and_in_order() {
     let mut reached = BTreeSet::new();
     for seed in 0..SEED_COUNT {
         let mut engine =
-            Engine::<Recorder>::create(create_cluster(create_small_limits()), Mode::Final).unwrap();
+            Engine::<Recorder>::create(create_small_cluster(CACHED_RESULT_BYTES), Mode::Final)
+                .unwrap();
         let (mut generator, mut next_position, mut call_count) =
             (Generator::new(seed), Position(0), 0);
-        let mut outcomes_by_session = BTreeMap::<_, Vec<Vec<u8>>>::new();
+        let mut outcomes_by_session = BTreeMap::<_, BTreeMap<RequestNumber, Vec<u8>>>::new();
+        let mut next_numbers = BTreeMap::new();
         for _ in 0..150 {
             let batch = generator.generate_batch(&engine);
             engine.execute_with_outcomes(&batch, &mut NoEvents, |observed| {
@@ -238,22 +92,30 @@ fn each_request_takes_effect_at_most_once_and_in_order() {
                     encoded[0],
                     matches!(observed.outcome, Outcome::Refused(_)).then(|| encoded[1]),
                 ));
-                let outcomes = outcomes_by_session
-                    .entry((observed.client, observed.request.session))
-                    .or_default();
-                if !is_cached(&observed.outcome) {
+                let key = (observed.client, observed.request.session);
+                let number = observed.request.number;
+                let outcomes = outcomes_by_session.entry(key).or_default();
+                if let Outcome::Opened { next_number, .. } = observed.outcome {
+                    // Only a new session may skip numbers, and none is used twice.
+                    let previous = next_numbers.insert(key, next_number);
+                    assert!(previous <= Some(next_number), "seed {seed}: {observed:?}");
+                } else if let Outcome::Unbound(outcome) = observed.outcome {
+                    assert!(
+                        outcomes[&number] == outcome && observed.applied.is_none(),
+                        "seed {seed}: {observed:?}"
+                    );
+                } else if !observed.outcome.is_final() {
                     assert!(observed.applied.is_none(), "seed {seed}: {observed:?}");
-                } else if let Some(original) = outcomes.get(observed.request.number.0 as usize - 1)
-                {
+                } else if let Some(original) = outcomes.get(&number) {
                     assert!(
                         *original == encoded && observed.applied.is_none(),
                         "seed {seed}: {observed:?}"
                     );
                 } else {
-                    outcomes.push(encoded);
+                    outcomes.insert(number, encoded);
                     assert_eq!(
-                        outcomes.len() as u64,
-                        observed.request.number.0,
+                        next_numbers.insert(key, number.next()),
+                        Some(number),
                         "seed {seed}"
                     );
                     call_count += usize::from(observed.applied.is_some());
@@ -270,16 +132,16 @@ fn each_request_takes_effect_at_most_once_and_in_order() {
             "seed {seed}"
         );
     }
-    // Eight kinds of outcome, and every refusal but `Malformed`.
+    // Eleven kinds of outcome, and every refusal of the engine but `Malformed`.
     assert!(
-        reached.len() >= 14,
+        reached.len() >= 20,
         "the histories reached only {reached:?}"
     );
 }
 
 #[test]
 fn damaged_snapshots_never_panic() {
-    let cluster = create_cluster(create_small_limits());
+    let cluster = create_small_cluster(CACHED_RESULT_BYTES);
     let (mut engine, mut generator) = (
         Engine::create(cluster.clone(), Mode::Final).unwrap(),
         Generator::new(0),
@@ -318,10 +180,8 @@ fn histories_under_the_initial_rules_keep_their_results_and_snapshots() {
             Engine::create(create_cluster(create_small_limits()), Mode::Final).unwrap();
         let mut generator = Generator::new(seed);
         for _ in 0..150 {
-            let batch = Batch::from(BatchContent {
-                kind: BatchKind::InitialRequests,
-                ..BatchContent::clone(&generator.generate_batch(&engine))
-            });
+            generator.has_initial_rules = true;
+            let batch = generator.generate_batch(&engine);
             let execution = engine
                 .execute_with_outcomes(&batch, &mut NoEvents, |it| generator.observe_outcome(it));
             let state = (

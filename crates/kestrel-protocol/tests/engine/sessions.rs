@@ -7,9 +7,14 @@ use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, SessionId, Timestamp
 use kestrel_protocol::message::client::FROM_REPLICA_BYTES_MAX;
 use kestrel_protocol::message::consensus::compute_results_digest;
 use kestrel_protocol::request::Action::{Acknowledge, Execute, Void};
-use kestrel_protocol::request::{OPERATION_BYTES_MAX, Outcome, Request, SessionError};
+use kestrel_protocol::request::{
+    OPERATION_BYTES_MAX, Outcome, RESULT_BYTES_MAX, Request, SessionError,
+};
 
 use crate::fixture::*;
+
+/// What a `Void` gets for the operation `a` at position 0.
+const UNBOUND_FIRST_RESULT: Outcome<'_> = Outcome::Unbound(&[0, 0, 1, b'a']);
 
 fn add_acknowledgement(request: Request<'_>, through: u64) -> Request<'_> {
     Request {
@@ -30,14 +35,14 @@ fn a_retry_returns_the_original_outcome_until_it_is_acknowledged() {
     let mut fixture = Fixture::new(Limits::default());
     fixture.assert_outcome(
         create_request(2, Execute(b"b")),
-        Outcome::AheadOfTurn {
+        Outcome::OutOfOrder {
             next_number: RequestNumber(1),
         },
     );
     fixture.assert_outcome(create_request(1, Execute(b"a")), create_executed(0, b"a"));
     fixture.assert_outcome(create_request(2, Execute(b"b")), create_executed(1, b"b"));
     fixture.assert_outcome(create_request(1, Execute(b"a")), create_executed(0, b"a"));
-    fixture.assert_outcome(create_request(1, Void), create_executed(0, b"a"));
+    fixture.assert_outcome(create_request(1, Void), UNBOUND_FIRST_RESULT);
     fixture.assert_outcome(
         create_request(1, Execute(b"x")),
         Outcome::Refused(SessionError::OperationMismatch),
@@ -67,7 +72,10 @@ fn voided_and_expired_requests_consume_their_number_and_no_position() {
         add_expiry(create_request(2, Execute(b"b")), 999),
         Outcome::Expired,
     );
-    fixture.assert_outcome(create_request(2, Execute(b"b")), Outcome::Expired);
+    fixture.assert_outcome(
+        add_expiry(create_request(2, Execute(b"b")), 999),
+        Outcome::Expired,
+    );
     fixture.assert_outcome(
         add_expiry(create_request(3, Execute(b"c")), 1000),
         create_executed(0, b"c"),
@@ -89,7 +97,7 @@ fn acknowledging_an_unexecuted_number_releases_nothing() {
     );
     fixture.assert_outcome(
         add_acknowledgement(create_request(1, Void), u64::MAX),
-        create_executed(0, b"a"),
+        UNBOUND_FIRST_RESULT,
     );
 }
 
@@ -116,7 +124,7 @@ fn reopening_shuts_out_the_previous_epoch_and_keeps_its_outcomes() {
             epoch: Epoch(2),
             ..create_request(1, Void)
         },
-        create_executed(0, b"a"),
+        UNBOUND_FIRST_RESULT,
     );
 }
 
@@ -219,8 +227,7 @@ fn tiny_retries_of_a_large_result_cannot_exceed_the_frame_limit_or_starve_others
         );
         for (_, outcomes) in body.iter_envelopes() {
             assert!(matches!(
-                decode_outcomes(outcomes)[0],
-                Outcome::Executed { .. }
+                decode_outcomes(outcomes)[0], Outcome::Unbound(outcome) if outcome.len() > RESULT_BYTES_MAX
             ));
         }
     }

@@ -319,7 +319,7 @@ fn create_outcomes() -> Vec<Outcome<'static>> {
             acknowledged_through: RequestNumber(3),
             next_number: RequestNumber(4),
         },
-        Outcome::AheadOfTurn {
+        Outcome::OutOfOrder {
             next_number: RequestNumber(4),
         },
         Outcome::RetryLater,

@@ -44,6 +44,10 @@ pub struct Recorder(Vec<u8>);
 impl StateMachine for Recorder {
     type Prepared = ();
 
+    fn is_cancellation(_: &[u8]) -> bool {
+        false
+    }
+
     fn create(_: &[u8], _: Mode) -> Result<Self, DecodeError> {
         Ok(Self(Vec::new()))
     }

@@ -1,14 +1,20 @@
-//! `kestrel firm`: a firm's administration of its clients, and its approvals of changes to symbols.
+//! `kestrel firm`: a firm's administration of its clients, and its approvals of changes that need a quorum.
+
+mod approvals;
+mod evidence;
+mod quotas;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, bail};
-use kestrel_book::{ClientLimits, Operation, OperationResult, Quantity, RejectReason, Symbol};
+use anyhow::{anyhow, bail};
+use kestrel_book::{ClientLimits, Operation, OperationResult, Quantity};
 use kestrel_client::RequestOptions;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::{AdminError, AdminOperation, AdminResult};
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::engine::{AdminOperation, AdminResult, CLOSED_SESSIONS_MAX};
+use kestrel_protocol::ids::{ClientId, SessionId};
 
+use self::approvals::ChangeArguments;
+use self::quotas::QuotaAssignment;
 use super::order::cancel_in_pages;
 use crate::connection::{Connection, FirmArguments};
 use crate::describe::describe_result;
@@ -24,7 +30,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         public_key: Option<PathBuf>,
     },
-    /// Permanently revoke a client's key, and cancel its resting orders
+    /// Permanently revoke a client's key, cancel its resting orders and close its sessions
     Revoke {
         #[command(flatten)]
         target: TargetArguments,
@@ -45,7 +51,36 @@ pub enum Command {
     },
     /// Cancel the resting orders of all sessions of a client
     CancelOrders(TargetArguments),
-    /// Approve listing, halting or resuming symbols; the approval that completes a quorum of firms applies it
+    /// Close sessions of a client, and discard their unacknowledged results; their resting orders stay
+    CloseSessions {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// The lowest session id to close
+        #[arg(long, value_name = "ID", default_value_t = 0)]
+        first: u32,
+        /// The highest session id to close
+        #[arg(long, value_name = "ID", default_value_t = u32::MAX)]
+        last: u32,
+    },
+    /// Show the quotas and the usage of this firm, or of one of its clients
+    Quotas {
+        /// The client id
+        client: Option<u32>,
+        /// Print the result as JSON
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        firm: FirmArguments,
+    },
+    /// Limit a client to a part of this firm's quotas
+    SetQuotas {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// sessions, cached_results, cached_result_bytes or log_bytes_per_second; `unlimited` is all of the firm's
+        #[arg(value_name = "NAME=VALUE", required = true, value_delimiter = ',')]
+        quotas: Vec<QuotaAssignment>,
+    },
+    /// Approve a change to symbols, quotas or a client's suspension; the approval that completes a quorum of firms applies it
     Approve(ChangeArguments),
     /// Withdraw this firm's pending approvals
     Withdraw(ChangeArguments),
@@ -61,97 +96,124 @@ pub struct TargetArguments {
     firm: FirmArguments,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Change {
-    List,
-    Halt,
-    Resume,
-}
-
-#[derive(clap::Args)]
-pub struct ChangeArguments {
-    /// The change to each symbol
-    change: Change,
-    /// The symbols
-    #[arg(required = true, value_delimiter = ',')]
-    symbols: Vec<Symbol>,
-    #[command(flatten)]
-    firm: FirmArguments,
-}
-
 pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Register { target, public_key } => {
-            let client = ClientId(target.client);
-            let path = public_key
-                .unwrap_or_else(|| target.firm.get_directory().get_client_public_path(client));
-            let key = kestrel_config::parse_public_key(&kestrel_config::read_text(&path)?);
-            let key = key.map_err(|reason| anyhow!("{} is invalid: {reason}", path.display()))?;
-            execute_admin_operation(
-                &target.firm.connect()?,
-                &AdminOperation::RegisterClient { client, key },
-            )?;
-            print_line!("registered client {client}")
-        }
+        Command::Register { target, public_key } => register_client(&target, public_key),
         Command::Revoke {
             target,
             keep_orders,
-        } => {
-            let (connection, client) = (target.firm.connect()?, ClientId(target.client));
-            execute_admin_operation(&connection, &AdminOperation::RevokeClient { client })?;
-            print_notice!("revoked client {client}");
-            if keep_orders {
-                Ok(())
-            } else {
-                cancel_orders(&connection, client)
-            }
-        }
+        } => revoke_client(&target, keep_orders),
         Command::SetLimits {
             target,
             order_quantity_max,
             open_orders_max,
-        } => {
-            let operation = Operation::SetClientLimits(ClientLimits {
+        } => set_limits(
+            &target,
+            ClientLimits {
                 order_quantity_max,
                 open_orders_max,
-            });
-            check_applied(&execute_for_client(
-                &target.firm.connect()?,
-                ClientId(target.client),
-                &operation,
-            )?)?;
-            let client = target.client;
-            print_line!(
-                "client {client} has order_quantity_max {order_quantity_max}, open_orders_max {open_orders_max}"
-            )
-        }
+            },
+        ),
         Command::CancelOrders(target) => {
             cancel_orders(&target.firm.connect()?, ClientId(target.client))
         }
-        Command::Approve(arguments) => process_symbols(&arguments, approve_change),
-        Command::Withdraw(arguments) => {
-            process_symbols(&arguments, |connection, change, symbol| {
-                execute_admin_operation(
-                    connection,
-                    &AdminOperation::Withdraw {
-                        operation: &encode_change(change, symbol),
-                    },
-                )?;
-                Ok("withdrawn".to_owned())
-            })
+        Command::CloseSessions {
+            target,
+            first,
+            last,
+        } => {
+            let client = ClientId(target.client);
+            let count = close_sessions(
+                &target.firm.connect()?,
+                client,
+                SessionId(first),
+                SessionId(last),
+            )?;
+            print_line!(
+                "closed {} of client {client}",
+                format_count(count, "session")
+            )
         }
-        Command::Approvals(arguments) => {
-            process_symbols(&arguments, |connection, change, symbol| {
-                Ok(describe_approvals(
-                    connection,
-                    &read_approvals(connection, &encode_change(change, symbol))?.1,
-                ))
-            })
+        Command::Quotas { client, json, firm } => {
+            quotas::show_quotas(&firm.connect()?, client.map(ClientId), json)
+        }
+        Command::SetQuotas { target, quotas } => {
+            quotas::set_client_quotas(&target.firm.connect()?, ClientId(target.client), &quotas)
+        }
+        Command::Approve(arguments) => approvals::approve_changes(&arguments),
+        Command::Withdraw(arguments) => approvals::withdraw_approvals(&arguments),
+        Command::Approvals(arguments) => approvals::show_approvals(&arguments),
+    }
+}
+
+fn register_client(target: &TargetArguments, key_path: Option<PathBuf>) -> anyhow::Result<()> {
+    let client = ClientId(target.client);
+    let path =
+        key_path.unwrap_or_else(|| target.firm.get_directory().get_client_public_path(client));
+    let key = kestrel_config::parse_public_key(&kestrel_config::read_text(&path)?);
+    let key = key.map_err(|reason| anyhow!("{} is invalid: {reason}", path.display()))?;
+    execute_admin_operation(
+        &target.firm.connect()?,
+        &AdminOperation::RegisterClient { client, key },
+    )?;
+    print_line!("registered client {client}")
+}
+
+fn revoke_client(target: &TargetArguments, keeps_orders: bool) -> anyhow::Result<()> {
+    let connection = target.firm.connect()?;
+    let client = ClientId(target.client);
+    execute_admin_operation(&connection, &AdminOperation::RevokeClient { client })?;
+    print_notice!("revoked client {client}");
+
+    if !keeps_orders {
+        cancel_orders(&connection, client)?;
+    }
+    close_sessions(&connection, client, SessionId(0), SessionId(u32::MAX)).map(drop)
+}
+
+fn set_limits(target: &TargetArguments, limits: ClientLimits) -> anyhow::Result<()> {
+    let client = ClientId(target.client);
+    let operation = Operation::SetClientLimits(limits);
+    check_applied(&execute_for_client(
+        &target.firm.connect()?,
+        client,
+        &operation,
+    )?)?;
+    print_line!(
+        "client {client} has order_quantity_max {}, open_orders_max {}",
+        limits.order_quantity_max,
+        limits.open_orders_max
+    )
+}
+
+/// Returns the number of sessions that were closed.
+fn close_sessions(
+    connection: &Connection,
+    client: ClientId,
+    first: SessionId,
+    last: SessionId,
+) -> anyhow::Result<u64> {
+    let mut total_count = 0;
+    loop {
+        let count = match execute_admin_operation(
+            connection,
+            &AdminOperation::CloseSessions {
+                client,
+                first,
+                last,
+            },
+        )? {
+            AdminResult::SessionsClosed { count } => count,
+            result => bail!("unexpected result {result:?}"),
+        };
+        total_count += u64::from(count);
+        if (count as usize) < CLOSED_SESSIONS_MAX {
+            return Ok(total_count);
         }
     }
 }
 
-/// Executes `operation`, and turns a refusal into an error that holds the [`AdminError`].
+/// Executes `operation`, and turns a refusal into an error that holds the `AdminError`.
 fn execute_admin_operation(
     connection: &Connection,
     operation: &AdminOperation<'_>,
@@ -200,86 +262,4 @@ fn cancel_orders(connection: &Connection, client: ClientId) -> anyhow::Result<()
         "canceled {} of client {client}",
         format_count(count, "order")
     )
-}
-
-/// Calls `process` for each symbol, and prints the state that it returns.
-fn process_symbols(
-    arguments: &ChangeArguments,
-    process: impl Fn(&Connection, Change, Symbol) -> anyhow::Result<String>,
-) -> anyhow::Result<()> {
-    let connection = arguments.firm.connect()?;
-    let verb =
-        clap::ValueEnum::to_possible_value(&arguments.change).expect("no variant is skipped");
-    for &symbol in &arguments.symbols {
-        let title = format!("{} {symbol}", verb.get_name());
-        print_line!(
-            "{title}: {}",
-            process(&connection, arguments.change, symbol).context(title.clone())?
-        )?;
-    }
-    Ok(())
-}
-
-fn encode_change(change: Change, symbol: Symbol) -> Vec<u8> {
-    codec::encode(&match change {
-        Change::List => Operation::ListSymbol(symbol),
-        Change::Halt => Operation::HaltSymbol(symbol),
-        Change::Resume => Operation::ResumeSymbol(symbol),
-    })
-}
-
-/// Returns the current round of `operation`, and the firms that have approved it in that round.
-fn read_approvals(
-    connection: &Connection,
-    operation: &[u8],
-) -> anyhow::Result<(u64, Vec<ReplicaId>)> {
-    match execute_admin_operation(connection, &AdminOperation::GetApprovals { operation })? {
-        AdminResult::Pending { round, firms } => Ok((round, firms)),
-        result => bail!("unexpected result {result:?}"),
-    }
-}
-
-fn describe_approvals(connection: &Connection, firms: &[ReplicaId]) -> String {
-    let (count, quorum_size) = (firms.len(), connection.config.cluster.get_quorum_size());
-    format!(
-        "pending, {count} of {quorum_size} approvals, from firms {:?}",
-        Vec::from_iter(firms.iter().map(|it| it.0))
-    )
-}
-
-/// Sends no approval of a change that is in effect, because it would count toward a later repetition. The round is
-/// read before the symbol's state, so that a quorum between the two reads makes the approval fail.
-fn approve_change(
-    connection: &Connection,
-    change: Change,
-    symbol: Symbol,
-) -> anyhow::Result<String> {
-    const IN_EFFECT: &str = "already in effect";
-    let operation = &encode_change(change, symbol);
-    let (round, _) = read_approvals(connection, operation)?;
-    match (
-        connection.query_book(&Operation::GetDepth {
-            symbol,
-            bids_below: None,
-            asks_above: None,
-        })?,
-        change,
-    ) {
-        (OperationResult::Rejected(RejectReason::UnknownSymbol), Change::List) => {}
-        (OperationResult::Depth(depth), Change::Halt) if !depth.is_halted => {}
-        (OperationResult::Depth(depth), Change::Resume) if depth.is_halted => {}
-        (OperationResult::Depth(_), _) => return Ok(IN_EFFECT.to_owned()),
-        (result, _) => bail!(describe_result(&result)),
-    }
-    match execute_admin_operation(connection, &AdminOperation::Approve { round, operation }) {
-        Ok(AdminResult::Pending { firms, .. }) => Ok(describe_approvals(connection, &firms)),
-        Ok(AdminResult::Executed { result }) => {
-            check_applied(&codec::decode(&result)?).map(|()| "applied".to_owned())
-        }
-        Ok(result) => bail!("unexpected result {result:?}"),
-        Err(error) if matches!(error.downcast_ref(), Some(AdminError::WrongRound { .. })) => {
-            Ok(IN_EFFECT.to_owned())
-        }
-        Err(error) => Err(error),
-    }
 }

@@ -18,6 +18,7 @@ mod keys;
 mod order;
 mod relay;
 mod replica;
+mod session;
 mod status;
 mod watch;
 
@@ -39,6 +40,9 @@ pub enum Command {
     /// Enter, cancel, replace and list orders
     #[command(subcommand)]
     Order(order::Command),
+    /// Close a session
+    #[command(subcommand)]
+    Session(session::Command),
     /// Show the price levels of a symbol
     Book(book::Arguments),
     /// Print final executions, trades or depth updates, one JSON object per line
@@ -53,7 +57,7 @@ pub enum Command {
     /// Generate keys
     #[command(subcommand)]
     Keys(keys::Command),
-    /// Administer a firm's clients, and approve changes to symbols
+    /// Administer a firm's clients, and approve changes to symbols and quotas
     #[command(subcommand)]
     Firm(firm::Command),
     /// Initialize, inspect, back up, restore and recover a replica's data
@@ -97,6 +101,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Replica(arguments) => replica::run_command(arguments),
         Command::Status(arguments) => status::run_command(arguments),
         Command::Order(command) => order::run_command(command),
+        Command::Session(command) => session::run_command(command),
         Command::Book(arguments) => book::run_command(arguments),
         Command::Watch(arguments) => watch::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),

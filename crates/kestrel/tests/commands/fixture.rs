@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use kestrel_client::{Client, ClientId, Endpoints, Options};
 use kestrel_config::{ClusterConfig, ClusterDirectory, DevelopmentOptions, find_free_ports};
 use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_storage::{RealDisk, StorageOptions, Store};
 use serde_json::Value;
@@ -169,6 +171,28 @@ impl Fixture {
 
     pub fn load_config(&self) -> ClusterConfig {
         self.get_directory().load_config().unwrap()
+    }
+
+    /// Connects the client library with the key of client `id`.
+    pub fn connect_client(&self, id: ClientId) -> Client {
+        let key = self
+            .get_directory()
+            .load_client_key(&self.load_config(), id);
+        self.connect_with_key(id, Arc::new(key.unwrap()))
+    }
+
+    pub fn connect_with_key(&self, id: ClientId, key: Arc<dyn Signer>) -> Client {
+        let options = Options {
+            request_timeout: TIMEOUT,
+            ..Options::default()
+        };
+        Client::connect(
+            Endpoints::from_config(&self.load_config()),
+            id,
+            key,
+            options,
+        )
+        .unwrap()
     }
 
     #[track_caller]

@@ -1,5 +1,6 @@
 //! Runs the real `kestrel` binary against replica processes on loopback.
 
+mod administration;
 mod audit;
 mod cluster;
 mod connections;

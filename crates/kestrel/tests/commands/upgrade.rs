@@ -5,7 +5,7 @@ use std::fs;
 use std::sync::Arc;
 
 use kestrel_book::Book;
-use kestrel_client::{Acknowledgement, Client, Endpoints, Options};
+use kestrel_client::Acknowledgement;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signature;
@@ -16,7 +16,7 @@ use kestrel_protocol::request::{Action, Outcome, Request};
 use kestrel_protocol::state_machine::{Authority, Mode, NoEvents};
 use kestrel_storage::{RealDisk, StorageOptions, Store};
 
-use crate::fixture::{Fixture, TIMEOUT, assert_contains};
+use crate::fixture::{Fixture, assert_contains};
 use crate::upgrade_samples::{KILLED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample};
 
 const STOPPED_CLUSTER_ID: &str = "3c50fad7a0ac86319abbca6bdf07ae8f54ca56dd80e279da23f516044cdfccff";
@@ -115,6 +115,15 @@ fn upgrade_keeps_orders_clients_limits_and_halts_and_restores_a_released_backup(
     fixture.expect_failure("firm register 1000001 --firm 0", "already registered");
     fixture.expect_failure("order list --client 1000002", "revoked");
 
+    assert!(fixture.read_json("firm quotas --firm 0")["sessions"]["quota"].is_null());
+    for firm in 0..5 {
+        fixture.run(&format!(
+            "firm approve quotas sessions=1 --of-firms 0 --firm {firm}"
+        ));
+    }
+    fixture.run("order mass-cancel --session 0");
+    fixture.expect_failure("order mass-cancel --session 999", "quota sessions (1)");
+
     fixture.run("audit export --replica 0 --log upgraded-log");
     fixture.run("audit verify --log log upgraded-log --receipt receipt");
 }
@@ -143,16 +152,7 @@ async fn upgrade_keeps_unacknowledged_results() {
     assert!(sessions.len() >= 10, "{} sessions", sessions.len());
 
     let fixture = fixture.start();
-    let config = fixture.load_config();
-    let key = fixture
-        .get_directory()
-        .load_client_key(&config, ClientId(0));
-    let options = Options {
-        request_timeout: TIMEOUT,
-        ..Options::default()
-    };
-    let endpoints = Endpoints::from_config(&config);
-    let client = Client::connect(endpoints, ClientId(0), Arc::new(key.unwrap()), options).unwrap();
+    let client = fixture.connect_client(ClientId(0));
     for ((_, id), expected) in sessions {
         let session = client.open_session(id, Acknowledgement::Explicit).await;
         let recovered: CachedResults = (session.unwrap().get_recovered().iter())

@@ -34,6 +34,7 @@ pub enum FinalOutcome {
     Administered,
     Expired,
     Voided,
+    OverLimit,
 }
 
 impl FinalOutcome {
@@ -46,6 +47,7 @@ impl FinalOutcome {
             Outcome::Administered(_) => Some(Self::Administered),
             Outcome::Expired => Some(Self::Expired),
             Outcome::Voided => Some(Self::Voided),
+            Outcome::OverLimit(_) => Some(Self::OverLimit),
             _ => None,
         }
     }
@@ -133,7 +135,7 @@ pub fn replay_batches<'a>(
                     });
                 }
                 (_, Outcome::Executed { .. }) => coverage.increment(Counter::CachedOutcome),
-                (_, Outcome::AheadOfTurn { .. }) => coverage.increment(Counter::AheadOfTurn),
+                (_, Outcome::OutOfOrder { .. }) => coverage.increment(Counter::OutOfOrder),
                 (_, Outcome::RetryLater) => coverage.increment(Counter::RetryLaterOutcome),
                 (_, Outcome::Refused(_)) => coverage.increment(Counter::RefusedOutcome),
                 _ => {}

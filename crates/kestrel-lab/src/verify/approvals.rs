@@ -1,0 +1,76 @@
+//! Plain rules for the firms' approvals.
+
+use foldhash::HashMap;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
+use kestrel_protocol::engine::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, QuorumChange};
+use kestrel_protocol::ids::{ReplicaId, Timestamp};
+use kestrel_protocol::state_machine::Context;
+
+/// What is approved, in its encoding.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(super) enum Subject {
+    Operation(Vec<u8>),
+    Change(Vec<u8>),
+}
+
+impl Subject {
+    pub fn from_change(change: QuorumChange) -> Self {
+        Self::Change(codec::encode(&change))
+    }
+}
+
+pub(super) struct Approvals {
+    /// For each firm, when it gave each of its pending approvals.
+    pending: Vec<HashMap<Subject, Timestamp>>,
+    rounds: HashMap<Subject, u64>,
+    quorum_size: usize,
+}
+
+impl Approvals {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            pending: vec![HashMap::default(); cluster.get_replica_count()],
+            rounds: HashMap::default(),
+            quorum_size: cluster.get_quorum_size(),
+        }
+    }
+
+    /// Removes the approvals that have expired at `now`. One from a later time counts as given at `now`.
+    pub fn set_time(&mut self, now: Timestamp) {
+        for approvals in &mut self.pending {
+            approvals.retain(|_, given_at| {
+                *given_at = now.min(*given_at);
+                now.0 - given_at.0 <= APPROVAL_LIFETIME_US
+            });
+        }
+    }
+
+    /// Returns whether the approval completes a quorum.
+    pub fn add_approval(&mut self, sender: &Context, round: u64, subject: Subject) -> bool {
+        let approvals = &mut self.pending[sender.firm.to_index()];
+        let has_capacity =
+            approvals.len() < APPROVALS_PER_FIRM_MAX || approvals.contains_key(&subject);
+        if round != self.rounds.get(&subject).copied().unwrap_or(0) || !has_capacity {
+            return false;
+        }
+        approvals.insert(subject.clone(), sender.timestamp);
+
+        let approving_firms = self
+            .pending
+            .iter()
+            .filter(|approvals| approvals.contains_key(&subject));
+        if approving_firms.count() < self.quorum_size {
+            return false;
+        }
+        for approvals in &mut self.pending {
+            approvals.remove(&subject);
+        }
+        self.rounds.insert(subject, round + 1);
+        true
+    }
+
+    pub fn remove_approval(&mut self, firm: ReplicaId, subject: &Subject) {
+        self.pending[firm.to_index()].remove(subject);
+    }
+}

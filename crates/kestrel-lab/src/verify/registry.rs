@@ -1,0 +1,284 @@
+//! Plain rules for clients and sessions: which requests consume their numbers, and which of those execute.
+//!
+//! The limits on bytes of results are not modelled, because the book runs later and in parallel. Only a client or a
+//! firm that leaves megabytes of results unacknowledged, or asks for them in one batch, reaches them.
+
+use foldhash::HashMap;
+use kestrel_book::Operation;
+use kestrel_protocol::cluster::{Cluster, Limits};
+
+use kestrel_protocol::crypto::PublicKey;
+use kestrel_protocol::engine::{REFUSAL_DELAY_US, RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
+use kestrel_protocol::ids::{
+    ClientId, Epoch, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp,
+};
+use kestrel_protocol::quota::Quotas;
+use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
+use kestrel_protocol::state_machine::Context;
+
+use super::approvals::Approvals;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Session {
+    pub epoch: Epoch,
+    /// The highest request number that has been consumed.
+    last_number: u64,
+    acknowledged_number: u64,
+}
+
+pub(super) struct Client {
+    pub firm: ReplicaId,
+    pub key: PublicKey,
+    pub is_revoked: bool,
+    pub is_suspended: bool,
+    pub reinstated_sequence: Sequence,
+    pub quotas: Quotas,
+    pub sessions: HashMap<SessionId, Session>,
+    /// The state from which a new session is opened.
+    closed_session: Session,
+    unacknowledged_count: u64,
+    blocked_since: Option<Timestamp>,
+}
+
+impl Client {
+    pub fn new(firm: ReplicaId, key: PublicKey) -> Self {
+        Self {
+            firm,
+            key,
+            is_revoked: false,
+            is_suspended: false,
+            reinstated_sequence: Sequence(0),
+            quotas: Quotas::UNLIMITED,
+            sessions: HashMap::default(),
+            closed_session: Session::default(),
+            unacknowledged_count: 0,
+            blocked_since: None,
+        }
+    }
+
+    fn is_active(&self) -> bool {
+        !self.is_revoked && !self.is_suspended
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Firm {
+    pub quotas: Quotas,
+    session_count: u64,
+    unacknowledged_count: u64,
+}
+
+pub(super) struct Registry {
+    pub limits: Limits,
+    pub clients: HashMap<ClientId, Client>,
+    pub firms: Vec<Firm>,
+    pub approvals: Approvals,
+}
+
+fn is_reserved_session(context: &Context) -> bool {
+    context.client == ClientId::from_firm(context.firm)
+        && context.session.0 < RESERVED_SESSION_COUNT
+}
+
+impl Registry {
+    /// Returns the state under the initial rules, which have no quotas.
+    pub fn new(cluster: &Cluster) -> Self {
+        let mut clients = HashMap::default();
+        for (firm, member) in cluster.iter_replicas().zip(&cluster.genesis.members) {
+            clients.insert(
+                ClientId::from_firm(firm),
+                Client::new(firm, member.firm_key),
+            );
+        }
+        for client in &cluster.genesis.clients {
+            clients.insert(client.id, Client::new(client.firm, client.key));
+        }
+        let firm = Firm {
+            quotas: Quotas::UNLIMITED,
+            session_count: 0,
+            unacknowledged_count: 0,
+        };
+        Self {
+            limits: *cluster.get_limits(),
+            clients,
+            firms: vec![firm; cluster.get_replica_count()],
+            approvals: Approvals::new(cluster),
+        }
+    }
+
+    pub fn leave_initial_rules(&mut self, cluster: &Cluster) {
+        for firm in &mut self.firms {
+            firm.quotas = cluster.genesis.quotas.unwrap_or(Quotas::UNLIMITED);
+        }
+        for (id, client) in &mut self.clients {
+            let is_registered = id.0 > ClientId::from_firm(client.firm).0;
+            client.is_revoked |= is_registered && client.key.has_small_order();
+        }
+    }
+
+    pub fn get_client(&mut self, id: ClientId) -> &mut Client {
+        self.clients.get_mut(&id).expect("the client is registered")
+    }
+
+    fn get_client_and_firm(&mut self, id: ClientId) -> (&mut Client, &mut Firm) {
+        let client = self.clients.get_mut(&id).expect("the client is registered");
+        let firm = &mut self.firms[client.firm.to_index()];
+        (client, firm)
+    }
+
+    fn open_session(&mut self, context: &Context, epoch: Epoch) {
+        let session_count_max = u64::from(self.limits.sessions_per_client_max);
+        let (client, firm) = self.get_client_and_firm(context.client);
+        let existing = client.sessions.get(&context.session).copied();
+        let previous = existing.unwrap_or(client.closed_session);
+        let session_count = client.sessions.len() as u64;
+        let has_quota =
+            session_count < client.quotas.sessions && firm.session_count < firm.quotas.sessions;
+        let has_capacity =
+            session_count < session_count_max && (has_quota || is_reserved_session(context));
+
+        if client.is_active()
+            && (existing.is_some() || has_capacity)
+            && previous.epoch.0.checked_add(1) == Some(epoch.0)
+        {
+            client
+                .sessions
+                .insert(context.session, Session { epoch, ..previous });
+            firm.session_count += u64::from(existing.is_none());
+        }
+    }
+
+    pub fn close_session(&mut self, client: ClientId, id: SessionId) {
+        let (client, firm) = self.get_client_and_firm(client);
+        let session = client.sessions.remove(&id).expect("the session exists");
+        firm.session_count -= 1;
+        firm.unacknowledged_count -= session.last_number - session.acknowledged_number;
+        client.unacknowledged_count -= session.last_number - session.acknowledged_number;
+
+        let last_number = session.last_number.max(client.closed_session.last_number);
+        client.closed_session = Session {
+            epoch: session.epoch.max(client.closed_session.epoch),
+            last_number,
+            acknowledged_number: last_number,
+        };
+    }
+
+    /// Applies `request`, and returns whether it consumes its request number without being refused.
+    pub fn admit_request(&mut self, context: &Context, request: &Request<'_>) -> bool {
+        if let Action::Open { .. } = request.action {
+            self.open_session(context, request.epoch);
+            return false;
+        }
+        let limits = self.limits;
+        let (client, firm) = self.get_client_and_firm(context.client);
+        let is_active = client.is_active();
+        let session = client.sessions.get_mut(&request.session);
+        let Some(session) = session.filter(|session| session.epoch == request.epoch) else {
+            return false;
+        };
+
+        let acknowledged_number = request.acknowledged_through.0;
+        if (session.acknowledged_number..=session.last_number).contains(&acknowledged_number) {
+            client.unacknowledged_count -= acknowledged_number - session.acknowledged_number;
+            firm.unacknowledged_count -= acknowledged_number - session.acknowledged_number;
+            session.acknowledged_number = acknowledged_number;
+        }
+        let is_numbered = match request.action {
+            Action::Execute(operation) | Action::Administer(operation) => {
+                operation.len() <= OPERATION_BYTES_MAX
+            }
+            Action::Close => {
+                self.close_session(context.client, request.session);
+                return false;
+            }
+            action => action == Action::Void,
+        };
+        let cached_count = session.last_number - session.acknowledged_number;
+        if !is_numbered
+            || !is_active
+            || request.number.0 != session.last_number + 1
+            || cached_count >= limits.session_window.into()
+        {
+            return false;
+        }
+
+        let client_limit = client
+            .quotas
+            .cached_results
+            .min(limits.results_per_client_max.into());
+        let caches = [
+            (client.unacknowledged_count, client_limit),
+            (firm.unacknowledged_count, firm.quotas.cached_results),
+        ];
+        let admission = decide_admission(
+            context,
+            request,
+            caches,
+            cached_count,
+            &mut client.blocked_since,
+        );
+        if admission != Admission::Deferred {
+            session.last_number += 1;
+            client.unacknowledged_count += 1;
+            firm.unacknowledged_count += 1;
+        }
+        admission == Admission::Admitted
+    }
+}
+
+#[derive(PartialEq)]
+enum Admission {
+    Admitted,
+    Deferred,
+    Refused,
+}
+
+/// `caches` holds the unacknowledged results and their limit, for the client and for its firm. `session_cached_count`
+/// is the session's own.
+fn decide_admission(
+    context: &Context,
+    request: &Request<'_>,
+    caches: [(u64, u64); 2],
+    session_cached_count: u64,
+    blocked_since: &mut Option<Timestamp>,
+) -> Admission {
+    if caches.iter().all(|(count, limit)| count < limit) {
+        *blocked_since = None;
+        return Admission::Admitted;
+    }
+    if context.rules_version == RulesVersion::INITIAL {
+        return Admission::Deferred;
+    }
+
+    let is_cancellation = |bytes| {
+        let request = kestrel_book::Request::decode(bytes, context.rules_version);
+        matches!(
+            request.and_then(|request| request.get_operation()),
+            Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
+        )
+    };
+    let is_exempt = is_reserved_session(context)
+        || request.action == Action::Void
+        || matches!(request.action, Action::Execute(bytes) if is_cancellation(bytes));
+    let admission = if is_exempt {
+        Admission::Admitted
+    } else if blocked_since
+        .get_or_insert(context.timestamp)
+        .0
+        .abs_diff(context.timestamp.0)
+        >= REFUSAL_DELAY_US
+    {
+        Admission::Refused
+    } else {
+        Admission::Deferred
+    };
+
+    let has_reserve = caches
+        .iter()
+        .all(|(count, limit)| *count < limit + limit / RESERVE_DIVISOR);
+    if has_reserve || session_cached_count == 0 {
+        admission
+    } else {
+        Admission::Deferred
+    }
+}

@@ -1,0 +1,42 @@
+//! Compares the checker's session and administration rules with the engine's, on the engine's random histories.
+
+#[expect(dead_code, reason = "the engine's own tests use the rest")]
+#[path = "../../../kestrel-protocol/tests/engine/fixture.rs"]
+mod fixture;
+#[path = "../../../kestrel-protocol/tests/engine/generator.rs"]
+mod generator;
+
+use kestrel_protocol::engine::Engine;
+use kestrel_protocol::quota::UNLIMITED;
+use kestrel_protocol::state_machine::{Mode, NoEvents};
+
+use self::generator::{Generator, create_small_cluster};
+use super::sessions::{SessionRules, Step};
+
+#[test]
+fn checker_and_engine_execute_the_same_requests_under_both_rules_versions() {
+    let cluster = create_small_cluster(UNLIMITED);
+    for seed in 0..100 {
+        let mut engine = Engine::create(cluster.clone(), Mode::Final).unwrap();
+        let mut rules = SessionRules::new(&cluster);
+        let mut generator = Generator::new(seed);
+        for index in 0..250 {
+            generator.has_initial_rules = index < seed;
+            let batch = generator.generate_batch(&engine);
+
+            let mut expected = Vec::new();
+            engine.execute_with_outcomes(&batch, &mut NoEvents, |observed| {
+                generator.observe_outcome(observed);
+                expected.extend(observed.applied.map(|applied| applied.context));
+            });
+            let mut actual = Vec::new();
+            rules.admit_batch(&batch, &mut |step| {
+                actual.push(match step {
+                    Step::Request(request) => request.context,
+                    Step::Administration(context, _) => context,
+                });
+            });
+            assert_eq!(actual, expected, "seed {seed}, batch {index}");
+        }
+    }
+}

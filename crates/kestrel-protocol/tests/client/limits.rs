@@ -1,0 +1,85 @@
+//! A client whose cache of unacknowledged results is full.
+
+use std::time::Duration;
+
+use kestrel_protocol::client::{Acknowledgement, Command, RequestOptions, Tuning};
+use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::ids::SessionId;
+
+use crate::harness::{CANCELLATION, Harness, MILLISECOND};
+
+const RESULT_COUNT_MAX: u32 = 8;
+const OTHER_SESSION: SessionId = SessionId(100);
+
+/// Returns a harness in which the first session holds all the results that the client may have.
+fn fill_cache(acknowledgement: Acknowledgement) -> Harness {
+    let limits = Limits {
+        session_window: RESULT_COUNT_MAX,
+        results_per_client_max: RESULT_COUNT_MAX,
+        ..Limits::default()
+    };
+    let mut harness = Harness::start_with(limits, Tuning::default(), acknowledgement);
+    let envelopes = harness.send_requests(RESULT_COUNT_MAX as usize);
+    harness.complete(envelopes);
+    harness.output.deliveries.clear();
+    harness
+}
+
+fn run_for(harness: &mut Harness, duration: Duration) {
+    let end = harness.now + duration;
+    while harness.now < end {
+        harness.advance(MILLISECOND);
+        harness.settle();
+    }
+}
+
+#[test]
+fn full_cache_refuses_orders_by_name_and_executes_cancellations() {
+    for is_process_replaced in [true, false] {
+        let mut harness = fill_cache(Acknowledgement::Explicit);
+        if is_process_replaced {
+            harness.replace_client();
+        }
+        harness
+            .client
+            .open_session(OTHER_SESSION, Acknowledgement::OnDelivery);
+        harness.settle();
+
+        for operation in [b"order", CANCELLATION].repeat(5) {
+            let command = Command {
+                operation,
+                token: 0,
+                options: RequestOptions::default(),
+            };
+            harness.client.submit(OTHER_SESSION, command).unwrap();
+        }
+        run_for(&mut harness, Duration::from_secs(1));
+
+        let is_executed = harness
+            .list_positions()
+            .into_iter()
+            .map(|(_, position)| position.is_some());
+        assert_eq!(Vec::from_iter(is_executed), [false, true].repeat(5));
+        assert_eq!(harness.output.reached_limits.len(), 5);
+        assert!(harness.output.reached_limits[0].contains("results_per_client_max (8)"));
+    }
+}
+
+#[test]
+fn cache_that_is_full_because_an_acknowledgement_was_lost_refuses_nothing() {
+    let mut harness = fill_cache(Acknowledgement::OnDelivery);
+    assert_eq!(
+        harness.send_requests(0).len(),
+        1,
+        "the lost acknowledgement"
+    );
+    harness
+        .client
+        .open_session(OTHER_SESSION, Acknowledgement::OnDelivery);
+    harness.settle();
+
+    harness.submit_with(OTHER_SESSION, RequestOptions::default());
+    run_for(&mut harness, Duration::from_secs(1));
+    assert!(harness.client.get_statistics().retry_later_count > 0);
+    assert_eq!(harness.list_positions(), [(1, Some(8))]);
+}

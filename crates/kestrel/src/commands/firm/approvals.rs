@@ -1,0 +1,322 @@
+//! `kestrel firm approve`, `withdraw` and `approvals`: the changes that need a quorum of firms.
+
+use std::fmt::{self, Display};
+use std::str::FromStr;
+
+use anyhow::{Context, bail};
+use clap::error::ErrorKind;
+use kestrel_book::{Operation, OperationResult, RejectReason, Symbol};
+use kestrel_protocol::codec;
+use kestrel_protocol::engine::{
+    AdminError, AdminOperation, AdminResult, QuorumChange, SignatureEvidence,
+};
+use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence};
+use kestrel_protocol::quota::{Quotas, Resource};
+
+use super::evidence::find_evidence;
+use super::quotas::{QuotaAssignment, format_quota};
+use super::{check_applied, execute_admin_operation};
+use crate::connection::{Connection, FirmArguments};
+use crate::describe::describe_result;
+
+const IN_EFFECT: &str = "already in effect";
+/// Stands for the quotas that `kestrel cluster assemble` writes.
+const STANDARD_QUOTAS: &str = "standard";
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum ChangeKind {
+    /// List symbols
+    List,
+    /// Halt symbols
+    Halt,
+    /// End the halt of symbols
+    Resume,
+    /// Replace quotas of firms, each given as NAME=VALUE; `standard` is those of a new cluster
+    Quotas,
+    /// Suspend clients that have an invalid signature in the final history of this firm's replica
+    Suspend,
+    /// End the suspension of clients
+    Reinstate,
+}
+
+#[derive(clap::Args)]
+pub struct ChangeArguments {
+    /// The kind of change
+    change: ChangeKind,
+    /// The symbols, quotas or client ids
+    #[arg(required = true, value_delimiter = ',')]
+    values: Vec<String>,
+    /// For `quotas`: the firms whose quotas change [default: all]
+    #[arg(long, value_name = "N,...", value_delimiter = ',')]
+    of_firms: Vec<u16>,
+    /// For `suspend`: the batch with the invalid signature [default: search the whole history]
+    #[arg(long, value_name = "N")]
+    sequence: Option<u64>,
+    #[command(flatten)]
+    firm: FirmArguments,
+}
+
+/// One change that the firms approve.
+#[derive(Clone, Copy)]
+enum Change {
+    Symbol(ChangeKind, Symbol),
+    Engine(QuorumChange),
+}
+
+impl Display for Change {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Symbol(kind, symbol) => {
+                let kind =
+                    clap::ValueEnum::to_possible_value(&kind).expect("no variant is skipped");
+                write!(formatter, "{} {symbol}", kind.get_name())
+            }
+            Self::Engine(QuorumChange::SetQuota {
+                firm,
+                resource,
+                value,
+            }) => {
+                write!(
+                    formatter,
+                    "quota {resource}={} of firm {firm}",
+                    format_quota(value)
+                )
+            }
+            Self::Engine(QuorumChange::Suspend(client)) => write!(formatter, "suspend {client}"),
+            Self::Engine(QuorumChange::Reinstate(client)) => {
+                write!(formatter, "reinstate {client}")
+            }
+        }
+    }
+}
+
+fn exit_with_usage_error(message: impl Display) -> ! {
+    clap::Error::raw(ErrorKind::ValueValidation, format!("{message}\n")).exit()
+}
+
+fn parse_value<T: FromStr<Err: Display>>(text: &str) -> T {
+    let result = text.trim().parse();
+    result.unwrap_or_else(|error| {
+        exit_with_usage_error(format_args!("invalid value {text:?}: {error}"))
+    })
+}
+
+impl ChangeArguments {
+    fn list_changes(&self) -> anyhow::Result<Vec<Change>> {
+        if !self.of_firms.is_empty() && self.change != ChangeKind::Quotas {
+            exit_with_usage_error("--of-firms applies to quotas only");
+        }
+        if self.sequence.is_some() && self.change != ChangeKind::Suspend {
+            exit_with_usage_error("--sequence applies to suspend only");
+        }
+
+        let values = self.values.iter();
+        let parse_client = |text: &String| ClientId(parse_value(text));
+        Ok(match self.change {
+            ChangeKind::Quotas => self.list_quota_changes()?,
+            ChangeKind::Suspend => values
+                .map(|text| Change::Engine(QuorumChange::Suspend(parse_client(text))))
+                .collect(),
+            ChangeKind::Reinstate => values
+                .map(|text| Change::Engine(QuorumChange::Reinstate(parse_client(text))))
+                .collect(),
+            kind => values
+                .map(|text| Change::Symbol(kind, parse_value(text)))
+                .collect(),
+        })
+    }
+
+    /// Of two values for one quota, the later counts.
+    fn list_quota_changes(&self) -> anyhow::Result<Vec<Change>> {
+        let mut assignments = Vec::new();
+        for text in &self.values {
+            if text == STANDARD_QUOTAS {
+                assignments
+                    .extend(Resource::ALL.map(|resource| (resource, Quotas::STANDARD[resource])));
+            } else {
+                let QuotaAssignment { resource, value } = parse_value(text);
+                assignments.push((resource, value));
+            }
+        }
+
+        let config = self.firm.get_directory().load_config()?;
+        let mut firms = Vec::from_iter(self.of_firms.iter().copied().map(ReplicaId));
+        if firms.is_empty() {
+            firms.extend(config.cluster.iter_replicas());
+        }
+
+        let mut changes = Vec::new();
+        for firm in firms {
+            config.get_member(firm)?;
+            for resource in Resource::ALL {
+                if let Some(&(_, value)) = assignments
+                    .iter()
+                    .rfind(|(assigned, _)| *assigned == resource)
+                {
+                    changes.push(Change::Engine(QuorumChange::SetQuota {
+                        firm,
+                        resource,
+                        value,
+                    }));
+                }
+            }
+        }
+        Ok(changes)
+    }
+
+    /// Calls `process` for each change, and prints the state that it returns.
+    fn process_changes(
+        &self,
+        process: impl Fn(&Connection, Change) -> anyhow::Result<String>,
+    ) -> anyhow::Result<()> {
+        let changes = self.list_changes()?;
+        let connection = self.firm.connect()?;
+        for change in changes {
+            let state = process(&connection, change).with_context(|| change.to_string())?;
+            print_line!("{change}: {state}")?;
+        }
+        Ok(())
+    }
+}
+
+pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
+    arguments.process_changes(|connection, change| {
+        // The round is read first, so that a quorum after any later read makes the approval fail.
+        let (round, _) = read_approvals(connection, change)?;
+        match change {
+            Change::Symbol(kind, symbol)
+                if is_symbol_change_in_effect(connection, kind, symbol)? =>
+            {
+                Ok(IN_EFFECT.to_owned())
+            }
+            Change::Symbol(kind, symbol) => {
+                let operation = &encode_symbol_change(kind, symbol);
+                send_approval(connection, &AdminOperation::Approve { round, operation })
+            }
+            Change::Engine(change) => {
+                let evidence = collect_evidence(arguments, connection, change)?;
+                send_approval(
+                    connection,
+                    &AdminOperation::ApproveChange {
+                        round,
+                        change,
+                        evidence,
+                    },
+                )
+            }
+        }
+    })
+}
+
+pub fn withdraw_approvals(arguments: &ChangeArguments) -> anyhow::Result<()> {
+    arguments.process_changes(|connection, change| {
+        let operation = match change {
+            Change::Symbol(kind, symbol) => AdminOperation::Withdraw {
+                operation: &encode_symbol_change(kind, symbol),
+            },
+            Change::Engine(change) => AdminOperation::WithdrawChange(change),
+        };
+        execute_admin_operation(connection, &operation)?;
+        Ok("withdrawn".to_owned())
+    })
+}
+
+pub fn show_approvals(arguments: &ChangeArguments) -> anyhow::Result<()> {
+    arguments.process_changes(|connection, change| {
+        let (_, firms) = read_approvals(connection, change)?;
+        Ok(describe_approvals(connection, &firms))
+    })
+}
+
+fn encode_symbol_change(kind: ChangeKind, symbol: Symbol) -> Vec<u8> {
+    codec::encode(&match kind {
+        ChangeKind::List => Operation::ListSymbol(symbol),
+        ChangeKind::Halt => Operation::HaltSymbol(symbol),
+        ChangeKind::Resume => Operation::ResumeSymbol(symbol),
+        _ => unreachable!("the other kinds change no symbol"),
+    })
+}
+
+/// Returns the current round of `change`, and the firms that have approved it in that round.
+fn read_approvals(
+    connection: &Connection,
+    change: Change,
+) -> anyhow::Result<(u64, Vec<ReplicaId>)> {
+    let operation = match change {
+        Change::Symbol(kind, symbol) => AdminOperation::GetApprovals {
+            operation: &encode_symbol_change(kind, symbol),
+        },
+        Change::Engine(change) => AdminOperation::GetChangeApprovals(change),
+    };
+    match execute_admin_operation(connection, &operation)? {
+        AdminResult::Pending { round, firms } => Ok((round, firms)),
+        result => bail!("unexpected result {result:?}"),
+    }
+}
+
+fn describe_approvals(connection: &Connection, firms: &[ReplicaId]) -> String {
+    let quorum_size = connection.config.cluster.get_quorum_size();
+    let ids = Vec::from_iter(firms.iter().map(|firm| firm.0));
+    format!(
+        "pending, {} of {quorum_size} approvals, from firms {ids:?}",
+        ids.len()
+    )
+}
+
+/// An approval of a change that is in effect would count toward a later repetition. The engine refuses that for its
+/// own changes, but does not know the state of the book.
+fn is_symbol_change_in_effect(
+    connection: &Connection,
+    kind: ChangeKind,
+    symbol: Symbol,
+) -> anyhow::Result<bool> {
+    let query = Operation::GetDepth {
+        symbol,
+        bids_below: None,
+        asks_above: None,
+    };
+    match (connection.query_book(&query)?, kind) {
+        (OperationResult::Rejected(RejectReason::UnknownSymbol), ChangeKind::List) => Ok(false),
+        (OperationResult::Depth(depth), ChangeKind::Halt) => Ok(depth.is_halted),
+        (OperationResult::Depth(depth), ChangeKind::Resume) => Ok(!depth.is_halted),
+        (OperationResult::Depth(_), _) => Ok(true),
+        (result, _) => bail!(describe_result(&result)),
+    }
+}
+
+fn collect_evidence(
+    arguments: &ChangeArguments,
+    connection: &Connection,
+    change: QuorumChange,
+) -> anyhow::Result<Option<SignatureEvidence>> {
+    let QuorumChange::Suspend(client) = change else {
+        return Ok(None);
+    };
+    let key = match execute_admin_operation(connection, &AdminOperation::GetClientKey(client))? {
+        AdminResult::ClientKey(key) => key,
+        result => bail!("unexpected result {result:?}"),
+    };
+    let store = arguments.firm.create_own_store(&connection.config);
+    let sequence = arguments.sequence.map(Sequence);
+    find_evidence(&store, &connection.config.cluster, client, &key, sequence).map(Some)
+}
+
+fn send_approval(connection: &Connection, approval: &AdminOperation<'_>) -> anyhow::Result<String> {
+    match execute_admin_operation(connection, approval) {
+        Ok(AdminResult::Pending { firms, .. }) => {
+            return Ok(describe_approvals(connection, &firms));
+        }
+        Ok(AdminResult::Executed { result }) => check_applied(&codec::decode(&result)?)?,
+        Ok(AdminResult::Applied) => {}
+        Ok(result) => bail!("unexpected result {result:?}"),
+        Err(error) => {
+            return match error.downcast_ref() {
+                Some(AdminError::WrongRound { .. } | AdminError::AlreadyInEffect) => {
+                    Ok(IN_EFFECT.to_owned())
+                }
+                _ => Err(error),
+            };
+        }
+    }
+    Ok("applied".to_owned())
+}
