@@ -6,6 +6,7 @@
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::Path;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -13,6 +14,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 const SHORT_SLICE_NS: u64 = 100_000;
 /// CPUs per replica below which pinning would leave too few for the other threads.
 const CPUS_PER_REPLICA_MIN: usize = 3;
+/// Linux shows this setting only in the host's own network namespace.
+const HOST_NAMESPACE_MARKER: &str = "/proc/sys/net/core/netdev_max_backlog";
 
 /// The CPUs and the scheduling of one thread. The default changes nothing.
 #[derive(Clone, Debug, Default)]
@@ -49,10 +52,11 @@ impl Placement {
             function()
         };
         std::thread::scope(|scope| scope.spawn(run_function).join())
-            .unwrap_or_else(|it| std::panic::resume_unwind(it))
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 }
 
+/// `rustix` has no `sched_setattr`.
 fn request_short_slice() -> io::Result<()> {
     // SAFETY: `sched_attr` holds only integers, and both calls access at most `size_of::<sched_attr>()` bytes of it.
     let has_failed = unsafe {
@@ -83,7 +87,7 @@ pub struct CpuLayout {
     dedicated: Vec<usize>,
     shared: Vec<usize>,
     remaining: Vec<usize>,
-    /// Abstract socket names reserve CPUs among the processes of a host, and are released when a process ends.
+    /// Abstract socket names reserve CPUs among the processes of a network namespace, until a process ends.
     reservations: Vec<UnixDatagram>,
 }
 
@@ -104,14 +108,20 @@ impl CpuLayout {
         let cpus: Vec<usize> = (0..CpuSet::MAX_CPU)
             .filter(|cpu| allowed.is_set(*cpu))
             .collect();
-        // Under a CPU quota, the CPUs belong to other containers too.
-        let has_room = std::thread::available_parallelism()?.get() == cpus.len()
-            && cpus.len() >= CPUS_PER_REPLICA_MIN * replica_count;
-        Ok(if is_pinning_enabled.unwrap_or(has_room) {
-            Self::divide(cpus, replica_count)
-        } else {
-            Self::default()
-        })
+
+        // Under a CPU quota, the CPUs belong to other containers too. In a network namespace of its own, the process
+        // would not see their reservations.
+        let has_no_quota = std::thread::available_parallelism()?.get() == cpus.len();
+        let sees_reservations = Path::new(HOST_NAMESPACE_MARKER).exists();
+        let has_enough_cpus = cpus.len() >= CPUS_PER_REPLICA_MIN * replica_count;
+
+        Ok(
+            if is_pinning_enabled.unwrap_or(has_no_quota && sees_reservations && has_enough_cpus) {
+                Self::divide(cpus, replica_count)
+            } else {
+                Self::default()
+            },
+        )
     }
 
     fn divide(mut cpus: Vec<usize>, replica_count: usize) -> Self {
@@ -131,12 +141,16 @@ impl CpuLayout {
         }
     }
 
-    /// Returns whether `cpu` was free. It stays reserved until the layout is dropped.
-    fn reserve_cpu(&mut self, cpu: usize) -> bool {
-        let address = SocketAddr::from_abstract_name(format!("kestrel-cpu-{cpu}"));
-        address
-            .and_then(|address| UnixDatagram::bind_addr(&address))
-            .map(|it| self.reservations.push(it))
+    /// Returns whether all of `cpus` were free. They then stay reserved until the layout is dropped.
+    fn reserve_cpus(&mut self, cpus: &[usize]) -> bool {
+        let reserve_cpu = |cpu| {
+            UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!(
+                "kestrel-cpu-{cpu}"
+            ))?)
+        };
+        let sockets: io::Result<Vec<_>> = cpus.iter().map(reserve_cpu).collect();
+        sockets
+            .map(|sockets| self.reservations.extend(sockets))
             .is_ok()
     }
 
@@ -150,7 +164,7 @@ impl CpuLayout {
             .cycle()
             .nth(replica_index)
             .copied();
-        let (consensus, log, shared) = match pair.filter(|[first, _]| self.reserve_cpu(*first)) {
+        let (consensus, log, shared) = match pair.filter(|pair| self.reserve_cpus(pair)) {
             Some([first, second]) => (vec![first], vec![second], self.shared.clone()),
             None => Default::default(),
         };
@@ -180,7 +194,7 @@ impl CpuLayout {
             .remaining
             .clone()
             .into_iter()
-            .find(|cpu| self.reserve_cpu(*cpu));
+            .find(|cpu| self.reserve_cpus(&[*cpu]));
         Placement {
             cpus: Vec::from_iter(cpu),
             has_short_slice: true,
@@ -224,6 +238,15 @@ mod tests {
         assert!(second.place_replica(0).bulk.cpus.is_empty());
         drop(first);
         assert_eq!(second.place_replica(0).consensus.cpus, [cpus[0]]);
+    }
+
+    #[test]
+    fn processes_with_overlapping_cpu_sets_never_pin_to_one_cpu() {
+        let cpus = create_cpus(22);
+        let mut first = CpuLayout::divide(cpus[..21].to_vec(), 7);
+        let mut second = CpuLayout::divide(cpus[1..].to_vec(), 7);
+        assert_eq!(first.place_replica(0).log.cpus, [cpus[1]]);
+        assert!(second.place_replica(0).consensus.cpus.is_empty());
     }
 
     #[test]

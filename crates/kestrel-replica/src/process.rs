@@ -1,55 +1,108 @@
-//! A replica as a process: its signals and its pid file.
+//! A replica as a process: its signals, its pid file and the reload of its peers' addresses.
 
+use std::net::Ipv6Addr;
 use std::path::Path;
 use std::{fs, process};
 
 use kestrel_config::{ClusterDirectory, ReplicaSettings};
+use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::StateMachine;
-use signal_hook::consts::{SIGINT, SIGTERM};
+use kestrel_transport::RemoteAddress;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::error::ServerError;
 use crate::placement::Placement;
 use crate::server::{Server, ServerOptions};
 
-/// Runs replica `id` until SIGINT, SIGTERM or a failure.
+/// Runs replica `id` until SIGINT, SIGTERM or a failure. SIGHUP reloads the peers' addresses from `cluster.toml`.
 pub fn run<S: StateMachine>(
     directory: &ClusterDirectory,
     id: ReplicaId,
     settings: &ReplicaSettings,
 ) -> Result<(), ServerError> {
-    run_with_options::<S>(
-        ServerOptions::load(directory, id, settings)?,
-        &directory.get_pid_path(id),
-    )
+    let mut options = ServerOptions::load(directory, id, settings)?;
+
+    // Others may resolve a host name to either family, and `[::]` serves both.
+    let is_host_name = options.replica_addresses[id.to_index()].is_host_name();
+    if is_host_name
+        && settings.listen_address.is_none()
+        && options.listen_address.ip().is_unspecified()
+    {
+        options.listen_address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+    }
+
+    let pid_path = directory.get_pid_path(id);
+    let directory = directory.clone();
+    let cluster_id = options.cluster.id;
+    let addresses = options.replica_addresses.clone();
+    run_process::<S>(options, &pid_path, move || {
+        reload_addresses(&directory, cluster_id, &addresses)
+    })
 }
 
-/// Like [`run`], with `options` that the caller may have changed. `pid_path` is written only once the data directory
-/// is locked, so a refused second process leaves the first one's file intact.
+/// Like [`run`], with `options` that the caller may have changed. SIGHUP has no effect.
 pub fn run_with_options<S: StateMachine>(
     options: ServerOptions,
     pid_path: &Path,
 ) -> Result<(), ServerError> {
-    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    run_process::<S>(options, pid_path, || ())
+}
+
+/// `pid_path` is written only once the data directory is locked, so a refused second process leaves the first one's
+/// file intact.
+fn run_process<S: StateMachine>(
+    options: ServerOptions,
+    pid_path: &Path,
+    handle_hangup: impl Fn() + Send + 'static,
+) -> Result<(), ServerError> {
+    let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let signal_handle = signals.handle();
     kestrel_memory::start_prefault_thread()?;
+
     let mut server = Server::start::<S>(options)?;
     fs::write(pid_path, format!("{}\n", process::id())).map_err(|cause| ServerError::PidFile {
         path: pid_path.to_owned(),
         cause,
     })?;
+
     server.spawn("signals", &Placement::default(), move |_| {
-        signals
-            .forever()
-            .take(1)
-            .for_each(|signal| tracing::info!(signal, "stopping"));
+        for signal in signals.forever() {
+            if signal != SIGHUP {
+                tracing::info!(signal, "stopping");
+                break;
+            }
+            handle_hangup();
+        }
         Ok(())
     })?;
+
     server.shared.wait_for_stop();
     signal_handle.close();
     if let Err(error) = fs::remove_file(pid_path) {
         tracing::warn!(path = %pid_path.display(), %error, "cannot remove the pid file");
     }
     server.wait()
+}
+
+/// A link's handshake checks the peer's key, so a wrong address can only keep that peer disconnected.
+fn reload_addresses(directory: &ClusterDirectory, cluster_id: Digest, addresses: &[RemoteAddress]) {
+    let config = match directory.load_config() {
+        Ok(config) if config.cluster.id == cluster_id => config,
+        Ok(config) => {
+            return tracing::warn!(expected = %cluster_id, actual = %config.cluster.id, "cluster.toml has another cluster id; keeping the addresses");
+        }
+        Err(error) => {
+            return tracing::warn!(%error, "cannot read cluster.toml; keeping the addresses");
+        }
+    };
+
+    for (replica, (current, address)) in addresses.iter().zip(config.replica_addresses).enumerate()
+    {
+        if current.set_address(address) {
+            tracing::info!(replica, address = %current, "a replica's address has changed");
+        }
+    }
+    tracing::info!("reloaded the addresses in cluster.toml");
 }

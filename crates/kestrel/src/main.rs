@@ -9,6 +9,7 @@ mod commands;
 mod connection;
 mod describe;
 mod logging;
+mod process_setup;
 mod processes;
 
 use std::process::ExitCode;
@@ -29,10 +30,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    // The usual soft limit of 1,024 files is below the connection count of a replica, relay or gateway.
-    if let Err(error) = kestrel_transport::raise_descriptor_limit() {
-        print_notice!("warning: cannot raise the limit on open files: {error}");
-    }
+    process_setup::prepare_process();
     let Err(error) = commands::run_command(Arguments::parse().command) else {
         return ExitCode::SUCCESS;
     };

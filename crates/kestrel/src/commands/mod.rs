@@ -33,7 +33,7 @@ pub enum Command {
     /// Create or run a cluster
     #[command(subcommand)]
     Cluster(ClusterCommand),
-    /// Run one replica until SIGINT or SIGTERM
+    /// Run one replica until SIGINT or SIGTERM; SIGHUP reloads its peers' addresses
     Replica(replica::Arguments),
     /// Show each replica's state, view, role and positions; succeeds when a quorum is active
     Status(status::Arguments),

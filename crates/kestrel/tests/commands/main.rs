@@ -6,6 +6,7 @@ mod cluster;
 mod connections;
 mod fixture;
 mod gateway;
+mod hosts;
 mod monitoring;
 mod operations;
 #[path = "../../../kestrel-gateway/tests/quickfix_data/mod.rs"]

@@ -106,6 +106,7 @@ fn prometheus_scrapes_every_metric_of_the_rules_and_notices_a_stopped_replica() 
 fn command_of_the_systemd_unit_logs_json_and_stops_cleanly() {
     let fixture = Fixture::create_cluster(4);
     let unit = fs::read_to_string(format!("{DEPLOY_DIRECTORY}/kestrel-replica@.service")).unwrap();
+    assert_contains(&unit, "\nRestart=always\n");
     let arguments = unit
         .lines()
         .find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/kestrel "))
@@ -119,7 +120,7 @@ fn command_of_the_systemd_unit_logs_json_and_stops_cleanly() {
     wait_until("the replica has started", || {
         fixture.get_path("replica-2/pid").exists()
     });
-    replica.send_signal(libc::SIGTERM);
+    replica.send_signal(signal_hook::consts::SIGTERM);
     assert!(replica.0.wait().unwrap().success());
     let parse_line = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
     assert!(
