@@ -11,6 +11,7 @@ mod describe;
 mod logging;
 mod process_setup;
 mod processes;
+mod symbol_check;
 
 use std::process::ExitCode;
 

@@ -5,11 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::crypto::{MacKey, PublicKey};
+use kestrel_protocol::directory::ClientEntry;
+use kestrel_protocol::engine::{ClientProfile, ClientStatus};
+use kestrel_protocol::ids::{ReplicaId, Timestamp};
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
-    Cursor, Detail, SEGMENT_EVENT_COUNT, SegmentContent, Start, StreamRequest, StreamResponse,
-    Subscriber, SubscriptionId, Topic,
+    Cursor, Detail, SEGMENT_EVENT_COUNT, SegmentContent, Start, StreamError, StreamRequest,
+    StreamResponse, Subscriber, SubscriptionId, Topic,
 };
 use kestrel_stream::LinkId;
 use rand::rngs::StdRng;
@@ -221,6 +224,44 @@ fn repeated_requests_neither_divert_nor_end_a_subscription() {
     fixture.record_batches([0], 2..=2);
 
     assert_eq!(receive_link(&fixture), 1);
+}
+
+fn set_client_status(fixture: &Fixture, status: ClientStatus) {
+    let profile = ClientProfile {
+        id: CLIENT,
+        firm: ReplicaId(0),
+        key: PublicKey {
+            signing: [9; 32],
+            exchange: [9; 32],
+        },
+        status,
+        log_bytes_per_second: None,
+        firm_log_bytes_per_second: None,
+    };
+    fixture.client_directory.insert(ClientEntry {
+        profile,
+        mac_key: MacKey::derive(&[0; 32], &[]),
+    });
+}
+
+#[test]
+fn suspended_key_keeps_its_streams_and_revoked_key_gets_no_further_segment() {
+    for topic in [Topic::Private, Topic::Public] {
+        let (mut fixture, mut subscriber) = create_selected_subscriber(topic);
+        set_client_status(&fixture, ClientStatus::Suspended);
+        fixture.record_batches(0..7, 2..=2);
+        assert_eq!(fixture.read_events(&mut subscriber, 2).unwrap().len(), 1);
+
+        set_client_status(&fixture, ClientStatus::Revoked);
+        let counts = count_segments(&mut fixture);
+        fixture.record_batches(0..7, 3..=3);
+
+        assert_eq!(
+            fixture.read_events(&mut subscriber, 3),
+            Err(StreamError::Revoked)
+        );
+        assert_eq!(*counts.borrow(), [[0, 0]; 7]);
+    }
 }
 
 /// Batches of up to three segments, whose blocks end within segments.

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey};
+use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
 use kestrel_protocol::stream::{
@@ -43,6 +44,7 @@ pub struct Fixture {
     pub directories: Vec<TempDir>,
     pub responses: mpsc::Receiver<(usize, StreamMessage)>,
     pub filter: Filter,
+    pub client_directory: ClientDirectory,
     /// The events of each batch.
     pub generate_events: fn(u64) -> Vec<(Audience, Vec<u8>)>,
     pub get_timestamp: fn(u64) -> Timestamp,
@@ -137,6 +139,7 @@ impl Fixture {
             generate_events: generate_mixed_events,
             get_timestamp: Timestamp,
             answer_backfill: None,
+            client_directory: ClientDirectory::default(),
             clock_rate: 1,
             clock_offset: Duration::ZERO,
             options,
@@ -193,7 +196,7 @@ impl Fixture {
         let (service, recorder) = StreamService::start(
             disk,
             &self.cluster,
-            Default::default(),
+            self.client_directory.clone(),
             self.options.clone(),
             send,
         )

@@ -11,6 +11,7 @@ use kestrel_client::{
 use crate::arguments::DirectoryArgument;
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
 use crate::output::write_output;
+use crate::symbol_check::check_symbols;
 
 /// A healthy stream advances every second, even when the market is idle.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,8 +40,8 @@ pub struct Arguments {
     /// Begin with the oldest event that the replicas retain
     #[arg(long, conflicts_with = "after")]
     from_start: bool,
-    /// Print only the events of this symbol; it may be repeated
-    #[arg(long = "symbol", value_name = "SYMBOL")]
+    /// Print only the events of these symbols; it may be repeated, and letter case is significant
+    #[arg(long = "symbol", value_name = "A,B,...", value_delimiter = ',', value_parser = |text: &str| text.trim().parse::<Symbol>())]
     symbols: Vec<Symbol>,
     /// Stop after this many events
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
@@ -55,7 +56,8 @@ struct Line {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let ((directory, config), id) = (arguments.directory.load()?, ClientId(arguments.client));
+    let (directory, config) = arguments.directory.load()?;
+    let id = ClientId(arguments.client);
     let key = Arc::new(directory.load_client_key(&config, id)?);
     let client = Client::connect(Endpoints::from_config(&config), id, key, Options::default())?;
     let topic = match arguments.stream {
@@ -75,7 +77,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .enable_time()
         .build()?;
     let result = runtime.block_on(async {
-        let result = print_events(client.subscribe(topic, start).await?, &arguments).await;
+        let stream = client.subscribe(topic, start).await?;
+        check_symbols(&client, &config.book, &arguments.symbols).await?;
+        let result = print_events(stream, &arguments).await;
         client.close().await;
         result
     });
@@ -104,7 +108,8 @@ async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow:
     while remaining_count > 0 {
         let Ok(update) = tokio::time::timeout(STALL_TIMEOUT, stream.next()).await else {
             print_notice!(
-                "warning: the stream has not advanced for {STALL_TIMEOUT:?}; see `kestrel status`"
+                "warning: too few replicas have served cursor {} for {STALL_TIMEOUT:?}; see `kestrel status`",
+                stream.get_cursor()
             );
             continue;
         };

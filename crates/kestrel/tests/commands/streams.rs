@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_client::{Driver, Endpoints, Event, Start, StreamError, Subscriptions, Topic};
+use kestrel_config::ClusterFile;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use serde_json::Value;
 
-use crate::fixture::{Fixture, Process, assert_contains, wait_until};
+use crate::fixture::{Fixture, Process, assert_contains, join_output, wait_until};
 
 fn parse_lines(output: &str) -> Vec<Value> {
     output
@@ -214,4 +215,59 @@ fn one_driver_follows_the_streams_of_several_clients() {
         });
         handles.map(|handle| results[&handle]) == expected
     });
+}
+
+#[test]
+fn watch_takes_a_list_of_symbols_and_refuses_unlisted_ones() {
+    let fixture = Fixture::create_cluster(4);
+    let path = fixture.get_directory().get_cluster_path();
+    let mut file = ClusterFile::read(&path).unwrap();
+    file.book.accepts_any_symbol = false;
+    file.book.symbols = vec!["ACME".parse().unwrap(), "OTHER".parse().unwrap()];
+    std::fs::write(path, file.to_toml().unwrap()).unwrap();
+    for id in 0..4 {
+        fixture.remove_data(id);
+        std::fs::remove_file(fixture.get_path(&format!("replica-{id}/initialized"))).unwrap();
+        fixture.run(&format!("data init --replica {id}"));
+    }
+
+    let fixture = fixture.start();
+    for firm in 0..3 {
+        fixture.run(&format!("firm approve list LATER --firm {firm}"));
+    }
+    for symbol in ["ACME", "OTHER", "LATER"] {
+        fixture.run(&format!("order sell {symbol} 1 --price 5"));
+    }
+
+    let mut command = fixture.create_command("watch depth --from-start --count 2 --symbol");
+    let output = join_output(&command.arg("ACME, LATER").output().unwrap());
+    let lines = parse_lines(&output);
+    let symbols: Vec<_> = lines
+        .iter()
+        .map(|line| &line["kind"]["depth"]["symbol"])
+        .collect();
+    assert_eq!(symbols, ["ACME", "LATER"], "{output}");
+
+    for (symbols, expected) in [
+        ("ACME,NONE", "NONE is not listed"),
+        ("acme", "did you mean ACME"),
+        ("Later", "did you mean LATER"),
+    ] {
+        let watch = fixture.spawn(&format!("watch trades --symbol {symbols}"), symbols);
+        assert_contains(&wait_for_failure(&fixture, watch, symbols), expected);
+    }
+}
+
+#[test]
+fn watch_warns_of_a_symbol_without_orders_where_any_symbol_is_accepted() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("order sell ACME 1 --price 5");
+
+    let output = fixture.run("watch depth --from-start --count 1 --symbol ACME --symbol acme");
+
+    assert_contains(
+        &output,
+        "warning: acme has no resting orders; did you mean ACME",
+    );
+    assert_eq!(output.matches("warning").count(), 1, "{output}");
 }
