@@ -23,8 +23,6 @@ const FILE_MODE: u32 = 0o666;
 const TEMPORARY_PREFIX: &str = ".kestrel-export-";
 /// Names the open files of this process.
 const DESCRIPTOR_DIRECTORY: &str = "/proc/self/fd";
-/// The `f_type` of tmpfs and of ramfs.
-const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// How the content gets its name.
 enum Destination {
@@ -37,7 +35,7 @@ enum Destination {
 }
 
 pub(crate) struct OutputFile {
-    path: PathBuf,
+    pub path: PathBuf,
     file: File,
     destination: Destination,
     /// The next slice begins at `slice_offset`, which is aligned for a direct write.
@@ -71,12 +69,6 @@ pub(crate) fn resolve_target(path: &Path) -> io::Result<Option<PathBuf>> {
         }
         Err(error) => Err(error),
     }
-}
-
-/// Returns whether a power loss empties the file system of `file`.
-pub(crate) fn is_in_memory(file: &File) -> bool {
-    rustix::fs::fstatfs(file)
-        .is_ok_and(|status| MEMORY_FILE_SYSTEMS.contains(&(status.f_type as u32)))
 }
 
 fn get_directory(target: &Path) -> &Path {
@@ -149,10 +141,6 @@ impl OutputFile {
             slice_offset,
             byte_count: 0,
         })
-    }
-
-    pub fn get_file(&self) -> &File {
-        &self.file
     }
 
     pub fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {

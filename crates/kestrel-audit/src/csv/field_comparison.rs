@@ -36,7 +36,8 @@ pub(super) fn is_equivalent(column: &Column, actual: &[u8], expected: &[u8]) -> 
     let trimmed = actual.trim_ascii();
     match column.content {
         Content::Symbol => false,
-        Content::Integer => trimmed == expected,
+        // Data frame libraries write a column with empty fields as floating-point numbers.
+        Content::Integer => trimmed.strip_suffix(b".0").unwrap_or(trimmed) == expected,
         Content::Keyword | Content::TextOf(_) => trimmed.eq_ignore_ascii_case(expected),
         Content::Price => {
             trimmed == expected

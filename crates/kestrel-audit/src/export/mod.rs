@@ -5,7 +5,6 @@ mod prune;
 mod targets;
 mod writer;
 
-use std::fs::File;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use kestrel_config::ClusterDirectory;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_storage::{FinalReader, RealDisk, StorageOptions, Store};
+use kestrel_storage::{Disk, FinalReader, RealDisk, StorageOptions, Store};
 
 use self::marker::{ExportState, ExportedRange};
 pub use self::prune::PruneScope;
@@ -24,7 +23,7 @@ pub use self::targets::ExportTargets;
 use self::writer::HistoryWriter;
 use crate::error::{AuditError, Result};
 use crate::notice::Notice;
-use crate::output_file::{OutputFile, is_in_memory};
+use crate::output_file::OutputFile;
 use crate::rows::RowCounts;
 use crate::signed_file::{Entry, EntryWriter, FormatVersion};
 
@@ -243,10 +242,15 @@ impl ReplicaRecord {
         }
     }
 
-    /// Returns whether a power loss would erase `file`, but not the archive.
-    fn is_volatile(&self, file: &File) -> bool {
-        let data_directory = File::open(&self.data_directory);
-        is_in_memory(file) && !data_directory.is_ok_and(|directory| is_in_memory(&directory))
+    /// Returns whether a power loss would erase the file at `path`, but not the archive.
+    fn is_volatile(&self, path: &Path) -> bool {
+        let is_in_memory = |path: &Path| RealDisk::new(path).is_volatile().unwrap_or(false);
+        let path = if path == Path::new("-") {
+            Path::new("/dev/stdout")
+        } else {
+            path
+        };
+        is_in_memory(path) && !is_in_memory(&self.data_directory)
     }
 
     /// Completes `log`, and records `range` if the log is as durable as the archive.
@@ -256,10 +260,10 @@ impl ReplicaRecord {
         range: ExportedRange,
         report: &mut ExportReport,
     ) -> Result<()> {
-        let is_volatile = self.is_volatile(log.get_file());
-        let is_synced = log.finish()?;
+        let path = log.path.clone();
+        let is_durable = log.finish()? && !self.is_volatile(&path);
 
-        let obstacle = if is_volatile || !is_synced {
+        let obstacle = if !is_durable {
             "the log is not a file of its own on a disk".to_owned()
         } else if let Err(error) = self.write_marker(range) {
             error.to_string()

@@ -61,7 +61,7 @@ impl ReplicaRecord {
     fn verify_exports(&self, paths: &[PathBuf]) -> Result<ExportState> {
         for path in paths {
             let file = File::open(path).map_err(AuditError::wrap_io("read", path))?;
-            if self.is_volatile(&file) {
+            if self.is_volatile(path) {
                 let reason = "it is not on a disk, so a power loss would erase it";
                 return Err(AuditError::from_invalid_file("log", path, reason));
             }

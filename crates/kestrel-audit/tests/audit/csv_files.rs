@@ -63,7 +63,8 @@ fn other_spellings_of_the_same_rows_verify_and_still_show_an_edit() {
         let text = format!("\u{feff}{}", text.replace(',', "\t"));
         text.encode_utf16().flat_map(u16::to_le_bytes).collect()
     };
-    let conversions: [fn(&str) -> Vec<u8>; 12] = [
+    let conversions: [fn(&str) -> Vec<u8>; 13] = [
+        |text| text.replace(",1000,", ",1000.0,").into(),
         |text| text.replace(',', ";").into(),
         |text| text.replace(',', ";").replace("10.2500", "10,25").into(),
         |text| text.replace(',', "\t").into(),

@@ -109,7 +109,7 @@ pub fn load_sample_cluster() -> Arc<Cluster> {
 impl Venue {
     /// Creates a cluster whose first batch, of `kind`, opens session 1 of each client and of firm 0.
     pub fn create(kind: BatchKind) -> Self {
-        let root = TempDir::new().unwrap();
+        let root = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let options = DevelopmentOptions {
             replica_count: 4,
             client_count: CLIENT_COUNT,

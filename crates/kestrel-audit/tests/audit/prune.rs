@@ -53,6 +53,26 @@ fn only_a_durable_signed_log_permits_a_prune() {
 }
 
 #[test]
+fn signed_log_in_memory_permits_no_prune() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.trade_past_checkpoints(2);
+    let memory_directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let path = memory_directory.path().join("day.log");
+    let mut options = venue.create_options("day", false);
+    options.targets.log = Some(path.clone());
+
+    let report = venue.get_record().export_history(&options, |_| {}).unwrap();
+    assert!(report.warnings[0].contains("not a file of its own on a disk"));
+    assert_error(prune_exported(&venue), "nothing has been exported");
+    assert_error(
+        venue
+            .get_record()
+            .prune_history(&PruneScope::Logs(vec![path])),
+        "not on a disk",
+    );
+}
+
+#[test]
 fn export_that_fails_or_is_interrupted_permits_no_prune() {
     let mut venue = Venue::create(BatchKind::PROPOSED);
     let checkpoint = venue.trade_past_checkpoints(1);
