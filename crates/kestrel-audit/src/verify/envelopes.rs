@@ -11,7 +11,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{SignatureCheck, Verifier};
 use kestrel_protocol::engine::ClientProfile;
 use kestrel_protocol::envelope::Envelope;
-use kestrel_protocol::ids::{ClientId, Position, ReplicaId, Sequence};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::request::Request;
 
 /// A batched verification that fails is repeated in this many parts. With every signature invalid, each is then
@@ -113,7 +113,8 @@ impl ReplayedBatch {
         let mut position = self.first_position;
         let mut positions = vec![position];
         for envelope in &self.batch.envelopes {
-            let own_flags = flags.by_ref().take(envelope.iter_requests().count());
+            let (request_count, _) = count_requests(&self.batch, envelope);
+            let own_flags = flags.by_ref().take(request_count);
             position.0 += own_flags.filter(|flag| **flag).count() as u64;
             positions.push(position);
         }
@@ -130,14 +131,23 @@ fn find_profile<'a>(
     (registration.sequence <= batch.get_sequence()).then_some(&registration.profile)
 }
 
-fn is_well_formed(envelope: &Envelope) -> bool {
+/// Returns how many requests of `envelope` the rules of `batch` decode, and whether they are the whole body.
+fn count_requests(batch: &Batch, envelope: &Envelope) -> (usize, bool) {
+    let rules_version = batch
+        .kind
+        .get_rules_version()
+        .unwrap_or(RulesVersion::INITIAL);
     let mut remainder = &envelope.get_body()[..];
+    let mut request_count = 0;
     while !remainder.is_empty() {
-        if codec::decode_prefix::<Request<'_>>(&mut remainder).is_err() {
-            return false;
+        match codec::decode_prefix::<Request<'_>>(&mut remainder) {
+            Ok(request) if request.action.get_first_rules_version() <= rules_version => {
+                request_count += 1
+            }
+            _ => return (request_count, false),
         }
     }
-    true
+    (request_count, true)
 }
 
 /// Appends `first_index` plus the index of each invalid one of `checks` to `output`, in increasing order.
@@ -178,7 +188,8 @@ fn find_faults(
                 faults.insert(location, EnvelopeFault::UnknownClient);
                 continue;
             };
-            if !is_well_formed(envelope) {
+            let (_, is_well_formed) = count_requests(batch, envelope);
+            if !is_well_formed {
                 faults.insert(location, EnvelopeFault::Malformed);
             }
             checks.push(envelope.get_signature_check(cluster, &profile.key));

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::client::Receipt;
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position, RequestNumber, SessionId};
 use kestrel_protocol::message::client::FROM_REPLICA_BYTES_MAX;
 use kestrel_protocol::request::{Action, Outcome};
@@ -27,10 +28,9 @@ pub enum ReceiptOutcome {
     },
     /// An administrative operation executed, with this encoded [`kestrel_protocol::engine::AdminResult`].
     Administered(Vec<u8>),
-    /// The request had expired, and nothing executes under its number.
-    Expired,
-    /// The request was withdrawn, and nothing executes under its number.
-    Voided,
+    /// The request consumed its number without executing, because it had expired, was withdrawn or was over a limit.
+    /// The text shows which.
+    NotExecuted(String),
     /// The receipt holds another outcome, such as a refusal, which this text shows. It concerns one transmission only:
     /// another transmission of the request may have executed.
     Inconclusive(String),
@@ -43,10 +43,10 @@ pub enum OperationEvidence {
     Proven(Vec<u8>),
     /// The logs show it.
     Logged(Vec<u8>),
-    /// The client only claims it. Under the rules of version 1, a client could obtain the outcome of one of its
-    /// operations for another. Only the logs can confirm it.
+    /// The client only claims it, in a receipt of format version 1. Under the rules of version 1, a client could obtain
+    /// the outcome of one of its operations for another. Only the logs can confirm it.
     Claimed(Vec<u8>),
-    /// Nothing executed, or the request is a `Void`, which fetches an outcome and names no operation.
+    /// Nothing executed, or the cluster returned a cached outcome without tying it to an operation, as for a `Void`.
     Absent,
 }
 
@@ -99,14 +99,19 @@ pub fn verify_receipt(cluster: &Cluster, path: &Path) -> Result<ReceiptReport> {
     let receipt = Receipt::decode(&bytes).map_err(refuse)?;
     let verified = receipt.verify(cluster).map_err(refuse)?;
 
-    let outcome = match verified.outcome {
+    let final_outcome = match verified.outcome {
+        Outcome::Unbound(encoded) => {
+            codec::decode(encoded).map_err(|error| refuse(error.into()))?
+        }
+        outcome => outcome,
+    };
+    let outcome = match final_outcome {
         Outcome::Executed { position, result } => ReceiptOutcome::Executed {
             position,
             result: result.to_vec(),
         },
         Outcome::Administered(result) => ReceiptOutcome::Administered(result.to_vec()),
-        Outcome::Expired => ReceiptOutcome::Expired,
-        Outcome::Voided => ReceiptOutcome::Voided,
+        other if other.is_final() => ReceiptOutcome::NotExecuted(format!("{other:?}")),
         other => ReceiptOutcome::Inconclusive(format!("{other:?}")),
     };
     let operation = match (verified.request.action, verified.outcome) {

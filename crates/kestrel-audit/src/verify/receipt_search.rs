@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::engine::RequestOutcome;
-use kestrel_protocol::ids::{ClientId, Position, RequestNumber, Sequence, SessionId};
+use kestrel_protocol::ids::{ClientId, Position, RequestNumber, RulesVersion, Sequence, SessionId};
 use kestrel_protocol::request::{Action, Outcome};
 
 use super::HistoryStart;
@@ -31,9 +31,16 @@ struct LoggedExecution {
     result: Vec<u8>,
 }
 
+#[derive(Clone, Copy)]
+struct LoggedBatch {
+    point: HistoryPoint,
+    /// Whether its rules return a plain cached outcome only for the operation that gave it.
+    binds_operations: bool,
+}
+
 /// Each value is `None` until the replay has reached it.
 pub(super) struct ReceiptSearch {
-    points: BTreeMap<Sequence, Option<HistoryPoint>>,
+    batches: BTreeMap<Sequence, Option<LoggedBatch>>,
     executions: BTreeMap<ExecutionKey, Option<LoggedExecution>>,
 }
 
@@ -64,7 +71,7 @@ impl ReceiptSearch {
     pub fn new(receipts: &[ReceiptReport]) -> Self {
         let executions = receipts.iter().filter_map(ReceiptReport::get_execution);
         Self {
-            points: receipts
+            batches: receipts
                 .iter()
                 .map(|receipt| (receipt.point.sequence, None))
                 .collect(),
@@ -72,9 +79,12 @@ impl ReceiptSearch {
         }
     }
 
-    pub fn observe_batch(&mut self, point: HistoryPoint) {
-        if let Some(entry) = self.points.get_mut(&point.sequence) {
-            *entry = Some(point);
+    pub fn observe_batch(&mut self, batch: &Batch) {
+        if let Some(entry) = self.batches.get_mut(&batch.get_sequence()) {
+            *entry = Some(LoggedBatch {
+                point: batch.get_point(),
+                binds_operations: batch.kind.get_rules_version() > Some(RulesVersion::INITIAL),
+            });
         }
     }
 
@@ -112,9 +122,7 @@ impl ReceiptSearch {
     /// Compares `receipt` with the history that was replayed from `start`, and adds the operation that it shows.
     pub fn compare_receipt(&self, receipt: &mut ReceiptReport, start: HistoryStart) -> Result<()> {
         match self.find_operation(receipt, start) {
-            Ok(Some(operation)) => {
-                receipt.operation = OperationEvidence::Logged(operation.to_vec())
-            }
+            Ok(Some(operation)) => receipt.operation = OperationEvidence::Logged(operation),
             Ok(None) => {}
             Err(reason) => {
                 return Err(AuditError::from_invalid_file(
@@ -132,16 +140,14 @@ impl ReceiptSearch {
         &self,
         receipt: &ReceiptReport,
         start: HistoryStart,
-    ) -> std::result::Result<Option<&[u8]>, String> {
+    ) -> std::result::Result<Option<Vec<u8>>, String> {
         let sequence = receipt.point.sequence;
-        match self.points[&sequence] {
-            None => return Err(format!("it proves batch {sequence}, which the log lacks")),
-            Some(point) if point != receipt.point => {
-                return Err(format!(
-                    "it and the log prove different histories at batch {sequence}"
-                ));
-            }
-            Some(_) => {}
+        let batch = self.batches[&sequence]
+            .ok_or_else(|| format!("it proves batch {sequence}, which the log lacks"))?;
+        if batch.point != receipt.point {
+            return Err(format!(
+                "it and the log prove different histories at batch {sequence}"
+            ));
         }
         let Some((key, result)) = receipt.get_execution() else {
             return Ok(None);
@@ -149,33 +155,39 @@ impl ReceiptSearch {
 
         let (subject, is_execution_certain) = match key {
             ExecutionKey::Book(position) => (format!("position {position}"), true),
-            // After a checkpoint, the first occurrence of the request could be a retry.
-            ExecutionKey::Administration(_) => {
-                (format!("request {}", receipt.number), start.is_genesis())
-            }
+            // After a checkpoint, the first occurrence of the number could be a retry. Under later rules, it could be
+            // from a session that was closed since.
+            ExecutionKey::Administration(_) => (
+                format!("request {}", receipt.number),
+                start.is_genesis() && !batch.binds_operations,
+            ),
         };
-        let logged = self.executions[&key]
+        let stated = match &receipt.operation {
+            OperationEvidence::Proven(operation)
+            | OperationEvidence::Logged(operation)
+            | OperationEvidence::Claimed(operation) => Some(operation),
+            OperationEvidence::Absent => None,
+        };
+
+        match self.executions[&key]
             .as_ref()
-            .filter(|_| is_execution_certain);
-        match (logged, &receipt.operation) {
-            (None, OperationEvidence::Claimed(_)) => Err(format!(
+            .filter(|_| is_execution_certain)
+        {
+            None if stated.is_none() || batch.binds_operations => Ok(stated.cloned()),
+            None => Err(format!(
                 "its operation cannot be confirmed, because {subject} may precede the logs; add the earlier logs"
             )),
-            (None, _) => Ok(None),
-            (Some(logged), _)
+            Some(logged)
                 if logged.request != receipt.get_request_id() || logged.result != result =>
             {
                 Err(format!(
                     "the log has another request or result at {subject}"
                 ))
             }
-            (
-                Some(logged),
-                OperationEvidence::Claimed(operation) | OperationEvidence::Proven(operation),
-            ) if *operation != logged.operation => Err(format!(
-                "it is forged: the log has another operation at {subject}"
-            )),
-            (Some(logged), _) => Ok(Some(&logged.operation)),
+            Some(logged) if stated.is_some_and(|operation| *operation != logged.operation) => Err(
+                format!("it is forged: the log has another operation at {subject}"),
+            ),
+            Some(logged) => Ok(Some(logged.operation.clone())),
         }
     }
 }

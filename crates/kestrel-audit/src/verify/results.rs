@@ -160,7 +160,7 @@ impl ResultChecker {
                 self.receipts.observe_request(outcome);
             });
 
-        self.receipts.observe_batch(batch.get_point());
+        self.receipts.observe_batch(&batch);
         self.register_clients(execution.changed_clients, batch.get_sequence());
         if batch.get_sequence() == self.replayer.rows_after {
             self.row_start = self.get_next_start();

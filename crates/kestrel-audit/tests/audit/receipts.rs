@@ -1,11 +1,15 @@
 //! What a receipt proves by itself, and with the log.
 
+use std::fs;
+use std::path::PathBuf;
+
 use kestrel_audit::{
     AuditError, LogInputs, OperationEvidence, PruneScope, ReceiptOutcome, ReceiptReport,
     verify_logs, verify_receipt,
 };
 use kestrel_book::Side;
 use kestrel_protocol::batch::BatchKind;
+use kestrel_protocol::client::Receipt;
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::ClientId;
@@ -158,5 +162,104 @@ fn administrative_receipt_is_compared_with_the_first_use_of_its_number() {
     assert_error(
         venue.verify_with_logs("first.log second.log", &mut receipts),
         "it is forged",
+    );
+}
+
+/// Orders request 1 of client 2 with the rules probe, and returns the path of its receipt.
+fn write_new_receipt(venue: &mut Venue, action: Action<'_>) -> PathBuf {
+    let mut body = encode_request(1, action);
+    Receipt::append_rules_probe(&mut body);
+    let envelope = venue.sign_envelope(ClientId(2), &body, true);
+    venue.append_batch(vec![envelope.clone()]);
+    venue.write_receipt("receipt", &envelope)
+}
+
+fn obtain_new_receipt(venue: &mut Venue, action: Action<'_>) -> ReceiptReport {
+    let path = write_new_receipt(venue, action);
+    verify_receipt(&venue.config.cluster, &path).unwrap()
+}
+
+#[test]
+fn new_receipt_proves_the_operation_of_a_request_and_of_its_retry_only() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    let executed = encode_executed_order();
+    let first = obtain_new_receipt(&mut venue, Action::Execute(&executed));
+    assert_eq!(first.operation, OperationEvidence::Proven(executed.clone()));
+
+    let retry = obtain_new_receipt(&mut venue, Action::Execute(&executed));
+    assert_eq!(
+        (&retry.operation, &retry.outcome),
+        (&first.operation, &first.outcome)
+    );
+    let void = obtain_new_receipt(&mut venue, Action::Void);
+    assert_eq!(
+        (&void.operation, &void.outcome),
+        (&OperationEvidence::Absent, &first.outcome)
+    );
+    let other = obtain_new_receipt(&mut venue, Action::Execute(&encode_claimed_order()));
+    assert!(matches!(other.outcome, ReceiptOutcome::Inconclusive(_)));
+
+    venue.export_history("day", false);
+    let mut receipts = [first, retry, void];
+    let report = venue.verify_with_logs("day.log", &mut receipts).unwrap();
+    assert_eq!(report.invalid_envelope_count, 0);
+    for receipt in receipts {
+        assert_eq!(
+            receipt.operation,
+            OperationEvidence::Logged(executed.clone())
+        );
+    }
+}
+
+#[test]
+fn batch_under_the_initial_rules_gives_no_new_receipt() {
+    let mut venue = Venue::create(BatchKind::InitialRequests);
+    obtain_receipt(
+        &mut venue,
+        ClientId(2),
+        Action::Execute(&encode_executed_order()),
+        false,
+    );
+    let path = write_new_receipt(&mut venue, Action::Execute(&encode_claimed_order()));
+    assert_error(
+        verify_receipt(&venue.config.cluster, &path),
+        "does not prove that its batch had rules",
+    );
+
+    const VERSION_OFFSET: usize = 7;
+    let mut relabeled = fs::read(get_sample_path("forged.receipt")).unwrap();
+    relabeled[VERSION_OFFSET] = 2;
+    fs::write(&path, relabeled).unwrap();
+    assert_error(
+        verify_receipt(&load_sample_cluster(), &path),
+        "does not prove that its batch had rules",
+    );
+
+    // To the initial rules, the probe is malformed.
+    venue.export_history("day", false);
+    assert_eq!(venue.collect_notices("day").0.invalid_envelope_count, 1);
+}
+
+#[test]
+fn outcome_that_was_cached_before_the_upgrade_proves_no_operation_after_it() {
+    let mut venue = Venue::create(BatchKind::InitialRequests);
+    obtain_receipt(
+        &mut venue,
+        ClientId(2),
+        Action::Execute(&encode_executed_order()),
+        false,
+    );
+    venue.kind = BatchKind::PROPOSED;
+    let mut receipts = [obtain_new_receipt(
+        &mut venue,
+        Action::Execute(&encode_claimed_order()),
+    )];
+    assert_eq!(receipts[0].operation, OperationEvidence::Absent);
+
+    venue.export_history("day", false);
+    venue.verify_with_logs("day.log", &mut receipts).unwrap();
+    assert_eq!(
+        receipts[0].operation,
+        OperationEvidence::Logged(encode_executed_order())
     );
 }

@@ -1,4 +1,9 @@
 //! Receipts: proof of one request's outcome that anyone can check with the cluster's public keys.
+//!
+//! Under the rules of version 1, a client could obtain the cached outcome of one operation for another. A receipt
+//! therefore proves its operation only if it also proves that its batch had later rules, which a commit proof does not
+//! show. In a receipt of format version 2, the request is followed by the *rules probe*: a request that changes
+//! nothing, and that the rules of version 1 cannot decode. Only later rules give it an outcome.
 
 use std::collections::VecDeque;
 
@@ -8,21 +13,32 @@ use crate::cluster::Cluster;
 use crate::codec::{self, DecodeError};
 use crate::crypto::Digest;
 use crate::envelope::Envelope;
-use crate::ids::ClientId;
+use crate::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use crate::message::client::ReplyBody;
 use crate::message::consensus::{CommitProof, LocalCommit, Statement, compute_results_digest};
-use crate::request::{Outcome, Request};
+use crate::request::{Action, Outcome, Request};
 use crate::signed::Signed;
 
-/// Starts every encoded receipt. The last byte is the format version.
-const RECEIPT_PREFIX: &[u8; 8] = b"KSTRCPT\x01";
+/// Starts every encoded receipt. A byte with the format version follows.
+const RECEIPT_MAGIC: &[u8; 7] = b"KSTRCPT";
+const VERSION_WITHOUT_PROBE: u8 = 1;
+const VERSION_WITH_PROBE: u8 = 2;
+/// No session has epoch 0, so this is always refused.
+const RULES_PROBE: Request<'_> = Request {
+    session: SessionId(0),
+    epoch: Epoch(0),
+    number: RequestNumber(0),
+    acknowledged_through: RequestNumber(0),
+    expiry: None,
+    action: Action::Close,
+};
 /// Parts kept per replica: one for each batch of the largest speculation window.
 const PARTS_PER_REPLICA_MAX: usize = 512;
 
 /// Links a request to a commit proof: envelope digest, reply body, results digest, local commits.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipt {
-    /// Holds the request and no other.
+    /// Holds the request and, in format version 2, the rules probe.
     pub envelope: Envelope,
     /// The outcomes of all of the client's envelopes in the batch.
     pub body: ReplyBody,
@@ -34,16 +50,20 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VerifiedReceipt<'a> {
     pub client: ClientId,
+    /// Its session and number gave `outcome`. Its operation did so only if `is_operation_proven`.
     pub request: Request<'a>,
+    /// Unless it [is final](Outcome::is_final), it concerns one transmission, and another may have executed.
     pub outcome: Outcome<'a>,
     /// The final batch that returned the outcome. For a retry, the request executed in an earlier one.
     pub statement: Statement,
+    /// Whether the operation of `request` is the one that executed and gave `outcome`. It is false for a receipt of
+    /// format version 1, whose operation only the signed log can confirm.
     pub is_operation_proven: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReceiptError {
-    #[error("the data is not a receipt of format version 1")]
+    #[error("the data is not a receipt of format version 1 or 2")]
     UnknownFormat,
     #[error("the receipt is damaged: {0}")]
     Decode(#[from] DecodeError),
@@ -53,21 +73,57 @@ pub enum ReceiptError {
     ReplyNotCovered,
     #[error("the reply holds no outcome for the receipt's request")]
     RequestNotCovered,
+    #[error(
+        "the receipt has format version 2, but does not prove that its batch had rules after version 1"
+    )]
+    RulesNotProven,
 }
 
 impl Receipt {
+    /// Appends the rules probe to `body`, the one request of an envelope that asks for a receipt. The client ignores
+    /// the probe's outcome.
+    pub fn append_rules_probe(body: &mut Vec<u8>) {
+        codec::encode_into(&RULES_PROBE, body);
+    }
+
+    /// Returns whether the envelope is exactly one canonically encoded request and the rules probe.
+    fn has_rules_probe(&self) -> bool {
+        self.envelope.iter_requests().next().is_some_and(|request| {
+            let mut expected_body = codec::encode(&request);
+            Self::append_rules_probe(&mut expected_body);
+            *self.envelope.get_body() == expected_body
+        })
+    }
+
+    fn get_format_version(&self) -> u8 {
+        if self.has_rules_probe() {
+            VERSION_WITH_PROBE
+        } else {
+            VERSION_WITHOUT_PROBE
+        }
+    }
     pub fn encode(&self) -> Vec<u8> {
-        let mut output = RECEIPT_PREFIX.to_vec();
+        let mut output = RECEIPT_MAGIC.to_vec();
+        output.push(self.get_format_version());
         codec::encode_into(self, &mut output);
         output
     }
 
     pub fn decode(input: &[u8]) -> Result<Self, ReceiptError> {
-        Ok(codec::decode(
-            input
-                .strip_prefix(RECEIPT_PREFIX)
-                .ok_or(ReceiptError::UnknownFormat)?,
-        )?)
+        let Some(
+            [
+                version @ (VERSION_WITHOUT_PROBE | VERSION_WITH_PROBE),
+                content @ ..,
+            ],
+        ) = input.strip_prefix(RECEIPT_MAGIC)
+        else {
+            return Err(ReceiptError::UnknownFormat);
+        };
+        let receipt: Self = codec::decode(content)?;
+        if *version == VERSION_WITH_PROBE && !receipt.has_rules_probe() {
+            return Err(ReceiptError::RulesNotProven);
+        }
+        Ok(receipt)
     }
 
     /// Checks every link from the request to the quorum's signatures. The quorum attests that the client sent the
@@ -76,7 +132,8 @@ impl Receipt {
         if !self.proof.is_valid(cluster) {
             return Err(ReceiptError::InvalidProof);
         }
-        let (client, statement) = (self.envelope.get_client(), self.proof.body.0);
+        let client = self.envelope.get_client();
+        let statement = self.proof.body.0;
         if compute_results_digest(&self.reply_digests) != statement.results_digest
             || !self
                 .reply_digests
@@ -91,12 +148,20 @@ impl Receipt {
         let ((_, mut outcomes), request) = entry
             .zip(self.envelope.iter_requests().next())
             .ok_or(ReceiptError::RequestNotCovered)?;
+        let outcome = codec::decode_prefix(&mut outcomes)?;
+
+        let has_probe = self.has_rules_probe();
+        if has_probe && outcomes.is_empty() {
+            return Err(ReceiptError::RulesNotProven);
+        }
         Ok(VerifiedReceipt {
             client,
             request,
-            outcome: codec::decode_prefix(&mut outcomes)?,
+            outcome,
             statement,
-            is_operation_proven: false,
+            // These rules answer `Outcome::Unbound` where they cannot tell that the operations are equal.
+            is_operation_proven: has_probe
+                && matches!(outcome, Outcome::Executed { .. } | Outcome::Administered(_)),
         })
     }
 }

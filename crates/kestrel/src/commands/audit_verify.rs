@@ -216,13 +216,9 @@ fn describe_receipt(receipt: &ReceiptReport) -> String {
             let (operation, remark) = describe_operation_evidence(&receipt.operation, describe);
             (format!("administration, {operation} gave {result}"), remark)
         }
-        ReceiptOutcome::Expired => (
-            "expired".to_owned(),
-            "nothing executes under that number.".to_owned(),
-        ),
-        ReceiptOutcome::Voided => (
-            "voided".to_owned(),
-            "nothing executes under that number.".to_owned(),
+        ReceiptOutcome::NotExecuted(outcome) => (
+            outcome.clone(),
+            "it did not execute, and never will.".to_owned(),
         ),
         ReceiptOutcome::Inconclusive(outcome) => (
             format!("one transmission gave {outcome}"),
