@@ -11,7 +11,10 @@ tests:
       - { series: 'kestrel_sequence{stage="checkpoint"}', values: 9+9x200 }
       - { series: 'kestrel_sequence{stage="stable"}', values: 0+9x200 }
       - { series: kestrel_connected_peers, values: 6x20 5 6x180 }
+      - { series: kestrel_expected_peers, values: 6x200 }
       - { series: kestrel_is_disk_space_low, values: 0x200 }
+      - { series: kestrel_is_event_history_incomplete, values: 0x20 1x8 0x170 }
+      - { series: kestrel_equivocations_total, values: 0x200 }
       - { series: kestrel_disk_free_bytes, values: 1000000-1x200 }
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.001"}', values: 0+100x200 }
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="+Inf"}', values: 0+100x200 }
@@ -29,8 +32,11 @@ tests:
       - { series: 'kestrel_sequence{stage="checkpoint"}', values: 9x200 }
       - { series: 'kestrel_sequence{stage="stable"}', values: 0x200 }
       - { series: kestrel_connected_peers, values: 6 5x200 }
+      - { series: kestrel_expected_peers, values: 6x200 }
+      - { series: kestrel_is_event_history_incomplete, values: 1x200 }
       - { series: kestrel_disk_free_bytes, values: 1000000-4000x200 }
-      - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.03"}', values: 0x200 }
+      - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.02"}', values: 0x200 }
+      - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.032768"}', values: 0+100x200 }
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="+Inf"}', values: 0+100x200 }
       - { series: kestrel_archive_missing_batches, values: 5x200 }
       - { series: 'kestrel_suspicions_total{reason="equivocation"}', values: 1x200 }
@@ -42,6 +48,7 @@ tests:
           - { labels: '{alertname="KestrelArchiveIncomplete"}', value: 1 }
           - { labels: '{alertname="KestrelCheckpointNotStable"}', value: 1 }
           - { labels: '{alertname="KestrelDiskSpaceLow"}', value: 1 }
+          - { labels: '{alertname="KestrelEventHistoryIncomplete"}', value: 1 }
           - { labels: '{alertname="KestrelNoProgress"}', value: 1 }
           - { labels: '{alertname="KestrelPeerMissing"}', value: 1 }
           - { labels: '{alertname="KestrelPrimaryLied"}', value: 1 }
@@ -49,3 +56,55 @@ tests:
           - { labels: '{alertname="KestrelReplicaDown"}', value: 1 }
           - { labels: '{alertname="KestrelReplicaNotVoting"}', value: 1 }
           - { labels: '{alertname="KestrelSlowDisk"}', value: 1 }
+
+  - name: unfair primaries are counted across new series, reasons and restarts
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_suspicions_total{instance="new", reason="delay"}', values: _x100 4x100 }
+      - { series: 'kestrel_suspicions_total{instance="mixed", reason="delay"}', values: 7x100 9x100 }
+      - { series: 'kestrel_suspicions_total{instance="mixed", reason="censorship"}', values: _x100 2x100 }
+      - { series: 'kestrel_suspicions_total{instance="restarted", reason="delay"}', values: 3x90 0x9 4x100 }
+      - { series: 'kestrel_suspicions_total{instance="three", reason="delay"}', values: 7x100 10x100 }
+      - { series: 'kestrel_suspicions_total{instance="unscraped", reason="delay"}', values: 7x10 stale _x70 7x120 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KestrelPrimaryUnfair"})
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{instance="mixed"}', value: 1 }
+          - { labels: '{instance="new"}', value: 1 }
+          - { labels: '{instance="restarted"}', value: 1 }
+      - { expr: 'ALERTS{alertname="KestrelPrimaryUnfair"}', eval_time: 45m, exp_samples: [] }
+
+  - name: a peer that has never connected is missing
+    interval: 15s
+    input_series:
+      - { series: kestrel_connected_peers, values: 5x20 }
+      - { series: kestrel_expected_peers, values: 6x20 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="KestrelPeerMissing", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: "{}", value: 1 }]
+
+  - name: equivocation is reported once, whatever the view was timed out for
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_suspicions_total{instance="late", reason="no_progress"}', values: 1x20 }
+      - { series: 'kestrel_equivocations_total{instance="late"}', values: 0 1x20 }
+      - { series: 'kestrel_suspicions_total{instance="first", reason="equivocation"}', values: 1x20 }
+      - { series: 'kestrel_equivocations_total{instance="first"}', values: 1x20 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="KestrelPrimaryLied", alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{instance="first"}', value: 1 }
+          - { labels: '{instance="late"}', value: 1 }
+
+  - name: syncs of 17 ms are not slow
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.016384"}', values: 0x200 }
+      - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.02"}', values: 0+100x200 }
+      - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.032768"}', values: 0+100x200 }
+      - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="+Inf"}', values: 0+100x200 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="KestrelSlowDisk"}', eval_time: 45m, exp_samples: [] }

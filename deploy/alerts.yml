@@ -26,7 +26,7 @@ groups:
           summary: No batch has become final. The cluster has no quorum, or this replica is cut off.
 
       - alert: KestrelPeerMissing
-        expr: kestrel_connected_peers < max_over_time(kestrel_connected_peers[7d])
+        expr: kestrel_connected_peers < kestrel_expected_peers
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -39,6 +39,7 @@ groups:
         annotations:
           summary: The disk is nearly full, or will be within two hours. Export the log and prune it.
 
+      # The histogram has a bucket boundary at the threshold, so interpolation cannot cross it.
       - alert: KestrelSlowDisk
         expr: histogram_quantile(0.99, rate(kestrel_stage_seconds_bucket{stage="sync"}[5m])) > 0.02
         for: 10m
@@ -61,15 +62,33 @@ groups:
         annotations:
           summary: No peer supplies the batches that the archive lacks, so `kestrel audit export` fails here.
 
-      # The series appears with its first increment, which `increase` would miss. The alert lasts until a restart.
+      - alert: KestrelEventHistoryIncomplete
+        expr: kestrel_is_event_history_incomplete == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: Too few peers supply the events that this replica lacks. Replace no other disk meanwhile.
+
+      # A view is timed out for its first reason only, so the evidence is counted too. The alert lasts until a restart.
       - alert: KestrelPrimaryLied
-        expr: kestrel_suspicions_total{reason=~"equivocation|invalid_proposal"} > 0
+        expr: >
+          kestrel_equivocations_total > 0
+          or sum without (reason) (kestrel_suspicions_total{reason=~"equivocation|invalid_proposal"}) > 0
         labels: { severity: critical }
         annotations:
           summary: A primary sent conflicting or invalid proposals. Run `kestrel audit export --evidence`.
 
+      # `increase` extrapolates, and misses the first value of a series. A new or reset series counts whole here.
       - alert: KestrelPrimaryUnfair
-        expr: increase(kestrel_suspicions_total{reason=~"censorship|delay"}[15m]) > 3
+        expr: >
+          sum without (reason) (
+            (
+              kestrel_suspicions_total{reason=~"censorship|delay"}
+              - last_over_time(kestrel_suspicions_total[1d] offset 15m) >= 0
+              and resets(kestrel_suspicions_total[15m]) == 0
+            )
+            or kestrel_suspicions_total{reason=~"censorship|delay"}
+          ) > 3
         labels: { severity: warning }
         annotations:
           summary: Primaries are repeatedly replaced for withholding or delaying requests.

@@ -73,6 +73,13 @@ async fn serve_connection(connection: AcceptedConnection, routes: Router) {
 }
 
 async fn serve_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
+    let peer_count = shared.cluster.get_replica_count() - 1;
+    shared.metrics.expected_peers.set(peer_count as i64);
+    shared
+        .metrics
+        .is_event_history_incomplete
+        .set((!shared.streams.is_backfilled()).into());
+
     (
         [(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)],
         shared.metrics.encode(),

@@ -93,6 +93,9 @@ pub fn run<S: StateMachine>(
                 break;
             }
             let (size, started_at) = (get_task_size(&task), Instant::now());
+            if matches!(task, LedgerTask::StoreEvidence(_)) {
+                shared.metrics.equivocations.inc();
+            }
             ledger.run_task(task, &mut events)?;
             shared
                 .metrics

@@ -25,6 +25,9 @@ pub struct Metrics {
     pub ledger_task_seconds: Histogram,
     pub client_links: Gauge,
     pub connected_peers: Gauge,
+    pub expected_peers: Gauge,
+    pub equivocations: Counter,
+    pub is_event_history_incomplete: Gauge,
     pub peer_disconnections: Counter,
     refused_connections: Counter,
     batch_bytes: Histogram,
@@ -52,7 +55,7 @@ impl Metrics {
     pub fn new() -> Self {
         let mut registry = Registry::with_prefix("kestrel");
         let stages: Family<[Label; 1], Histogram> =
-            Family::new_with_constructor(|| Histogram::new(exponential_buckets(16e-6, 2.0, 17)));
+            Family::new_with_constructor(|| Histogram::new(list_stage_buckets()));
         registry.register(
             "stage_seconds",
             "Duration of one pass through a pipeline stage",
@@ -78,6 +81,17 @@ impl Metrics {
                 target,
                 "connected_peers",
                 "Replicas with an open link to this one",
+            ),
+            expected_peers: register(target, "expected_peers", "Other replicas of the cluster"),
+            equivocations: register(
+                target,
+                "equivocations",
+                "Proofs of an equivocating primary that this replica has seen",
+            ),
+            is_event_history_incomplete: register(
+                target,
+                "is_event_history_incomplete",
+                "1 while peers may hold events that this replica lacks",
             ),
             peer_disconnections: register(
                 target,
@@ -212,6 +226,17 @@ impl Metrics {
             [("checkpoint", status.checkpoint_sequence.0)],
         );
     }
+}
+
+fn list_stage_buckets() -> Vec<f64> {
+    /// The threshold of the alert `KestrelSlowDisk`.
+    const SLOW_SYNC_SECONDS: f64 = 0.02;
+
+    let mut buckets: Vec<_> = exponential_buckets(16e-6, 2.0, 17)
+        .chain([SLOW_SYNC_SECONDS])
+        .collect();
+    buckets.sort_by(f64::total_cmp);
+    buckets
 }
 
 fn set_gauges<const N: usize>(

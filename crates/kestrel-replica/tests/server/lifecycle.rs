@@ -11,7 +11,7 @@ use kestrel_replica::{MessageFilter, ServerError, Traffic};
 
 use crate::fixture::{Fixture, REPLICA_COUNT, send_order, wait_until};
 
-fn send_http_request(fixture: &Fixture, id: u16, path: &str) -> String {
+pub fn send_http_request(fixture: &Fixture, id: u16, path: &str) -> String {
     let address = fixture
         .directory
         .load_settings(ReplicaId(id))

@@ -1,5 +1,6 @@
 //! Replicas in one process, over real sockets and files.
 
+mod alerts;
 mod client_links;
 mod durability;
 mod fixture;
