@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_protocol::client::{Client, ClientEnvironment, Event, InvalidMac, ReplicaSet};
 use kestrel_protocol::codec;
-use kestrel_protocol::message::client::ToReplica;
+use kestrel_protocol::message::client::{ToClient, ToReplica};
 use mio::Registry;
 use rand::Rng;
 
@@ -36,8 +36,9 @@ pub struct Context<'a> {
     pub now: Instant,
     /// The origin of the state machines' clock.
     pub start_time: Instant,
-    /// Scratch space for encoding.
+    /// Scratch space for encoding, and for the frame that is being handled.
     pub buffer: &'a mut Vec<u8>,
+    pub frame: &'a mut Vec<u8>,
 }
 
 struct Effects<'a> {
@@ -55,6 +56,43 @@ impl ClientEnvironment for Effects<'_> {
 
     fn handle_event(&mut self, event: Event<'_>) {
         (self.handle_event)(event);
+    }
+}
+
+/// Returns one of the replicas whose MAC in `input` is invalid.
+fn handle_input(
+    client: &mut Client,
+    clock: Duration,
+    input: Input<'_>,
+    effects: &mut Effects<'_>,
+) -> Result<(), InvalidMac> {
+    match input {
+        Input::Replies {
+            header,
+            body,
+            reply_macs,
+            local_commits,
+        } => {
+            let mut result = client.handle_reply(clock, header, body, &reply_macs, effects);
+            for (replica, rank, mac) in local_commits {
+                result = result.and(client.handle_message(
+                    clock,
+                    replica,
+                    ToClient::LocalCommit(rank),
+                    mac,
+                    effects,
+                ));
+            }
+            result
+        }
+        Input::Message(replica, message, mac) => {
+            client.handle_message(clock, replica, message, mac, effects)
+        }
+        Input::Trace(trace) => {
+            client.handle_trace(trace);
+            Ok(())
+        }
+        Input::Handled => Ok(()),
     }
 }
 
@@ -123,23 +161,21 @@ impl Connection {
         self.route.connect(context.registry, now);
         for link_index in 0..self.route.get_link_count() {
             for _ in 0..FRAMES_PER_ROUND_MAX {
-                let Some(input) = self.route.receive(link_index, now) else {
+                let Some(input) = self.route.receive(link_index, context.frame, now) else {
                     break;
                 };
                 self.report_links(clock);
-                let Input::Message(replica, message, mac) = input else {
-                    continue;
-                };
                 let mut effects = Effects {
                     route: &mut self.route,
                     buffer: context.buffer,
                     handle_event,
                 };
+                // The relay has dropped the replies that it took for superfluous.
                 if let Err(InvalidMac(replica)) =
-                    self.client
-                        .handle_message(clock, replica, message, mac, &mut effects)
+                    handle_input(&mut self.client, clock, input, &mut effects)
+                    && self.route.distrust(replica)
                 {
-                    self.route.distrust(replica);
+                    self.client.handle_reply_loss();
                 }
             }
         }
@@ -291,19 +327,16 @@ impl Connection {
         };
         candidate.connect(context.registry, now);
         for link_index in 0..candidate.get_link_count() {
-            for input in
-                std::iter::from_fn(|| candidate.receive(link_index, now)).take(FRAMES_PER_ROUND_MAX)
-            {
-                if let Input::Message(replica, message, mac) = input {
-                    let mut effects = Effects {
-                        route: &mut self.route,
-                        buffer: context.buffer,
-                        handle_event,
-                    };
-                    _ = self
-                        .client
-                        .handle_message(clock, replica, message, mac, &mut effects);
-                }
+            for _ in 0..FRAMES_PER_ROUND_MAX {
+                let Some(input) = candidate.receive(link_index, context.frame, now) else {
+                    break;
+                };
+                let mut effects = Effects {
+                    route: &mut self.route,
+                    buffer: context.buffer,
+                    handle_event,
+                };
+                _ = handle_input(&mut self.client, clock, input, &mut effects);
             }
         }
         candidate.attach(&self.client, now);

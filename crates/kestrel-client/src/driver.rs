@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kestrel_protocol::client::{Client, ClientOptions, Event, ReplicaSet, Tuning};
+use kestrel_protocol::client::{Client, ClientOptions, Event, ReplicaSet, RequestTrace, Tuning};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Signer};
@@ -54,6 +54,8 @@ pub struct Driver {
     ready: Vec<usize>,
     deadlines: BinaryHeap<Reverse<(Instant, usize)>>,
     buffer: Vec<u8>,
+    frame: Vec<u8>,
+    traces: Vec<RequestTrace>,
 }
 
 impl Driver {
@@ -73,6 +75,8 @@ impl Driver {
             ready: Vec::new(),
             deadlines: BinaryHeap::new(),
             buffer: Vec::new(),
+            frame: Vec::new(),
+            traces: Vec::new(),
         })
     }
 
@@ -135,6 +139,14 @@ impl Driver {
         &self.endpoints.cluster
     }
 
+    /// Iterates over the traced requests that completed in the latest [`Self::poll`], each with the time at which its envelope was
+    /// sent. `Client::set_trace_rate` turns tracing on.
+    pub fn iter_traces(&self) -> impl Iterator<Item = (&RequestTrace, Instant)> {
+        self.traces
+            .iter()
+            .map(|trace| (trace, self.start_time + trace.sent_at))
+    }
+
     pub fn get_waker(&self) -> Waker {
         self.waker.clone()
     }
@@ -163,6 +175,7 @@ impl Driver {
         timeout: Duration,
         mut handle_event: impl FnMut(usize, Event<'_>),
     ) -> io::Result<()> {
+        self.traces.clear();
         let mut deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
         if self.service_ready(&mut handle_event) {
             deadline = self.start_time;
@@ -239,6 +252,7 @@ impl Driver {
                 now: Instant::now(),
                 start_time: self.start_time,
                 buffer: &mut self.buffer,
+                frame: &mut self.frame,
             };
             let slot = &mut self.slots[index];
             slot.is_ready = false;
@@ -246,6 +260,7 @@ impl Driver {
                 has_delivered = true;
                 handle_event(index, event);
             });
+            self.traces.extend(slot.connection.client.drain_traces());
             if deadline != slot.deadline {
                 slot.deadline = deadline;
                 self.deadlines

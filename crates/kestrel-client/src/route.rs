@@ -3,12 +3,16 @@
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::client::{Client, ReplicaSet};
-use kestrel_protocol::codec;
+use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::message::client::{FromReplica, ToClient, ToReplica, compute_attach_mac};
-use kestrel_protocol::message::relay::{FromRelay, ToRelay};
-use kestrel_transport::{DialEvent, Dialer, LinkError, Target};
+use kestrel_protocol::message::client::{
+    Attach, AttachError, FromReplica, ReplyHeader, RouteId, ToClient, ToReplica,
+};
+use kestrel_protocol::message::consensus::Rank;
+use kestrel_protocol::message::relay::{FromRelay, PerReplica, ToRelay};
+use kestrel_protocol::trace::Trace;
+use kestrel_transport::{DialEvent, Dialer, Target};
 use mio::{Registry, Token};
 
 use crate::endpoints::ResolvedEndpoints;
@@ -21,10 +25,18 @@ const ATTACH_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// What a link delivered.
 #[expect(
     clippy::large_enum_variant,
-    reason = "nearly every input is the large variant"
+    reason = "most inputs are the large variant"
 )]
-pub enum Input {
+pub enum Input<'a> {
+    /// One reply, with the MACs of one or more replicas.
+    Replies {
+        header: ReplyHeader,
+        body: &'a [u8],
+        reply_macs: PerReplica<(ReplicaId, Mac)>,
+        local_commits: PerReplica<(ReplicaId, Rank, Mac)>,
+    },
     Message(ReplicaId, ToClient, Mac),
+    Trace(Box<Trace>),
     /// The frame has changed at most the route's own state.
     Handled,
 }
@@ -36,9 +48,11 @@ pub struct Route {
     dialers: Vec<Dialer>,
     /// The id of the link that reaches each replica, while there is one.
     link_ids: Vec<Option<[u8; 32]>>,
-    /// Replicas that have sent this client a message on their current link.
+    /// Indexed by replica id: the header of the replies that follow on a direct link.
+    reply_headers: Vec<Option<ReplyHeader>>,
+    /// Replicas that have accepted this client on their current link.
     pub attached: ReplicaSet,
-    /// Replicas whose latest answer to an attach was a refusal.
+    /// Replicas whose latest answer to an attach was that they do not know the client's key.
     pub refused: ReplicaSet,
     /// Replicas to which an attach is due at `attach_time`.
     unattached: ReplicaSet,
@@ -85,6 +99,7 @@ impl Route {
             relay,
             dialers,
             link_ids: vec![None; cluster.get_replica_count()],
+            reply_headers: vec![None; cluster.get_replica_count()],
             attached: ReplicaSet::default(),
             refused: ReplicaSet::default(),
             unattached: ReplicaSet::default(),
@@ -139,6 +154,7 @@ impl Route {
 
     fn set_link_id(&mut self, replica: ReplicaId, link_id: Option<[u8; 32]>, now: Instant) {
         self.link_ids[replica.to_index()] = link_id;
+        self.reply_headers[replica.to_index()] = None;
         self.attached.remove(replica);
         self.refused.remove(replica);
         if link_id.is_some() {
@@ -154,11 +170,15 @@ impl Route {
         }
         for replica in std::mem::take(&mut self.unattached).iter() {
             if let Some(link_id) = self.link_ids[replica.to_index()] {
-                let mac = compute_attach_mac(client.get_mac_key(replica), &link_id);
-                let attach = ToReplica::Attach {
-                    client: client.get_id(),
-                    mac,
-                };
+                let route = self
+                    .relay
+                    .map_or(RouteId::Direct, |index| RouteId::Relay(index as u16));
+                let attach = ToReplica::Attach(Attach::new(
+                    client.get_id(),
+                    route,
+                    client.get_mac_key(replica),
+                    &link_id,
+                ));
                 self.send_frame(ReplicaSet::from_replica(replica), &codec::encode(&attach));
             }
         }
@@ -182,12 +202,16 @@ impl Route {
         }
     }
 
-    /// Tells the relay, if there is one, not to hold other replies back on the strength of `replica`'s.
-    pub fn distrust(&mut self, replica: ReplicaId) {
-        if self.relay.is_some() && !self.distrusted.contains(replica) {
+    /// Tells the relay, if there is one, not to count `replica`'s replies. Returns whether it had counted them so far.
+    pub fn distrust(&mut self, replica: ReplicaId) -> bool {
+        let is_new = self.relay.is_some()
+            && replica.to_index() < self.link_ids.len()
+            && !self.distrusted.contains(replica);
+        if is_new {
             self.distrusted.insert(replica);
             self.send_to_relay(&ToRelay::Distrust(replica));
         }
+        is_new
     }
 
     pub fn flush(&mut self, now: Instant) {
@@ -214,60 +238,113 @@ impl Route {
         }
     }
 
-    /// Reads the next frame of a link, if there is one. A malformed frame closes the link.
-    pub fn receive(&mut self, link_index: usize, now: Instant) -> Option<Input> {
+    /// Reads the next frame of a link into `frame`, if there is one. A malformed frame closes the link.
+    pub fn receive<'a>(
+        &mut self,
+        link_index: usize,
+        frame: &'a mut Vec<u8>,
+        now: Instant,
+    ) -> Option<Input<'a>> {
         let link = self.dialers[link_index]
             .get_link()
             .filter(|link| link.has_input())?;
-        let frame = link.receive_frame().transpose()?;
-        let sender = self.relay.is_none().then_some(ReplicaId(link_index as u16));
-        match frame.and_then(|frame| decode_frame(frame, sender, self.link_ids.len())) {
-            Ok((replica, Frame::Replica(FromReplica::Message { message, mac, .. }))) => {
+        match link.receive_frame().transpose()? {
+            Ok(received) => received.clone_into(frame),
+            Err(error) => {
+                self.disconnect(link_index, &error, now);
+                return Some(Input::Handled);
+            }
+        }
+
+        let result = match self.relay {
+            Some(_) => self.decode_relay_frame(frame, now),
+            None => self.decode_replica_frame(ReplicaId(link_index as u16), frame, now),
+        };
+        Some(result.unwrap_or_else(|error| {
+            self.disconnect(link_index, &error, now);
+            Input::Handled
+        }))
+    }
+
+    fn decode_relay_frame<'a>(
+        &mut self,
+        frame: &'a [u8],
+        now: Instant,
+    ) -> Result<Input<'a>, DecodeError> {
+        match codec::decode(frame)? {
+            FromRelay::Replies {
+                header,
+                body,
+                reply_macs,
+                local_commits,
+            } => {
+                return Ok(Input::Replies {
+                    header,
+                    body,
+                    reply_macs,
+                    local_commits,
+                });
+            }
+            FromRelay::Trace(trace) => return Ok(Input::Trace(trace)),
+            FromRelay::Connected { replica, .. }
+            | FromRelay::Disconnected(replica)
+            | FromRelay::Deliver { replica, .. }
+                if replica.to_index() >= self.link_ids.len() =>
+            {
+                return Err(DecodeError::Invalid("the relay named an unknown replica"));
+            }
+            FromRelay::Deliver { replica, frame } => {
+                return self.decode_replica_frame(replica, frame, now);
+            }
+            FromRelay::Connected { replica, link_id } => {
+                self.set_link_id(replica, Some(link_id), now)
+            }
+            FromRelay::Disconnected(replica) => self.set_link_id(replica, None, now),
+        }
+        Ok(Input::Handled)
+    }
+
+    fn decode_replica_frame<'a>(
+        &mut self,
+        replica: ReplicaId,
+        frame: &'a [u8],
+        now: Instant,
+    ) -> Result<Input<'a>, DecodeError> {
+        match codec::decode(frame)? {
+            FromReplica::Reply { body, mac, .. } => {
+                let header = self.reply_headers[replica.to_index()]
+                    .ok_or(DecodeError::Invalid("a reply precedes its header"))?;
+                let reply_macs = PerReplica::from_slice(&[(replica, mac)]);
+                return Ok(Input::Replies {
+                    header,
+                    body,
+                    reply_macs,
+                    local_commits: PerReplica::new(),
+                });
+            }
+            FromReplica::Message { message, mac, .. } => {
+                return Ok(Input::Message(replica, message, mac));
+            }
+            FromReplica::Trace { trace, .. } => return Ok(Input::Trace(trace)),
+            FromReplica::ReplyHeader(header) => {
+                self.reply_headers[replica.to_index()] = Some(header)
+            }
+            FromReplica::AttachAnswer { result: Ok(()), .. } => {
                 self.attached.insert(replica);
                 self.refused.remove(replica);
-                return Some(Input::Message(replica, message, mac));
             }
-            Ok((replica, Frame::Replica(FromReplica::AttachRefused { .. }))) => {
-                self.refused.insert(replica);
+            FromReplica::AttachAnswer {
+                result: Err(error), ..
+            } => {
+                if error == AttachError::UnknownClient {
+                    self.refused.insert(replica);
+                }
+                tracing::debug!(%replica, %error, "a replica refused the attach");
                 self.unattached.insert(replica);
                 self.attach_time = now + ATTACH_RETRY_DELAY;
             }
-            Ok((_, Frame::Replica(_))) => {}
-            Ok((replica, Frame::LinkChange(link_id))) => self.set_link_id(replica, link_id, now),
-            Err(error) => self.disconnect(link_index, &error, now),
+            FromReplica::Status(_) => {}
         }
-        Some(Input::Handled)
+        Ok(Input::Handled)
     }
-}
-
-enum Frame {
-    Replica(FromReplica),
-    LinkChange(Option<[u8; 32]>),
-}
-
-/// Decodes a frame of the replica `sender`, or else of a relay.
-fn decode_frame(
-    frame: &[u8],
-    sender: Option<ReplicaId>,
-    replica_count: usize,
-) -> Result<(ReplicaId, Frame), LinkError> {
-    let relayed = match sender {
-        Some(replica) => FromRelay::Deliver { replica, frame },
-        None => codec::decode(frame).map_err(std::io::Error::other)?,
-    };
-    let (replica, frame) = match relayed {
-        FromRelay::Connected { replica, link_id } => (replica, Frame::LinkChange(Some(link_id))),
-        FromRelay::Disconnected(replica) => (replica, Frame::LinkChange(None)),
-        FromRelay::Deliver { replica, frame } => (
-            replica,
-            Frame::Replica(codec::decode(frame).map_err(std::io::Error::other)?),
-        ),
-    };
-    if replica.to_index() >= replica_count {
-        return Err(std::io::Error::other(format!(
-            "the relay named the unknown replica {replica}"
-        ))
-        .into());
-    }
-    Ok((replica, frame))
 }

@@ -32,6 +32,7 @@ pub enum Domain {
     ToClient = 16,
     FromClient = 17,
     MacKey = 18,
+    Stored = 19,
     Approval = 32,
     QuorumChange = 33,
     StreamEvents = 48,

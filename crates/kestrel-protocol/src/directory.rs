@@ -1,10 +1,12 @@
 //! The clients whose registration is final, for the code that authenticates and admits their frames.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+
+use foldhash::HashMap;
 
 use crate::crypto::MacKey;
 use crate::engine::ClientProfile;
+use crate::identity::Identity;
 use crate::ids::ClientId;
 
 #[derive(Clone)]
@@ -14,18 +16,48 @@ pub struct ClientEntry {
     pub mac_key: MacKey,
 }
 
-/// Written by the replica state machine as changes become final. An entry is never removed.
+pub type ClientEntries = HashMap<ClientId, ClientEntry>;
+
+/// Written by the node as changes become final. An entry is never removed.
 #[derive(Clone, Default)]
-pub struct ClientDirectory(Arc<RwLock<BTreeMap<ClientId, ClientEntry>>>);
+pub struct ClientDirectory(Arc<RwLock<ClientEntries>>);
 
 impl ClientDirectory {
+    /// Locks the entries, for many lookups in a row.
+    pub fn read_entries(&self) -> RwLockReadGuard<'_, ClientEntries> {
+        self.0.read().expect("no holder of the lock panics")
+    }
+
     pub fn get_entry(&self, client: ClientId) -> Option<ClientEntry> {
-        let entries = self.0.read().expect("no holder of the lock panics");
-        entries.get(&client).cloned()
+        self.read_entries().get(&client).cloned()
     }
 
     pub fn insert(&self, entry: ClientEntry) {
         let mut entries = self.0.write().expect("no holder of the lock panics");
         entries.insert(entry.profile.id, entry);
+    }
+
+    /// Adds or updates the entries of `profiles`, and derives the MAC key of each new client key.
+    pub(crate) fn publish_clients(
+        &self,
+        identity: &Identity,
+        profiles: impl IntoIterator<Item = ClientProfile>,
+    ) {
+        for profile in profiles {
+            let known_entry = self
+                .get_entry(profile.id)
+                .filter(|entry| entry.profile.key == profile.key);
+            let mac_key = known_entry.map(|entry| entry.mac_key).or_else(|| {
+                let shared_secret = identity.key.derive_shared_secret(&profile.key)?;
+                Some(
+                    identity
+                        .cluster
+                        .derive_mac_key(&shared_secret, profile.id, identity.id),
+                )
+            });
+            if let Some(mac_key) = mac_key {
+                self.insert(ClientEntry { profile, mac_key });
+            }
+        }
     }
 }

@@ -7,6 +7,7 @@ use crate::cluster::Cluster;
 use crate::codec;
 use crate::crypto::{Digest, Domain, Mac, MacKey, PublicKey, Signature, SignatureCheck, Signer};
 use crate::ids::ClientId;
+use crate::node::Rejection;
 use crate::request::Request;
 
 /// Upper bound of the encoded size of an envelope without its body.
@@ -130,9 +131,27 @@ impl Submission {
         }
     }
 
-    pub fn is_well_formed(&self, cluster: &Cluster) -> bool {
-        self.envelope.get_size() <= ENVELOPE_BYTES_MAX
-            && self.macs.len() == cluster.get_replica_count()
+    /// Refuses an envelope that is too large, or whose body is not a sequence of requests.
+    pub fn check_format(&self, cluster: &Cluster) -> Result<(), Rejection> {
+        if self.envelope.get_size() > ENVELOPE_BYTES_MAX
+            || self.macs.len() != cluster.get_replica_count()
+        {
+            return Err(Rejection::Malformed(
+                "an envelope is too large, or lacks a MAC per replica",
+            ));
+        }
+
+        let mut remainder = &self.envelope.body[..];
+        loop {
+            if codec::decode_prefix::<Request<'_>>(&mut remainder).is_err() {
+                return Err(Rejection::Malformed(
+                    "an envelope's body is not a sequence of requests",
+                ));
+            }
+            if remainder.is_empty() {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns whether this process has verified the signature.
@@ -143,16 +162,21 @@ impl Submission {
     /// Verifies each submission against its client's key, as one batch unless a signature is invalid.
     /// [`Self::is_verified`] gives the verdicts.
     pub fn verify_all(cluster: &Cluster, submissions: &mut [(&mut Self, PublicKey)]) {
-        let checks: Vec<_> = submissions
+        let checks = submissions
             .iter()
-            .map(|(submission, key)| submission.envelope.get_signature_check(cluster, key))
-            .collect();
-        let are_all_valid = cluster.verifier.verify_all(&checks);
-        let is_valid =
-            |check| are_all_valid || (checks.len() > 1 && cluster.verifier.verify_all(&[check]));
-        let verdicts: Vec<bool> = checks.iter().copied().map(is_valid).collect();
-        for ((submission, _), is_valid) in submissions.iter_mut().zip(verdicts) {
-            submission.is_verified = is_valid;
+            .map(|(submission, key)| submission.envelope.get_signature_check(cluster, key));
+        let checks: Vec<_> = checks.collect();
+        let are_all_valid = checks.is_empty() || cluster.verifier.verify_all(&checks);
+
+        if are_all_valid || submissions.len() == 1 {
+            for (submission, _) in submissions {
+                submission.is_verified = are_all_valid;
+            }
+        } else {
+            // Bisection keeps the cost of one invalid signature near that of the whole batch.
+            let (first_half, second_half) = submissions.split_at_mut(submissions.len() / 2);
+            Self::verify_all(cluster, first_half);
+            Self::verify_all(cluster, second_half);
         }
     }
 }

@@ -5,6 +5,7 @@
 
 #![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+pub mod admission;
 pub mod batch;
 pub mod batch_tree;
 pub mod checkpoint;
@@ -13,21 +14,24 @@ pub mod cluster;
 pub mod codec;
 pub mod crypto;
 pub mod directory;
+pub mod effect;
 pub mod engine;
 pub mod envelope;
-pub mod environment;
-pub mod gate;
+pub mod executor;
+pub mod identity;
 pub mod ids;
 pub mod message;
+pub mod node;
 pub mod quota;
 pub mod recent_runs;
 pub mod record;
 pub mod replay;
-pub mod replica;
 pub mod request;
 pub mod signed;
 pub mod state_machine;
 pub mod status;
 pub mod stream;
+pub mod token_bucket;
+pub mod trace;
 pub mod varint;
 mod weak_keys;

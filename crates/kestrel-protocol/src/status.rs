@@ -14,6 +14,34 @@ pub enum ReplicaState {
     /// In a view for which it holds no certificate yet.
     ChangingView,
     Active,
+    /// Unable to vote, for the cause in [`ReplicaStatus::impairment`].
+    Impaired,
+}
+
+/// A fault of the replica's own machine.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+    thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Impairment {
+    #[error("its clock differs from those of most peers by more than clock_skew_max_us")]
+    WrongClock,
+    #[error("a sync of its log has not returned")]
+    HungDisk,
+    #[error("its checkpoint or archive writes make no progress")]
+    HungLedger,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +50,7 @@ pub struct ReplicaStatus {
     pub state: ReplicaState,
     /// What the replica needs in order to become active or to make progress.
     pub waiting_for: Option<String>,
+    pub impairment: Option<Impairment>,
     pub view: View,
     pub primary: ReplicaId,
     pub executed_sequence: Sequence,

@@ -1,18 +1,37 @@
-//! The link to one client, and the decision when to write to it.
+//! The link to one client, and the replies that are collected for it.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use kestrel_protocol::client::{ReplicaSet, Replies};
+use kestrel_protocol::client::{Path, ReplicaSet, Replies, ReplyGroup, ReplyLimits};
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::crypto::{Digest, Mac};
+use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::message::client::{ReplyBody, ToClient};
+use kestrel_protocol::message::client::{Attach, ReplyHeader};
 use kestrel_protocol::message::consensus::Rank;
-use kestrel_transport::Link;
+use kestrel_protocol::message::relay::FromRelay;
+use kestrel_protocol::trace::{Stage, Trace};
+use kestrel_transport::{Link, LinkError};
 
-/// Incomplete replies tracked per replica. Losing track of one only leaves it to the hold timeout.
-const REPLIES_PER_REPLICA_MAX: usize = 64;
-/// Held bytes that fill several packets, so that holding more saves none.
-const HELD_BYTES_MAX: usize = 32 << 10;
+/// The count is twice the largest speculation window. The relay also limits each replica's total over all clients.
+const REPLY_LIMITS: ReplyLimits = ReplyLimits {
+    reply_count_max: 1024,
+    reply_bytes_max: 8 << 20,
+};
+/// What each incomplete reply counts as toward that total, besides its body.
+pub const REPLY_OVERHEAD_BYTES: usize = 512;
+/// Bytes of one replica's own messages that may be unsent. Its further ones are dropped, so that it cannot fill the link.
+const REPLICA_UNSENT_BYTES_MAX: usize = 1 << 20;
+
+/// The relay's part of the trace of one envelope.
+struct TracedEnvelope {
+    nonce: u64,
+    digest: Digest,
+    received_at: Instant,
+    forwarded_at: Option<Instant>,
+    /// The stages that came with the latest replica's messages.
+    trace: Option<Box<Trace>>,
+}
 
 pub struct Downstream {
     pub link: Link,
@@ -20,27 +39,21 @@ pub struct Downstream {
     pub client: Option<ClientId>,
     /// When the link was accepted, until a replica has authenticated its client.
     pub anonymous_since: Option<Instant>,
+    /// Indexed by replica id: the attach whose answer is outstanding.
+    pub pending_attaches: Vec<Option<Attach>>,
+    /// The replicas that have accepted the client on this link.
+    pub attached: ReplicaSet,
     /// Replicas whose messages the client could not authenticate.
     pub distrusted: ReplicaSet,
     /// When the oldest submission since the last completion arrived.
     pub submitted_at: Option<Instant>,
-    /// When the oldest queued frame must be written.
-    pub hold_deadline: Option<Instant>,
-    /// The socket was full at the last write.
-    pub is_blocked: bool,
-    /// The replies so far, with each body replaced by its digest.
-    replies: Replies,
-    completed: Rank,
-}
-
-/// What a message means for the frames that are held for its client.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Release {
-    Hold,
-    /// The client can complete a request with them.
-    Complete,
-    /// The message is not part of a completion, or too much is held.
-    Now,
+    /// The link is in the relay's list of links to flush.
+    pub is_unflushed: bool,
+    /// Indexed by replica id: the bytes that have been queued since the link's backlog was last empty.
+    unsent_bytes: Vec<usize>,
+    replies: Replies<Mac>,
+    completed_rank: Rank,
+    traced: Option<TracedEnvelope>,
 }
 
 impl Downstream {
@@ -49,50 +62,145 @@ impl Downstream {
             link,
             client: None,
             anonymous_since: Some(now),
+            pending_attaches: vec![None; cluster.get_replica_count()],
+            attached: ReplicaSet::default(),
             distrusted: ReplicaSet::default(),
             submitted_at: None,
-            hold_deadline: None,
-            is_blocked: false,
-            replies: Replies::new(cluster, REPLIES_PER_REPLICA_MAX),
-            completed: Rank::default(),
+            is_unflushed: false,
+            unsent_bytes: vec![0; cluster.get_replica_count()],
+            replies: Replies::new(cluster, REPLY_LIMITS),
+            completed_rank: Rank::default(),
+            traced: None,
         }
     }
 
-    /// Applies the client's own completion rules to `message`. The relay cannot check MACs, so this only predicts.
-    pub fn classify_message(
+    /// Queues one of `replica`'s frames, and returns whether its share of the link allowed that.
+    pub fn deliver_frame(&mut self, replica: ReplicaId, frame: &[u8]) -> bool {
+        if self.link.get_unsent_bytes() == 0 {
+            self.unsent_bytes.fill(0);
+        }
+
+        let unsent_bytes = &mut self.unsent_bytes[replica.to_index()];
+        *unsent_bytes = unsent_bytes.saturating_add(frame.len());
+        let is_within_share = *unsent_bytes <= REPLICA_UNSENT_BYTES_MAX;
+        is_within_share
+            && self
+                .link
+                .queue_message(&FromRelay::Deliver { replica, frame })
+                .is_ok()
+    }
+
+    pub fn add_reply(&mut self, replica: ReplicaId, header: ReplyHeader, body: &[u8], mac: Mac) {
+        let is_needed = header.get_rank() > self.completed_rank || self.replies.has_group(&header);
+        if is_needed && !self.distrusted.contains(replica) {
+            self.replies.add_reply(replica, header, body, mac);
+        }
+    }
+
+    pub fn add_local_commit(&mut self, replica: ReplicaId, rank: Rank, mac: Mac) {
+        if !self.replies.is_empty() && !self.distrusted.contains(replica) {
+            self.replies.add_local_commit(replica, rank, mac);
+        }
+    }
+
+    /// Returns what the incomplete replies of `replica` count as.
+    pub fn get_held_bytes(&self, replica: ReplicaId) -> usize {
+        self.replies.get_reply_bytes(replica)
+            + REPLY_OVERHEAD_BYTES * self.replies.get_reply_count(replica)
+    }
+
+    pub fn drop_replies(&mut self, replica: ReplicaId) {
+        while self.replies.evict_oldest(replica) {}
+    }
+
+    /// Queues each reply that the client's own rules complete, and returns their count. The relay cannot check MACs,
+    /// so this only predicts.
+    pub fn deliver_complete_replies(
         &mut self,
         cluster: &Cluster,
-        replica: ReplicaId,
-        message: &ToClient,
-    ) -> Release {
-        let is_trusted = !self.distrusted.contains(replica);
-        match message {
-            ToClient::Reply { vote, body } => {
-                if is_trusted && vote.signer == replica && vote.body.0.get_rank() > self.completed {
-                    let digest = ReplyBody(body.compute_digest().0.to_vec().into());
-                    self.replies
-                        .add_reply(cluster, vote, digest, Duration::ZERO);
-                }
+        now: Instant,
+    ) -> Result<u64, LinkError> {
+        let mut reply_count = 0;
+        while let Some((group, path)) = self.replies.take_complete(cluster) {
+            reply_count += 1;
+            self.completed_rank = self.completed_rank.max(group.header.get_rank());
+            self.deliver_trace(&group, now)?;
+
+            let ReplyGroup {
+                header,
+                body,
+                mut replies,
+                mut local_commits,
+                ..
+            } = group;
+            match path {
+                Path::Fast => local_commits.clear(),
+                Path::Commit => replies.retain(|(replica, _)| {
+                    local_commits
+                        .iter()
+                        .any(|(committer, ..)| committer == replica)
+                }),
             }
-            ToClient::LocalCommit(rank) if is_trusted => {
-                self.replies.add_local_commit(replica, *rank)
-            }
-            ToClient::LocalCommit(_) => {}
-            _ => return Release::Now,
+            self.link.queue_message(&FromRelay::Replies {
+                header,
+                body: &body.0,
+                reply_macs: replies,
+                local_commits,
+            })?;
+
+            // A quorum has answered this batch, so other replies to it and those of earlier views never complete.
+            self.replies.retain_groups(|other| {
+                other.header.view >= header.view && other.header.get_rank() != header.get_rank()
+            });
         }
-        let previous = self.completed;
-        while let Some((group, _)) = self.replies.take_complete(cluster) {
-            self.completed = self.completed.max(group.statement.get_rank());
+        Ok(reply_count)
+    }
+
+    pub fn begin_trace(&mut self, envelope: &Envelope, now: Instant) {
+        self.traced = Some(TracedEnvelope {
+            nonce: envelope.get_header().nonce,
+            digest: envelope.get_digest(),
+            received_at: now,
+            forwarded_at: None,
+            trace: None,
+        });
+    }
+
+    pub fn note_forwarded(&mut self, now: Instant) {
+        if let Some(traced) = &mut self.traced {
+            traced.forwarded_at.get_or_insert(now);
         }
-        if self.completed > previous {
-            self.replies
-                .retain_groups(|group| group.statement.get_rank() > self.completed);
-            return Release::Complete;
+    }
+
+    pub fn add_trace(&mut self, trace: &Trace) {
+        if let Some(traced) = self
+            .traced
+            .as_mut()
+            .filter(|traced| traced.nonce == trace.nonce)
+        {
+            traced.trace = Some(Box::new(trace.clone()));
         }
-        if self.link.get_unsent_bytes() > HELD_BYTES_MAX {
-            Release::Now
-        } else {
-            Release::Hold
-        }
+    }
+
+    fn deliver_trace(&mut self, group: &ReplyGroup<Mac>, now: Instant) -> Result<(), LinkError> {
+        let is_answered = |traced: &mut TracedEnvelope| {
+            group
+                .body
+                .iter_envelopes()
+                .any(|(digest, _)| digest == traced.digest)
+        };
+        let Some(TracedEnvelope {
+            received_at,
+            forwarded_at: Some(forwarded_at),
+            trace: Some(mut trace),
+            ..
+        }) = self.traced.take_if(is_answered)
+        else {
+            return Ok(());
+        };
+
+        trace.set_duration(Stage::RelayForward, forwarded_at - received_at);
+        trace.set_remainder(Stage::Network, now - received_at);
+        self.link.queue_message(&FromRelay::Trace(trace))
     }
 }

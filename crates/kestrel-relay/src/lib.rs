@@ -1,12 +1,16 @@
 //! The relay: an untrusted tier between many clients and the replicas.
 //!
 //! It holds one link to each replica and one to each client. On the way in, it merges all its clients' frames into
-//! one packet per replica and interval. On the way out, it holds a client's replies until they complete a request, and
-//! sends them as one packet. Every message carries end-to-end authentication and the client checks all of it, so a
-//! relay can delay or drop, and cannot forge or complete. It has no key, and it can read what it forwards.
+//! one packet per replica and interval. On the way out, it collects a client's replies until they complete a request,
+//! and sends one result with the replicas' MACs. The client checks all of it, so a relay can delay or drop, and cannot
+//! forge or complete. It has no key, and it can read what it forwards.
 
+#![forbid(unsafe_code)]
+
+mod answers;
 mod downstream;
 mod relay;
+mod requests;
 mod upstream;
 
 pub use relay::{Relay, RelayOptions, RelayStatistics};

@@ -1,6 +1,5 @@
 //! The relay's event loop.
 
-use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::mem;
@@ -11,16 +10,13 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use kestrel_config::Address;
 use kestrel_protocol::cluster::{Cluster, REPLICA_COUNT_MAX};
-use kestrel_protocol::codec;
-use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::message::client::{FromReplica, ToReplica};
-use kestrel_protocol::message::relay::{FromRelay, ToRelay};
+use kestrel_protocol::message::relay::FromRelay;
 use kestrel_transport::{
-    ConnectionOwner, DialEvent, Dialer, Identity, Link, LinkLimits, Listener, Poller, Target,
+    Dialer, Identity, Link, LinkLimits, Listener, Poller, Target, select_largest_backlogs,
 };
 use mio::{Events, Token};
 
-use crate::downstream::{Downstream, Release};
+use crate::downstream::Downstream;
 use crate::upstream::Upstream;
 
 /// Replica links use their ids as tokens, and client links the tokens above this one.
@@ -31,18 +27,8 @@ const CLIENT_LIMITS: LinkLimits = LinkLimits {
     unsent_bytes_max: 8 << 20,
     ..LinkLimits::SERVER_END
 };
-/// Unsent bytes on all client links whose sockets are full. Past this, the link with the largest backlog is closed.
-const BLOCKED_BYTES_MAX: usize = 128 << 20;
-/// Frames that one client link may deliver before the next link's turn.
-const CLIENT_FRAMES_PER_ROUND_MAX: usize = 32;
-/// Frames that one replica link may deliver before the next link's turn.
-const REPLICA_FRAMES_PER_ROUND_MAX: usize = 1024;
-/// How long replies that complete nothing wait for a packet. It is below the client's `timeout_min`, and long enough
-/// that the local commits after a fast completion usually travel with the next completion.
-const HOLD_TIMEOUT: Duration = Duration::from_millis(20);
-/// Writes to the replicas are this share of the smoothed latency apart, and at most [`COALESCING_MAX`].
-const COALESCING_PERCENT: u32 = 15;
-const COALESCING_MAX: Duration = Duration::from_millis(2);
+/// Unsent bytes on all client links. Past this, the links with the largest backlogs are closed.
+const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// A link on which no replica has accepted a client is closed after one to two of these.
 const ANONYMOUS_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -60,29 +46,28 @@ pub struct RelayStatistics {
     pub writes_to_replicas: u64,
     pub frames_to_clients: u64,
     pub writes_to_clients: u64,
-    /// Frames for a replica whose link was down or full, or that had not accepted their client.
+    /// Frames for a replica whose link was down or full, or that had not accepted their client, and frames past a
+    /// replica's share of a client's link.
     pub dropped_frames: u64,
 }
 
 pub struct Relay {
-    cluster: Arc<Cluster>,
-    poller: Poller,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) poller: Poller,
     listener: Listener,
-    upstreams: Vec<Upstream>,
-    downstreams: HashMap<Token, Downstream>,
+    pub(crate) upstreams: Vec<Upstream>,
+    pub(crate) downstreams: HashMap<Token, Downstream>,
     last_token: Token,
     /// Client links that may have input.
-    readable: Vec<Token>,
+    pub(crate) readable: Vec<Token>,
     /// Client links to write to at the end of this round.
-    released: Vec<Token>,
-    /// Client links with held frames, by deadline. An entry is obsolete if the link has another deadline.
-    held: VecDeque<(Instant, Token)>,
+    pub(crate) unflushed: Vec<Token>,
     /// The smoothed time from a client's submission to its completion.
-    latency: Duration,
-    /// No replica link is written before this time.
-    next_write_time: Instant,
-    sweep_time: Instant,
-    statistics: RelayStatistics,
+    pub(crate) latency: Duration,
+    anonymous_check_at: Instant,
+    pub(crate) statistics: RelayStatistics,
+    /// A copy of the frame that is being handled.
+    pub(crate) frame: Vec<u8>,
 }
 
 impl Relay {
@@ -98,6 +83,7 @@ impl Relay {
             cluster.get_replica_count(),
             "each replica needs one address"
         );
+        let now = Instant::now();
         let poller = Poller::new(TIMER_TOKEN)?;
         let listener = Listener::bind(
             listen_address,
@@ -110,8 +96,9 @@ impl Relay {
             let target = Target::Replica {
                 key: cluster.genesis.members[index].replica_key,
             };
-            Upstream::new(Dialer::new(address, target, cluster.id, Token(index)))
+            Upstream::new(Dialer::new(address, target, cluster.id, Token(index)), now)
         };
+
         Ok(Self {
             upstreams: replica_addresses
                 .into_iter()
@@ -124,12 +111,11 @@ impl Relay {
             downstreams: HashMap::default(),
             last_token: TIMER_TOKEN,
             readable: Vec::new(),
-            released: Vec::new(),
-            held: VecDeque::new(),
+            unflushed: Vec::new(),
             latency: Duration::ZERO,
-            next_write_time: Instant::now(),
-            sweep_time: Instant::now() + ANONYMOUS_TIMEOUT,
+            anonymous_check_at: now + ANONYMOUS_TIMEOUT,
             statistics: RelayStatistics::default(),
+            frame: Vec::new(),
         })
     }
 
@@ -153,18 +139,20 @@ impl Relay {
             let deadline = self.get_deadline().min(end_time);
             self.poller.wait(&mut events, deadline)?;
             let now = Instant::now();
-            events
-                .iter()
-                .for_each(|event| self.handle_event(event, now));
+            for event in &events {
+                self.handle_event(event, now);
+            }
             self.listener.expire(self.poller.get_registry(), now);
+
             for token in mem::take(&mut self.readable) {
                 self.receive_from_client(token, now);
             }
-            self.write_to_replicas(now);
+            self.write_to_replicas();
             for replica in self.cluster.iter_replicas() {
-                self.receive_from_replica(replica, now);
+                self.receive_from_replica(replica);
             }
             self.write_to_clients(now);
+
             self.close_anonymous_links(now);
             if now >= end_time {
                 return Ok(());
@@ -173,10 +161,10 @@ impl Relay {
     }
 
     fn get_deadline(&mut self) -> Instant {
-        let (past, next_write_time) = (Instant::now(), self.next_write_time);
+        let now = Instant::now();
         let get_upstream_deadline = |upstream: &mut Upstream| match upstream.dialer.get_link() {
-            Some(link) if link.has_input() => Some(past),
-            Some(_) => upstream.has_unwritten_frames.then_some(next_write_time),
+            Some(link) if link.has_input() => Some(now),
+            Some(_) => upstream.write_deadline,
             None => upstream.dialer.get_deadline(),
         };
         let deadlines = [
@@ -184,14 +172,13 @@ impl Relay {
                 .iter_mut()
                 .filter_map(get_upstream_deadline)
                 .min(),
-            (!self.readable.is_empty()).then_some(past),
-            self.held.front().map(|(deadline, _)| *deadline),
+            (!self.readable.is_empty()).then_some(now),
             self.listener.get_deadline(),
         ];
         deadlines
             .into_iter()
             .flatten()
-            .fold(self.sweep_time, Instant::min)
+            .fold(self.anonymous_check_at, Instant::min)
     }
 
     fn handle_event(&mut self, event: &mio::event::Event, now: Instant) {
@@ -200,23 +187,30 @@ impl Relay {
             let mut links = Vec::new();
             self.listener
                 .handle_event(self.poller.get_registry(), event, now, &mut links);
-            links
-                .into_iter()
-                .for_each(|link| self.add_client_link(link, now));
+            for link in links {
+                self.add_client_link(link, now);
+            }
         } else if let Some(upstream) = self.upstreams.get_mut(token.0) {
             upstream.dialer.handle_event(event);
-            upstream.has_unwritten_frames |= upstream
-                .dialer
-                .get_link()
-                .is_some_and(|it| it.get_unsent_bytes() > 0);
+            // Bytes that are unsent without a deadline have met a full socket.
+            if upstream.write_deadline.is_none()
+                && upstream
+                    .dialer
+                    .get_link()
+                    .is_some_and(|link| link.get_unsent_bytes() > 0)
+            {
+                upstream.schedule_write(now);
+            }
         } else if let Some(downstream) = self.downstreams.get_mut(&token) {
             let had_input = downstream.link.has_input();
             downstream.link.handle_event(event);
             if !had_input && downstream.link.has_input() {
                 self.readable.push(token);
             }
-            if downstream.is_blocked {
-                self.released.push(token);
+            if downstream.link.get_unsent_bytes() > 0
+                && !mem::replace(&mut downstream.is_unflushed, true)
+            {
+                self.unflushed.push(token);
             }
         }
     }
@@ -228,6 +222,7 @@ impl Relay {
         if let Err(error) = link.register(self.poller.get_registry(), token) {
             return tracing::warn!(%error, "cannot register a client link");
         }
+
         self.downstreams
             .insert(token, Downstream::new(link, &self.cluster, now));
         self.readable.push(token);
@@ -237,324 +232,86 @@ impl Relay {
                     replica,
                     link_id: *link.get_id(),
                 };
-                self.send_to_client(token, &message, Release::Now, now);
+                self.send_to_client(token, &message, now);
             }
         }
     }
 
-    fn close_client_link(&mut self, token: Token, reason: &dyn Display) {
+    pub(crate) fn close_client_link(&mut self, token: Token, reason: &dyn Display, now: Instant) {
         if let Some(client) = self
             .downstreams
             .remove(&token)
             .and_then(|downstream| downstream.client)
         {
             tracing::debug!(%client, %reason, "closed a client link");
-            self.upstreams
-                .iter_mut()
-                .for_each(|upstream| upstream.detach(token, client));
+            for upstream in &mut self.upstreams {
+                upstream.remove_token(token, client, now);
+            }
         }
     }
 
     fn close_anonymous_links(&mut self, now: Instant) {
-        if now >= self.sweep_time {
-            self.sweep_time = now + ANONYMOUS_TIMEOUT;
-            let is_expired = |it: &Downstream| {
-                it.anonymous_since
-                    .is_some_and(|since| now >= since + ANONYMOUS_TIMEOUT)
-            };
-            let expired: Vec<_> = self
-                .downstreams
-                .iter()
-                .filter(|(_, it)| is_expired(it))
-                .map(|(it, _)| *it)
-                .collect();
-            expired.into_iter().for_each(|token| {
-                self.close_client_link(token, &"no replica has accepted its client")
-            });
-        }
-    }
-
-    fn receive_from_client(&mut self, token: Token, now: Instant) {
-        let mut frame = Vec::new();
-        for _ in 0..CLIENT_FRAMES_PER_ROUND_MAX {
-            let Some(downstream) = self.downstreams.get_mut(&token) else {
-                return;
-            };
-            match downstream.link.receive_frame() {
-                Ok(Some(received)) => received.clone_into(&mut frame),
-                Ok(None) => return,
-                Err(error) => return self.close_client_link(token, &error),
-            }
-            if let Err(error) = self.handle_client_frame(token, &frame, now) {
-                return self.close_client_link(token, &error);
-            }
-        }
-        self.readable.push(token);
-    }
-
-    /// Only well-formed frames are forwarded, because a replica closes the shared link on any other.
-    fn handle_client_frame(
-        &mut self,
-        token: Token,
-        frame: &[u8],
-        now: Instant,
-    ) -> Result<(), codec::DecodeError> {
-        let downstream = self
-            .downstreams
-            .get_mut(&token)
-            .expect("the caller has read from this link");
-        let (recipients, frame) = match codec::decode(frame)? {
-            ToRelay::Forward { recipients, frame } => (recipients, frame),
-            ToRelay::Distrust(replica) if replica.to_index() < self.upstreams.len() => {
-                downstream.distrusted.insert(replica);
-                self.released.push(token);
-                return Ok(());
-            }
-            ToRelay::Distrust(_) => return Err(codec::DecodeError::Invalid("unknown replica id")),
-        };
-        let (client, attach_mac) = match codec::decode(frame)? {
-            ToReplica::Attach { client, mac } => (client, Some(mac)),
-            ToReplica::Submit { submission, .. } => {
-                downstream.submitted_at.get_or_insert(now);
-                (submission.envelope.get_client(), None)
-            }
-            ToReplica::Certificate { client, .. } | ToReplica::Stream { client, .. } => {
-                (client, None)
-            }
-            _ => {
-                return Err(codec::DecodeError::Invalid(
-                    "a relay does not forward this message type",
-                ));
-            }
-        };
-        if *downstream.client.get_or_insert(client) != client {
-            return Err(codec::DecodeError::Invalid(
-                "a link to a relay serves one client",
-            ));
-        }
-        for replica in self
-            .cluster
-            .iter_replicas()
-            .filter(|replica| recipients.contains(*replica))
-        {
-            let upstream = &mut self.upstreams[replica.to_index()];
-            let is_forwarded = match attach_mac {
-                Some(mac) => upstream.attach(token, client, mac),
-                None => upstream.forward_frame(token, client, frame),
-            };
-            self.statistics.frames_to_replicas += u64::from(is_forwarded);
-            self.statistics.dropped_frames += u64::from(!is_forwarded);
-            if !is_forwarded && attach_mac.is_some() {
-                let frame = &codec::encode(&FromReplica::AttachRefused { client });
-                self.send_to_client(
-                    token,
-                    &FromRelay::Deliver { replica, frame },
-                    Release::Now,
-                    now,
-                );
-            }
-        }
-        Ok(())
-    }
-
-    fn write_to_replicas(&mut self, now: Instant) {
-        if now < self.next_write_time {
+        if now < self.anonymous_check_at {
             return;
         }
-        for replica in self.cluster.iter_replicas() {
-            let upstream = &mut self.upstreams[replica.to_index()];
-            if mem::take(&mut upstream.has_unwritten_frames)
-                && let Some(link) = upstream.dialer.get_link()
-            {
-                self.statistics.writes_to_replicas += 1;
-                self.next_write_time =
-                    now + COALESCING_MAX.min(self.latency * COALESCING_PERCENT / 100);
-                if let Err(error) = link.flush() {
-                    self.close_replica_link(replica, &error, now);
-                }
-            }
+        self.anonymous_check_at = now + ANONYMOUS_TIMEOUT;
+
+        let is_expired = |downstream: &Downstream| {
+            downstream
+                .anonymous_since
+                .is_some_and(|since| now >= since + ANONYMOUS_TIMEOUT)
+        };
+        let expired_links = self
+            .downstreams
+            .iter()
+            .filter(|(_, downstream)| is_expired(downstream));
+        let expired_tokens: Vec<_> = expired_links.map(|(token, _)| *token).collect();
+        for token in expired_tokens {
+            self.close_client_link(token, &"no replica has accepted its client", now);
         }
     }
 
-    fn close_replica_link(&mut self, replica: ReplicaId, reason: &dyn Display, now: Instant) {
-        tracing::warn!(%replica, %reason, "lost the link to a replica");
-        let upstream = &mut self.upstreams[replica.to_index()];
-        upstream.dialer.disconnect(now);
-        upstream.clear_attachments();
-        self.send_to_all_clients(&FromRelay::Disconnected(replica), now);
-    }
-
-    fn receive_from_replica(&mut self, replica: ReplicaId, now: Instant) {
-        let dialer = &mut self.upstreams[replica.to_index()].dialer;
-        if let Some(DialEvent::Connected) = dialer.poll(self.poller.get_registry(), now)
-            && let Some(link) = dialer.get_link()
-        {
-            tracing::info!(%replica, "connected to a replica");
-            let message = FromRelay::Connected {
-                replica,
-                link_id: *link.get_id(),
-            };
-            self.send_to_all_clients(&message, now);
-        }
-        let (mut frame, mut tokens) = (Vec::new(), Vec::new());
-        for _ in 0..REPLICA_FRAMES_PER_ROUND_MAX {
-            let upstream = &mut self.upstreams[replica.to_index()];
-            let Some(link) = upstream.dialer.get_link().filter(|link| link.has_input()) else {
-                return;
-            };
-            match link.receive_frame() {
-                Ok(Some(received)) => received.clone_into(&mut frame),
-                Ok(None) => return,
-                Err(error) => return self.close_replica_link(replica, &error, now),
-            }
-            let message = codec::decode(&frame);
-            match &message {
-                Ok(FromReplica::Message { client, .. }) => {
-                    upstream.handle_message(*client, &mut tokens)
-                }
-                Ok(FromReplica::AttachRefused { client }) => {
-                    upstream.handle_refusal(*client, &mut tokens)
-                }
-                Ok(_) => {}
-                Err(error) => return self.close_replica_link(replica, error, now),
-            }
-            for token in tokens.drain(..) {
-                let mut release = Release::Now;
-                if let (
-                    Ok(FromReplica::Message {
-                        client, message, ..
-                    }),
-                    Some(to),
-                ) = (&message, self.downstreams.get_mut(&token))
-                {
-                    if to.anonymous_since.take().is_some() {
-                        to.link.mark_authenticated(ConnectionOwner::Client(*client));
-                    }
-                    release = to.classify_message(&self.cluster, replica, message);
-                }
-                self.send_to_client(
-                    token,
-                    &FromRelay::Deliver {
-                        replica,
-                        frame: &frame,
-                    },
-                    release,
-                    now,
-                );
-            }
-        }
-    }
-
-    fn send_to_all_clients(&mut self, message: &FromRelay<'_>, now: Instant) {
-        for token in self.downstreams.keys().copied().collect::<Vec<_>>() {
-            self.send_to_client(token, message, Release::Now, now);
-        }
-    }
-
-    fn send_to_client(
-        &mut self,
-        token: Token,
-        message: &FromRelay<'_>,
-        release: Release,
-        now: Instant,
-    ) {
+    pub(crate) fn send_to_client(&mut self, token: Token, message: &FromRelay<'_>, now: Instant) {
         let Some(downstream) = self.downstreams.get_mut(&token) else {
             return;
         };
         if let Err(error) = downstream.link.queue_message(message) {
-            return self.close_client_link(token, &error);
+            return self.close_client_link(token, &error, now);
         }
+
         self.statistics.frames_to_clients += 1;
-        if let Some(submitted_at) = downstream
-            .submitted_at
-            .take_if(|_| release == Release::Complete)
-        {
-            self.latency = (self.latency * 63 + (now - submitted_at).min(HOLD_TIMEOUT)) / 64;
-        }
-        if release != Release::Hold {
-            self.released.push(token);
-        } else if downstream.hold_deadline.is_none() {
-            downstream.hold_deadline = Some(now + HOLD_TIMEOUT);
-            self.held.push_back((now + HOLD_TIMEOUT, token));
+        if !mem::replace(&mut downstream.is_unflushed, true) {
+            self.unflushed.push(token);
         }
     }
 
     fn write_to_clients(&mut self, now: Instant) {
-        while let Some(&(deadline, token)) = self.held.front() {
-            if self
-                .downstreams
-                .get(&token)
-                .is_some_and(|downstream| downstream.hold_deadline == Some(deadline))
-            {
-                if deadline > now {
-                    break;
-                }
-                self.released.push(token);
-            }
-            self.held.pop_front();
-        }
-        let mut has_blocked_link = false;
-        for token in mem::take(&mut self.released) {
-            let Some(downstream) = self
-                .downstreams
-                .get_mut(&token)
-                .filter(|it| it.link.get_unsent_bytes() > 0)
-            else {
+        let mut has_backlog = false;
+        for token in mem::take(&mut self.unflushed) {
+            let Some(downstream) = self.downstreams.get_mut(&token) else {
                 continue;
             };
+            downstream.is_unflushed = false;
             self.statistics.writes_to_clients += 1;
-            downstream.hold_deadline = None;
             match downstream.link.flush() {
-                Ok(()) => {
-                    downstream.is_blocked = downstream.link.get_unsent_bytes() > 0;
-                    has_blocked_link |= downstream.is_blocked;
-                }
-                Err(error) => self.close_client_link(token, &error),
+                Ok(()) => has_backlog |= downstream.link.get_unsent_bytes() > 0,
+                Err(error) => self.close_client_link(token, &error, now),
             }
         }
-        if has_blocked_link {
-            let blocked = self
+
+        if has_backlog {
+            let backlogs = self
                 .downstreams
                 .iter()
-                .filter(|(_, downstream)| downstream.is_blocked);
-            let backlogs = blocked
-                .map(|(token, downstream)| (downstream.link.get_unsent_bytes(), *token))
-                .collect();
-            for token in select_links_to_close(backlogs, BLOCKED_BYTES_MAX) {
+                .map(|(token, downstream)| (downstream.link.get_unsent_bytes(), *token));
+            let backlogs = backlogs.filter(|(byte_count, _)| *byte_count > 0).collect();
+            for token in select_largest_backlogs(backlogs, UNSENT_BYTES_MAX) {
                 self.close_client_link(
                     token,
                     &"the client links have exceeded their total of unsent bytes",
+                    now,
                 );
             }
         }
-    }
-}
-
-/// Returns the links with the largest backlogs, without which the others total at most `total_bytes_max`.
-fn select_links_to_close(mut backlogs: Vec<(usize, Token)>, total_bytes_max: usize) -> Vec<Token> {
-    backlogs.sort_unstable();
-    let mut total_bytes = 0;
-    let is_over_limit = |(bytes, token)| {
-        total_bytes += bytes;
-        (total_bytes > total_bytes_max).then_some(token)
-    };
-    backlogs.into_iter().filter_map(is_over_limit).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn largest_backlogs_are_closed_until_the_total_fits() {
-        let backlogs = vec![
-            (50, Token(1)),
-            (10, Token(2)),
-            (70, Token(3)),
-            (30, Token(4)),
-        ];
-        assert_eq!(select_links_to_close(backlogs.clone(), 160), []);
-        assert_eq!(select_links_to_close(backlogs.clone(), 159), [Token(3)]);
-        assert_eq!(select_links_to_close(backlogs, 40), [Token(1), Token(3)]);
     }
 }

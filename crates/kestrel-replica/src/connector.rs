@@ -104,8 +104,8 @@ impl Connector {
         let backfill_clients = mem::take(&mut self.backfill_clients);
         start_backfill(
             shared.streams.clone(),
-            Arc::clone(&shared.cluster),
-            shared.id,
+            Arc::clone(&shared.identity.cluster),
+            shared.identity.id,
             backfill_clients,
         )?;
         let mut backfill_server = BackfillServer::new(shared.streams.clone());
@@ -158,7 +158,7 @@ impl Connector {
 
         for link in links {
             match link.get_peer() {
-                Some(peer) if peer > shared.id => shared.consensus.send_link(peer, link),
+                Some(peer) if peer > shared.identity.id => shared.peers.send_link(peer, link),
                 Some(peer) => {
                     tracing::debug!(%peer, "closed a link from a peer that must not dial")
                 }
@@ -181,7 +181,7 @@ impl DialedPeer {
                 .take_link()
                 .expect("the dialer has just connected");
             link.deregister(registry)?;
-            shared.consensus.send_link(self.id, link);
+            shared.peers.send_link(self.id, link);
         }
         Ok(())
     }

@@ -2,23 +2,23 @@
 
 use std::time::Instant;
 
-use kestrel_protocol::envelope::Submission;
-use kestrel_protocol::ids::{ClientId, ReplicaId, View};
+use kestrel_protocol::admission::AdmittedSubmission;
+use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
 
-/// One message between the state machine and the network. A replica's messages to itself are not included.
+/// One message between the node and its links. A replica's messages to itself are not included.
 #[derive(Clone, Debug)]
 pub enum Traffic {
     FromPeer(ReplicaId, PeerMessage),
     /// Its write is already durable. A broadcast appears once per recipient.
     ToPeer(ReplicaId, PeerMessage),
-    FromClient(View, Submission),
+    FromClient(AdmittedSubmission),
     /// Its write is already durable, and its MAC is computed afterwards.
     ToClient(ClientId, ToClient),
 }
 
-/// Runs on the consensus thread. A deployed replica has no filter.
+/// Runs under the node's lock, outside its gate. A deployed replica has no filter.
 pub trait MessageFilter: Send {
     /// Appends to `output` whatever is to be delivered now instead of `traffic`.
     fn filter_traffic(&mut self, now: Instant, traffic: Traffic, output: &mut Vec<Traffic>);

@@ -91,7 +91,7 @@ async fn serve_readiness(State(shared): State<Arc<Shared>>) -> impl IntoResponse
     let status = shared.status.lock().clone();
     match status.state {
         ReplicaState::Active | ReplicaState::ChangingView => (StatusCode::OK, "ready\n".to_owned()),
-        ReplicaState::Starting | ReplicaState::Fenced => {
+        ReplicaState::Starting | ReplicaState::Fenced | ReplicaState::Impaired => {
             let cause = status
                 .waiting_for
                 .map(|cause| format!(", waiting for {cause}"))

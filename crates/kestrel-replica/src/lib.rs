@@ -1,31 +1,41 @@
-//! The replica process: the threads, queues and sockets around the replica state machine.
+//! The replica process: the threads, queues and sockets around the [`kestrel_protocol::node::Node`].
+//!
+//! The node has no thread of its own. A thread that has input for it runs it under a lock (`node_runner`).
 //!
 //! | Thread | Module | Job |
 //! |---|---|---|
 //! | `connector` | `connector` | Accepts and dials connections, runs their handshakes and hands them on |
-//! | `clients-N` | `clients` | Authenticates submissions, and sends the messages that the log thread leaves to it |
-//! | `consensus` | `consensus` | Owns the peer links and the state machine, and closes batches |
+//! | `clients-N` | `clients` | Authenticates envelopes, and sends the messages that the log thread leaves to it |
+//! | `peers` | `peers` | Reads the other replicas' messages, and runs the node's timers |
+//! | `decoder` | `peers` | Decodes the large answers to fetches |
 //! | `log` | `log_writer` | Writes and syncs the log, then sends the replies that have become durable |
+//! | `executor` | `executor` | Runs the speculative engine |
 //! | `ledger` | `ledger` | Applies final batches to the second engine |
 //! | `background` | `background` | Writes checkpoints and the archive, and serves them to peers |
+//! | `sampler` | `sampler` | Verifies the signatures of a sample of the final envelopes |
 //! | `http` | `http` | Serves metrics and readiness, if configured |
 
 mod background;
 mod clients;
 mod connector;
-mod consensus;
 mod error;
 mod event_backfill;
+mod events;
+mod executor;
 mod filter;
 mod http;
 mod ledger;
 mod log_writer;
 mod mailbox;
 mod metrics;
+mod node_runner;
+mod peers;
 mod placement;
 mod process;
+mod sampler;
 mod server;
 mod shared;
+mod work_queue;
 
 pub use error::ServerError;
 pub use filter::{MessageFilter, Traffic};

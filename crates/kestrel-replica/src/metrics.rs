@@ -1,26 +1,28 @@
 //! The Prometheus metrics. `docs/metrics.md` lists them.
 
-use std::fmt::Debug;
+use std::time::Duration;
 
-use kestrel_protocol::batch::Batch;
-use kestrel_protocol::environment::Event;
-use kestrel_protocol::replica::Rejection;
-use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
+use kestrel_protocol::effect::Event;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::node::{Backlog, Rejection};
+use kestrel_protocol::record::Record;
+use kestrel_protocol::status::{Impairment, ReplicaState, ReplicaStatus};
 use kestrel_storage::StorageStatus;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+use strum::VariantArray;
 
 type Label<T = &'static str> = (&'static str, T);
 
 pub struct Metrics {
     registry: Registry,
     pub authentication_seconds: Histogram,
-    pub propose_seconds: Histogram,
+    pub execution_seconds: Histogram,
     pub consensus_iteration_seconds: Histogram,
-    pub sync_seconds: Histogram,
+    sync_seconds: Histogram,
     pub reply_seconds: Histogram,
     pub ledger_task_seconds: Histogram,
     pub client_links: Gauge,
@@ -32,9 +34,12 @@ pub struct Metrics {
     refused_connections: Counter,
     batch_bytes: Histogram,
     envelopes: Counter,
-    events: Family<[Label<String>; 1], Counter>,
-    suspicions: Family<[Label<String>; 1], Counter>,
-    rejections: Family<[Label<String>; 2], Counter>,
+    pub sampled_signatures: Counter,
+    invalid_signatures: Family<[Label<u16>; 1], Counter>,
+    impairment: Family<[Label; 1], Gauge>,
+    events: Family<[Label; 1], Counter>,
+    suspicions: Family<[Label; 1], Counter>,
+    rejections: Family<[Label; 2], Counter>,
     state: Family<[Label; 1], Gauge>,
     view: Gauge,
     is_primary: Gauge,
@@ -71,7 +76,7 @@ impl Metrics {
         let target = &mut registry;
         Self {
             authentication_seconds: create_stage("authentication"),
-            propose_seconds: create_stage("propose"),
+            execution_seconds: create_stage("execution"),
             consensus_iteration_seconds: create_stage("consensus_iteration"),
             sync_seconds: create_stage("sync"),
             reply_seconds: create_stage("reply"),
@@ -105,6 +110,21 @@ impl Metrics {
             ),
             batch_bytes,
             envelopes: register(target, "envelopes", "Envelopes in stored batches"),
+            sampled_signatures: register(
+                target,
+                "sampled_signatures",
+                "Signatures of final envelopes that this replica has verified",
+            ),
+            invalid_signatures: register(
+                target,
+                "invalid_signatures",
+                "Sampled signatures that were invalid, by the firm of their client",
+            ),
+            impairment: register(
+                target,
+                "impairment",
+                "1 for a fault of this machine that keeps the replica from voting",
+            ),
             events: register(target, "events", "Protocol events"),
             suspicions: register(
                 target,
@@ -151,31 +171,37 @@ impl Metrics {
         text
     }
 
-    pub fn record_batch(&self, batch: &Batch) {
-        self.batch_bytes.observe(batch.get_size() as f64);
-        self.envelopes.inc_by(batch.envelopes.len() as u64);
+    pub fn record_sync(&self, records: &[Record], duration: Duration) {
+        self.sync_seconds.observe(duration.as_secs_f64());
+        for record in records {
+            if let Record::Batch(batch) = record {
+                self.batch_bytes.observe(batch.get_size() as f64);
+                self.envelopes.inc_by(batch.envelopes.len() as u64);
+            }
+        }
     }
 
     pub fn record_event(&self, event: &Event) {
-        self.events
-            .get_or_create(&[("event", format_variant(event))])
-            .inc();
+        self.events.get_or_create(&[("event", event.into())]).inc();
         if let Event::Suspected { reason, .. } = event {
             self.suspicions
-                .get_or_create(&[("reason", format_variant(reason))])
+                .get_or_create(&[("reason", reason.into())])
                 .inc();
         }
     }
 
-    pub fn record_result(&self, source: &str, result: Result<(), Rejection>) {
+    pub fn record_result(&self, source: &'static str, result: Result<(), Rejection>) {
         if let Err(reason) = result {
             self.rejections
-                .get_or_create(&[
-                    ("source", source.to_owned()),
-                    ("reason", format_variant(&reason)),
-                ])
+                .get_or_create(&[("source", source), ("reason", reason.into())])
                 .inc();
         }
+    }
+
+    pub fn record_invalid_signature(&self, firm: ReplicaId) {
+        self.invalid_signatures
+            .get_or_create(&[("firm", firm.0)])
+            .inc();
     }
 
     pub fn record_refused_connections(&self, total_count: u64) {
@@ -189,12 +215,19 @@ impl Metrics {
             ("fenced", ReplicaState::Fenced),
             ("changing_view", ReplicaState::ChangingView),
             ("active", ReplicaState::Active),
+            ("impaired", ReplicaState::Impaired),
         ];
         set_gauges(
             &self.state,
             "state",
             states.map(|(name, state)| (name, u64::from(state == status.state))),
         );
+        for impairment in Impairment::VARIANTS {
+            let gauge = self
+                .impairment
+                .get_or_create(&[("cause", impairment.into())]);
+            gauge.set(i64::from(status.impairment == Some(*impairment)));
+        }
         self.view.set(status.view.0 as i64);
         self.is_primary.set(i64::from(status.primary == status.id));
         let sequences = [
@@ -206,7 +239,14 @@ impl Metrics {
         set_gauges(&self.sequence, "stage", sequences);
     }
 
-    pub fn record_queue_bytes<const N: usize>(&self, queues: [(&'static str, usize); N]) {
+    pub fn record_backlog(&self, backlog: Backlog, unsent_bytes: usize) {
+        let queues = [
+            ("primary", backlog.queued_bytes),
+            ("log", backlog.unsynced_bytes),
+            ("executor", backlog.unexecuted_bytes),
+            ("ledger", backlog.ledger_bytes),
+            ("peers", unsent_bytes),
+        ];
         set_gauges(
             &self.queued_bytes,
             "queue",
@@ -247,19 +287,4 @@ fn set_gauges<const N: usize>(
     for (name, value) in values {
         family.get_or_create(&[(label, name)]).set(value as i64);
     }
-}
-
-/// Returns the name of an enum variant in snake case, without its fields.
-fn format_variant(value: &impl Debug) -> String {
-    let mut name = String::new();
-    for character in format!("{value:?}")
-        .chars()
-        .take_while(char::is_ascii_alphanumeric)
-    {
-        if character.is_ascii_uppercase() && !name.is_empty() {
-            name.push('_');
-        }
-        name.push(character.to_ascii_lowercase());
-    }
-    name
 }

@@ -10,8 +10,9 @@ use kestrel_config::{ClusterDirectory, ReplicaSettings};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::directory::ClientDirectory;
+use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::replica::{Replica, ReplicaOptions, Timing};
+use kestrel_protocol::node::{Capacity, Node, NodeOptions, Timing};
 use kestrel_protocol::state_machine::StateMachine;
 use kestrel_protocol::status::ReplicaStatus;
 use kestrel_storage::{Disk, Opened, RealDisk, StorageOptions, Store};
@@ -21,14 +22,15 @@ use mio::Poll;
 
 use crate::clients::ClientQueues;
 use crate::connector::Connector;
-use crate::consensus::ConsensusQueue;
 use crate::error::ServerError;
 use crate::filter::MessageFilter;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::node_runner::NodeRunner;
+use crate::peers::PeerLinks;
 use crate::placement::{CpuLayout, Placement};
-use crate::shared::Shared;
-use crate::{background, clients, consensus, http, ledger, log_writer};
+use crate::shared::{Shared, read_clocks};
+use crate::{background, clients, executor, http, ledger, log_writer, peers, sampler};
 
 /// More client threads add wake-ups to every sync without shortening it.
 const CLIENT_THREAD_COUNT_MAX: usize = 4;
@@ -109,7 +111,7 @@ impl Server {
             filter,
             ..
         } = options;
-        let (connector_poll, consensus_poll) = (Poll::new()?, Poll::new()?);
+        let (connector_poll, peers_poll) = (Poll::new()?, Poll::new()?);
         let client_thread_count = options.client_thread_count.clamp(1, u32::BITS as usize);
         let client_polls = (0..client_thread_count)
             .map(|_| Poll::new())
@@ -118,7 +120,17 @@ impl Server {
             CpuLayout::detect(cluster.get_replica_count(), options.is_pinning_enabled)?;
         let placements = layout.place_replica(id.to_index());
         let (directory, metrics) = (ClientDirectory::default(), Arc::new(Metrics::new()));
-        let clients = Arc::new(ClientQueues::new(&client_polls, &directory, &metrics)?);
+        let identity = Identity {
+            cluster: Arc::clone(&cluster),
+            id,
+            key: key.clone(),
+        };
+        let clients = Arc::new(ClientQueues::new(
+            &client_polls,
+            &identity,
+            &directory,
+            &metrics,
+        )?);
         let stream_clients = Arc::clone(&clients);
         let send = move |messages| stream_clients.send_stream_messages(messages);
         let start_streams = || {
@@ -131,12 +143,11 @@ impl Server {
             )
         };
         let (streams, mut events) = placements.bulk.run_placed(start_streams)?;
-        let replica_options = ReplicaOptions {
-            cluster: Arc::clone(&cluster),
-            id,
-            key: key.clone(),
+        let node_options = NodeOptions {
+            identity: identity.clone(),
             timing: options.timing,
-            directory,
+            capacity: Capacity::default(),
+            directory: directory.clone(),
             nonce: rand::random(),
         };
         let store = Store::new(options.disk, Arc::clone(&cluster), id, options.storage);
@@ -148,26 +159,30 @@ impl Server {
             background,
             report,
         } = store.open::<S>(&mut events)?;
-        let replica = Replica::new(replica_options, state);
+
         tracing::info!(record_count = report.record_count, duration = ?recovery_start.elapsed(), "recovered");
         report
             .fence_reason
             .iter()
             .for_each(|reason| tracing::warn!(%reason, "the replica starts fenced"));
 
+        let start_time = Instant::now();
+        let (node, executor) = Node::new(node_options, state, read_clocks(start_time));
         let shared = Arc::new(Shared {
-            cluster: Arc::clone(&cluster),
-            id,
+            identity,
+            directory,
             metrics,
-            start_time: Instant::now(),
-            status: replica.get_status().into(),
-            announced_view: None.into(),
+            start_time,
+            status: node.get_status().into(),
+            node: NodeRunner::new(node, filter),
             connector: Mailbox::new(&connector_poll)?,
-            consensus: ConsensusQueue::new(&consensus_poll)?,
+            peers: PeerLinks::new(&cluster, &peers_poll)?,
             clients,
             streams,
             log: Default::default(),
+            executor: Default::default(),
             ledger: Default::default(),
+            sample: Default::default(),
             shutdown: Default::default(),
         });
         let address = options.listen_address;
@@ -195,8 +210,20 @@ impl Server {
         server.spawn("background", &placements.bulk, move |shared| {
             background::run(shared, background)
         })?;
-        server.spawn("consensus", &placements.consensus, move |shared| {
-            consensus::run(shared, consensus_poll, replica, filter)
+        server.spawn("executor", &placements.clients, move |shared| {
+            executor::run(shared, executor);
+            Ok(())
+        })?;
+        server.spawn("peers", &placements.consensus, move |shared| {
+            peers::run(shared, peers_poll)
+        })?;
+        server.spawn("decoder", &placements.bulk, |shared| {
+            peers::run_decoder(shared);
+            Ok(())
+        })?;
+        server.spawn("sampler", &placements.bulk, |shared| {
+            sampler::run(shared);
+            Ok(())
         })?;
         for (index, poll) in client_polls.into_iter().enumerate() {
             server.spawn(

@@ -2,49 +2,58 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::{Now, ReplicaId, Timestamp, View};
+use kestrel_protocol::directory::ClientDirectory;
+use kestrel_protocol::executor::ExecutionTask;
+use kestrel_protocol::identity::Identity;
+use kestrel_protocol::ids::{Now, ReplicaId, Timestamp};
 use kestrel_protocol::status::ReplicaStatus;
 use kestrel_stream::StreamService;
 use parking_lot::{Condvar, Mutex};
 
 use crate::clients::ClientQueues;
-use crate::consensus::ConsensusQueue;
 use crate::error::ServerError;
 use crate::ledger::LedgerQueue;
-use crate::log_writer::LogQueue;
+use crate::log_writer::LogWrite;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
+use crate::node_runner::NodeRunner;
+use crate::peers::PeerLinks;
+use crate::sampler::EnvelopeSample;
+use crate::work_queue::WorkQueue;
 
 pub struct Shared {
-    pub cluster: Arc<Cluster>,
-    pub id: ReplicaId,
+    pub identity: Identity,
+    pub directory: ClientDirectory,
     pub metrics: Arc<Metrics>,
     /// The origin of [`Now::monotonic`].
     pub start_time: Instant,
     pub status: Mutex<ReplicaStatus>,
-    pub announced_view: Mutex<Option<View>>,
+    pub node: NodeRunner,
     /// Receives each peer whose link has closed.
     pub connector: Mailbox<ReplicaId>,
-    pub consensus: ConsensusQueue,
+    pub peers: PeerLinks,
     pub clients: Arc<ClientQueues>,
     pub streams: StreamService,
-    pub log: LogQueue,
+    /// The node bounds the work in these three queues.
+    pub log: WorkQueue<LogWrite>,
+    pub executor: WorkQueue<ExecutionTask>,
     pub ledger: LedgerQueue,
+    pub sample: EnvelopeSample,
     pub shutdown: Shutdown,
 }
 
-impl Shared {
-    pub fn read_clocks(&self) -> Now {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now {
-            monotonic: self.start_time.elapsed(),
-            wall: Timestamp(wall.as_micros() as u64),
-        }
+/// Reads the wall clock, and the monotonic clock whose origin is `start_time`.
+pub fn read_clocks(start_time: Instant) -> Now {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now {
+        monotonic: start_time.elapsed(),
+        wall: Timestamp(wall.as_micros() as u64),
     }
+}
 
+impl Shared {
     pub fn is_stopping(&self) -> bool {
         self.shutdown.is_requested.load(Ordering::SeqCst)
     }
@@ -57,10 +66,21 @@ impl Shared {
         drop(outcome);
         self.shutdown.condition.notify_all();
         self.connector.wake();
-        self.consensus.mailbox.wake();
+        self.peers.mailbox.wake();
+        self.peers.undecoded_answers.close();
         self.clients.wake_all();
-        self.log.request_sync();
-        self.ledger.wake();
+        self.log.close();
+        self.executor.close();
+        self.ledger.tasks.close();
+    }
+
+    /// Returns whether [`Self::stop`] has been called, after waiting up to `timeout` for that.
+    pub fn wait_for_stop_within(&self, timeout: Duration) -> bool {
+        let mut error = self.shutdown.error.lock();
+        self.shutdown
+            .condition
+            .wait_while_for(&mut error, |_| !self.is_stopping(), timeout);
+        self.is_stopping()
     }
 
     /// Blocks until [`Self::stop`] has been called.

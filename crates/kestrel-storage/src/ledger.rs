@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kestrel_protocol::batch::FinalRun;
+use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::engine::Engine;
-use kestrel_protocol::environment::LedgerTask;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::state_machine::{EventSink, Mode, StateMachine};
 

@@ -8,6 +8,7 @@
 
 mod acceptor;
 mod attempt;
+mod backlog;
 mod blocking_link;
 mod buffer;
 mod dialer;
@@ -19,8 +20,10 @@ mod listener;
 mod poller;
 mod remote_address;
 mod socket;
+mod timer;
 
 pub use acceptor::{AcceptedConnection, AsyncAcceptor, bind_socket};
+pub use backlog::select_largest_backlogs;
 pub use blocking_link::BlockingLink;
 pub use dialer::{DialEvent, Dialer};
 pub use error::{LinkError, Mismatch};
@@ -30,3 +33,4 @@ pub use link::{Link, LinkLimits};
 pub use listener::Listener;
 pub use poller::Poller;
 pub use remote_address::RemoteAddress;
+pub use timer::Timer;

@@ -1,19 +1,18 @@
 //! A `mio` poll whose deadline has microsecond precision. `epoll_wait` alone rounds a timeout up to a millisecond.
 
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
-use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Registry, Token};
-use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use mio::{Events, Poll, Registry, Token};
+
+use crate::timer::Timer;
 
 /// A longer wait uses the timeout of `epoll_wait`, which needs no system call of its own.
 const PRECISE_WAIT_MAX: Duration = Duration::from_millis(4);
 
 pub struct Poller {
     poll: Poll,
-    timer: OwnedFd,
+    timer: Timer,
     /// When the timer expires or last expired.
     armed_deadline: Option<Instant>,
 }
@@ -22,13 +21,7 @@ impl Poller {
     /// Creates a poller whose timer uses `timer_token`. The caller ignores the events of that token.
     pub fn new(timer_token: Token) -> io::Result<Self> {
         let poll = Poll::new()?;
-        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = rustix::time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        poll.registry().register(
-            &mut SourceFd(&timer.as_raw_fd()),
-            timer_token,
-            Interest::READABLE,
-        )?;
+        let timer = Timer::new(poll.registry(), timer_token)?;
         Ok(Self {
             poll,
             timer,
@@ -51,16 +44,7 @@ impl Poller {
                 .armed_deadline
                 .is_none_or(|armed| armed <= now || armed > deadline)
             {
-                // Setting the timer also clears its expirations, so it never has to be read.
-                let it_value = Timespec {
-                    tv_sec: 0,
-                    tv_nsec: timeout.subsec_nanos().into(),
-                };
-                let setting = Itimerspec {
-                    it_interval: Timespec::default(),
-                    it_value,
-                };
-                rustix::time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)?;
+                self.timer.set_deadline(deadline);
                 self.armed_deadline = Some(deadline);
             }
             // The timer ends the wait first, so the kernel need not program a second one.

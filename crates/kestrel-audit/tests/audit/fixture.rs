@@ -16,9 +16,9 @@ use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::Receipt;
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
+use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::engine::{Engine, Execution};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
-use kestrel_protocol::environment::LedgerTask;
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
 };

@@ -60,6 +60,9 @@ pub struct BenchArguments {
     /// Shortest sleep of a load thread. A request that becomes due during it waits, and the wait counts as latency
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pub send_interval_us: u64,
+    /// Trace one envelope in this many, for the report's breakdown by stage. 0 turns tracing off
+    #[arg(long, default_value_t = 64, value_name = "N")]
+    pub trace_one_in: u32,
     /// Width of one entry of the report's timeline
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..=3_600_000))]
     pub timeline_ms: u64,

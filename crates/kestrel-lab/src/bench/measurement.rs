@@ -6,6 +6,7 @@ use hdrhistogram::serialization::{
 };
 use serde::{Deserialize, Serialize, de, ser};
 
+use super::stages::StageSums;
 use super::{BenchArguments, Timeline};
 use crate::history::{Row, Status};
 
@@ -77,6 +78,8 @@ pub struct Measurement {
     pub lags: LatencyHistogram,
     /// From the scheduled send to the refusal.
     pub refusals: LatencyHistogram,
+    #[serde(default)]
+    pub stages: StageSums,
     /// Only in a shard: one bit per millisecond, set if a request completed in it.
     #[serde(with = "hex")]
     pub activity: Vec<u8>,
@@ -165,6 +168,7 @@ impl Measurement {
         self.miss_latency_us = self.miss_latency_us.max(other.miss_latency_us);
         self.latencies.merge(&other.latencies);
         self.lags.merge(&other.lags);
+        self.stages.merge(&other.stages);
         self.refusals.merge(&other.refusals);
         merge_series(&mut self.activity, &other.activity, |left, right| {
             left | right

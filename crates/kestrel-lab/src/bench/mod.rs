@@ -4,6 +4,7 @@ mod arguments;
 mod measurement;
 mod merge;
 mod report;
+mod stages;
 mod worker;
 
 use std::fs::File;
@@ -26,6 +27,7 @@ use self::measurement::Measurement;
 
 pub use self::merge::{MergeArguments, run_merge};
 pub use self::report::{Percentiles, Report, Timeline};
+pub use self::stages::{Breakdown, StageReport};
 use self::worker::Worker;
 use crate::history::HistoryWriter;
 use crate::progress::Progress;
@@ -54,7 +56,11 @@ impl Default for Clock {
 
 impl Clock {
     pub fn get_unix_ns(&self) -> u64 {
-        self.origin_unix_ns + self.origin.elapsed().as_nanos() as u64
+        self.convert_instant(Instant::now())
+    }
+
+    pub fn convert_instant(&self, instant: Instant) -> u64 {
+        self.origin_unix_ns + (instant - self.origin).as_nanos() as u64
     }
 }
 
@@ -92,6 +98,9 @@ pub fn run(arguments: &BenchArguments) -> anyhow::Result<()> {
     };
     let report = run_bench(arguments, &control)?;
     eprintln!("{report}");
+    if let Some(stages) = report.stages.as_ref().filter(|_| !arguments.quiet) {
+        eprintln!("{stages}");
+    }
     if arguments.report.is_none() {
         report.write_json(std::io::stdout().lock())?;
     }

@@ -5,8 +5,8 @@ use std::io::{self, BufWriter, Write};
 
 use serde::{Deserialize, Serialize};
 
-use super::BenchArguments;
 use super::measurement::{LatencyHistogram, Measurement};
+use super::{BenchArguments, StageReport};
 
 /// Microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +73,9 @@ pub struct Report {
     pub generator_lag_us: Percentiles,
     /// From the scheduled send of a refused request to its refusal.
     pub refusal_latency_us: Percentiles,
+    /// `completed_latency_us` by stage, if any request was traced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stages: Option<StageReport>,
     /// Completed requests that the book rejected.
     pub rejected: u64,
     pub transmissions_per_request: f64,
@@ -133,6 +136,13 @@ impl Report {
         shard_count: u32,
     ) -> Self {
         let completed = measurement.latencies.0.len();
+        let completed_latency_us = Percentiles::compute(&measurement.latencies, 0, 0);
+        let p50 = measurement
+            .stages
+            .compute_breakdown(completed_latency_us.p50);
+        let p99 = measurement
+            .stages
+            .compute_breakdown(completed_latency_us.p99);
         let submitted_count = measurement
             .sent_count
             .saturating_sub(measurement.refused_count);
@@ -145,7 +155,8 @@ impl Report {
             fast_path_share: divide(measurement.fast_count, completed),
             latency_us: compute_latency(&measurement),
             longest_gap_us: measurement.longest_gap_us,
-            completed_latency_us: Percentiles::compute(&measurement.latencies, 0, 0),
+            completed_latency_us,
+            stages: p50.zip(p99).map(|(p50, p99)| StageReport { p50, p99 }),
             other_clients_latency_us: None,
             generator_lag_us: Percentiles::compute(&measurement.lags, 0, 0),
             refusal_latency_us: Percentiles::compute(&measurement.refusals, 0, 0),

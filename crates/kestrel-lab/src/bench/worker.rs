@@ -10,6 +10,7 @@ use kestrel_protocol::client::{Acknowledgement, Command, Event, Path, RequestOpt
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::SessionId;
 use kestrel_protocol::request::Outcome;
+use kestrel_protocol::trace::Stage;
 use slab::Slab;
 
 use super::measurement::Measurement;
@@ -52,6 +53,8 @@ pub(super) struct Worker<'a> {
     driver: Driver,
     tracker: Tracker<'a>,
     operation_bytes: Vec<u8>,
+    /// Indexed by token. An entry outlives its request, whose trace follows its completion.
+    scheduled_times_ns: Vec<u64>,
 }
 
 impl<'a> Worker<'a> {
@@ -84,6 +87,7 @@ impl<'a> Worker<'a> {
             driver,
             tracker,
             operation_bytes: Vec::new(),
+            scheduled_times_ns: Vec::new(),
         }
     }
 
@@ -174,6 +178,11 @@ impl<'a> Worker<'a> {
             .lanes
             .iter_mut()
             .for_each(|lane| lane.next_request = lane.source.take_timed());
+        for index in 0..self.tracker.lanes.len() {
+            self.driver
+                .get_client(index)
+                .set_trace_rate(self.arguments.trace_one_in);
+        }
         let initial_counts = self.count_transmissions();
         let result = self.follow_schedule(start_ns);
         let (counts, measurement) = (self.count_transmissions(), &mut self.tracker.measurement);
@@ -265,6 +274,10 @@ impl<'a> Worker<'a> {
             status: Status::Unanswered,
         };
         let token = self.tracker.unfinished.insert((index, row));
+        if token >= self.scheduled_times_ns.len() {
+            self.scheduled_times_ns.resize(token + 1, 0);
+        }
+        self.scheduled_times_ns[token] = scheduled_ns;
         self.operation_bytes.clear();
         codec::encode_into(&request.operation, &mut self.operation_bytes);
         let command = Command {
@@ -293,6 +306,16 @@ impl<'a> Worker<'a> {
             }
             tracker.handle_event(index, event, now_ns);
         })?;
+        for (request, sent_at) in self.driver.iter_traces() {
+            let queued_ns = tracker
+                .control
+                .clock
+                .convert_instant(sent_at)
+                .saturating_sub(self.scheduled_times_ns[request.token as usize]);
+            let mut trace = request.trace.clone();
+            trace.set_duration(Stage::ClientQueue, Duration::from_nanos(queued_ns));
+            tracker.measurement.stages.record_trace(&trace);
+        }
         if let Some(time_ns) = event_time_ns {
             tracker.last_progress_ns = time_ns;
             let control = tracker.control;

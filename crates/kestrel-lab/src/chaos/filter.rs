@@ -13,7 +13,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::{Now, ReplicaId, Timestamp};
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::replica::Timing;
+use kestrel_protocol::node::Timing;
 use kestrel_replica::{MessageFilter, ServerOptions, Traffic};
 use serde::{Deserialize, Serialize};
 
@@ -202,9 +202,9 @@ impl MessageFilter for FaultFilter {
                         .map(|delay| (delay, traffic)),
                 );
             }
-            Traffic::FromClient(_, ref submission) => {
+            Traffic::FromClient(ref admitted) => {
                 passed.extend(
-                    liar.filter_inbound(clocks, Inbound::Submission(submission))
+                    liar.filter_inbound(clocks, Inbound::Submission(admitted.get_submission()))
                         .map(|delay| (delay, traffic)),
                 );
             }

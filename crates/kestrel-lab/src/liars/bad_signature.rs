@@ -1,7 +1,9 @@
 //! A replica whose statements match the others' and carry an invalid signature.
 
+use std::sync::Arc;
+
 use kestrel_protocol::message::client::ToClient;
-use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use rand::Rng;
 
 use super::{Liar, LiarContext, Outbound};
@@ -22,15 +24,13 @@ impl SignatureCorrupter {
 impl Liar for SignatureCorrupter {
     fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
         let signature = match &mut message {
-            Outbound::Client(_, ToClient::Reply { vote, .. }) => Some(&mut vote.signature),
-            Outbound::Client(_, ToClient::ReceiptPart { local_commit, .. }) => {
-                Some(&mut local_commit.signature)
+            Outbound::Client(_, ToClient::ReceiptPart(part)) => {
+                Some(&mut Arc::make_mut(part).local_commit.signature)
             }
             Outbound::Peer(_, message) if context.random.gen_bool(self.peer_probability) => {
                 match message {
-                    PeerMessage::OrderRequest { order, .. } | PeerMessage::OrderHeader(order) => {
-                        Some(&mut order.signature)
-                    }
+                    PeerMessage::Proposal(Proposal { order, .. })
+                    | PeerMessage::OrderHeader(order) => Some(&mut order.signature),
                     PeerMessage::Vote(vote) => Some(&mut vote.signature),
                     PeerMessage::LocalCommit(local_commit) => Some(&mut local_commit.signature),
                     PeerMessage::Timeout { timeout, .. } => Some(&mut timeout.signature),

@@ -76,7 +76,7 @@ impl Liar for Censor {
     ) -> Option<Duration> {
         match message {
             Inbound::Submission(submission)
-            | Inbound::Peer(_, PeerMessage::Forward(submission))
+            | Inbound::Peer(_, PeerMessage::Forward { submission, .. })
                 if self.contains_victim(context, &submission.envelope) =>
             {
                 self.delay

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use kestrel_protocol::cluster::{Cluster, Genesis};
-use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::{Signable, Signed};
 
@@ -38,8 +37,7 @@ impl ForeignSigner {
 impl Liar for ForeignSigner {
     fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
         match &mut message {
-            Outbound::Client(_, ToClient::Reply { vote, .. })
-            | Outbound::Peer(_, PeerMessage::Vote(vote)) => {
+            Outbound::Peer(_, PeerMessage::Vote(vote)) => {
                 self.replace_signature(context, vote);
             }
             Outbound::Peer(_, PeerMessage::LocalCommit(local_commit)) => {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::message::consensus::Order;
-use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 
 use super::LiarContext;
 
@@ -29,11 +29,12 @@ impl Fork {
         edit: impl FnOnce(&mut LiarContext, &mut BatchContent),
     ) -> PeerMessage {
         match message {
-            PeerMessage::OrderRequest {
+            PeerMessage::Proposal(Proposal {
                 order,
                 batch: real,
                 macs,
-            } => {
+                traces,
+            }) => {
                 if !self.substitutes.contains_key(&real.get_point()) {
                     let mut content = BatchContent::clone(&real);
                     content.parent = self
@@ -62,11 +63,12 @@ impl Fork {
                     .iter()
                     .map(|envelope| find_mac(envelope).unwrap_or_default())
                     .collect();
-                PeerMessage::OrderRequest {
+                PeerMessage::Proposal(Proposal {
                     order: context.sign(create_order(order.body, &batch)),
                     batch,
                     macs,
-                }
+                    traces,
+                })
             }
             PeerMessage::OrderHeader(order) if order.signer == context.id => {
                 let substitute = self.substitutes.get(&order.body.compute_point());

@@ -32,7 +32,7 @@ use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::{ClientId, Now, ReplicaId, View};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::replica::Timing;
+use kestrel_protocol::node::Timing;
 use kestrel_protocol::signed::{Signable, Signed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

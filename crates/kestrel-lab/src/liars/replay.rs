@@ -19,14 +19,11 @@ pub(super) struct Replayer {
 
 impl Replayer {
     fn remember_message(&mut self, context: &mut LiarContext, message: Outbound) {
-        use PeerMessage::{Heartbeat, LocalCommit, OrderRequest, Vote};
+        use PeerMessage::{Heartbeat, LocalCommit, Proposal, Vote};
         let is_frequent = matches!(
             message,
             Outbound::Client(..)
-                | Outbound::Peer(
-                    _,
-                    Heartbeat(_) | Vote(_) | LocalCommit(_) | OrderRequest { .. }
-                )
+                | Outbound::Peer(_, Heartbeat(_) | Vote(_) | LocalCommit(_) | Proposal(_))
         );
         if !is_frequent || context.random.gen_ratio(1, FREQUENT_SAMPLE_PERIOD) {
             if self.old_messages.len() == OLD_MESSAGE_COUNT_MAX {

@@ -16,7 +16,7 @@ impl Liar for SlowPrimary {
     ) -> Option<Duration> {
         let is_envelope = matches!(
             message,
-            Inbound::Submission(_) | Inbound::Peer(_, PeerMessage::Forward(_))
+            Inbound::Submission(_) | Inbound::Peer(_, PeerMessage::Forward { .. })
         );
         Some(if is_envelope {
             context.timing.progress_timeout * 9 / 10

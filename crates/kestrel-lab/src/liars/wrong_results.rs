@@ -3,7 +3,7 @@
 use kestrel_protocol::checkpoint::CheckpointVote;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::Sequence;
-use kestrel_protocol::message::client::{ReplyBody, ToClient};
+use kestrel_protocol::message::client::{Reply, ReplyBody, ToClient};
 use kestrel_protocol::message::consensus::{LocalCommit, Rank, Statement, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
@@ -25,13 +25,14 @@ fn corrupt_statement(statement: Statement) -> Statement {
 impl Liar for ResultCorrupter {
     fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
         match &mut message {
-            Outbound::Client(_, ToClient::Reply { vote, body }) => {
-                let mut bytes = body.0.to_vec();
+            Outbound::Client(_, ToClient::Reply(reply)) => {
+                let mut bytes = reply.body.0.to_vec();
                 bytes.iter_mut().rev().take(1).for_each(|byte| *byte ^= 1);
-                *body = ReplyBody(bytes.into());
+                let mut header = reply.header;
                 if context.random.r#gen() {
-                    *vote = context.sign(Vote(corrupt_statement(vote.body.0)));
+                    header.point.digest = WRONG_DIGEST;
                 }
+                *reply = Reply::new(header, ReplyBody(bytes.into()));
             }
             Outbound::Client(_, ToClient::LocalCommit(rank)) => {
                 *rank = Rank {

@@ -55,7 +55,9 @@ impl Liar for TransferCorrupter {
                 let length = [0, data.len(), data.len() + 1][context.random.gen_range(0..3)];
                 *data = vec![0xee; length].into();
             }
-            PeerMessage::CheckpointOffer(offer) => {
+            PeerMessage::CheckpointOffer {
+                checkpoint: offer, ..
+            } => {
                 let manifest = &mut Arc::make_mut(offer).manifest;
                 if context.random.r#gen() {
                     manifest.snapshot_bytes = u64::MAX;

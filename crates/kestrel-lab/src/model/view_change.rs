@@ -10,8 +10,8 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
+use kestrel_protocol::node::selection::select_start_base;
 use kestrel_protocol::record::{DurableState, Record};
-use kestrel_protocol::replica::selection::select_start_base;
 
 use super::Model;
 use super::histories::{Certified, Chain, Entry, GENESIS, Histories, HistoryId, VALUES};

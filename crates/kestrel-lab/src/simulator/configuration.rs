@@ -6,9 +6,16 @@ use kestrel_protocol::client::Tuning;
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::envelope::ENVELOPE_BYTES_MAX;
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::replica::Timing;
+use kestrel_protocol::node::{Capacity, Timing};
 use rand::Rng;
 use rand::rngs::SmallRng;
+
+/// A few batches or ledger tasks congest a node with this capacity.
+const SMALL_CAPACITY: Capacity = Capacity {
+    unsynced_bytes_max: 600,
+    unexecuted_bytes_max: 600,
+    ledger_bytes_max: 6000,
+};
 
 /// A deliberate defect of the replica's driver, to show that the checkers can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,10 +48,9 @@ pub struct Configuration {
     pub ledger_delay: Duration,
     /// Longest time for which a replica handles input before it polls.
     pub poll_delay: Duration,
-    /// Queued records or ledger tasks at which the driver reports congestion.
-    pub congestion_threshold: usize,
-    /// Whether the primary also closes batches while a log sync is in progress.
-    pub is_pipelined: bool,
+    /// Longest duration of one execution task.
+    pub execution_delay: Duration,
+    pub capacity: Capacity,
     pub defect: Option<DriverDefect>,
     /// Prints every packet, record, event and fault.
     pub is_traced: bool,
@@ -86,8 +92,8 @@ impl Configuration {
             sync_delay: Duration::from_micros(500),
             ledger_delay: Duration::from_micros(500),
             poll_delay: Duration::from_micros(50),
-            congestion_threshold: 4096,
-            is_pipelined: true,
+            execution_delay: Duration::from_micros(100),
+            capacity: Capacity::default(),
             defect: None,
             is_traced: false,
         }
@@ -116,13 +122,14 @@ impl Configuration {
             startup_timeout: choose_milliseconds(random, &[10, 100, 500]),
             delay_evidence_duration: choose_milliseconds(random, &[60, 300]),
             rejoin_interval: choose_milliseconds(random, &[200, 2000]),
+            batch_interval_max: choose_microseconds(random, &[0, 2000, 2000]),
             mute_duration: choose_milliseconds(random, &[50, 1000]),
             ..Timing::default()
         };
         let tuning = Tuning {
             in_flight_bytes_max: choose_value(random, &[200, 1 << 20]),
             coalescing_percent: choose_value(random, &[0, 20]),
-            certificate_delay_min: choose_microseconds(random, &[0, 5000]),
+
             timeout_min: choose_milliseconds(random, &[15, 50]),
             probe_interval_max: choose_milliseconds(random, &[100, 400]),
             watch_one_in: choose_value(random, &[1, 8, 64]),
@@ -141,8 +148,11 @@ impl Configuration {
             sync_delay: choose_microseconds(random, &[200, 1000, 4000]),
             ledger_delay: choose_microseconds(random, &[200, 5000, 50_000]),
             poll_delay: choose_microseconds(random, &[0, 100, 500]),
-            congestion_threshold: choose_value(random, &[6, 4096, 4096]),
-            is_pipelined: random.r#gen(),
+            execution_delay: choose_microseconds(random, &[0, 100, 100, 2000]),
+            capacity: choose_value(
+                random,
+                &[SMALL_CAPACITY, Capacity::default(), Capacity::default()],
+            ),
             ..Self::new(replica_count)
         }
     }

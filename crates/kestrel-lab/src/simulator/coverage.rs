@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::environment::{Event, Suspicion};
-use kestrel_protocol::replica::Rejection;
+use kestrel_protocol::effect::{Event, Suspicion};
+use kestrel_protocol::node::RejectionKind;
+use kestrel_protocol::status::Impairment;
 
 use super::faults::Fault;
 use super::lying_client::ClientMisbehaviour;
@@ -17,7 +18,8 @@ pub enum Counter {
     Activated,
     RolledBack,
     FetchedBatches,
-    AcceptedClientCertificate,
+    Impaired(Impairment),
+    Repaired,
     ForwardedEnvelope,
     RefusedEnvelope,
     CheckpointStable,
@@ -26,7 +28,7 @@ pub enum Counter {
     Fenced,
     Rejoined,
     Suspected(Suspicion),
-    Rejected(Rejection),
+    Rejected(RejectionKind),
     Congested,
     FullSpeculationWindow,
     StoredEvidence,
@@ -69,7 +71,8 @@ impl Counter {
             Event::Activated(_) => Self::Activated,
             Event::RolledBack { .. } => Self::RolledBack,
             Event::FetchedBatches { .. } => Self::FetchedBatches,
-            Event::AcceptedClientCertificate => Self::AcceptedClientCertificate,
+            Event::Impaired(impairment) => Self::Impaired(*impairment),
+            Event::Repaired => Self::Repaired,
             Event::ForwardedEnvelope => Self::ForwardedEnvelope,
             Event::RefusedEnvelope => Self::RefusedEnvelope,
             Event::CheckpointStable(_) => Self::CheckpointStable,

@@ -4,9 +4,8 @@ use kestrel_protocol::client::Client;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
-use kestrel_protocol::ids::{ClientId, RequestNumber, Sequence};
+use kestrel_protocol::ids::{ClientId, RequestNumber};
 use kestrel_protocol::message::client::ToReplica;
-use kestrel_protocol::message::consensus::{Certificate, Statement, Vote};
 use kestrel_protocol::request::{Action, Request};
 use rand::Rng;
 
@@ -19,7 +18,7 @@ pub enum ClientMisbehaviour {
     BadSignature,
     /// A valid signature with invalid MACs for some replicas.
     BadMacs,
-    ForgedCertificate,
+
     /// A second envelope with other operations under the same request numbers.
     TwoOperations,
     /// Its own requests under the id and the sessions of the first genesis client.
@@ -70,6 +69,16 @@ fn exceed_window(envelope: &Envelope, context: &Context) -> Vec<u8> {
     body
 }
 
+/// Returns many copies of the first request of `envelope`, which is a well-formed body that changes nothing more.
+fn create_flood_body(envelope: &Envelope) -> Vec<u8> {
+    let request = envelope
+        .iter_requests()
+        .next()
+        .map(|request| codec::encode(&request))
+        .unwrap_or_default();
+    request.repeat(FLOOD_BODY_BYTES / request.len().max(1))
+}
+
 fn attach_macs(envelope: Envelope, client: &Client, context: &Context) -> Submission {
     let macs = context
         .cluster
@@ -86,7 +95,10 @@ pub(super) fn corrupt_message(
     client: &Client,
     context: &mut Context,
 ) -> Vec<ToReplica> {
-    let ToReplica::Submit { view, submission } = &message else {
+    let ToReplica::Submit {
+        view, submission, ..
+    } = &message
+    else {
         return vec![message];
     };
     let (view, real) = (*view, &submission.envelope);
@@ -100,6 +112,7 @@ pub(super) fn corrupt_message(
         );
         ToReplica::Submit {
             view,
+            is_traced: false,
             submission: attach_macs(envelope, client, context),
         }
     };
@@ -114,11 +127,11 @@ pub(super) fn corrupt_message(
             let create_filler = |nonce| {
                 create_submit(
                     EnvelopeHeader { nonce, ..header },
-                    vec![0xff; FLOOD_BODY_BYTES],
+                    create_flood_body(real),
                     context,
                 )
             };
-            return nonces.map(create_filler).chain([message]).collect();
+            return nonces.map(create_filler).chain([message.clone()]).collect();
         }
         ClientMisbehaviour::NoAcknowledgements | ClientMisbehaviour::Flood => return vec![message],
         ClientMisbehaviour::BadSignature => {
@@ -127,6 +140,7 @@ pub(super) fn corrupt_message(
             let envelope = Envelope::from((header, real.get_body().clone(), signature));
             ToReplica::Submit {
                 view,
+                is_traced: false,
                 submission: attach_macs(envelope, client, context),
             }
         }
@@ -140,29 +154,8 @@ pub(super) fn corrupt_message(
             });
             ToReplica::Submit {
                 view,
+                is_traced: false,
                 submission: Submission::new(real.clone(), macs.collect()),
-            }
-        }
-        ClientMisbehaviour::ForgedCertificate => {
-            let mut point = context.cluster.get_genesis_point();
-            point.sequence = Sequence(
-                context.agreement.get_binding_sequence().0 + context.random.gen_range(0..4),
-            );
-            let body = Vote(Statement {
-                view,
-                point,
-                results_digest: real.get_digest(),
-            });
-            let signers = context
-                .cluster
-                .iter_replicas()
-                .take(context.cluster.get_quorum_size());
-            let signatures = signers
-                .map(|signer| (signer, *real.get_signature()))
-                .collect();
-            ToReplica::Certificate {
-                client: client.get_id(),
-                certificate: Certificate { body, signatures },
             }
         }
         ClientMisbehaviour::TwoOperations => {

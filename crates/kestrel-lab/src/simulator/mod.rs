@@ -12,6 +12,7 @@ mod context;
 mod coverage;
 pub mod disk;
 mod driver;
+mod effects;
 mod faults;
 mod healing;
 mod lying_client;

@@ -46,10 +46,10 @@ impl Payload {
     pub fn get_kind(&self) -> MessageKind {
         use PeerMessage as Peer;
         match self {
-            Self::Peer(
-                Peer::OrderRequest { .. } | Peer::OrderHeader(_) | Peer::Equivocation(_),
-            ) => MessageKind::Order,
-            Self::Peer(Peer::Vote(_)) => MessageKind::Vote,
+            Self::Peer(Peer::Proposal(_) | Peer::OrderHeader(_) | Peer::Equivocation(_)) => {
+                MessageKind::Order
+            }
+            Self::Peer(Peer::Vote(_) | Peer::Stored(_)) => MessageKind::Vote,
             Self::Peer(Peer::LocalCommit(_)) | Self::ToClient(ToClient::LocalCommit(_), _) => {
                 MessageKind::LocalCommit
             }
@@ -59,15 +59,15 @@ impl Payload {
             Self::Peer(Peer::Heartbeat(_)) => MessageKind::Heartbeat,
             Self::Peer(Peer::Fetch { .. }) => MessageKind::Fetch,
             Self::Peer(Peer::History(_)) => MessageKind::History,
-            Self::Peer(Peer::CheckpointVote(_) | Peer::CheckpointOffer(_)) => {
+            Self::Peer(Peer::CheckpointVote(_) | Peer::CheckpointOffer { .. }) => {
                 MessageKind::Checkpoint
             }
             Self::Peer(Peer::ChunkRequest { .. } | Peer::Chunk { .. }) => MessageKind::Chunk,
             Self::Peer(Peer::StartupQuery { .. } | Peer::StartupAnswer(_)) => MessageKind::Startup,
-            Self::Peer(Peer::Forward(_)) | Self::ToReplica(ToReplica::Submit { .. }) => {
+            Self::Peer(Peer::Forward { .. }) | Self::ToReplica(ToReplica::Submit { .. }) => {
                 MessageKind::Submission
             }
-            Self::ToClient(ToClient::Reply { .. }, _) => MessageKind::Reply,
+            Self::ToClient(ToClient::Reply(_), _) => MessageKind::Reply,
             _ => MessageKind::Other,
         }
     }

@@ -1,10 +1,12 @@
 //! One machine: its disk, its clocks, and the life cycle of its replica process.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_protocol::directory::ClientDirectory;
+use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::replica::{Replica, ReplicaOptions};
+use kestrel_protocol::node::NodeOptions;
 use kestrel_protocol::state_machine::NoEvents;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 use kestrel_storage::{StorageError, StorageOptions, Store};
@@ -17,7 +19,7 @@ use super::coverage::Counter;
 use super::disk::SimulatedDisk;
 use super::driver::Driver;
 use super::network::Packet;
-use super::process::Parts;
+
 use super::process::{Process, TimerKind};
 use crate::liars::LyingReplica;
 
@@ -76,6 +78,7 @@ pub(super) struct Machine {
     pub clock_offset_us: i64,
     /// Speed of the monotonic clock.
     pub clock_rate_percent: u32,
+    pub extra_sync_delay: Duration,
     pub liar: Option<LyingReplica>,
     pub promises: PromiseChecker,
     pub process_number: u64,
@@ -106,6 +109,7 @@ impl Node {
             disk: SimulatedDisk::new(context.random.r#gen()),
             clock_offset_us: 0,
             clock_rate_percent: 100,
+            extra_sync_delay: Duration::ZERO,
             liar: None,
             promises: PromiseChecker::new(&context.cluster),
             process_number: 0,
@@ -140,7 +144,7 @@ impl Node {
     pub fn get_status(&self) -> Option<ReplicaStatus> {
         self.process
             .as_ref()
-            .map(|process| process.parts.replica.get_status())
+            .map(|process| process.node.get_status())
     }
 
     pub fn start_process(&mut self, context: &mut Context) -> CheckResult {
@@ -159,27 +163,25 @@ impl Node {
 
     fn recover_process(&mut self, context: &mut Context) -> Result<(), Stop> {
         let (store, machine) = (self.create_store(context), &mut self.machine);
-        let directory = ClientDirectory::default();
-        let options = ReplicaOptions {
-            cluster: Arc::clone(&context.cluster),
-            id: machine.id,
-            key: Arc::new(create_replica_key(machine.id)),
+        let options = NodeOptions {
+            identity: Identity {
+                cluster: Arc::clone(&context.cluster),
+                id: machine.id,
+                key: Arc::new(create_replica_key(machine.id)),
+            },
             timing: context.configuration.timing,
-            directory: directory.clone(),
+            capacity: context.configuration.capacity,
+            directory: ClientDirectory::default(),
             nonce: context.random.r#gen(),
         };
         let opened = store.open(&mut NoEvents)?;
-        let parts = Parts {
-            replica: Replica::new(options, opened.state),
-            log: opened.log,
-            ledger: opened.ledger,
-            background: opened.background,
-            report: opened.report,
-        };
-        let (state, status) = (parts.log.get_state(), parts.replica.get_status());
+        let report = opened.report.clone();
+        let process = Process::new(opened, options, context.now);
+        let state = process.log.get_state();
+        let status = process.node.get_status();
         context.write_trace(format_args!(
             "node {}: recovered {:?} {status:?}",
-            machine.index, parts.report
+            machine.index, report
         ));
         let was_fenced = machine.promises.get_synced_state().is_fenced;
         machine.is_stale = match machine
@@ -190,9 +192,9 @@ impl Node {
             result => result.map(|()| false)?,
         };
         if state.is_fenced && !was_fenced {
-            machine.check_fence(&format!("{:?}", parts.report.fence_reason), context)?;
+            machine.check_fence(&format!("{:?}", report.fence_reason), context)?;
         }
-        self.process = Some(Box::new(Process::new(parts, directory, context.now)));
+        self.process = Some(Box::new(process));
         Ok(())
     }
 

@@ -357,6 +357,10 @@ impl World {
             .try_for_each(|input| self.nodes[node].handle_input(input, &mut self.context))
     }
 
+    pub fn set_extra_sync_delay(&mut self, node: usize, delay: Duration) {
+        self.nodes[node].machine.extra_sync_delay = delay;
+    }
+
     pub fn set_clock_offset(&mut self, node: usize, offset_us: i64) {
         self.nodes[node].machine.clock_offset_us = offset_us;
     }

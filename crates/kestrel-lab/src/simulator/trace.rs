@@ -5,7 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::message::client::{ToClient, ToReplica};
 use kestrel_protocol::message::consensus::Statement;
-use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::record::Record;
 
 use super::network::{Packet, Payload};
@@ -61,10 +61,10 @@ impl Display for Brief<'_, Record> {
 impl Display for Brief<'_, PeerMessage> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         match self.0 {
-            PeerMessage::OrderRequest { order, batch, .. } => {
+            PeerMessage::Proposal(Proposal { order, batch, .. }) => {
                 write!(
                     formatter,
-                    "OrderRequest v{} {}",
+                    "Proposal v{} {}",
                     order.body.view,
                     Brief(&**batch)
                 )
@@ -76,7 +76,7 @@ impl Display for Brief<'_, PeerMessage> {
             PeerMessage::Timeout { timeout, .. } => {
                 write!(formatter, "Timeout v{}", timeout.body.0)
             }
-            PeerMessage::Forward(submission) => {
+            PeerMessage::Forward { submission, .. } => {
                 write!(formatter, "Forward {:?}", submission.envelope.get_digest())
             }
             PeerMessage::History(history) => {
@@ -115,7 +115,9 @@ impl Display for Brief<'_, Packet> {
         write!(formatter, "{:?} -> {:?}: ", self.0.source, self.0.target)?;
         match &self.0.payload {
             Payload::Peer(message) => Brief(message).fmt(formatter),
-            Payload::ToReplica(ToReplica::Submit { view, submission }) => {
+            Payload::ToReplica(ToReplica::Submit {
+                view, submission, ..
+            }) => {
                 let envelope = &submission.envelope;
                 let requests: Vec<_> = envelope
                     .iter_requests()
@@ -127,9 +129,14 @@ impl Display for Brief<'_, Packet> {
                     envelope.get_digest()
                 )
             }
-            Payload::ToClient(ToClient::Reply { vote, body }, _) => {
-                let outcomes: Vec<_> = body.iter_envelopes().collect();
-                write!(formatter, "Reply {} {outcomes:?}", Brief(&vote.body.0))
+            Payload::ToClient(ToClient::Reply(reply), _) => {
+                let outcomes: Vec<_> = reply.body.iter_envelopes().collect();
+                write!(
+                    formatter,
+                    "Reply v{} {} {outcomes:?}",
+                    reply.header.view,
+                    Brief(&reply.header.point)
+                )
             }
             Payload::ToReplica(other) => write!(formatter, "{:.200}", format!("{other:?}")),
             Payload::ToClient(other, _) => write!(formatter, "{:.200}", format!("{other:?}")),

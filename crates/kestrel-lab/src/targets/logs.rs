@@ -96,7 +96,7 @@ fn parse_event(line: &str, replica_index: usize) -> Option<Event> {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_protocol::environment::{Event as ReplicaEvent, Suspicion};
+    use kestrel_protocol::effect::{Event as ReplicaEvent, Suspicion};
     use kestrel_protocol::ids::{Sequence, View};
 
     use super::*;

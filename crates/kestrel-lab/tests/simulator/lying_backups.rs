@@ -7,7 +7,7 @@ use kestrel_lab::simulator::{CheckResult, Counter, Crash, Endpoint, Payload, Wor
 use kestrel_protocol::client::Path;
 use kestrel_protocol::message::client::ToReplica;
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::replica::Rejection;
+use kestrel_protocol::node::Rejection;
 
 use crate::support::*;
 

@@ -5,7 +5,7 @@ use kestrel_protocol::crypto::{
     Digest, Ed25519Verifier, PublicKey, SecretKey, Signature, SignatureCheck, Signer, Verifier,
 };
 use kestrel_protocol::ids::ClientId;
-use kestrel_protocol::replica::Rejection;
+use kestrel_protocol::node::Rejection;
 
 use crate::support::*;
 

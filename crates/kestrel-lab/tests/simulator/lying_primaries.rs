@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_lab::liars::Misbehaviour;
 use kestrel_lab::simulator::{Counter, Crash, Endpoint, MessageKind, Payload, Violation, World};
 use kestrel_protocol::codec;
-use kestrel_protocol::environment::Suspicion;
+use kestrel_protocol::effect::Suspicion;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::peer::PeerMessage;
 

@@ -8,7 +8,7 @@ use kestrel_lab::simulator::{
     Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::replica::Rejection;
+use kestrel_protocol::node::Rejection;
 
 use crate::support::*;
 

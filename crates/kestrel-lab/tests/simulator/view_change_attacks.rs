@@ -13,7 +13,7 @@ use kestrel_protocol::message::consensus::{
     Certificate, Order, Report, Statement, ViewChange, Vote,
 };
 use kestrel_protocol::message::peer::{History, PeerMessage, Progress};
-use kestrel_protocol::replica::selection::select_start_base;
+use kestrel_protocol::node::selection::select_start_base;
 use kestrel_protocol::signed::Signed;
 
 use crate::support::*;

@@ -7,8 +7,8 @@ use super::Path;
 use super::session::Entry;
 use crate::crypto::Digest;
 use crate::envelope::Submission;
-use crate::message::client::ReplyBody;
-use crate::message::consensus::Statement;
+use crate::message::client::{ReplyBody, ReplyHeader, iter_reply_envelopes};
+use crate::trace::Trace;
 
 /// Index of an envelope among those that this client has sent, from 1.
 pub(super) type EnvelopeIndex = u64;
@@ -19,7 +19,9 @@ pub(super) struct SentEnvelope {
     pub entries: Vec<Entry>,
     pub sent_at: Duration,
     /// The completed reply, while the parts of its receipt are missing.
-    pub reply: Option<Box<(Statement, ReplyBody, Path)>>,
+    pub reply: Option<Box<(ReplyHeader, ReplyBody, Path)>>,
+    /// The stages that came with the latest reply.
+    pub trace: Option<Box<Trace>>,
 }
 
 impl SentEnvelope {
@@ -122,22 +124,24 @@ impl Flight {
     }
 
     /// Returns whether `body` answers an envelope that has not completed.
-    pub fn is_answered_by(&self, body: &ReplyBody) -> bool {
-        body.iter_envelopes()
-            .any(|(digest, _)| self.indexes.contains_key(&digest))
+    pub fn is_answered_by(&self, body: &[u8]) -> bool {
+        iter_reply_envelopes(body).any(|(digest, _)| self.indexes.contains_key(&digest))
+    }
+
+    pub fn find_by_nonce(&mut self, nonce: u64) -> Option<&mut SentEnvelope> {
+        self.live
+            .values_mut()
+            .find(|sent| sent.submission.envelope.get_header().nonce == nonce)
     }
 
     pub fn needs_receipt_parts(&self) -> bool {
         self.receipt_count > 0
     }
 
-    /// Returns the envelopes whose reply has completed for `statement` and that lack only their receipt.
-    pub fn list_awaiting_receipt(&self, statement: &Statement) -> Vec<EnvelopeIndex> {
-        let is_awaiting = |sent: &SentEnvelope| {
-            sent.reply
-                .as_ref()
-                .is_some_and(|reply| reply.0 == *statement)
-        };
+    /// Returns the envelopes whose reply has completed with `header` and that lack only their receipt.
+    pub fn list_awaiting_receipt(&self, header: &ReplyHeader) -> Vec<EnvelopeIndex> {
+        let is_awaiting =
+            |sent: &SentEnvelope| sent.reply.as_ref().is_some_and(|reply| reply.0 == *header);
         self.superseded
             .iter()
             .chain(&self.live)

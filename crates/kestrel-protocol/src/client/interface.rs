@@ -166,8 +166,6 @@ pub struct Statistics {
     pub watched_count: u64,
     /// Envelopes that were sent because nothing had completed for a timeout.
     pub probe_count: u64,
-    /// Certificates that this client collected and sent.
-    pub certificate_count: u64,
     /// Envelopes that completed, on either path.
     pub completed_envelope_count: u64,
     /// "Retry later" answers, from the primary or through the log.

@@ -14,6 +14,7 @@ mod replies;
 mod session;
 mod table;
 mod timing;
+mod tracing;
 mod transmit;
 
 use std::sync::Arc;
@@ -29,17 +30,22 @@ pub use self::interface::{
 };
 use self::receipt::ReceiptParts;
 pub use self::receipt::{Receipt, ReceiptError, VerifiedReceipt};
-pub use self::replies::{Replies, ReplyGroup};
+pub use self::replies::{Replies, ReplyGroup, ReplyLimits};
 use self::table::SessionTable;
 use self::timing::Latency;
 pub use self::timing::Tuning;
+pub use self::tracing::RequestTrace;
 use crate::cluster::Cluster;
 use crate::crypto::{MacKey, Signer};
 use crate::ids::{ClientId, ReplicaId, RequestNumber, SessionId, View};
+use crate::message::client::Overload;
 use crate::request::{OPERATION_BYTES_MAX, SessionError};
 
-/// Incomplete replies kept per replica: twice the largest speculation window.
-const REPLIES_PER_REPLICA_MAX: usize = 1024;
+/// The count is twice the largest speculation window.
+const REPLY_LIMITS: ReplyLimits = ReplyLimits {
+    reply_count_max: 1024,
+    reply_bytes_max: 16 << 20,
+};
 
 pub struct ClientOptions {
     pub cluster: Arc<Cluster>,
@@ -59,7 +65,8 @@ pub struct Client {
     random: StdRng,
     sessions: SessionTable,
     flight: Flight,
-    replies: Replies,
+    replies: Replies<()>,
+    tracer: tracing::Tracer,
     receipt_parts: ReceiptParts,
     latency: Latency,
     statistics: Statistics,
@@ -77,6 +84,7 @@ pub struct Client {
     paused_until: Duration,
     /// Pauses since a request last made progress.
     pause_count: u32,
+    overload: Option<Overload>,
     last_sent_at: Duration,
     /// Commands accepted since `last_sent_at`.
     coalesced_count: usize,
@@ -117,7 +125,8 @@ impl Client {
             mac_keys: cluster.iter_replicas().map(derive_mac_key).collect(),
             sessions: SessionTable::new(*cluster.get_limits(), random.r#gen()),
             flight: Flight::default(),
-            replies: Replies::new(&cluster, REPLIES_PER_REPLICA_MAX),
+            replies: Replies::new(&cluster, REPLY_LIMITS),
+            tracer: tracing::Tracer::default(),
             receipt_parts: ReceiptParts::new(&cluster),
             latency: Latency::default(),
             statistics: Statistics::default(),
@@ -128,6 +137,7 @@ impl Client {
             window_bytes: tuning.in_flight_bytes_max,
             paused_until: Duration::ZERO,
             pause_count: 0,
+            overload: None,
             last_sent_at: Duration::ZERO,
             coalesced_count: 0,
             probe_deadline: None,

@@ -14,7 +14,7 @@ use crate::codec::{self, DecodeError};
 use crate::crypto::Digest;
 use crate::envelope::Envelope;
 use crate::ids::{ClientId, Epoch, RequestNumber, SessionId};
-use crate::message::client::ReplyBody;
+use crate::message::client::{ReplyBody, ReplyHeader};
 use crate::message::consensus::{CommitProof, LocalCommit, Statement, compute_results_digest};
 use crate::request::{Action, Outcome, Request};
 use crate::signed::Signed;
@@ -202,6 +202,26 @@ impl ReceiptParts {
             local_commit,
             reply_digests: digests,
         });
+    }
+
+    /// Returns the statement about the batch of `header` that a quorum has signed.
+    pub fn find_statement(&self, cluster: &Cluster, header: &ReplyHeader) -> Option<Statement> {
+        let find_latest = |parts: &VecDeque<Part>| {
+            let mut statements = parts.iter().map(|part| part.local_commit.body.0);
+            statements
+                .rfind(|statement| statement.view == header.view && statement.point == header.point)
+        };
+        let statements: Vec<_> = self.0.iter().filter_map(find_latest).collect();
+        let count_signers = |statement: &Statement| {
+            statements
+                .iter()
+                .filter(|other| *other == statement)
+                .count()
+        };
+        statements
+            .iter()
+            .copied()
+            .find(|statement| count_signers(statement) >= cluster.get_quorum_size())
     }
 
     /// Returns the receipt once a quorum has sent parts for `statement`.

@@ -1,5 +1,6 @@
 //! Handles the replicas' messages and link changes.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::flight::EnvelopeIndex;
@@ -9,8 +10,9 @@ use crate::codec;
 use crate::crypto::{Digest, Mac};
 use crate::envelope::ENVELOPE_BYTES_MAX;
 use crate::ids::{ReplicaId, View};
-use crate::message::client::{ReplyBody, ToClient};
-use crate::message::consensus::Statement;
+use crate::message::client::{
+    Overload, ReceiptPart, ReplyBody, ReplyHeader, ToClient, compute_reply_digest,
+};
 use crate::request::Outcome;
 
 /// First pause after "retry later", unless the latency is longer.
@@ -19,6 +21,33 @@ const PAUSE_MIN: Duration = Duration::from_millis(1);
 const SUSPICIOUS_INTERVAL_COUNT: u32 = 5;
 
 impl Client {
+    /// Handles one reply with the MACs of the replicas that are claimed to have sent it. It counts those that are valid.
+    pub fn handle_reply(
+        &mut self,
+        now: Duration,
+        header: ReplyHeader,
+        body: &[u8],
+        macs: &[(ReplicaId, Mac)],
+        environment: &mut dyn ClientEnvironment,
+    ) -> Result<(), InvalidMac> {
+        if !self.flight.is_answered_by(body) {
+            return Ok(());
+        }
+
+        let body_digest = compute_reply_digest(body);
+        let mut result = Ok(());
+        for &(replica, mac) in macs {
+            let key = self.mac_keys.get(replica.to_index());
+            if key.is_some_and(|key| header.compute_mac(&body_digest, key) == mac) {
+                self.replies.add_reply(replica, header, body, ());
+            } else {
+                result = Err(InvalidMac(replica));
+            }
+        }
+        self.complete_replies(now, environment);
+        result
+    }
+
     /// Handles a message that claims to come from `replica`.
     pub fn handle_message(
         &mut self,
@@ -28,50 +57,73 @@ impl Client {
         mac: Mac,
         environment: &mut dyn ClientEnvironment,
     ) -> Result<(), InvalidMac> {
-        if matches!(&message, ToClient::Reply { body, .. } if !self.flight.is_answered_by(body)) {
-            return Ok(());
+        if let ToClient::Reply(reply) = &message {
+            return self.handle_reply(
+                now,
+                reply.header,
+                &reply.body.0,
+                &[(replica, mac)],
+                environment,
+            );
         }
-        if self
-            .mac_keys
-            .get(replica.to_index())
-            .is_none_or(|key| message.compute_mac(key) != mac)
-        {
+        let key = self.mac_keys.get(replica.to_index());
+        if key.is_none_or(|key| message.compute_mac(key) != mac) {
             return Err(InvalidMac(replica));
         }
+
         self.sessions.now = now;
         match message {
-            ToClient::Reply { vote, body } if vote.signer == replica => {
-                let deadline = now + self.latency.get_certificate_delay(&self.tuning);
-                self.replies.add_reply(&self.cluster, &vote, body, deadline);
-                self.complete_replies(now, environment);
-            }
             ToClient::LocalCommit(rank) => {
-                self.replies.add_local_commit(replica, rank);
+                self.replies.add_local_commit(replica, rank, ());
                 self.complete_replies(now, environment);
             }
-            ToClient::ReceiptPart {
-                local_commit,
-                reply_digests,
-            } if local_commit.signer == replica && self.flight.needs_receipt_parts() => {
-                let statement = local_commit.body.0;
-                self.receipt_parts
-                    .insert(&self.cluster, local_commit, reply_digests);
-                self.replies.add_local_commit(replica, statement.get_rank());
-                self.complete_replies(now, environment);
-                for index in self.flight.list_awaiting_receipt(&statement) {
-                    self.complete_with_receipt(now, index, environment);
-                }
+            ToClient::ReceiptPart(part) => {
+                self.handle_receipt_part(now, replica, Arc::unwrap_or_clone(part), environment)
             }
             ToClient::View(view) => self.handle_announcement(replica, view),
-            ToClient::RetryLater { envelope_digest } => {
-                self.handle_retry_later(now, replica, &envelope_digest)
-            }
+            ToClient::RetryLater {
+                envelope_digest,
+                cause,
+            } => self.handle_retry_later(now, replica, &envelope_digest, cause),
             ToClient::Stream(payload) => {
                 environment.handle_event(Event::Stream { replica, payload })
             }
-            ToClient::Reply { .. } | ToClient::ReceiptPart { .. } => {}
+            ToClient::Reply(_) => unreachable!("a reply has been handled above"),
         }
         Ok(())
+    }
+
+    fn handle_receipt_part(
+        &mut self,
+        now: Duration,
+        replica: ReplicaId,
+        part: ReceiptPart,
+        environment: &mut dyn ClientEnvironment,
+    ) {
+        if part.local_commit.signer != replica || !self.flight.needs_receipt_parts() {
+            return;
+        }
+
+        let statement = part.local_commit.body.0;
+        self.receipt_parts
+            .insert(&self.cluster, part.local_commit, part.reply_digests);
+        let header = ReplyHeader {
+            view: statement.view,
+            point: statement.point,
+        };
+        for index in self.flight.list_awaiting_receipt(&header) {
+            self.complete_with_receipt(now, index, environment);
+        }
+    }
+
+    /// Sends everything unfinished again, because replies to it have been lost.
+    pub fn handle_reply_loss(&mut self) {
+        self.restart_transmission();
+    }
+
+    /// Returns why the primary last refused an envelope, if none has completed since.
+    pub fn get_overload(&self) -> Option<Overload> {
+        self.overload
     }
 
     /// Reports that the link to `replica` is lost, or that it is established and the `Attach` has been sent.
@@ -128,12 +180,19 @@ impl Client {
         );
     }
 
-    /// The primary's word is not evidence: it does not restart the probe timer, so it cannot hide censorship.
-    fn handle_retry_later(&mut self, now: Duration, replica: ReplicaId, digest: &Digest) {
+    /// A refusal leaves `probe_deadline` as it is, so that a primary cannot hide censorship behind refusals.
+    fn handle_retry_later(
+        &mut self,
+        now: Duration,
+        replica: ReplicaId,
+        digest: &Digest,
+        cause: Overload,
+    ) {
         if let Some(index) = self.flight.find_index(digest)
             && self.flight.is_live(index)
             && self.get_primary() == Some(replica)
         {
+            self.overload = Some(cause);
             self.pause_transmission(now);
             self.presume_lost(index, false);
         }
@@ -152,22 +211,23 @@ impl Client {
     }
 
     fn complete_replies(&mut self, now: Duration, environment: &mut dyn ClientEnvironment) {
+        self.sessions.now = now;
         let mut highest_view = None;
         while let Some((group, path)) = self.replies.take_complete(&self.cluster) {
-            self.complete_reply(now, &group.statement, &group.body, path, environment);
-            highest_view = Some(group.statement.view);
+            self.complete_reply(now, &group.header, &group.body, path, environment);
+            highest_view = Some(group.header.view);
         }
         if highest_view.is_some() {
             self.advance_view(highest_view);
             self.replies
-                .retain_groups(|group| self.flight.is_answered_by(&group.body));
+                .retain_groups(|group| self.flight.is_answered_by(&group.body.0));
         }
     }
 
     fn complete_reply(
         &mut self,
         now: Duration,
-        statement: &Statement,
+        header: &ReplyHeader,
         body: &ReplyBody,
         path: Path,
         environment: &mut dyn ClientEnvironment,
@@ -181,7 +241,7 @@ impl Client {
                 .get_mut(index)
                 .expect("every index has an envelope");
             if sent.submission.envelope.get_header().needs_receipt {
-                sent.reply = Some(Box::new((*statement, body.clone(), path)));
+                sent.reply = Some(Box::new((*header, body.clone(), path)));
                 self.complete_with_receipt(now, index, environment);
             } else {
                 self.complete_envelope(
@@ -207,10 +267,13 @@ impl Client {
         let Some(sent) = self.flight.get_mut(index) else {
             return;
         };
-        let Some((statement, body, path)) = sent.reply.as_deref().cloned() else {
+        let Some((header, body, path)) = sent.reply.as_deref().cloned() else {
             return;
         };
         let envelope = &sent.submission.envelope;
+        let Some(statement) = self.receipt_parts.find_statement(&self.cluster, &header) else {
+            return;
+        };
         let Some(receipt) =
             self.receipt_parts
                 .assemble_receipt(&self.cluster, &statement, envelope, &body)
@@ -242,9 +305,10 @@ impl Client {
     ) {
         let index = evidence.envelope;
         let was_live = self.flight.is_live(index);
-        let Some(sent) = self.flight.remove(index) else {
+        let Some(mut sent) = self.flight.remove(index) else {
             return;
         };
+        self.finish_trace(&mut sent, now);
         let mut must_pause = false;
         for entry in &sent.entries {
             match codec::decode_prefix(&mut outcomes) {
@@ -269,6 +333,7 @@ impl Client {
             self.uses_backups =
                 !self.is_primary_connected() && (self.uses_backups || index == self.latest_probe);
         }
+        self.overload = None;
         self.statistics.completed_envelope_count += 1;
         self.highest_completed = self.highest_completed.max(index);
         self.probe_deadline = None;

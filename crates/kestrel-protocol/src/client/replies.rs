@@ -1,234 +1,220 @@
-//! Matches the replicas' replies, one batch at a time, and decides when they complete.
+//! Matches the replicas' replies, one batch at a time, and decides when they complete (rules C1 and C2).
 //!
-//! Correct replicas that vote for one statement send a client identical bodies. So replies match when their statements
+//! Correct replicas that vote for one history send a client identical bodies. So replies match when their headers
 //! and bodies are equal, and no single outcome is decoded before the whole reply has completed.
 
-use std::time::Duration;
+use bytes::Bytes;
 
 use super::{Path, ReplicaSet};
 use crate::cluster::Cluster;
-use crate::crypto::Signature;
 use crate::ids::ReplicaId;
-use crate::message::client::ReplyBody;
-use crate::message::consensus::{Certificate, Rank, Statement, Vote};
-use crate::signed::{Signed, verify_signatures};
+use crate::message::client::{ReplyBody, ReplyHeader};
+use crate::message::consensus::Rank;
+use crate::message::relay::PerReplica;
 
-/// Bytes of incomplete replies kept per replica. The latest reply is kept whatever its size.
-const REPLY_BYTES_PER_REPLICA_MAX: usize = 16 << 20;
-
-/// Matching replies.
-pub struct ReplyGroup {
-    pub statement: Statement,
+/// Matching replies. `A` is what is kept of each message: its MAC in a relay, and nothing in a client.
+pub struct ReplyGroup<A> {
+    pub header: ReplyHeader,
     pub body: ReplyBody,
-    /// One per replica. They are verified only to build a certificate.
-    signatures: Vec<(ReplicaId, Signature)>,
-    /// The voters that have also sent a local commit that covers the statement.
-    committed: ReplicaSet,
-    /// When to send a certificate, if a quorum has voted and none was attempted since the last vote.
-    certificate_deadline: Option<Duration>,
+    pub replies: PerReplica<(ReplicaId, A)>,
+    /// Local commits that cover the batch, from replicas that have replied.
+    pub local_commits: PerReplica<(ReplicaId, Rank, A)>,
+    senders: ReplicaSet,
+    committers: ReplicaSet,
 }
 
-impl ReplyGroup {
-    fn has_voter(&self, replica: ReplicaId) -> bool {
-        self.signatures.iter().any(|(voter, _)| *voter == replica)
-    }
-
-    /// Applies the two completion rules. A certificate alone completes nothing.
+impl<A: Copy> ReplyGroup<A> {
+    /// Applies the two completion rules.
     fn get_path(&self, cluster: &Cluster) -> Option<Path> {
-        if self.signatures.len() == cluster.get_replica_count() {
+        if self.senders.get_count() == cluster.get_replica_count() {
             return Some(Path::Fast);
         }
-        (self.committed.get_count() >= cluster.get_quorum_size()).then_some(Path::Commit)
+        (self.committers.get_count() >= cluster.get_quorum_size()).then_some(Path::Commit)
     }
 
-    /// Builds a certificate from the valid signatures. A matching reply may carry an invalid one.
-    fn build_certificate(&self, cluster: &Cluster) -> Option<Certificate> {
-        let (body, quorum_size) = (Vote(self.statement), cluster.get_quorum_size());
-        let mut signatures = self.signatures.get(..quorum_size)?.to_vec();
-        if !verify_signatures(cluster, &body, &signatures) {
-            let valid = self
-                .signatures
-                .iter()
-                .copied()
-                .filter(|it| verify_signatures(cluster, &body, &[*it]));
-            signatures = valid.take(quorum_size).collect();
+    fn add_local_commit(&mut self, replica: ReplicaId, rank: Rank, attachment: A) {
+        let is_covering =
+            rank.view == self.header.view && rank.sequence >= self.header.point.sequence;
+        if is_covering && self.senders.contains(replica) && !self.committers.contains(replica) {
+            self.committers.insert(replica);
+            self.local_commits.push((replica, rank, attachment));
         }
-        signatures.sort_unstable_by_key(|(voter, _)| *voter);
-        (signatures.len() == quorum_size).then_some(Certificate { body, signatures })
+    }
+
+    fn remove_sender(&mut self, replica: ReplicaId) {
+        self.senders.remove(replica);
+        self.committers.remove(replica);
+        self.replies.retain(|(sender, _)| *sender != replica);
+        self.local_commits.retain(|(sender, ..)| *sender != replica);
     }
 }
 
-#[derive(Clone, Copy, Default)]
-struct Sender {
-    local_commit: Option<Rank>,
+#[derive(Clone, Copy)]
+struct Sender<A> {
+    local_commit: Option<(Rank, A)>,
     reply_count: usize,
     reply_bytes: usize,
 }
 
-fn covers(local_commit: Rank, statement: &Statement) -> bool {
-    local_commit.view == statement.view && local_commit.sequence >= statement.point.sequence
+/// How many incomplete replies are kept per replica. The latest reply is kept whatever its size.
+#[derive(Clone, Copy)]
+pub struct ReplyLimits {
+    pub reply_count_max: usize,
+    pub reply_bytes_max: usize,
 }
 
 /// The replies that have not completed. Each replica has its own memory budget, so a liar evicts only its own.
-pub struct Replies {
+pub struct Replies<A> {
     /// In order of first arrival.
-    groups: Vec<ReplyGroup>,
-    senders: Vec<Sender>,
-    replies_per_replica_max: usize,
+    groups: Vec<ReplyGroup<A>>,
+    senders: Vec<Sender<A>>,
+    limits: ReplyLimits,
 }
 
-impl Replies {
-    pub fn new(cluster: &Cluster, replies_per_replica_max: usize) -> Self {
+impl<A: Copy> Replies<A> {
+    pub fn new(cluster: &Cluster, limits: ReplyLimits) -> Self {
+        let sender = Sender {
+            local_commit: None,
+            reply_count: 0,
+            reply_bytes: 0,
+        };
         Self {
             groups: Vec::new(),
-            senders: vec![Sender::default(); cluster.get_replica_count()],
-            replies_per_replica_max,
+            senders: vec![sender; cluster.get_replica_count()],
+            limits,
         }
     }
 
-    /// Adds the authenticated reply of `vote.signer`. If it makes a quorum, a certificate is due at `deadline`.
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    pub fn has_group(&self, header: &ReplyHeader) -> bool {
+        self.groups.iter().any(|group| group.header == *header)
+    }
+
+    pub fn get_reply_count(&self, replica: ReplicaId) -> usize {
+        self.senders[replica.to_index()].reply_count
+    }
+
+    /// Returns the size of the replies that are kept for `replica`.
+    pub fn get_reply_bytes(&self, replica: ReplicaId) -> usize {
+        self.senders[replica.to_index()].reply_bytes
+    }
+
+    fn find_index(&self, header: &ReplyHeader, body: &[u8]) -> Option<usize> {
+        self.groups
+            .iter()
+            .rposition(|group| group.header == *header && group.body.0 == body)
+    }
+
     pub fn add_reply(
         &mut self,
-        cluster: &Cluster,
-        vote: &Signed<Vote>,
-        body: ReplyBody,
-        deadline: Duration,
+        replica: ReplicaId,
+        header: ReplyHeader,
+        body: &[u8],
+        attachment: A,
     ) {
-        let (replica, statement) = (vote.signer, vote.body.0);
-        let is_match = |group: &ReplyGroup| group.statement == statement && group.body == body;
-        if self
-            .groups
-            .iter()
-            .any(|group| group.has_voter(replica) && is_match(group))
-        {
+        let mut index = self.find_index(&header, body);
+        if index.is_some_and(|index| self.groups[index].senders.contains(replica)) {
             return;
         }
-        self.evict_replies(replica, body.0.len());
+        if self.evict_replies(replica, body.len()) {
+            index = self.find_index(&header, body);
+        }
+
+        let index = index.unwrap_or_else(|| {
+            self.groups.push(ReplyGroup {
+                header,
+                body: ReplyBody(Bytes::copy_from_slice(body)),
+                replies: PerReplica::new(),
+                local_commits: PerReplica::new(),
+                senders: ReplicaSet::default(),
+                committers: ReplicaSet::default(),
+            });
+            self.groups.len() - 1
+        });
+        let group = &mut self.groups[index];
+        group.senders.insert(replica);
+        group.replies.push((replica, attachment));
+
         let sender = &mut self.senders[replica.to_index()];
         sender.reply_count += 1;
-        sender.reply_bytes += body.0.len();
-        let index = self
+        sender.reply_bytes += body.len();
+        if let Some((rank, attachment)) = sender.local_commit {
+            group.add_local_commit(replica, rank, attachment);
+        }
+    }
+
+    /// Withdraws the oldest replies of `replica` until its budget admits one of `size` bytes. Returns whether it did.
+    fn evict_replies(&mut self, replica: ReplicaId, size: usize) -> bool {
+        let mut has_evicted = false;
+        loop {
+            let sender = &self.senders[replica.to_index()];
+            let has_capacity = sender.reply_count < self.limits.reply_count_max
+                && sender.reply_bytes + size <= self.limits.reply_bytes_max;
+            if has_capacity || !self.evict_oldest(replica) {
+                return has_evicted;
+            }
+            has_evicted = true;
+        }
+    }
+
+    /// Withdraws the oldest reply of `replica`. Returns false if it has none.
+    pub fn evict_oldest(&mut self, replica: ReplicaId) -> bool {
+        let Some(index) = self
             .groups
             .iter()
-            .position(is_match)
-            .unwrap_or(self.groups.len());
-        if index == self.groups.len() {
-            let signatures = Vec::with_capacity(cluster.get_replica_count());
-            let committed = ReplicaSet::default();
-            self.groups.push(ReplyGroup {
-                statement,
-                body,
-                signatures,
-                committed,
-                certificate_deadline: None,
-            });
-        }
+            .position(|group| group.senders.contains(replica))
+        else {
+            return false;
+        };
         let group = &mut self.groups[index];
-        group.signatures.push((replica, vote.signature));
-        if sender
-            .local_commit
-            .is_some_and(|local_commit| covers(local_commit, &statement))
-        {
-            group.committed.insert(replica);
-        }
-        if group.signatures.len() >= cluster.get_quorum_size() {
-            group.certificate_deadline.get_or_insert(deadline);
-        }
-    }
+        group.remove_sender(replica);
 
-    /// Withdraws the oldest replies of `replica` until its budget has room for one of `size` bytes.
-    fn evict_replies(&mut self, replica: ReplicaId, size: usize) {
         let sender = &mut self.senders[replica.to_index()];
-        while sender.reply_count >= self.replies_per_replica_max
-            || sender.reply_bytes + size > REPLY_BYTES_PER_REPLICA_MAX
-        {
-            let Some(index) = self
-                .groups
-                .iter()
-                .position(|group| group.has_voter(replica))
-            else {
-                return;
-            };
-            let group = &mut self.groups[index];
-            group.signatures.retain(|(voter, _)| *voter != replica);
-            group.committed.remove(replica);
-            sender.reply_count -= 1;
-            sender.reply_bytes -= group.body.0.len();
-            if group.signatures.is_empty() {
-                self.groups.remove(index);
-            }
+        sender.reply_count -= 1;
+        sender.reply_bytes -= group.body.0.len();
+        if group.replies.is_empty() {
+            self.groups.remove(index);
         }
+        true
     }
 
-    pub fn add_local_commit(&mut self, replica: ReplicaId, rank: Rank) {
+    pub fn add_local_commit(&mut self, replica: ReplicaId, rank: Rank, attachment: A) {
         let highest = &mut self.senders[replica.to_index()].local_commit;
-        *highest = (*highest).max(Some(rank));
+        if highest.is_none_or(|(highest_rank, _)| highest_rank < rank) {
+            *highest = Some((rank, attachment));
+        }
         for group in &mut self.groups {
-            if covers(rank, &group.statement) && group.has_voter(replica) {
-                group.committed.insert(replica);
-            }
+            group.add_local_commit(replica, rank, attachment);
         }
     }
 
     /// Removes and returns the complete group of the lowest rank.
-    pub fn take_complete(&mut self, cluster: &Cluster) -> Option<(ReplyGroup, Path)> {
-        let complete = self
-            .groups
-            .iter()
-            .enumerate()
-            .filter_map(|(index, it)| Some((index, it.get_path(cluster)?)));
-        let (index, path) =
-            complete.min_by_key(|(index, _)| self.groups[*index].statement.get_rank())?;
+    pub fn take_complete(&mut self, cluster: &Cluster) -> Option<(ReplyGroup<A>, Path)> {
+        let groups = self.groups.iter().enumerate();
+        let complete = groups.filter_map(|(index, group)| {
+            Some((group.header.get_rank(), index, group.get_path(cluster)?))
+        });
+        let (_, index, path) = complete.min_by_key(|(rank, ..)| *rank)?;
+
         let group = self.groups.remove(index);
         release_budget(&mut self.senders, &group);
         Some((group, path))
     }
 
     /// Discards the groups that `is_needed` rejects.
-    pub fn retain_groups(&mut self, is_needed: impl Fn(&ReplyGroup) -> bool) {
+    pub fn retain_groups(&mut self, is_needed: impl Fn(&ReplyGroup<A>) -> bool) {
         for group in self.groups.extract_if(.., |group| !is_needed(group)) {
             release_budget(&mut self.senders, &group);
         }
     }
-
-    pub fn get_certificate_deadline(&self) -> Option<Duration> {
-        self.groups
-            .iter()
-            .filter_map(|group| group.certificate_deadline)
-            .min()
-    }
-
-    /// Once a group is overdue, returns the highest certificate that the replies yield, which covers the earlier
-    /// groups of its view too, and the replicas whose local commit for it is missing.
-    pub fn take_due_certificate(
-        &mut self,
-        cluster: &Cluster,
-        now: Duration,
-    ) -> Option<(Certificate, ReplicaSet)> {
-        self.get_certificate_deadline()
-            .filter(|deadline| *deadline <= now)?;
-        let mut candidates: Vec<_> = self
-            .groups
-            .iter_mut()
-            .filter(|it| it.certificate_deadline.is_some())
-            .collect();
-        candidates
-            .iter_mut()
-            .for_each(|group| group.certificate_deadline = None);
-        candidates.sort_by_key(|group| group.statement.get_rank());
-        let all = ReplicaSet::from_count(cluster.get_replica_count());
-        candidates.iter().rev().find_map(|group| {
-            Some((
-                group.build_certificate(cluster)?,
-                all.subtract(group.committed),
-            ))
-        })
-    }
 }
 
-fn release_budget(senders: &mut [Sender], group: &ReplyGroup) {
-    for (voter, _) in &group.signatures {
-        senders[voter.to_index()].reply_count -= 1;
-        senders[voter.to_index()].reply_bytes -= group.body.0.len();
+fn release_budget<A>(senders: &mut [Sender<A>], group: &ReplyGroup<A>) {
+    for (replica, _) in &group.replies {
+        senders[replica.to_index()].reply_count -= 1;
+        senders[replica.to_index()].reply_bytes -= group.body.0.len();
     }
 }

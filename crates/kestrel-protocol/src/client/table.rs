@@ -80,6 +80,12 @@ impl SessionTable {
         }
     }
 
+    /// Returns the token of an unfinished request.
+    pub fn find_token(&mut self, entry: Entry) -> Option<u64> {
+        let slot = self.sessions[entry.session_index as usize].get_slot(entry.number)?;
+        Some(slot.token)
+    }
+
     pub fn get_backlog(&self) -> usize {
         self.backlog
     }

@@ -14,8 +14,6 @@ pub struct Tuning {
     /// While envelopes are in flight, new ones are this share of the smoothed latency apart. 0 disables coalescing.
     pub coalescing_percent: u32,
     pub coalescing_max: Duration,
-    /// Shortest wait for background local commits before the client sends a certificate itself.
-    pub certificate_delay_min: Duration,
     /// Shortest time without a completion before the client probes.
     pub timeout_min: Duration,
     /// Longest mean interval between probes. It bounds the time to resume after an outage.
@@ -38,7 +36,7 @@ impl Default for Tuning {
             in_flight_bytes_max: 1 << 20,
             coalescing_percent: 25,
             coalescing_max: Duration::from_millis(2),
-            certificate_delay_min: Duration::from_millis(5),
+
             timeout_min: Duration::from_millis(50),
             probe_interval_max: Duration::from_millis(400),
             watch_one_in: 64,
@@ -103,12 +101,6 @@ impl Latency {
         let interval =
             (queueing_delay * 2 * tuning.coalescing_percent / 100).min(tuning.timeout_min / 2);
         interval.max(self.get_coalescing_interval(tuning))
-    }
-
-    pub fn get_certificate_delay(&self, tuning: &Tuning) -> Duration {
-        self.get_minimum()
-            .min(tuning.probe_interval_max / 4)
-            .max(tuning.certificate_delay_min)
     }
 
     pub fn get_slow_threshold(&self, tuning: &Tuning) -> Duration {

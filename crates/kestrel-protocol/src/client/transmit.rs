@@ -1,4 +1,4 @@
-//! Decides what to send and when: coalescing, watched copies, loss detection, probes and certificates.
+//! Decides what to send and when: coalescing, watched copies, loss detection and probes.
 //!
 //! Retries are budgeted by probing. When nothing has completed for a timeout, the client stops sending and repeats one
 //! request with backoff. Everything else is sent again only on evidence of loss: a new view, a new link to the
@@ -30,18 +30,6 @@ impl Client {
     /// Sends what is due.
     pub fn poll(&mut self, now: Duration, environment: &mut dyn ClientEnvironment) {
         self.sessions.now = now;
-        if let Some((certificate, recipients)) =
-            self.replies.take_due_certificate(&self.cluster, now)
-        {
-            self.statistics.certificate_count += 1;
-            environment.send_to_replicas(
-                recipients,
-                &ToReplica::Certificate {
-                    client: self.id,
-                    certificate,
-                },
-            );
-        }
         while let Some((index, _)) = self
             .get_overtaken()
             .filter(|(_, deadline)| *deadline <= now)
@@ -81,7 +69,6 @@ impl Client {
             .get_oldest_acknowledgement()
             .map(|since| since + self.tuning.acknowledgement_delay);
         let deadlines = [
-            self.replies.get_certificate_deadline(),
             self.get_overtaken().map(|(_, deadline)| deadline),
             acknowledgement_deadline,
             self.get_send_deadline(),
@@ -176,6 +163,7 @@ impl Client {
         };
         let message = ToReplica::Submit {
             view: self.view.unwrap_or_default(),
+            is_traced: self.should_trace_envelope(),
             submission,
         };
         environment.send_to_replicas(recipients, &message);
@@ -199,6 +187,7 @@ impl Client {
                     entries: draft.entries,
                     sent_at: now,
                     reply: None,
+                    trace: None,
                 },
             );
         }
@@ -254,6 +243,7 @@ impl Client {
             backups,
             &ToReplica::Submit {
                 view,
+                is_traced: false,
                 submission: sent.submission.clone(),
             },
         );

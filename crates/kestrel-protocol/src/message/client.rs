@@ -1,15 +1,19 @@
 //! Messages between clients and replicas. They carry their own authentication, so a relay may forward them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::consensus::{Certificate, LocalCommit, Rank, Vote};
+use super::consensus::{LocalCommit, Rank};
+use crate::batch::HistoryPoint;
 use crate::codec;
 use crate::crypto::{Digest, Domain, Mac, MacKey};
 use crate::envelope::Submission;
 use crate::ids::{ClientId, View};
 use crate::signed::Signed;
 use crate::status::ReplicaStatus;
+use crate::trace::Trace;
 
 /// Largest encoded [`ToReplica`].
 pub const TO_REPLICA_BYTES_MAX: usize = 40 << 10;
@@ -19,23 +23,16 @@ pub const FROM_REPLICA_BYTES_MAX: usize = 48 << 20;
 /// A frame from a client or a relay. The link authenticates only the replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToReplica {
-    /// Asks for `client`'s messages on this link, and permits its submissions. See [`compute_attach_mac`].
-    Attach {
-        client: ClientId,
-        mac: Mac,
-    },
+    /// Asks for the client's messages on this link, and permits its submissions.
+    Attach(Attach),
     Detach {
         client: ClientId,
     },
     /// An envelope for the primary of `view`. Any other replica that receives it watches the primary order it (rule F2).
     Submit {
         view: View,
+        is_traced: bool,
         submission: Submission,
-    },
-    /// The client's commit step (rule C3).
-    Certificate {
-        client: ClientId,
-        certificate: Certificate,
     },
     /// An encoded request to the event streams, with a MAC of domain `FromClient`.
     Stream {
@@ -46,57 +43,167 @@ pub enum ToReplica {
     StatusRequest,
 }
 
-/// Proves possession of a client's key on the link with `link_id`, the hash of its handshake.
-pub fn compute_attach_mac(key: &MacKey, link_id: &[u8; 32]) -> Mac {
-    key.compute_mac(Domain::Attach, &[link_id])
+/// Proves possession of a client's key on one link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attach {
+    pub client: ClientId,
+    pub route: RouteId,
+    pub mac: Mac,
+}
+
+/// Names the way by which a client reaches a replica. A replica limits a client's links per route, so that a relay
+/// which collects attaches displaces only its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RouteId {
+    Direct,
+    /// The index of the relay among those that the client may use.
+    Relay(u16),
+}
+
+impl Attach {
+    /// `link_id` is the hash of the handshake of the link that reaches the replica.
+    pub fn new(client: ClientId, route: RouteId, key: &MacKey, link_id: &[u8; 32]) -> Self {
+        let mac = key.compute_mac(Domain::Attach, &[link_id, &codec::encode(&route)]);
+        Self { client, route, mac }
+    }
+
+    pub fn is_valid(&self, key: &MacKey, link_id: &[u8; 32]) -> bool {
+        *self == Self::new(self.client, self.route, key, link_id)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum AttachError {
+    #[error("the client id is not registered in the replica's final state, or has another key")]
+    UnknownClient,
+    #[error("the client or the link has reached its limit of attachments")]
+    TooManyLinks,
 }
 
 /// A frame from a replica.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "nearly every frame is the large variant"
-)]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum FromReplica {
+pub enum FromReplica<'a> {
+    /// Applies to the `Reply` frames that follow it on this link.
+    ReplyHeader(ReplyHeader),
+    /// A [`ToClient::Reply`] without its header. `mac` is [`ToClient::compute_mac`].
+    Reply {
+        client: ClientId,
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+        mac: Mac,
+    },
     /// `mac` is [`ToClient::compute_mac`].
     Message {
         client: ClientId,
         message: ToClient,
         mac: Mac,
     },
-    /// The client id is not registered in the replica's final state, or the MAC does not match its key.
-    AttachRefused {
+    /// Precedes a message that may complete the traced envelope.
+    Trace {
         client: ClientId,
+        trace: Box<Trace>,
+    },
+    /// Repeats the attach that it answers.
+    AttachAnswer {
+        attach: Attach,
+        result: Result<(), AttachError>,
     },
     Status(Box<ReplicaStatus>),
 }
 
+/// The batch that a reply belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyHeader {
+    pub view: View,
+    pub point: HistoryPoint,
+}
+
+impl ReplyHeader {
+    pub fn get_rank(&self) -> Rank {
+        Rank {
+            view: self.view,
+            sequence: self.point.sequence,
+        }
+    }
+
+    /// Returns the MAC of a reply with this header. The history digest covers the sequence.
+    pub fn compute_mac(&self, body_digest: &Digest, key: &MacKey) -> Mac {
+        let parts: [&[u8]; 4] = [
+            &self.point.digest.0,
+            &body_digest.0,
+            &self.view.0.to_le_bytes(),
+            &self.point.sequence.0.to_le_bytes(),
+        ];
+        key.compute_mac(Domain::ReplyBody, &parts)
+    }
+}
+
+/// The outcomes of all of a client's envelopes in one batch. Its sender holds the batch durably (rule O3).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reply {
+    pub header: ReplyHeader,
+    pub body: ReplyBody,
+    /// [`ReplyBody::compute_digest`] of `body`.
+    pub body_digest: Digest,
+}
+
+impl Reply {
+    pub fn new(header: ReplyHeader, body: ReplyBody) -> Self {
+        Self {
+            header,
+            body_digest: body.compute_digest(),
+            body,
+        }
+    }
+}
+
+/// One replica's part of the receipts of a batch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptPart {
+    pub local_commit: Signed<LocalCommit>,
+    pub reply_digests: Vec<(ClientId, Digest)>,
+}
+
+/// Why the primary did not queue an envelope.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Overload {
+    #[error("the primary's queue for the client or its firm is full")]
+    QueueFull,
+    #[error("the client sends more envelopes per second than a replica verifies for one client")]
+    EnvelopeRate,
+    #[error("the client or its firm has reached its quota log_bytes_per_second")]
+    LogQuota,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToClient {
-    /// The outcomes of all of the client's envelopes in the batch that `vote` names.
-    Reply { vote: Signed<Vote>, body: ReplyBody },
-    /// The replica has issued a local commit of this view and sequence.
+    /// The replica durably holds a certificate of this view and sequence.
     LocalCommit(Rank),
     /// Sent for a batch that holds an envelope with `needs_receipt`.
-    ReceiptPart {
-        local_commit: Signed<LocalCommit>,
-        reply_digests: Vec<(ClientId, Digest)>,
-    },
-    /// The replica is in this view. It also confirms an attach.
+    ReceiptPart(Arc<ReceiptPart>),
+    /// The replica is in this view.
     View(View),
-    /// The primary did not queue the envelope with this digest, because the client's queue is full.
-    RetryLater { envelope_digest: Digest },
+    /// The primary did not queue the envelope with this digest.
+    RetryLater {
+        envelope_digest: Digest,
+        cause: Overload,
+    },
     /// An encoded message of the event streams.
     Stream(Bytes),
+    /// It crosses a link as [`FromReplica::Reply`].
+    #[serde(skip)]
+    Reply(Reply),
 }
 
 impl ToClient {
     pub fn compute_mac(&self, key: &MacKey) -> Mac {
         match self {
-            Self::Reply { vote, body } => key.compute_mac(
-                Domain::ReplyBody,
-                &[&codec::encode(vote), &body.compute_digest().0],
-            ),
+            Self::Reply(reply) => reply.header.compute_mac(&reply.body_digest, key),
+            Self::LocalCommit(rank) => {
+                let parts: [&[u8]; 2] =
+                    [&rank.view.0.to_le_bytes(), &rank.sequence.0.to_le_bytes()];
+                key.compute_mac(Domain::LocalCommit, &parts)
+            }
             _ => key.compute_mac(Domain::ToClient, &[&codec::encode(self)]),
         }
     }
@@ -109,18 +216,26 @@ pub struct ReplyBody(pub Bytes);
 
 impl ReplyBody {
     pub fn compute_digest(&self) -> Digest {
-        Digest::from_parts(Domain::ReplyBody, &[&self.0])
+        compute_reply_digest(&self.0)
     }
 
-    /// Iterates over each envelope's digest and encoded outcomes, up to the first malformed entry.
+    /// See [`iter_reply_envelopes`].
     pub fn iter_envelopes(&self) -> impl Iterator<Item = (Digest, &[u8])> {
-        let mut remainder = &self.0[..];
-        std::iter::from_fn(move || {
-            let (digest, rest) = remainder.split_first_chunk()?;
-            let (length, rest) = rest.split_first_chunk()?;
-            let (outcomes, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            remainder = rest;
-            Some((Digest(*digest), outcomes))
-        })
+        iter_reply_envelopes(&self.0)
     }
+}
+
+pub fn compute_reply_digest(body: &[u8]) -> Digest {
+    Digest::from_parts(Domain::ReplyBody, &[body])
+}
+
+/// Iterates over each envelope's digest and encoded outcomes in a [`ReplyBody`], up to the first malformed entry.
+pub fn iter_reply_envelopes(mut body: &[u8]) -> impl Iterator<Item = (Digest, &[u8])> {
+    std::iter::from_fn(move || {
+        let (digest, rest) = body.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let (outcomes, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        body = rest;
+        Some((Digest(*digest), outcomes))
+    })
 }

@@ -20,7 +20,8 @@ pub struct Rank {
 pub struct Statement {
     pub view: View,
     pub point: HistoryPoint,
-    /// [`compute_results_digest`] of the last batch.
+    /// In a local commit, [`compute_results_digest`] of the last batch. A vote covers the order alone, and holds
+    /// zeros here, except one that release 0.1.0 signed.
     pub results_digest: Digest,
 }
 
@@ -80,9 +81,23 @@ impl Equivocation {
     }
 }
 
-/// States that the signer holds the history durably and endorses it in this view (rule O3).
+/// States that the signer endorses the history in this view. It may not be durable at the signer yet (rule O3).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote(pub Statement);
+
+impl Vote {
+    pub fn new(view: View, point: HistoryPoint) -> Self {
+        Self(Statement {
+            view,
+            point,
+            results_digest: Digest::default(),
+        })
+    }
+}
+
+/// States that the signer's votes up to this rank are durable. It paces the primary, and exposes an old disk (rule R2).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored(pub Rank);
 
 /// States that the signer durably holds a certificate of this view that covers the history (rule O4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,6 +155,10 @@ impl Signable for Order {
 
 impl Signable for Vote {
     const DOMAIN: Domain = Domain::Vote;
+}
+
+impl Signable for Stored {
+    const DOMAIN: Domain = Domain::Stored;
 }
 
 impl Signable for LocalCommit {

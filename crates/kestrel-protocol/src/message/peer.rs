@@ -6,32 +6,31 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::consensus::{
-    Certificate, CommitProof, Equivocation, LocalCommit, NewView, Order, Rank, Timeout,
+    Certificate, CommitProof, Equivocation, LocalCommit, NewView, Order, Rank, Stored, Timeout,
     TimeoutCertificate, ViewChange, Vote,
 };
 use crate::batch::{Batch, FinalRun, HistoryPoint};
 use crate::checkpoint::{CheckpointProof, CheckpointVote, StableCheckpoint};
+use crate::codec::{self, DecodeError};
 use crate::crypto::Mac;
 use crate::envelope::Submission;
-use crate::ids::{Sequence, View};
+use crate::ids::{ClientId, Sequence, Timestamp, View};
 use crate::signed::Signed;
+use crate::trace::Trace;
 
 /// Largest encoded [`PeerMessage`]. One run can hold two speculation windows.
 pub const PEER_MESSAGE_BYTES_MAX: usize = 48 << 20;
 /// A sender stops adding runs and batches to one message once it holds this many bytes.
 pub const HISTORY_BYTES_TARGET: usize = 2 << 20;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::EnumDiscriminants)]
+#[strum_discriminants(name(PeerMessageKind), derive(Deserialize))]
 pub enum PeerMessage {
-    /// A proposal, with the receiver's MAC of each envelope.
-    OrderRequest {
-        order: Signed<Order>,
-        batch: Arc<Batch>,
-        macs: Vec<Mac>,
-    },
+    Proposal(Proposal),
     /// A proposal without its batch, to expose a hole or an equivocation.
     OrderHeader(Signed<Order>),
     Vote(Signed<Vote>),
+    Stored(Signed<Stored>),
     LocalCommit(Signed<LocalCommit>),
     Equivocation(Box<Equivocation>),
     /// `previous` is the timeout certificate by which the sender entered the view.
@@ -42,8 +41,11 @@ pub enum PeerMessage {
     TimeoutCertificate(TimeoutCertificate),
     ViewChange(Box<Signed<ViewChange>>),
     NewView(Arc<NewView>),
-    /// A watched envelope that a backup has not yet seen ordered.
-    Forward(Submission),
+    /// A watched envelope that a backup has not seen in the batches up to `checked_sequence`.
+    Forward {
+        submission: Submission,
+        checked_sequence: Sequence,
+    },
     Heartbeat(Heartbeat),
     /// Asks for [`PeerMessage::History`]: the runs after `final_sequence`, and the batches up to `target`.
     Fetch {
@@ -55,7 +57,10 @@ pub enum PeerMessage {
     History(Box<History>),
     CheckpointVote(Signed<CheckpointVote>),
     /// Answers a fetch that begins before the sender's stable checkpoint.
-    CheckpointOffer(Arc<StableCheckpoint>),
+    CheckpointOffer {
+        checkpoint: Arc<StableCheckpoint>,
+        progress: Box<Progress>,
+    },
     ChunkRequest {
         sequence: Sequence,
         index: u32,
@@ -81,6 +86,39 @@ pub enum PeerMessage {
     },
 }
 
+impl PeerMessageKind {
+    /// Returns the kind of an encoded message without decoding the rest of it.
+    pub fn from_frame(mut frame: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode_prefix(&mut frame)
+    }
+
+    /// Returns whether the message asks for an answer that may be large.
+    pub fn is_request(self) -> bool {
+        matches!(
+            self,
+            Self::Fetch | Self::ChunkRequest | Self::BackfillRequest
+        )
+    }
+
+    pub fn is_answer(self) -> bool {
+        matches!(
+            self,
+            Self::History | Self::CheckpointOffer | Self::Chunk | Self::Backfill
+        )
+    }
+}
+
+/// A batch from the primary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub order: Signed<Order>,
+    pub batch: Arc<Batch>,
+    /// The receiver's MAC of each envelope.
+    pub macs: Vec<Mac>,
+    /// The primary's stages of the sampled envelopes.
+    pub traces: Vec<(ClientId, Trace)>,
+}
+
 /// A periodic, unproven summary of the sender's state. It only steers fetching and failure detection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -88,10 +126,12 @@ pub struct Heartbeat {
     pub certificate_rank: Rank,
     pub final_sequence: Sequence,
     pub stable_sequence: Sequence,
-    /// False while the sender is starting or fenced.
+    /// False while the sender is starting, fenced or impaired.
     pub is_voting: bool,
-    /// The view that a fenced sender is waiting for.
+    /// The view that a fenced or restarted sender is waiting for.
     pub rejoin_view: Option<View>,
+    /// The sender's wall clock.
+    pub wall_time: Timestamp,
     /// The sender's monotonic clock.
     pub sent_us: u64,
     /// The receiver's latest `sent_us`, plus the time for which the sender has held it.
@@ -121,6 +161,7 @@ pub struct History {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LatestMessages {
     pub vote: Option<Signed<Vote>>,
+    pub stored: Option<Signed<Stored>>,
     pub local_commit: Option<Signed<LocalCommit>>,
     pub view_change: Option<Signed<ViewChange>>,
 }

@@ -1,31 +1,34 @@
 //! The links of one client thread, and the clients that are attached to them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::mem;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
+use foldhash::HashMap;
+use kestrel_protocol::admission::Admission;
+use kestrel_protocol::crypto::MacKey;
 use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
 use kestrel_protocol::engine::ClientStatus;
+use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::ClientId;
-use kestrel_protocol::message::client::{FromReplica, ToClient, compute_attach_mac};
-use kestrel_protocol::{codec, crypto::Mac};
+use kestrel_protocol::message::client::{Attach, AttachError, ReplyHeader, RouteId};
+use kestrel_protocol::token_bucket::TokenBucket;
 use kestrel_stream::LinkId;
 use kestrel_transport::{ConnectionOwner, Link, LinkLimits};
 use mio::{Registry, Token};
 
-use super::assignment::Assignment;
-use super::budget::Budget;
 use crate::mailbox::WAKE_TOKEN;
 use crate::metrics::Metrics;
 
-/// Links of one thread that one client may be attached to. Each gets a copy of the client's messages.
-const LINKS_PER_CLIENT_MAX: usize = 64;
+/// Links of one thread that one client may be attached to directly, through one relay, and through all relays. Each
+/// gets a copy of the client's messages.
+const DIRECT_LINK_COUNT_MAX: usize = 64;
+const RELAY_LINK_COUNT_MAX: usize = 4;
+const RELAYED_LINK_COUNT_MAX: usize = 64;
 /// Clients that may be attached to one link, which a relay needs.
 const CLIENTS_PER_LINK_MAX: usize = 8192;
-/// Unsent bytes on all links of one thread. Past this, the link with the largest backlog is closed.
-const UNSENT_BYTES_MAX: usize = 64 << 20;
 /// Until a client attaches, a link gets only status messages and refusals.
 const UNATTACHED_LIMITS: LinkLimits = LinkLimits {
     unsent_bytes_max: 16 << 10,
@@ -49,68 +52,94 @@ pub fn split_link_id(link: LinkId) -> (usize, Token) {
 pub struct Connection {
     pub link: Link,
     clients: BTreeSet<ClientId>,
-    attached_at: Instant,
+    attached_at: Duration,
+    /// The header of the latest reply on this link.
+    pub(super) reply_header: Option<ReplyHeader>,
+    /// The link is in `Connections::unflushed`.
+    pub(super) is_unflushed: bool,
 }
 
 pub struct AttachedClient {
-    pub keys: ClientEntry,
-    pub budget: Budget,
-    /// Until this time the primary's queue is taken to be full.
-    pub throttled_until: Instant,
-    tokens: Vec<Token>,
+    pub mac_key: MacKey,
+    /// The bytes of the client's messages, over all its links.
+    pub(super) byte_budget: TokenBucket,
+    pub(super) links: Vec<(Token, RouteId)>,
 }
 
 pub struct Connections {
     thread_index: usize,
-    assignment: Arc<Assignment>,
+    link_count: Arc<AtomicUsize>,
     directory: ClientDirectory,
-    metrics: Arc<Metrics>,
+    pub(super) metrics: Arc<Metrics>,
     last_token: Token,
+    pub admission: Admission,
     pub links: HashMap<Token, Connection>,
-    pub clients: HashMap<ClientId, AttachedClient>,
-    /// The links with frames to flush.
-    pub unflushed: BTreeSet<Token>,
+    pub(super) clients: HashMap<ClientId, AttachedClient>,
+    /// The links with frames to flush, and the size of those frames.
+    pub(super) unflushed: Vec<Token>,
+    pub(super) unflushed_bytes: usize,
     /// The links whose sockets were full at their last flush.
-    blocked: BTreeSet<Token>,
-    frame: Vec<u8>,
+    pub(super) blocked: BTreeSet<Token>,
+    pub(super) frame: Vec<u8>,
+}
+
+impl AttachedClient {
+    fn has_capacity(&self, route: RouteId) -> bool {
+        let count_links = |is_counted: &dyn Fn(RouteId) -> bool| {
+            self.links
+                .iter()
+                .filter(|(_, route)| is_counted(*route))
+                .count()
+        };
+        let route_count = count_links(&|other| other == route);
+        match route {
+            RouteId::Direct => route_count < DIRECT_LINK_COUNT_MAX,
+            RouteId::Relay(_) => {
+                route_count < RELAY_LINK_COUNT_MAX
+                    && count_links(&|other| other != RouteId::Direct) < RELAYED_LINK_COUNT_MAX
+            }
+        }
+    }
 }
 
 impl Connections {
     pub fn new(
         thread_index: usize,
-        assignment: Arc<Assignment>,
-        directory: ClientDirectory,
+        link_count: Arc<AtomicUsize>,
+        identity: &Identity,
+        directory: &ClientDirectory,
         metrics: Arc<Metrics>,
     ) -> Self {
-        let (links, clients, unflushed, blocked, frame) = Default::default();
-        let last_token = WAKE_TOKEN;
         Self {
             thread_index,
-            assignment,
-            directory,
+            link_count,
+            directory: directory.clone(),
             metrics,
-            last_token,
-            links,
-            clients,
-            unflushed,
-            blocked,
-            frame,
+            last_token: WAKE_TOKEN,
+            admission: Admission::new(identity.clone(), directory.clone()),
+            links: HashMap::default(),
+            clients: HashMap::default(),
+            unflushed: Vec::new(),
+            unflushed_bytes: 0,
+            blocked: BTreeSet::new(),
+            frame: Vec::new(),
         }
     }
 
-    pub fn insert(&mut self, mut link: Link, registry: &Registry, now: Instant) -> Token {
+    pub fn insert(&mut self, mut link: Link, registry: &Registry, now: Duration) -> Token {
         self.last_token.0 += 1;
         link.set_limits(UNATTACHED_LIMITS);
         let result = link.register(registry, self.last_token);
-        self.links.insert(
-            self.last_token,
-            Connection {
-                link,
-                clients: BTreeSet::new(),
-                attached_at: now,
-            },
-        );
+        let connection = Connection {
+            link,
+            clients: BTreeSet::new(),
+            attached_at: now,
+            reply_header: None,
+            is_unflushed: false,
+        };
+        self.links.insert(self.last_token, connection);
         self.metrics.client_links.inc();
+
         if let Err(error) = result {
             self.close(self.last_token, &error);
         }
@@ -129,51 +158,48 @@ impl Connections {
         for client in connection.clients.clone() {
             self.detach(token, client);
         }
+
         self.links.remove(&token);
         self.blocked.remove(&token);
-        self.assignment.remove_link(self.thread_index);
+        self.link_count.fetch_sub(1, Ordering::Relaxed);
         self.metrics.client_links.dec();
     }
 
-    /// Attaches `client` if `mac` proves that it holds its key and the limits allow it.
-    pub fn attach(&mut self, token: Token, client: ClientId, mac: Mac, now: Instant) -> bool {
-        let Some((connection, keys)) = self
+    /// Attaches a client if `attach` proves that it holds its key and the limits allow it.
+    pub fn attach(&mut self, token: Token, attach: Attach) -> Result<(), AttachError> {
+        let connection = self
             .links
             .get_mut(&token)
-            .zip(self.directory.get_entry(client))
-        else {
-            return false;
-        };
-        if compute_attach_mac(&keys.mac_key, connection.link.get_id()) != mac {
-            return false;
+            .ok_or(AttachError::TooManyLinks)?;
+        let entry = self.directory.get_entry(attach.client);
+        let entry = entry.filter(|entry| attach.is_valid(&entry.mac_key, connection.link.get_id()));
+        let ClientEntry { profile, mac_key } = entry.ok_or(AttachError::UnknownClient)?;
+        if connection.clients.contains(&attach.client) {
+            return Ok(());
         }
-        if connection.clients.contains(&client) {
-            return true;
-        }
-        let create = || AttachedClient {
-            keys,
-            budget: Budget::new(now),
-            throttled_until: now,
-            tokens: Vec::new(),
+
+        let create_client = || AttachedClient {
+            mac_key,
+            byte_budget: TokenBucket::default(),
+            links: Vec::new(),
         };
-        let attached = self.clients.entry(client).or_insert_with(create);
-        if attached.tokens.len() >= LINKS_PER_CLIENT_MAX
-            || connection.clients.len() >= CLIENTS_PER_LINK_MAX
+        let attached = self
+            .clients
+            .entry(attach.client)
+            .or_insert_with(create_client);
+        if !attached.has_capacity(attach.route) || connection.clients.len() >= CLIENTS_PER_LINK_MAX
         {
-            return false;
+            return Err(AttachError::TooManyLinks);
         }
-        attached.tokens.push(token);
-        connection.clients.insert(client);
-        self.assignment
-            .set_attached(client, self.thread_index, true);
+        attached.links.push((token, attach.route));
+        connection.clients.insert(attach.client);
         connection.link.set_limits(LinkLimits::SERVER_END);
-        let profile = attached.keys.profile;
         if profile.status != ClientStatus::Revoked {
             connection
                 .link
                 .mark_authenticated(ConnectionOwner::Firm(profile.firm));
         }
-        true
+        Ok(())
     }
 
     pub fn detach(&mut self, token: Token, client: ClientId) {
@@ -183,133 +209,37 @@ impl Connections {
             .is_some_and(|connection| connection.clients.remove(&client))
             && let Some(attached) = self.clients.get_mut(&client)
         {
-            attached.tokens.retain(|other| *other != token);
-            self.assignment
-                .set_attached(client, self.thread_index, !attached.tokens.is_empty());
+            attached.links.retain(|(other, _)| *other != token);
         }
     }
 
     /// Returns `client`'s state if it is attached to the link `token`.
-    pub fn get_attached(&mut self, token: Token, client: ClientId) -> Option<&mut AttachedClient> {
-        self.clients
-            .get_mut(&client)
-            .filter(|attached| attached.tokens.contains(&token))
-    }
-
-    /// Queues `message` on the link `only_token`, or on every link that `client` is attached to.
-    pub fn queue_for_client(
-        &mut self,
-        client: ClientId,
-        message: &ToClient,
-        only_token: Option<Token>,
-    ) {
-        let Some(attached) = self
-            .clients
-            .get(&client)
-            .filter(|attached| !attached.tokens.is_empty())
-        else {
-            return;
-        };
-        let mac = message.compute_mac(&attached.keys.mac_key);
-        self.frame.clear();
-        codec::encode_into(
-            &FromReplica::Message {
-                client,
-                message: message.clone(),
-                mac,
-            },
-            &mut self.frame,
-        );
-        let mut failures = Vec::new();
-        for token in attached
-            .tokens
-            .iter()
-            .filter(|token| only_token.is_none_or(|only| only == **token))
-        {
-            let connection = self
-                .links
-                .get_mut(token)
-                .expect("closing a link detaches its clients");
-            failures.extend(
-                connection
-                    .link
-                    .queue_frame(&self.frame)
-                    .err()
-                    .map(|error| (*token, error)),
-            );
-            self.unflushed.insert(*token);
-        }
-        failures
-            .iter()
-            .for_each(|(token, error)| self.close(*token, error));
-    }
-
-    pub fn queue_for_link(&mut self, token: Token, message: &FromReplica) {
-        self.unflushed.insert(token);
-        if let Some(Err(error)) = self
+    pub fn get_attached(&self, token: Token, client: ClientId) -> Option<&AttachedClient> {
+        let attached = self.clients.get(&client)?;
+        attached
             .links
-            .get_mut(&token)
-            .map(|connection| connection.link.queue_message(message))
-        {
-            self.close(token, &error);
-        }
-    }
-
-    /// Writes once to each link that has queued frames.
-    pub fn flush(&mut self) {
-        if self.unflushed.is_empty() {
-            return;
-        }
-        let (started_at, mut has_backlog) = (Instant::now(), false);
-        for token in mem::take(&mut self.unflushed) {
-            let Some(connection) = self.links.get_mut(&token) else {
-                continue;
-            };
-            match connection.link.flush() {
-                Err(error) => self.close(token, &error),
-                Ok(()) if connection.link.get_unsent_bytes() == 0 => {
-                    _ = self.blocked.remove(&token)
-                }
-                Ok(()) => {
-                    self.blocked.insert(token);
-                    has_backlog = true;
-                }
-            }
-        }
-        self.metrics
-            .reply_seconds
-            .observe(started_at.elapsed().as_secs_f64());
-        while has_backlog {
-            let backlogs = self
-                .blocked
-                .iter()
-                .map(|token| (self.links[token].link.get_unsent_bytes(), *token));
-            has_backlog =
-                backlogs.clone().map(|(bytes, _)| bytes).sum::<usize>() > UNSENT_BYTES_MAX;
-            if has_backlog && let Some((_, token)) = backlogs.max() {
-                self.close(
-                    token,
-                    &"the links of this thread have exceeded their unsent bytes",
-                );
-            }
-        }
+            .iter()
+            .any(|(other, _)| *other == token)
+            .then_some(attached)
     }
 
     /// Closes the links that have had no client for too long, and forgets the clients that have left.
-    pub fn sweep(&mut self, now: Instant) {
-        let mut expired = Vec::new();
+    pub fn close_idle_links(&mut self, now: Duration) {
+        let mut expired_tokens = Vec::new();
         for (token, connection) in &mut self.links {
             if !connection.clients.is_empty() {
                 connection.attached_at = now;
             } else if now > connection.attached_at + UNATTACHED_TIMEOUT {
-                expired.push(*token);
+                expired_tokens.push(*token);
             }
         }
-        expired
-            .into_iter()
-            .for_each(|token| self.close(token, &"no client has attached"));
+        for token in expired_tokens {
+            self.close(token, &"no client has attached");
+        }
+
         // A used budget outlives the attachment, so that reconnecting does not refill it.
-        self.clients
-            .retain(|_, attached| !attached.tokens.is_empty() || !attached.budget.is_full(now));
+        self.clients.retain(|_, attached| {
+            !attached.links.is_empty() || !attached.byte_budget.get_debt(now).is_zero()
+        });
     }
 }

@@ -1,51 +1,51 @@
 //! Authenticates and admits the frames that clients send.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_protocol::admission::Refusal;
 use kestrel_protocol::crypto::{Domain, Mac};
-use kestrel_protocol::envelope::Submission;
-use kestrel_protocol::ids::{ClientId, View};
-use kestrel_protocol::message::client::{FromReplica, ToClient, ToReplica};
-use kestrel_protocol::replica::Rejection;
+use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::message::client::{Attach, FromReplica, ToClient, ToReplica};
+use kestrel_protocol::node::Rejection;
 use mio::Token;
 use parking_lot::MutexGuard;
 
 use super::ClientThread;
-use crate::consensus::Input;
-
-/// How long a client is refused after an invalid signature. Its MAC was valid, so no relay has altered it.
-const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_secs(1);
 
 impl ClientThread<'_> {
     pub(super) fn handle_frame(
         &mut self,
         token: Token,
         frame: ToReplica,
-        now: Instant,
+        now: Duration,
     ) -> Result<(), Rejection> {
         match frame {
-            ToReplica::Attach { client, mac } => {
-                if !self.connections.attach(token, client, mac, now) {
-                    self.connections
-                        .queue_for_link(token, &FromReplica::AttachRefused { client });
-                    return Err(Rejection::UnknownClient);
-                }
-                if let Some(view) = self.view {
-                    self.connections
-                        .queue_for_client(client, &ToClient::View(view), Some(token));
-                }
-            }
+            ToReplica::Attach(attach) => self.handle_attach(token, attach, now)?,
             ToReplica::Detach { client } => self.connections.detach(token, client),
-            ToReplica::Submit { view, submission } => {
-                self.handle_submission(token, view, submission, now)?
-            }
-            ToReplica::Certificate {
-                client,
-                certificate,
+            ToReplica::Submit {
+                view,
+                is_traced,
+                submission,
             } => {
-                self.admit_frame(token, client, now)?;
-                self.admitted.push(Input::Certificate(client, certificate));
+                let client = submission.envelope.get_client();
+                self.connections
+                    .get_attached(token, client)
+                    .ok_or(Rejection::UnknownClient(client))?;
+                let result = self.connections.admission.admit_submission(
+                    view,
+                    submission,
+                    is_traced,
+                    now,
+                    &mut self.unverified,
+                );
+                if let Err(Refusal { rejection, answer }) = result {
+                    if let Some(answer) = answer {
+                        self.connections
+                            .queue_for_client(client, &answer, Some(token), now);
+                    }
+                    return Err(rejection);
+                }
             }
             ToReplica::Stream {
                 client,
@@ -61,62 +61,26 @@ impl ClientThread<'_> {
         Ok(())
     }
 
-    fn admit_frame(
+    fn handle_attach(
         &mut self,
         token: Token,
-        client: ClientId,
-        now: Instant,
+        attach: Attach,
+        now: Duration,
     ) -> Result<(), Rejection> {
-        let attached = self
-            .connections
-            .get_attached(token, client)
-            .ok_or(Rejection::UnknownClient)?;
-        if !self.shared.consensus.has_room_for_clients() {
-            return Err(Rejection::QueueFull);
-        }
-        if attached.budget.admit_frame(now) {
-            Ok(())
-        } else {
-            Err(Rejection::RateLimited)
-        }
-    }
+        let result = self.connections.attach(token, attach);
+        self.connections
+            .queue_for_link(token, &FromReplica::AttachAnswer { attach, result });
+        result.map_err(|_| Rejection::UnknownClient(attach.client))?;
 
-    fn handle_submission(
-        &mut self,
-        token: Token,
-        view: View,
-        submission: Submission,
-        now: Instant,
-    ) -> Result<(), Rejection> {
-        let client = submission.envelope.get_client();
-        let attached = self
-            .connections
-            .get_attached(token, client)
-            .ok_or(Rejection::UnknownClient)?;
-        if !submission.is_well_formed(&self.shared.cluster) {
-            return Err(Rejection::Malformed);
+        if let Some(view) = self.connections.admission.get_view() {
+            self.connections.queue_for_client(
+                attach.client,
+                &ToClient::View(view),
+                Some(token),
+                now,
+            );
         }
-        if submission.envelope.compute_mac(&attached.keys.mac_key)
-            != submission.macs[self.shared.id.to_index()]
-        {
-            return Err(Rejection::InvalidSignature);
-        }
-        let is_throttled = now < attached.throttled_until;
-        let result = if is_throttled {
-            Err(Rejection::QueueFull)
-        } else {
-            self.admit_frame(token, client, now)
-        };
-        if result.is_ok() {
-            self.admitted.push(Input::Submission(view, submission));
-        } else if self.is_primary(view) {
-            let refusal = ToClient::RetryLater {
-                envelope_digest: submission.envelope.get_digest(),
-            };
-            self.connections
-                .queue_for_client(client, &refusal, Some(token));
-        }
-        result
+        Ok(())
     }
 
     fn handle_stream_request(
@@ -125,82 +89,53 @@ impl ClientThread<'_> {
         client: ClientId,
         request: Bytes,
         mac: Mac,
-        now: Instant,
+        now: Duration,
     ) -> Result<(), Rejection> {
         let attached = self
             .connections
             .get_attached(token, client)
-            .ok_or(Rejection::UnknownClient)?;
+            .ok_or(Rejection::UnknownClient(client))?;
         if attached
-            .keys
             .mac_key
             .compute_mac(Domain::FromClient, &[&request])
             != mac
         {
             return Err(Rejection::InvalidSignature);
         }
-        self.admit_frame(token, client, now)?;
+
+        self.connections.admission.charge_frame(client, now)?;
         self.shared
             .streams
             .handle_request(client, self.connections.get_link_id(token), &request);
         Ok(())
     }
 
-    /// Returns whether this replica may order an envelope that names `view`. Any other envelope is only watched.
-    fn is_primary(&self, view: View) -> bool {
-        [Some(view), self.view]
-            .into_iter()
-            .flatten()
-            .any(|view| self.shared.cluster.get_primary(view) == self.shared.id)
-    }
-
-    /// Verifies the admitted submissions as one batch, and hands all admitted input to the consensus thread.
-    pub(super) fn forward_admitted(&mut self, received_at: Instant) {
-        if self.admitted.is_empty() {
+    /// Verifies the admitted envelopes as one batch, and passes the valid ones to the node.
+    pub(super) fn submit_admitted(&mut self, received_at: Duration) {
+        if self.unverified.get_count() == 0 {
             return;
         }
-        let mut inputs = std::mem::take(&mut self.admitted);
-        let mut checks = Vec::new();
-        for input in &mut inputs {
-            if let Input::Submission(view, submission) = input
-                && self.is_primary(*view)
-            {
-                let key = self.connections.clients[&submission.envelope.get_client()]
-                    .keys
-                    .profile
-                    .key;
-                checks.push((submission, key));
-            }
-        }
-        if !checks.is_empty() {
-            MutexGuard::unlocked(&mut self.connections, || {
-                Submission::verify_all(&self.shared.cluster, &mut checks)
-            });
-            self.shared
+
+        let shared = self.shared;
+        let invalid_clients = MutexGuard::unlocked(&mut self.connections, || {
+            let verdicts = self
+                .unverified
+                .verify(&shared.identity.cluster, || shared.start_time.elapsed());
+            shared
                 .metrics
                 .authentication_seconds
-                .observe(received_at.elapsed().as_secs_f64());
-        }
-        inputs.retain(|input| match input {
-            Input::Submission(view, submission)
-                if self.is_primary(*view) && !submission.is_verified() =>
-            {
-                let attached = self
-                    .connections
-                    .clients
-                    .entry(submission.envelope.get_client());
-                attached.and_modify(|attached| {
-                    attached
-                        .budget
-                        .suspend_until(received_at + INVALID_SIGNATURE_PENALTY)
-                });
-                self.shared
-                    .metrics
-                    .record_result("client", Err(Rejection::InvalidSignature));
-                false
-            }
-            _ => true,
+                .observe((shared.start_time.elapsed() - received_at).as_secs_f64());
+            shared.submit_envelopes(verdicts.admitted);
+            verdicts.invalid_clients
         });
-        self.shared.consensus.send_client_inputs(inputs.into_iter());
+
+        for client in invalid_clients {
+            self.connections
+                .admission
+                .penalize_client(client, received_at);
+            shared
+                .metrics
+                .record_result("client", Err(Rejection::InvalidSignature));
+        }
     }
 }

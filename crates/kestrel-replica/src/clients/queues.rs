@@ -1,57 +1,69 @@
-//! The input of the client threads from the other threads, and the sending of durable messages.
+//! The input of the client threads from the other threads.
 
 use std::io;
+use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
 
 use kestrel_protocol::directory::ClientDirectory;
-use kestrel_protocol::gate::{Gate, Gated};
-use kestrel_protocol::ids::{ClientId, WritePosition};
+use kestrel_protocol::effect::ClientMessages;
+use kestrel_protocol::identity::Identity;
+use kestrel_protocol::ids::View;
 use kestrel_protocol::message::client::ToClient;
 use kestrel_stream::StreamMessage;
 use kestrel_transport::Link;
 use mio::Poll;
 use parking_lot::Mutex;
 
-use super::assignment::Assignment;
 use super::connections::{Connections, split_link_id};
-use crate::log_writer::LogQueue;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 
-/// Links that the log thread writes to after a sync. With more, the client threads are faster in spite of their
-/// wake-ups, because they write in parallel. A relay's link counts once per client, because each gets its own reply.
-const LOG_THREAD_LINK_COUNT_MAX: usize = 24;
+/// Links and bytes up to which the log thread writes the replies itself. With more, the client threads are faster in
+/// spite of their wake-ups, because they write in parallel.
+const INLINE_LINK_COUNT_MAX: usize = 24;
+const INLINE_BYTES_MAX: usize = 128 << 10;
+/// What a message other than a reply counts as.
+const MESSAGE_BYTES_MIN: usize = 64;
+/// Bytes of messages that may wait for one thread. Further ones are dropped, and their clients retry.
+const OUTPUT_BYTES_MAX: usize = 32 << 20;
 
-type Messages = Arc<Vec<(ClientId, ToClient)>>;
+pub enum ClientOutput {
+    Messages(ClientMessages),
+    View(View),
+}
 
 pub(super) enum Command {
     Link(Box<Link>),
-    /// The primary's queue has no room for this client.
-    Throttle(ClientId),
     Stream(Vec<StreamMessage>),
+}
+
+#[derive(Default)]
+struct OutputQueue {
+    entries: Vec<Arc<ClientOutput>>,
+    byte_count: usize,
 }
 
 pub(super) struct ThreadQueue {
     pub mailbox: Mailbox<Command>,
-    /// The thread sends those of the messages that are for its own clients. The speculation window bounds them.
-    gate: Mutex<Gate<Messages>>,
-    /// The thread holds this lock except while it waits or verifies signatures.
+    /// The thread sends those of the messages that are for its own clients.
+    output: Mutex<OutputQueue>,
+    link_count: Arc<AtomicUsize>,
+    /// The thread holds this lock except while it waits, verifies signatures or runs the node.
     pub connections: Mutex<Connections>,
 }
 
 impl ThreadQueue {
-    fn has_durable_messages(&self, synced: WritePosition) -> bool {
-        self.gate
-            .lock()
-            .get_first_position()
-            .is_some_and(|position| position <= synced)
-    }
-
-    /// Sends the messages whose writes `synced` covers. `connections` are those of this thread.
-    pub fn send_durable_messages(&self, connections: &mut Connections, synced: WritePosition) {
-        while let Some(messages) = { self.gate.lock().pop(synced) } {
-            for (client, message) in messages.iter() {
-                connections.queue_for_client(*client, message, None);
+    /// Sends the queued output. `connections` are those of this thread.
+    pub fn send_output(&self, connections: &mut Connections, start_time: Instant) {
+        let output = mem::take(&mut *self.output.lock());
+        for entry in output.entries {
+            match &*entry {
+                ClientOutput::Messages(messages) => {
+                    connections.queue_messages(messages, start_time.elapsed())
+                }
+                ClientOutput::View(view) => connections.announce_view(*view, start_time.elapsed()),
             }
         }
         connections.flush();
@@ -60,28 +72,47 @@ impl ThreadQueue {
 
 pub struct ClientQueues {
     pub(super) threads: Vec<ThreadQueue>,
-    assignment: Arc<Assignment>,
+}
+
+impl ClientOutput {
+    fn get_size(&self) -> usize {
+        let Self::Messages(output) = self else {
+            return 0;
+        };
+        let get_message_size = |message: &ToClient| match message {
+            ToClient::Reply(reply) => MESSAGE_BYTES_MIN + reply.body.0.len(),
+            _ => MESSAGE_BYTES_MIN,
+        };
+        output
+            .messages
+            .iter()
+            .map(|(_, message)| get_message_size(message))
+            .sum()
+    }
 }
 
 impl ClientQueues {
     /// Creates the queues of one thread per element of `polls`.
     pub fn new(
         polls: &[Poll],
+        identity: &Identity,
         directory: &ClientDirectory,
         metrics: &Arc<Metrics>,
     ) -> io::Result<Self> {
-        let assignment = Arc::new(Assignment::new(polls.len()));
         let create_queue = |(thread_index, poll)| {
+            let link_count = Arc::new(AtomicUsize::new(0));
             let connections = Connections::new(
                 thread_index,
-                assignment.clone(),
-                directory.clone(),
-                metrics.clone(),
+                Arc::clone(&link_count),
+                identity,
+                directory,
+                Arc::clone(metrics),
             );
             Ok(ThreadQueue {
                 mailbox: Mailbox::new(poll)?,
-                gate: Mutex::default(),
-                connections: connections.into(),
+                output: Mutex::default(),
+                link_count,
+                connections: Mutex::new(connections),
             })
         };
         Ok(Self {
@@ -90,58 +121,55 @@ impl ClientQueues {
                 .enumerate()
                 .map(create_queue)
                 .collect::<io::Result<_>>()?,
-            assignment,
         })
     }
 
+    /// Passes a new link to the thread with the fewest links.
     pub fn send_link(&self, link: Link) {
-        self.threads[self.assignment.add_link()]
-            .mailbox
-            .send(Command::Link(Box::new(link)));
+        let thread = self
+            .threads
+            .iter()
+            .min_by_key(|thread| thread.link_count.load(Ordering::Relaxed));
+        let thread = thread.expect("there is at least one client thread");
+        thread.link_count.fetch_add(1, Ordering::Relaxed);
+        thread.mailbox.send(Command::Link(Box::new(link)));
     }
 
-    /// Queues `messages`. No thread is woken before their write is durable.
-    pub fn send_messages(&self, messages: Gated<Vec<(ClientId, ToClient)>>, log: &LogQueue) {
-        let mut thread_mask = 0;
-        let messages = messages.map(|messages| {
-            thread_mask = self
-                .assignment
-                .compute_thread_mask(messages.iter().map(|(client, _)| *client));
-            Arc::new(messages)
-        });
-        self.iter_threads(thread_mask)
-            .for_each(|thread| thread.gate.lock().push(messages.clone()));
-        let synced = log.get_synced_position();
-        if thread_mask != 0
-            && messages.get_position() <= synced
-            && !(self.has_few_links() && log.wake_if_idle())
-        {
-            self.wake_senders(synced);
+    /// Queues `output` for the next [`Self::send_output`].
+    pub fn queue_output(&self, output: ClientOutput) {
+        let size = output.get_size();
+        let is_view = matches!(output, ClientOutput::View(_));
+        let output = Arc::new(output);
+        for thread in &self.threads {
+            let mut queue = thread.output.lock();
+            if is_view
+                || (queue.byte_count < OUTPUT_BYTES_MAX
+                    && thread.link_count.load(Ordering::Relaxed) > 0)
+            {
+                queue.entries.push(Arc::clone(&output));
+                queue.byte_count += size;
+            }
         }
     }
 
-    /// Wakes each thread that holds a message whose write `synced` covers.
-    pub fn wake_senders(&self, synced: WritePosition) {
-        self.threads
-            .iter()
-            .filter(|it| it.has_durable_messages(synced))
-            .for_each(|thread| thread.mailbox.wake());
-    }
-
-    /// Sends the messages whose writes `synced` covers from the calling thread, which saves the client threads'
-    /// wake-ups. It never waits for a client thread.
-    pub fn send_durable_messages(&self, synced: WritePosition) {
-        let has_few_links = self.has_few_links();
-        for thread in self
+    /// Has the queued output sent. If `is_inline` and there is little, the calling thread does that, which saves the
+    /// client threads' wake-ups. It never waits for a client thread.
+    pub fn send_output(&self, is_inline: bool, start_time: Instant) {
+        let link_counts = self
             .threads
             .iter()
-            .filter(|thread| thread.has_durable_messages(synced))
-        {
-            match has_few_links
-                .then(|| thread.connections.try_lock())
-                .flatten()
-            {
-                Some(mut connections) => thread.send_durable_messages(&mut connections, synced),
+            .map(|thread| thread.link_count.load(Ordering::Relaxed));
+        let is_inline = is_inline && link_counts.sum::<usize>() <= INLINE_LINK_COUNT_MAX;
+        for thread in &self.threads {
+            let output = thread.output.lock();
+            if output.entries.is_empty() {
+                continue;
+            }
+            let is_inline = is_inline && output.byte_count <= INLINE_BYTES_MAX;
+            drop(output);
+
+            match is_inline.then(|| thread.connections.try_lock()).flatten() {
+                Some(mut connections) => thread.send_output(&mut connections, start_time),
                 None => thread.mailbox.wake(),
             }
         }
@@ -159,30 +187,9 @@ impl ClientQueues {
         }
     }
 
-    /// Makes the threads refuse `client`'s submissions for a short time, without verifying them.
-    pub fn throttle(&self, client: ClientId) {
-        self.iter_threads(self.assignment.compute_thread_mask([client]))
-            .for_each(|thread| thread.mailbox.send(Command::Throttle(client)));
-    }
-
     pub fn wake_all(&self) {
-        self.threads.iter().for_each(|thread| thread.mailbox.wake());
-    }
-
-    fn has_few_links(&self) -> bool {
-        let link_counts = (0..self.threads.len())
-            .map(|thread_index| self.assignment.get_link_count(thread_index));
-        link_counts
-            .sum::<usize>()
-            .max(self.assignment.get_client_count())
-            <= LOG_THREAD_LINK_COUNT_MAX
-    }
-
-    fn iter_threads(&self, mask: u32) -> impl Iterator<Item = &ThreadQueue> {
-        self.threads
-            .iter()
-            .enumerate()
-            .filter(move |(index, _)| mask >> index & 1 == 1)
-            .map(|(_, thread)| thread)
+        for thread in &self.threads {
+            thread.mailbox.wake();
+        }
     }
 }

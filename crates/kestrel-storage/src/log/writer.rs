@@ -1,6 +1,7 @@
 //! The replica's log: groups of [`Record`]s, in segments that each begin with the whole durable state.
 
 use kestrel_protocol::codec;
+use kestrel_protocol::effect::DurableLog;
 use kestrel_protocol::ids::{Sequence, WritePosition};
 use kestrel_protocol::record::{DurableState, Record};
 
@@ -69,5 +70,13 @@ impl Log {
     pub fn mark_synced(&mut self) -> Result<()> {
         self.appender
             .mark_synced(|appender| begin_frame(appender, &self.state))
+    }
+}
+
+impl DurableLog for Log {
+    type Error = crate::StorageError;
+
+    fn sync_records(&mut self) -> Result<WritePosition> {
+        self.sync()
     }
 }

@@ -10,9 +10,9 @@ use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Signer;
+use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::engine::Engine;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
-use kestrel_protocol::environment::LedgerTask;
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
 };

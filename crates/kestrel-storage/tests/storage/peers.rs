@@ -9,7 +9,7 @@ use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::environment::LedgerTask;
+use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::consensus::{Equivocation, Order};
 use kestrel_protocol::message::peer::PeerMessage;

@@ -105,7 +105,7 @@ fn wait_for_status(
 
 fn get_role(index: usize, status: &ReplicaStatus) -> &'static str {
     match status.state {
-        ReplicaState::Starting | ReplicaState::Fenced => "learner",
+        ReplicaState::Starting | ReplicaState::Fenced | ReplicaState::Impaired => "learner",
         _ if status.primary.to_index() == index => "primary",
         _ => "backup",
     }

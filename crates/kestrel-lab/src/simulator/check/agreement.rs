@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use kestrel_protocol::batch::{Batch, BatchKind, HistoryPoint};
+use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::cluster::Cluster;
@@ -20,6 +20,8 @@ use super::{CheckResult, require};
 #[derive(Clone, Copy, Default)]
 struct Senders {
     voters: ReplicaSet,
+    /// Those whose vote is durable, and which can therefore have replied.
+    stored_voters: ReplicaSet,
     committers: ReplicaSet,
 }
 
@@ -74,13 +76,6 @@ impl AgreementChecker {
             .map(|point| &self.batches[&point.digest])
     }
 
-    /// Returns whether `statement` confirms a start history, which completes nothing.
-    pub fn is_confirm_vote(&self, statement: &Statement) -> bool {
-        self.batches
-            .get(&statement.point.digest)
-            .is_some_and(|batch| matches!(batch.kind, BatchKind::ViewStart(_)))
-    }
-
     /// Returns whether one of the histories is a prefix of the other.
     pub fn are_on_one_chain(&self, first: HistoryPoint, second: HistoryPoint) -> bool {
         let (shorter, mut longer) = (first.min(second), first.max(second));
@@ -94,15 +89,26 @@ impl AgreementChecker {
     }
 
     pub fn record_vote(&mut self, signer: ReplicaId, statement: &Statement) -> CheckResult {
-        if self.is_confirm_vote(statement) {
-            return Ok(());
-        }
         let senders = self
             .senders
             .entry((statement.view, statement.point))
             .or_default();
         senders.voters.insert(signer);
         self.bind_if_completable(statement.view, statement.point)
+    }
+
+    pub fn record_stored_vote(
+        &mut self,
+        signer: ReplicaId,
+        view: View,
+        point: HistoryPoint,
+    ) -> CheckResult {
+        self.senders
+            .entry((view, point))
+            .or_default()
+            .stored_voters
+            .insert(signer);
+        self.bind_if_completable(view, point)
     }
 
     pub fn record_local_commit(&mut self, signer: ReplicaId, statement: &Statement) -> CheckResult {
@@ -122,21 +128,38 @@ impl AgreementChecker {
     }
 
     fn bind_if_completable(&mut self, view: View, point: HistoryPoint) -> CheckResult {
-        let Senders { voters, committers } = self.senders[&(view, point)];
+        let Senders {
+            voters,
+            stored_voters,
+            committers,
+        } = self.senders[&(view, point)];
         let count_with_liars = |senders: ReplicaSet| {
             senders.subtract(self.faulty).get_count() + self.faulty.get_count()
         };
-        if count_with_liars(voters) == self.cluster.get_replica_count() {
+        let is_certifiable = count_with_liars(voters) >= self.cluster.get_quorum_size();
+        let is_stored_everywhere =
+            count_with_liars(stored_voters) == self.cluster.get_replica_count();
+        let is_committed = count_with_liars(committers) >= self.cluster.get_quorum_size();
+
+        if is_certifiable {
+            self.record_certificate(view, point)?;
+        }
+        if is_stored_everywhere {
             self.bind_history(point, "can complete on the fast path")
-        } else if count_with_liars(committers) >= self.cluster.get_quorum_size() {
+        } else if is_committed {
             self.bind_history(point, "can complete on the commit path")
         } else {
             Ok(())
         }
     }
 
+    /// Returns the longest history of `view` that has been certified, or that the liars could certify.
+    pub fn get_certified_point(&self, view: View) -> Option<HistoryPoint> {
+        self.certified_points.get(&view).copied()
+    }
+
     /// Requires that the certificates of one view lie on one chain.
-    pub fn record_certificate(&mut self, Statement { view, point, .. }: Statement) -> CheckResult {
+    pub fn record_certificate(&mut self, view: View, point: HistoryPoint) -> CheckResult {
         let previous = *self.certified_points.entry(view).or_insert(point);
         require!(
             self.are_on_one_chain(previous, point),

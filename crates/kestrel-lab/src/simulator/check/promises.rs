@@ -7,9 +7,9 @@ use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Sequence, View, WritePosition};
-use kestrel_protocol::message::client::ToClient;
-use kestrel_protocol::message::consensus::{Rank, Statement, ViewChange};
-use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::client::{ReplyHeader, ToClient};
+use kestrel_protocol::message::consensus::{Rank, Statement, ViewChange, Vote};
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::record::{DurableState, Record};
 
 use super::agreement::AgreementChecker;
@@ -52,13 +52,11 @@ pub struct PromiseChecker {
     orders: SignedChains,
     /// Votes, local commits and confirm votes of one view lie on one chain, unless another one has been certified.
     endorsements: SignedChains,
-    /// The highest synced certificate of each view.
-    certified_points: BTreeMap<View, HistoryPoint>,
     /// The highest view, certificate and vote that any disk of this replica has synced while it was not fenced.
     highest_marks: (View, Rank, Rank),
     highest_vote: Rank,
-    /// The highest vote that is not a confirm vote.
-    highest_speculative_vote: Option<Statement>,
+    /// The latest synced vote that is not a confirm vote.
+    stored_vote: Option<Statement>,
     highest_local_commit: Rank,
     reported_view: View,
 }
@@ -74,10 +72,10 @@ impl PromiseChecker {
             final_sequence: Sequence(0),
             orders: SignedChains::default(),
             endorsements: SignedChains::default(),
-            certified_points: BTreeMap::new(),
+
             highest_marks: Default::default(),
             highest_vote: Rank::default(),
-            highest_speculative_vote: None,
+            stored_vote: None,
             highest_local_commit: Rank::default(),
             reported_view: View(0),
         }
@@ -119,8 +117,7 @@ impl PromiseChecker {
             certified.get_rank(),
             self.synced.get_vote_mark(),
         );
-        self.certified_points
-            .insert(certified.view, certified.point);
+
         if !self.synced.is_fenced {
             self.highest_marks = (
                 highest.0.max(marks.0),
@@ -160,27 +157,33 @@ impl PromiseChecker {
         Ok(())
     }
 
-    pub fn record_sync(&mut self, position: WritePosition) {
+    /// Returns the votes that have become durable, other than confirm votes.
+    pub fn record_sync(&mut self, position: WritePosition) -> Vec<(View, HistoryPoint)> {
+        let mut stored_votes = Vec::new();
         for _ in self.synced_position.0..position.0 {
-            self.synced.apply(
-                &self
-                    .unsynced_records
-                    .pop_front()
-                    .expect("only appended records are synced"),
-            );
+            let record = self
+                .unsynced_records
+                .pop_front()
+                .expect("only appended records are synced");
+            self.synced.apply(&record);
             self.record_synced_state();
+            if let Record::Voted { .. } = record {
+                stored_votes.push((self.synced.get_view(), self.synced.tip));
+                self.stored_vote = Some(Vote::new(self.synced.get_view(), self.synced.tip).0);
+            }
         }
         self.synced_position = position;
+        stored_votes
     }
 
-    /// Checks a message as it leaves, to a peer or to the replica itself.
+    /// Checks a message as it leaves for a peer.
     pub fn check_peer_message(
         &mut self,
         message: &PeerMessage,
         tree: &AgreementChecker,
     ) -> CheckResult {
         match message {
-            PeerMessage::OrderRequest { order, .. } => {
+            PeerMessage::Proposal(Proposal { order, .. }) => {
                 let (view, point) = (order.body.view, order.body.compute_point());
                 self.check_view(view, "an order")?;
                 let result = self.orders.extend(view, point, tree);
@@ -191,6 +194,7 @@ impl PromiseChecker {
                 );
             }
             PeerMessage::Vote(vote) => self.check_vote(&vote.body.0, tree)?,
+            PeerMessage::Stored(stored) => self.check_durable_vote(stored.body.0)?,
             PeerMessage::LocalCommit(local_commit) => {
                 self.check_local_commit(local_commit.body.0.get_rank())?;
                 self.check_endorsement(&local_commit.body.0, tree)?;
@@ -216,18 +220,20 @@ impl PromiseChecker {
         tree: &AgreementChecker,
     ) -> CheckResult {
         match message {
-            ToClient::Reply { vote, .. } => {
-                let (view, active_view) = (vote.body.0.view, self.synced.get_certified().view);
+            ToClient::Reply(reply) => {
+                let ReplyHeader { view, point } = reply.header;
+                let active_view = self.synced.get_certified().view;
                 require!(
                     view <= active_view,
                     DurableBeforeSend,
                     "replied in view {view} without its certificate"
                 );
-                self.check_vote(&vote.body.0, tree)
+                self.check_durable_vote(reply.header.get_rank())?;
+                self.check_vote(&Vote::new(view, point).0, tree)
             }
             ToClient::LocalCommit(rank) => self.check_local_commit(*rank),
-            ToClient::ReceiptPart { local_commit, .. } => {
-                self.check_local_commit(local_commit.body.0.get_rank())
+            ToClient::ReceiptPart(part) => {
+                self.check_local_commit(part.local_commit.body.0.get_rank())
             }
             _ => Ok(()),
         }
@@ -252,11 +258,10 @@ impl PromiseChecker {
         };
         // After an equivocation, the earlier chain can no longer be certified once another one is.
         let follows_certificate =
-            self.certified_points
-                .get(&statement.view)
+            tree.get_certified_point(statement.view)
                 .is_some_and(|certified| {
-                    tree.are_on_one_chain(*certified, statement.point)
-                        && !tree.are_on_one_chain(*certified, previous)
+                    tree.are_on_one_chain(certified, statement.point)
+                        && !tree.are_on_one_chain(certified, previous)
                 });
         require!(
             follows_certificate,
@@ -267,17 +272,20 @@ impl PromiseChecker {
         Ok(())
     }
 
-    fn check_vote(&mut self, vote: &Statement, tree: &AgreementChecker) -> CheckResult {
-        let (rank, mark, reported_view) = (
-            vote.get_rank(),
-            self.synced.get_vote_mark(),
-            self.reported_view,
-        );
+    fn check_durable_vote(&self, rank: Rank) -> CheckResult {
+        let mark = self.synced.get_vote_mark();
         require!(
             rank <= mark,
             DurableBeforeSend,
-            "sent a vote at {rank:?} with synced votes through {mark:?}"
+            "claimed a durable vote at {rank:?} with synced votes through {mark:?}"
         );
+        Ok(())
+    }
+
+    fn check_vote(&mut self, vote: &Statement, tree: &AgreementChecker) -> CheckResult {
+        self.check_view(vote.view, "a vote")?;
+        let rank = vote.get_rank();
+        let reported_view = self.reported_view;
         let is_late = rank > self.highest_vote && rank.view < reported_view;
         require!(
             !is_late,
@@ -285,13 +293,6 @@ impl PromiseChecker {
             "voted at {rank:?} after its report for view {reported_view}"
         );
         self.highest_vote = self.highest_vote.max(rank);
-        if !tree.is_confirm_vote(vote)
-            && self
-                .highest_speculative_vote
-                .is_none_or(|it| it.get_rank() < rank)
-        {
-            self.highest_speculative_vote = Some(*vote);
-        }
         self.check_endorsement(vote, tree)
     }
 
@@ -334,7 +335,7 @@ impl PromiseChecker {
             "the report for view {view} is below its commit {committed:?}"
         );
         if let Some(vote) = self
-            .highest_speculative_vote
+            .stored_vote
             .filter(|vote| (certified.view..*view).contains(&vote.view))
         {
             let tip = report

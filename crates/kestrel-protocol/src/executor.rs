@@ -1,0 +1,103 @@
+//! Runs the speculative engine for a [`crate::node::Node`], so that execution can overlap ordering and the sync.
+
+use std::sync::Arc;
+
+use crate::batch::{Batch, HistoryPoint};
+use crate::checkpoint::StableCheckpoint;
+use crate::directory::ClientDirectory;
+use crate::engine::{Engine, Execution};
+use crate::identity::Identity;
+use crate::ids::{Sequence, Timestamp};
+use crate::state_machine::{Mode, NoEvents, StateMachine};
+
+#[derive(Debug)]
+pub enum ExecutionTask {
+    /// Executes `batch`, whose parent is the executed history. The batches up to `final_sequence` are never reverted.
+    ExecuteBatch {
+        batch: Arc<Batch>,
+        final_sequence: Sequence,
+    },
+    /// Reverts the batches after this sequence.
+    RollBack(Sequence),
+    /// Replaces the state with that of a fetched checkpoint.
+    InstallCheckpoint {
+        checkpoint: Arc<StableCheckpoint>,
+        snapshot: Vec<u8>,
+    },
+}
+
+#[derive(Debug)]
+pub enum ExecutionResult {
+    ExecutedBatch {
+        point: HistoryPoint,
+        execution: Execution,
+    },
+    /// `timestamp` is that of the checkpoint's last batch, or `None` if the snapshot is not valid.
+    InstalledCheckpoint {
+        checkpoint: Arc<StableCheckpoint>,
+        snapshot: Vec<u8>,
+        timestamp: Option<Timestamp>,
+    },
+}
+
+pub struct Executor<S> {
+    identity: Identity,
+    directory: ClientDirectory,
+    engine: Engine<S>,
+}
+
+impl<S: StateMachine> Executor<S> {
+    /// Takes an engine that holds a final history, and publishes its clients.
+    pub(crate) fn new(identity: Identity, directory: ClientDirectory, engine: Engine<S>) -> Self {
+        directory.publish_clients(&identity, engine.iter_clients());
+        Self {
+            identity,
+            directory,
+            engine,
+        }
+    }
+
+    pub fn run_task(&mut self, task: ExecutionTask) -> Option<ExecutionResult> {
+        match task {
+            ExecutionTask::ExecuteBatch {
+                batch,
+                final_sequence,
+            } => {
+                self.engine.commit(final_sequence);
+                let execution = self.engine.execute(&batch, &mut NoEvents);
+                Some(ExecutionResult::ExecutedBatch {
+                    point: batch.get_point(),
+                    execution,
+                })
+            }
+            ExecutionTask::RollBack(sequence) => {
+                self.engine.roll_back(sequence);
+                None
+            }
+            ExecutionTask::InstallCheckpoint {
+                checkpoint,
+                snapshot,
+            } => {
+                let timestamp = self.install_snapshot(checkpoint.manifest.point, &snapshot);
+                Some(ExecutionResult::InstalledCheckpoint {
+                    checkpoint,
+                    snapshot,
+                    timestamp,
+                })
+            }
+        }
+    }
+
+    fn install_snapshot(&mut self, point: HistoryPoint, snapshot: &[u8]) -> Option<Timestamp> {
+        let cluster = Arc::clone(&self.identity.cluster);
+        let engine = Engine::restore(cluster, snapshot, Mode::Speculative).ok()?;
+        if engine.get_point() != point {
+            return None;
+        }
+
+        self.engine = engine;
+        self.directory
+            .publish_clients(&self.identity, self.engine.iter_clients());
+        Some(self.engine.get_timestamp())
+    }
+}

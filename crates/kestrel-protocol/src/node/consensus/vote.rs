@@ -1,0 +1,218 @@
+//! Checking a batch, storing and executing it, and voting for it (rules O3 and O6).
+
+use std::sync::Arc;
+
+use super::timestamps::TimestampRule;
+use super::{Consensus, Notice};
+use crate::batch::{Batch, BatchKind, HistoryPoint};
+use crate::batch_tree::PathError;
+use crate::effect::Suspicion;
+use crate::message::client::ReplyHeader;
+use crate::message::consensus::{Stored, Vote};
+use crate::message::peer::PeerMessage;
+use crate::node::outbox::{Outbox, Target};
+use crate::record::Record;
+
+#[derive(PartialEq, Eq)]
+enum Verdict {
+    Valid,
+    /// The timestamp is too far from this replica's clock, or a client's registration may still be executing. The
+    /// batch is checked again, and can be adopted with a certificate.
+    Undecided,
+    Invalid,
+}
+
+impl Consensus {
+    /// Returns whether the voted chain may grow by a batch of `batch_bytes` (rule O6).
+    pub(super) fn can_extend_chain(&self, batch_bytes: usize) -> bool {
+        let limits = self.identity.cluster.get_limits();
+        let base = self
+            .get_final_sequence()
+            .min(self.get_certified().point.sequence);
+        let speculative_bytes = self.chain.get_speculative_bytes();
+        self.is_voting()
+            && self.is_active()
+            && !self.current.is_halted
+            && self.chain.get_issued_point() == self.get_tip()
+            && self.get_tip().sequence.0 - base.0 < limits.speculation_window
+            && (speculative_bytes == 0
+                || speculative_bytes + batch_bytes <= limits.speculation_bytes_max)
+    }
+
+    /// Rule O3: a vote leaves before it is durable, so in its start view a process votes only for certified batches.
+    pub fn can_vote_on_proposals(&self) -> bool {
+        self.can_extend_chain(0) && !self.is_in_start_view()
+    }
+
+    /// Returns the history of the first order past the voted chain.
+    pub fn find_next_order(&self) -> Option<HistoryPoint> {
+        let mut later_orders = self.current.orders.range(self.get_tip().sequence.next()..);
+        later_orders
+            .next()
+            .map(|(_, received)| received.order.body.compute_point())
+    }
+
+    /// Extends the voted chain toward the pending certificate, and then along the primary's orders.
+    pub(super) fn vote_on_held_batches(&mut self, outbox: &mut Outbox) {
+        self.vote_on_certified_batches(outbox);
+
+        while self.can_vote_on_proposals()
+            && let Some(ordered) = self.find_next_order()
+        {
+            let path = match self.chain.tree.find_path(self.get_tip(), ordered) {
+                Ok(path) => path,
+                Err(PathError::Missing(_)) => return,
+                Err(PathError::Conflicting) => {
+                    return self.halt_view(Suspicion::InvalidProposal, outbox);
+                }
+            };
+            for batch in path {
+                if !self.can_extend_chain(batch.get_size()) || self.is_congested(outbox) {
+                    return;
+                }
+                match self.check_proposal(&batch, outbox) {
+                    Verdict::Valid => self.cast_vote(batch, outbox),
+                    Verdict::Undecided => return,
+                    Verdict::Invalid => return self.halt_view(Suspicion::InvalidProposal, outbox),
+                }
+            }
+        }
+    }
+
+    /// Voting for certified batches, rather than adopting them, gives their clients this replica's replies.
+    pub(super) fn vote_on_certified_batches(&mut self, outbox: &mut Outbox) {
+        let Some(certificate) = &self.current.pending_certificate else {
+            return;
+        };
+        let path = self
+            .chain
+            .tree
+            .find_path(self.get_tip(), certificate.body.0.point);
+        for batch in path.unwrap_or_default() {
+            if !self.can_extend_chain(batch.get_size()) {
+                return;
+            }
+            self.cast_vote(batch, outbox);
+        }
+    }
+
+    pub(super) fn create_timestamp_rule(
+        &self,
+        parent: &HistoryPoint,
+        outbox: &Outbox,
+    ) -> TimestampRule {
+        TimestampRule {
+            parent: self.chain.get_timestamp(parent),
+            clock: outbox.now.wall,
+            skew_max_us: self.identity.cluster.get_limits().clock_skew_max_us,
+        }
+    }
+
+    fn check_proposal(&self, batch: &Batch, outbox: &Outbox) -> Verdict {
+        if batch.kind != BatchKind::PROPOSED {
+            return Verdict::Invalid;
+        }
+
+        let rule = self.create_timestamp_rule(&batch.parent, outbox);
+        if !rule.is_acceptable(batch.timestamp, batch.envelopes.is_empty()) {
+            return Verdict::Undecided;
+        }
+        self.authenticate_envelopes(batch)
+    }
+
+    /// Rule A2: each envelope needs a valid MAC for this replica or, failing that, a valid signature.
+    fn authenticate_envelopes(&self, batch: &Batch) -> Verdict {
+        let received = self.current.orders.get(&batch.get_sequence());
+        let macs = received.map_or(&[][..], |received| &received.macs);
+        let entries = self.directory.read_entries();
+        let cluster = &self.identity.cluster;
+
+        let mut checks = Vec::new();
+        for (index, envelope) in batch.envelopes.iter().enumerate() {
+            let entry = entries.get(&envelope.get_client());
+            if entry
+                .zip(macs.get(index))
+                .is_some_and(|(entry, mac)| envelope.compute_mac(&entry.mac_key) == *mac)
+            {
+                continue;
+            }
+
+            let profile = entry.map(|entry| &entry.profile);
+            match profile.or_else(|| self.chain.find_unsettled_client(envelope.get_client())) {
+                Some(profile) => checks.push(envelope.get_signature_check(cluster, &profile.key)),
+                None if self.chain.get_unexecuted_count() > 0 => return Verdict::Undecided,
+                None => return Verdict::Invalid,
+            }
+        }
+
+        if checks.is_empty() || cluster.verifier.verify_all(&checks) {
+            Verdict::Valid
+        } else {
+            Verdict::Invalid
+        }
+    }
+
+    /// Writes and executes `batch`. The vote leaves at once, and the replies once the write is durable.
+    pub(super) fn cast_vote(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
+        let header = ReplyHeader {
+            view: self.get_view(),
+            point: batch.get_point(),
+        };
+        self.store_batch(&batch, outbox);
+        self.log.append(
+            Record::Voted {
+                batch_digest: batch.get_digest(),
+            },
+            outbox,
+        );
+
+        let received = self.current.orders.get_mut(&batch.get_sequence());
+        let traces = received.map(|received| std::mem::take(&mut received.traces));
+        self.replies.push_vote(
+            header,
+            self.log.get_promise_position(),
+            traces.unwrap_or_default(),
+            outbox.now.monotonic,
+        );
+        self.issue_batch(batch, outbox);
+
+        let vote = self.identity.sign(Vote::new(header.view, header.point));
+        self.send_in_view(Target::All, PeerMessage::Vote(vote), outbox);
+        self.notices.push_back(Notice::Voted);
+    }
+
+    /// Tells the replicas which votes the sync that has just been requested makes durable.
+    pub(super) fn send_stored_notice(&mut self, outbox: &mut Outbox) {
+        let stored = self
+            .identity
+            .sign(Stored(self.get_durable_state().get_vote_mark()));
+        let target = Target::AllDeferred {
+            prompt: self.get_primary(),
+        };
+        self.log
+            .send_after_promises(target, PeerMessage::Stored(stored), outbox);
+    }
+
+    /// Appends a held batch to the log, unless it is there.
+    pub(super) fn store_batch(&mut self, batch: &Arc<Batch>, outbox: &mut Outbox) {
+        if self.chain.tree.mark_stored(batch) {
+            self.log.append(Record::Batch(Arc::clone(batch)), outbox);
+        }
+    }
+
+    pub(super) fn issue_batch(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
+        self.notices.push_back(Notice::Ordered(Arc::clone(&batch)));
+        self.chain.issue_batch(batch, outbox);
+    }
+
+    /// Sends `message` once the current view is durable.
+    pub(super) fn send_in_view(
+        &mut self,
+        target: Target,
+        message: PeerMessage,
+        outbox: &mut Outbox,
+    ) {
+        self.log
+            .send_after(self.current.position, target, message, outbox);
+    }
+}

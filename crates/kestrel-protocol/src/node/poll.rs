@@ -1,0 +1,285 @@
+//! The steps of [`Node::poll`]: each passes one part of the node what it reads, and applies what it decides.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Node;
+use super::consensus::{EndedView, Notice};
+use super::detector::Observation;
+use super::fetch::FetchConditions;
+use super::pacing::BATCH_BYTES_TARGET;
+use super::proposer::Proposer;
+use super::quota::QuotaAuditor;
+use super::watch::{WatchConditions, Watcher};
+use crate::batch::Batch;
+use crate::effect::{Effect, Suspicion};
+use crate::message::consensus::Rank;
+
+impl Node {
+    /// Runs the consensus rules, and everything that reacts to them, until nothing changes.
+    pub(super) fn advance_consensus(&mut self) {
+        self.update_deferral();
+        loop {
+            self.handle_own_messages();
+            if self.startup.is_answered() {
+                self.consensus.advance(&mut self.outbox);
+                self.advance_membership();
+            }
+            self.handle_notices();
+            self.consensus.release_answers(&mut self.outbox);
+            self.poll_proposal();
+
+            if self.outbox.loopback.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// While batches follow each other closely, a deferred message travels with the next vote.
+    pub(super) fn update_deferral(&mut self) {
+        let next_vote = self.pacer.predict_next_vote().unwrap_or_default();
+        self.outbox.deferral = next_vote.saturating_sub(self.outbox.now.monotonic);
+    }
+
+    pub(super) fn handle_own_messages(&mut self) {
+        while let Some(message) = self.outbox.loopback.pop_front() {
+            // An own message is rejected only if its view has ended meanwhile.
+            _ = self.handle_peer_message(self.identity.id, message, self.outbox.now.monotonic);
+        }
+    }
+
+    fn advance_membership(&mut self) {
+        if self.consensus.is_voting() {
+            return;
+        }
+        self.startup
+            .advance_membership(&mut self.consensus, &mut self.outbox);
+        if self.consensus.is_voting() {
+            self.schedule.heartbeat_at = self.outbox.now.monotonic;
+            self.announce_view();
+            self.consensus.retransmit_messages(&mut self.outbox);
+        }
+    }
+
+    pub(super) fn handle_notices(&mut self) {
+        let now = self.outbox.now.monotonic;
+        while let Some(notice) = self.consensus.take_notice() {
+            match notice {
+                Notice::Ordered(batch) => self.note_ordered_batch(&batch),
+                Notice::Voted => {
+                    let rank = Rank {
+                        view: self.consensus.get_view(),
+                        sequence: self.consensus.get_tip().sequence,
+                    };
+                    self.pacer.note_vote(rank, now);
+                }
+                Notice::Certified { statement, voters } => {
+                    self.peers
+                        .note_certificate(statement, voters, now, &self.timing);
+                    self.pacer.note_certificate(statement.get_rank(), now);
+                }
+                Notice::Finalized(view) => self.detector.note_progress(view, now, &self.peers),
+                Notice::ViewEnded(ended) => self.begin_view(ended),
+                Notice::Activated => {
+                    self.quota_auditor = QuotaAuditor::new(&self.identity.cluster);
+                    self.announce_view();
+                }
+            }
+        }
+    }
+
+    fn note_ordered_batch(&mut self, batch: &Batch) {
+        self.ordered.insert_batch(batch);
+        self.watcher
+            .note_ordered_batch(batch, &self.ordered, self.outbox.now.monotonic);
+
+        // A replica that catches up also executes the batches of earlier views.
+        let is_of_current_view = self.consensus.is_active()
+            && batch.get_sequence() > self.consensus.get_certified().point.sequence;
+        if is_of_current_view
+            && !self.consensus.is_primary()
+            && !self.quota_auditor.charge_batch(batch, &self.directory)
+        {
+            self.consensus
+                .halt_view(Suspicion::InvalidProposal, &mut self.outbox);
+        }
+    }
+
+    fn begin_view(&mut self, ended: EndedView) {
+        let observation = Observation {
+            now: self.outbox.now.monotonic,
+            consensus: &self.consensus,
+            peers: &self.peers,
+        };
+        self.detector.note_view_end(ended, observation);
+        let should_skip_view = self.detector.should_skip_view(observation);
+
+        self.reset_watches();
+        if !self.consensus.is_primary() && self.proposer.get_view() <= self.consensus.get_view() {
+            self.proposer = Proposer::new(&self.identity.cluster);
+        }
+        if should_skip_view {
+            self.consensus
+                .suspect_view(Suspicion::Skipped, &mut self.outbox);
+        } else {
+            self.announce_view();
+        }
+    }
+
+    fn reset_watches(&mut self) {
+        self.watcher = Watcher::new(Arc::clone(&self.identity.cluster), self.directory.clone());
+        self.ordered.clear();
+    }
+
+    /// Tells the clients to resend to the new primary, which queues their envelopes during the view change.
+    fn announce_view(&mut self) {
+        let view = self.consensus.get_view();
+        if self.consensus.is_voting() && self.announced_view.replace(view) != Some(view) {
+            self.outbox.effects.push(Effect::AnnounceView(view));
+        }
+    }
+
+    fn get_batch_bytes_max(&self) -> usize {
+        BATCH_BYTES_TARGET.min(self.identity.cluster.get_limits().batch_bytes_max)
+    }
+
+    pub(super) fn get_batch_deadline(&self) -> Option<Duration> {
+        let queued_bytes = self.proposer.get_queued_bytes();
+        if !self
+            .consensus
+            .can_propose(queued_bytes.min(self.get_batch_bytes_max()), &self.outbox)
+        {
+            return None;
+        }
+        self.pacer.get_batch_deadline(queued_bytes, self.observe())
+    }
+
+    pub(super) fn poll_proposal(&mut self) {
+        while self
+            .get_batch_deadline()
+            .is_some_and(|deadline| deadline <= self.outbox.now.monotonic)
+        {
+            self.proposer.close_batch(
+                self.get_batch_bytes_max(),
+                &mut self.consensus,
+                &mut self.outbox,
+            );
+            self.handle_notices();
+        }
+    }
+
+    pub(super) fn get_sync_deadline(&self) -> Option<Duration> {
+        let pending = self.consensus.get_log().get_pending_writes()?;
+        let is_tip_certified = self.consensus.get_certified().point == self.consensus.get_tip();
+        self.pacer.get_sync_deadline(pending, is_tip_certified)
+    }
+
+    pub(super) fn poll_sync(&mut self) {
+        if self
+            .get_sync_deadline()
+            .is_some_and(|deadline| deadline <= self.outbox.now.monotonic)
+        {
+            self.consensus.request_sync(&mut self.outbox);
+        }
+    }
+
+    /// Rule R1: applies the startup answers once there are enough.
+    pub(super) fn poll_startup(&mut self) {
+        let now = self.outbox.now.monotonic;
+        let Some(answers) = self.startup.take_answers(now) else {
+            return;
+        };
+        self.consensus.note_startup(&self.outbox);
+        for (sender, progress) in answers {
+            if self.apply_progress(progress).is_err() {
+                self.peers
+                    .mute_peer(sender, now + self.timing.mute_duration);
+            }
+        }
+        self.startup
+            .finish_query(self.consensus.get_proven_sequence());
+    }
+
+    pub(super) fn poll_catch_up(&mut self) {
+        let final_sequence = self.consensus.get_final_sequence();
+        self.transfer
+            .take_if(|transfer| transfer.get_sequence() <= final_sequence);
+        if self.is_congested() {
+            return self.fetcher.suspend();
+        }
+
+        if let Some(complete) = self.transfer.take_if(|transfer| transfer.is_complete()) {
+            let (checkpoint, snapshot) = complete.into_parts();
+            self.checkpoints.set_stable(Arc::clone(&checkpoint));
+            self.consensus
+                .install_checkpoint(checkpoint, snapshot, &mut self.outbox);
+            self.reset_watches();
+            return self.fetcher.suspend();
+        }
+        if let Some(transfer) = &mut self.transfer {
+            transfer.request_chunks(
+                &self.peers,
+                self.timing.get_chunk_timeout(&self.peers),
+                &mut self.outbox,
+            );
+        }
+
+        let conditions = FetchConditions {
+            silence_timeout: self.detector.get_silence_timeout(&self.peers),
+            unstable_sequence: self.checkpoints.get_unstable_sequence(),
+            is_transferring: self.transfer.is_some(),
+        };
+        let observation = Observation {
+            now: self.outbox.now.monotonic,
+            consensus: &self.consensus,
+            peers: &self.peers,
+        };
+        self.fetcher
+            .poll(observation, &conditions, &self.timing, &mut self.outbox);
+    }
+
+    pub(super) fn extend_log_preference(&mut self) {
+        let timeout = self.timing.get_chunk_timeout(&self.peers);
+        self.fetcher
+            .prefer_log_until(self.outbox.now.monotonic + timeout);
+    }
+
+    pub(super) fn get_forward_delay(&self) -> Duration {
+        self.timing.forward_delay + self.peers.get_round_trip()
+    }
+
+    pub(super) fn poll_suspicion(&mut self) {
+        let now = self.outbox.now.monotonic;
+        self.peers.poll_probe(now);
+        let observation = Observation {
+            now,
+            consensus: &self.consensus,
+            peers: &self.peers,
+        };
+        let mut suspicion = self.detector.poll_suspicion(observation);
+
+        if self
+            .watcher
+            .get_deadline()
+            .is_some_and(|deadline| deadline <= now)
+        {
+            let consensus = &self.consensus;
+            let conditions = WatchConditions {
+                primary: consensus.get_primary(),
+                checked_sequence: consensus.get_chain().get_issued_point().sequence,
+                can_time_primary: consensus.can_vote_on_proposals()
+                    && consensus.find_next_order().is_none()
+                    && consensus.get_suspicion().is_none(),
+                forward_delay: self.get_forward_delay(),
+                lateness_limit: self.detector.get_lateness_limit(&self.peers),
+                censorship_timeout: 2 * self.detector.get_progress_timeout(&self.peers),
+                evidence_duration: self.timing.delay_evidence_duration,
+            };
+            suspicion = suspicion.or(self.watcher.poll(&conditions, &mut self.outbox));
+        }
+
+        if let Some(reason) = suspicion {
+            self.consensus.suspect_view(reason, &mut self.outbox);
+        }
+    }
+}

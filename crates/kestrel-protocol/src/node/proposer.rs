@@ -1,0 +1,182 @@
+//! The primary's side of ordering: admitting envelopes to its queue, and closing batches.
+
+use std::time::Duration;
+
+use super::Rejection;
+use super::consensus::Consensus;
+use super::ordered::OrderedEnvelopes;
+use super::outbox::Outbox;
+use super::queue::FairQueue;
+use super::quota::LogQuotas;
+use super::watch::{FORWARD_BURST, FORWARD_BYTES_PER_SECOND, FORWARD_COST_MIN};
+use crate::admission::{AdmittedSubmission, LogAccount};
+use crate::cluster::Cluster;
+use crate::directory::ClientDirectory;
+use crate::effect::Event;
+use crate::envelope::Submission;
+use crate::ids::{ReplicaId, Sequence, View};
+use crate::message::client::{Overload, ToClient};
+use crate::token_bucket::{TokenBucket, compute_byte_cost};
+use crate::trace::{Stage, Trace};
+
+/// The primary accepts this multiple of the burst that a correct backup allows itself. That covers the forwards which
+/// the backup has yet to charge, and those that the network delivers together.
+const FORWARD_BURST_FACTOR: u32 = 8;
+/// Traces per batch.
+const TRACE_COUNT_MAX: usize = 16;
+
+/// The state of one term as primary.
+pub(super) struct Proposer {
+    /// The latest view that the queued envelopes are meant for.
+    view: View,
+    queue: FairQueue,
+    quotas: LogQuotas,
+    /// Indexed by replica id.
+    forward_budgets: Vec<TokenBucket>,
+}
+
+impl Proposer {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            view: View(0),
+            queue: FairQueue::new(cluster),
+            quotas: LogQuotas::new(cluster),
+            forward_budgets: vec![TokenBucket::default(); cluster.get_replica_count()],
+        }
+    }
+
+    pub fn get_view(&self) -> View {
+        self.view
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.get_queued_bytes()
+    }
+
+    /// Queues a verified envelope for `view`, or tells its client why not.
+    pub fn enqueue_submission(
+        &mut self,
+        submission: AdmittedSubmission,
+        view: View,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        let now = outbox.now.monotonic;
+        let client = submission.get_client();
+        self.view = self.view.max(view);
+
+        let cause = if !self.queue.has_capacity(client, submission.account.firm) {
+            Overload::QueueFull
+        } else if !self.quotas.has_credit(client, &submission.account, now) {
+            Overload::LogQuota
+        } else {
+            self.quotas
+                .charge(client, &submission.account, submission.get_size(), now);
+            self.queue.push(submission);
+            return Ok(());
+        };
+
+        let envelope_digest = submission.submission.envelope.get_digest();
+        outbox.report_event(Event::RefusedEnvelope);
+        outbox.send_to_client(
+            client,
+            ToClient::RetryLater {
+                envelope_digest,
+                cause,
+            },
+        );
+        Err(cause.into())
+    }
+
+    /// Rule F2: puts a forwarded envelope into the next batch, at the expense of the backup that has sent it.
+    pub fn handle_forward(
+        &mut self,
+        forward: Forward,
+        cluster: &Cluster,
+        directory: &ClientDirectory,
+        ordered: &OrderedEnvelopes,
+        now: Duration,
+    ) -> Result<(), Rejection> {
+        let Forward {
+            sender,
+            mut submission,
+            checked_sequence,
+        } = forward;
+        let client = submission.envelope.get_client();
+        let digest = submission.envelope.get_digest();
+        if ordered
+            .find_sequence(&digest)
+            .is_some_and(|sequence| sequence > checked_sequence)
+        {
+            return Ok(());
+        }
+
+        let budget = &mut self.forward_budgets[sender.to_index()];
+        if budget.get_debt(now) >= FORWARD_BURST_FACTOR * FORWARD_BURST {
+            return Err(Rejection::RateLimited);
+        }
+        let promoted_bytes = self.queue.promote(client, digest);
+        let byte_count = promoted_bytes.unwrap_or(submission.envelope.get_size());
+        budget.charge(
+            now,
+            compute_byte_cost(byte_count, FORWARD_BYTES_PER_SECOND).max(FORWARD_COST_MIN),
+        );
+        if promoted_bytes.is_some() {
+            return Ok(());
+        }
+
+        submission.check_format(cluster)?;
+        let profile = directory
+            .get_entry(client)
+            .ok_or(Rejection::UnknownClient(client))?
+            .profile;
+        Submission::verify_all(cluster, &mut [(&mut submission, profile.key)]);
+        // The backup has not verified the signature either, so it is not held against it.
+        if !submission.is_verified() {
+            return Err(Rejection::Malformed(
+                "a forwarded envelope has an invalid signature",
+            ));
+        }
+        self.queue.push_promoted(AdmittedSubmission {
+            view: self.view,
+            submission,
+            account: LogAccount::from_profile(&profile),
+            trace: None,
+        });
+        Ok(())
+    }
+
+    /// Proposes up to `bytes_max` of the queued envelopes.
+    pub fn close_batch(
+        &mut self,
+        bytes_max: usize,
+        consensus: &mut Consensus,
+        outbox: &mut Outbox,
+    ) {
+        let taken = self.queue.take_batch(bytes_max);
+        let mut traces = Vec::new();
+        for admitted in &taken {
+            if let Some(times) = admitted.trace.filter(|_| traces.len() < TRACE_COUNT_MAX) {
+                let mut trace = Trace::new(admitted.submission.envelope.get_header().nonce);
+                trace.set_interval(Stage::Authentication, times.received_at, times.verified_at);
+                trace.set_interval(Stage::BatchWait, times.verified_at, outbox.now.monotonic);
+                traces.push((admitted.get_client(), trace));
+            }
+        }
+
+        consensus.propose(
+            taken
+                .into_iter()
+                .map(|admitted| admitted.submission)
+                .collect(),
+            traces,
+            outbox,
+        );
+    }
+}
+
+/// A watched envelope that `sender` has not seen in the batches up to `checked_sequence`.
+pub(super) struct Forward {
+    pub sender: ReplicaId,
+    pub submission: Submission,
+    pub checked_sequence: Sequence,
+}

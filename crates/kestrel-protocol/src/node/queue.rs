@@ -1,0 +1,205 @@
+//! The primary's queue: first in, first out for each client, with an equal share of bytes between firms, and between the
+//! clients of a firm.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
+use crate::admission::AdmittedSubmission;
+use crate::cluster::Cluster;
+use crate::crypto::Digest;
+use crate::envelope::ENVELOPE_BYTES_MAX;
+use crate::ids::{ClientId, ReplicaId};
+
+/// Bytes that a firm or a client may take per turn.
+const QUANTUM_BYTES: isize = 4096;
+/// Bytes that one client may have queued: 25 ms of the highest rate.
+const CLIENT_BYTES_MAX: usize = 2 << 20;
+/// Bytes that one firm may have queued. Up to twice this, a client with nothing queued is still admitted.
+const FIRM_BYTES_MAX: usize = 4 << 20;
+/// A forward moves at least this much of its client's queue ahead, or everything up to the forwarded envelope.
+pub(super) const PROMOTED_BYTES: usize = ENVELOPE_BYTES_MAX;
+
+#[derive(Default)]
+struct ClientQueue {
+    submissions: VecDeque<AdmittedSubmission>,
+    queued_bytes: usize,
+    /// What is left of the current turn. A large envelope leaves a debt, which later turns repay.
+    credit_bytes: isize,
+    is_in_round: bool,
+}
+
+#[derive(Default)]
+struct FirmQueue {
+    /// The clients that may have envelopes queued, next first.
+    round: VecDeque<ClientId>,
+    queued_bytes: usize,
+    credit_bytes: isize,
+}
+
+pub(super) struct FairQueue {
+    /// Forwarded envelopes, which precede all others (rule F2). The backups' budgets bound them.
+    promoted: VecDeque<AdmittedSubmission>,
+    clients: HashMap<ClientId, ClientQueue>,
+    firms: Vec<FirmQueue>,
+    /// The index of the firm whose turn it is.
+    firm_index: usize,
+    queued_bytes: usize,
+}
+
+/// The envelopes that have been taken for one batch.
+struct BatchDraft {
+    submissions: Vec<AdmittedSubmission>,
+    free_bytes: usize,
+}
+
+impl BatchDraft {
+    /// Moves the first envelope of `queue` into the batch if it fits, and returns its size.
+    fn take_first(&mut self, queue: &mut VecDeque<AdmittedSubmission>) -> Option<usize> {
+        let submission = queue.pop_front_if(|first| first.get_size() <= self.free_bytes)?;
+        let size = submission.get_size();
+        self.free_bytes -= size;
+        self.submissions.push(submission);
+        Some(size)
+    }
+}
+
+impl FairQueue {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            promoted: VecDeque::new(),
+            clients: HashMap::default(),
+            firms: cluster
+                .iter_replicas()
+                .map(|_| FirmQueue::default())
+                .collect(),
+            firm_index: 0,
+            queued_bytes: 0,
+        }
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    pub fn has_capacity(&self, client: ClientId, firm: ReplicaId) -> bool {
+        let firm_bytes = self.firms[firm.to_index()].queued_bytes;
+        // The common case needs no lookup.
+        if firm_bytes < CLIENT_BYTES_MAX {
+            return true;
+        }
+        match self
+            .clients
+            .get(&client)
+            .map_or(0, |queue| queue.queued_bytes)
+        {
+            0 => firm_bytes < 2 * FIRM_BYTES_MAX,
+            client_bytes => client_bytes < CLIENT_BYTES_MAX && firm_bytes < FIRM_BYTES_MAX,
+        }
+    }
+
+    pub fn push(&mut self, submission: AdmittedSubmission) {
+        let size = submission.get_size();
+        let client = submission.get_client();
+        let firm = &mut self.firms[submission.account.firm.to_index()];
+        let queue = self.clients.entry(client).or_default();
+        if !std::mem::replace(&mut queue.is_in_round, true) {
+            firm.round.push_back(client);
+        }
+
+        queue.submissions.push_back(submission);
+        queue.queued_bytes += size;
+        firm.queued_bytes += size;
+        self.queued_bytes += size;
+    }
+
+    /// Puts an envelope that is in no client's queue ahead of all of them.
+    pub fn push_promoted(&mut self, submission: AdmittedSubmission) {
+        self.queued_bytes += submission.get_size();
+        self.promoted.push_back(submission);
+    }
+
+    /// Moves `client`'s queue ahead up to the envelope with `digest`, but stops after [`PROMOTED_BYTES`]. Returns the
+    /// size of what it has moved, or `None` if that envelope is not queued.
+    pub fn promote(&mut self, client: ClientId, digest: Digest) -> Option<usize> {
+        let has_digest =
+            |submission: &AdmittedSubmission| submission.submission.envelope.get_digest() == digest;
+        if self.promoted.iter().any(has_digest) {
+            return Some(0);
+        }
+        let queue = self.clients.get_mut(&client)?;
+        let last_index = queue.submissions.iter().position(has_digest)?;
+
+        let mut promoted_bytes = 0;
+        for _ in 0..=last_index {
+            let Some(submission) = queue
+                .submissions
+                .pop_front_if(|_| promoted_bytes < PROMOTED_BYTES)
+            else {
+                break;
+            };
+            promoted_bytes += submission.get_size();
+            self.firms[submission.account.firm.to_index()].queued_bytes -= submission.get_size();
+            self.promoted.push_back(submission);
+        }
+        queue.queued_bytes -= promoted_bytes;
+        Some(promoted_bytes)
+    }
+
+    /// Removes up to `bytes_max` of envelopes, which is at least `ENVELOPE_BYTES_MAX`, by surplus round robin.
+    pub fn take_batch(&mut self, bytes_max: usize) -> Vec<AdmittedSubmission> {
+        let mut draft = BatchDraft {
+            submissions: Vec::new(),
+            free_bytes: bytes_max,
+        };
+        while draft.take_first(&mut self.promoted).is_some() {}
+
+        if self.promoted.is_empty() {
+            while bytes_max - draft.free_bytes < self.queued_bytes
+                && self.take_firm_turn(&mut draft).is_some()
+            {
+                self.firm_index = (self.firm_index + 1) % self.firms.len();
+            }
+        }
+        self.queued_bytes -= bytes_max - draft.free_bytes;
+        draft.submissions
+    }
+
+    /// Takes what the next firm has credit for. Returns `None` if the batch is full, and the turn then continues in
+    /// the next batch.
+    fn take_firm_turn(&mut self, draft: &mut BatchDraft) -> Option<()> {
+        let firm = &mut self.firms[self.firm_index];
+        if firm.credit_bytes <= 0 {
+            firm.credit_bytes += QUANTUM_BYTES;
+        }
+
+        while firm.credit_bytes > 0
+            && let Some(client) = firm.round.front()
+        {
+            let queue = self
+                .clients
+                .get_mut(client)
+                .expect("each client in a round has a queue");
+            if queue.credit_bytes <= 0 {
+                queue.credit_bytes += QUANTUM_BYTES;
+            }
+            while queue.credit_bytes > 0 && firm.credit_bytes > 0 && !queue.submissions.is_empty() {
+                let size = draft.take_first(&mut queue.submissions)?;
+                queue.credit_bytes -= size as isize;
+                queue.queued_bytes -= size;
+                firm.credit_bytes -= size as isize;
+                firm.queued_bytes -= size;
+            }
+
+            if queue.submissions.is_empty() {
+                queue.credit_bytes = queue.credit_bytes.min(0);
+                queue.is_in_round = false;
+                firm.round.pop_front();
+            } else if queue.credit_bytes <= 0 {
+                firm.round.rotate_left(1);
+            }
+        }
+        firm.credit_bytes = firm.credit_bytes.min(0);
+        Some(())
+    }
+}

@@ -1,0 +1,121 @@
+//! The quotas of log bytes per second (rule F5).
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+
+use super::watch::FORWARD_BYTES_PER_SECOND;
+use crate::admission::{AdmittedSubmission, LogAccount};
+use crate::batch::Batch;
+use crate::cluster::Cluster;
+use crate::directory::ClientDirectory;
+use crate::ids::{ClientId, Timestamp};
+use crate::token_bucket::{TokenBucket, compute_byte_cost};
+
+/// A client or a firm may use this much of its quota at once.
+const BURST: Duration = Duration::from_secs(1);
+
+/// The use of the quotas in one view.
+pub(super) struct LogQuotas {
+    clients: HashMap<ClientId, TokenBucket>,
+    firms: Vec<TokenBucket>,
+}
+
+impl LogQuotas {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            clients: HashMap::default(),
+            firms: vec![TokenBucket::default(); cluster.get_replica_count()],
+        }
+    }
+
+    fn clear(&mut self) {
+        self.clients.clear();
+        self.firms.fill(TokenBucket::default());
+    }
+
+    pub fn has_credit(&self, client: ClientId, account: &LogAccount, now: Duration) -> bool {
+        self.get_firm_debt(account, now) < BURST
+            && self
+                .clients
+                .get(&client)
+                .is_none_or(|bucket| bucket.get_debt(now) < BURST)
+    }
+
+    /// Returns the time in which the firm's quota pays for what it has used.
+    pub fn get_firm_debt(&self, account: &LogAccount, now: Duration) -> Duration {
+        account.firm_bytes_per_second.map_or(Duration::ZERO, |_| {
+            self.firms[account.firm.to_index()].get_debt(now)
+        })
+    }
+
+    pub fn charge(
+        &mut self,
+        client: ClientId,
+        account: &LogAccount,
+        byte_count: usize,
+        now: Duration,
+    ) {
+        let bucket = self.clients.entry(client).or_default();
+        bucket.charge(
+            now,
+            compute_byte_cost(byte_count, account.client_bytes_per_second),
+        );
+        if let Some(firm_bytes_per_second) = account.firm_bytes_per_second {
+            self.firms[account.firm.to_index()]
+                .charge(now, compute_byte_cost(byte_count, firm_bytes_per_second));
+        }
+    }
+}
+
+/// A backup's count of the ordered bytes, in batch time. It bounds what a lying primary can add to the archives.
+pub(super) struct QuotaAuditor {
+    quotas: LogQuotas,
+    /// What the backups' forwards and the firm's own key may add to a firm's quota.
+    extra_bytes_per_second: u64,
+    /// A correct primary's use of a quota can appear this far ahead: by its burst, its queue, and a repeated timestamp.
+    debt_max: Duration,
+    latest_timestamp: Timestamp,
+}
+
+impl QuotaAuditor {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            quotas: LogQuotas::new(cluster),
+            extra_bytes_per_second: cluster.get_replica_count() as u64 * FORWARD_BYTES_PER_SECOND,
+            debt_max: 3 * BURST + 2 * Duration::from_micros(cluster.get_limits().clock_skew_max_us),
+            latest_timestamp: Timestamp(0),
+        }
+    }
+
+    /// Returns whether the envelope is worth watching. A forward must not carry a client past its quota.
+    pub fn has_credit(&self, admitted: &AdmittedSubmission, now: Timestamp) -> bool {
+        let now = Duration::from_micros(now.max(self.latest_timestamp).0);
+        self.quotas
+            .has_credit(admitted.get_client(), &admitted.account, now)
+    }
+
+    /// Returns false if `batch` takes a firm further past its quota than a correct primary can.
+    pub fn charge_batch(&mut self, batch: &Batch, directory: &ClientDirectory) -> bool {
+        if std::mem::replace(&mut self.latest_timestamp, batch.timestamp) > batch.timestamp {
+            self.quotas.clear();
+        }
+
+        let now = Duration::from_micros(batch.timestamp.0);
+        let entries = directory.read_entries();
+        let mut is_within_quotas = true;
+        for envelope in &batch.envelopes {
+            let Some(entry) = entries.get(&envelope.get_client()) else {
+                continue;
+            };
+            let mut account = LogAccount::from_profile(&entry.profile);
+            let firm_quota = entry.profile.firm_log_bytes_per_second.unwrap_or(u64::MAX);
+            account.firm_bytes_per_second =
+                Some(firm_quota.saturating_add(self.extra_bytes_per_second));
+            self.quotas
+                .charge(envelope.get_client(), &account, envelope.get_size(), now);
+            is_within_quotas &= self.quotas.get_firm_debt(&account, now) <= self.debt_max;
+        }
+        is_within_quotas
+    }
+}

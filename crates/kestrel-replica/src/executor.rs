@@ -1,0 +1,31 @@
+//! The executor thread: runs the speculative engine.
+
+use std::time::Instant;
+
+use kestrel_protocol::executor::Executor;
+use kestrel_protocol::state_machine::StateMachine;
+
+use crate::node_runner::ClientWrites;
+use crate::shared::Shared;
+
+pub fn run<S: StateMachine>(shared: &Shared, mut executor: Executor<S>) {
+    while let Some(task) = shared.executor.wait_for_item(None) {
+        let started_at = Instant::now();
+        let Some(result) = executor.run_task(task) else {
+            continue;
+        };
+        shared
+            .metrics
+            .execution_seconds
+            .observe(started_at.elapsed().as_secs_f64());
+
+        // Results pass through the inbox in either case, which keeps their order.
+        shared.node.defer_result(result);
+        if shared.executor.is_empty() {
+            shared.run_node(ClientWrites::Delegated, |_| ());
+        } else {
+            // Execution limits the rate, so this thread leaves the node's work to another.
+            shared.peers.mailbox.wake();
+        }
+    }
+}

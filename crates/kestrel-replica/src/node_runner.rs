@@ -1,0 +1,383 @@
+//! Runs the [`Node`] on whichever thread has input for it, and routes its effects to the other threads.
+//!
+//! Waking a sleeping thread costs as much as a signature verification, and a request would pass five such hand-offs if
+//! the node had a thread of its own (journal/threads.md). So the node is behind a lock. Its effects are queued under
+//! that lock, which keeps their order, and the system calls that they need are made after it has been released.
+
+use std::mem;
+use std::time::{Duration, Instant};
+
+use kestrel_protocol::admission::AdmittedSubmission;
+use kestrel_protocol::effect::{ClientMessages, Effect, Event};
+use kestrel_protocol::executor::ExecutionResult;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::node::Node;
+use kestrel_protocol::record::Record;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::clients::ClientOutput;
+use crate::error::ServerError;
+use crate::events::log_event;
+use crate::filter::{MessageFilter, Traffic};
+use crate::log_writer::LogWrite;
+use crate::shared::{Shared, read_clocks};
+use crate::work_queue::WorkQueue;
+
+/// What is behind the node's lock.
+struct Core {
+    node: Node,
+    /// The records that no sync has been requested for.
+    records: Vec<Record>,
+    filter: Option<Box<dyn MessageFilter>>,
+    filter_deadline: Option<Instant>,
+    /// The deadline that the timer is set to.
+    timer_deadline: Duration,
+}
+
+/// Input that waits for the next thread that runs the node.
+#[derive(Default)]
+struct Inbox {
+    submissions: Vec<AdmittedSubmission>,
+    results: Vec<ExecutionResult>,
+    /// Up to this many more bytes of envelopes can wait, because the node will run before their batch closes.
+    free_bytes: usize,
+}
+
+/// The threads and links that have new work.
+#[derive(Default)]
+struct Followup {
+    has_log_write: bool,
+    has_peer_messages: bool,
+    has_execution_tasks: bool,
+    has_client_output: bool,
+    has_ledger_tasks: bool,
+}
+
+/// Whether the calling thread has the time to write to the clients' links.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ClientWrites {
+    Delegated,
+    /// The log thread's choice, unless the next sync is waiting.
+    InlineIfIdle,
+}
+
+pub struct NodeRunner {
+    core: Mutex<Core>,
+    inbox: Mutex<Inbox>,
+}
+
+/// A thread's access to the node, for one call of [`Shared::run_node`].
+pub struct NodeAccess<'a> {
+    shared: &'a Shared,
+    core: MutexGuard<'a, Core>,
+    followup: Followup,
+    /// The node's monotonic time.
+    now: Duration,
+}
+
+impl NodeRunner {
+    pub fn new(node: Node, filter: Option<Box<dyn MessageFilter>>) -> Self {
+        let core = Core {
+            node,
+            records: Vec::new(),
+            filter,
+            filter_deadline: None,
+            timer_deadline: Duration::MAX,
+        };
+        Self {
+            core: Mutex::new(core),
+            inbox: Mutex::default(),
+        }
+    }
+
+    /// Removes the records that the log thread has not been given, or has not taken from `writes`, in order.
+    pub fn take_unsynced_records(&self, writes: &WorkQueue<LogWrite>) -> Vec<Record> {
+        let mut core = self.core.lock();
+        let mut records: Vec<_> = writes
+            .take_all()
+            .into_iter()
+            .flat_map(|write| write.records)
+            .collect();
+        records.append(&mut core.records);
+        records
+    }
+
+    /// Leaves `result` to the next thread that runs the node.
+    pub fn defer_result(&self, result: ExecutionResult) {
+        self.inbox.lock().results.push(result);
+    }
+}
+
+impl Shared {
+    /// Gives the node the input that `provide_input` has, and carries out everything that follows from it.
+    pub fn run_node(
+        &self,
+        client_writes: ClientWrites,
+        provide_input: impl FnOnce(&mut NodeAccess<'_>),
+    ) {
+        let mut access = NodeAccess {
+            shared: self,
+            core: self.node.core.lock(),
+            followup: Followup::default(),
+            now: Duration::ZERO,
+        };
+        access.refresh_inputs();
+        let started_at = access.now;
+        provide_input(&mut access);
+
+        // The slower poll can verify a quorum's signatures, for which proposals, votes and replies must not wait.
+        access.core.node.poll_urgent();
+        access.route_effects();
+        if access.followup.is_urgent() {
+            let followup = mem::take(&mut access.followup);
+            MutexGuard::unlocked(&mut access.core, || followup.carry_out(self, client_writes));
+            access.refresh_inputs();
+        }
+
+        while !access.poll_node() {
+            access.refresh_inputs();
+        }
+        let NodeAccess { core, followup, .. } = access;
+        drop(core);
+        followup.carry_out(self, client_writes);
+        self.metrics
+            .consensus_iteration_seconds
+            .observe((self.start_time.elapsed() - started_at).as_secs_f64());
+    }
+
+    /// Passes verified envelopes to the node. It runs the node only if that could close a batch.
+    pub fn submit_envelopes(&self, submissions: Vec<AdmittedSubmission>) {
+        let byte_count: usize = submissions.iter().map(AdmittedSubmission::get_size).sum();
+        let mut inbox = self.node.inbox.lock();
+        inbox.submissions.extend(submissions);
+        inbox.free_bytes = inbox.free_bytes.saturating_sub(byte_count);
+        if inbox.free_bytes == 0 {
+            drop(inbox);
+            self.run_node(ClientWrites::Delegated, |_| ());
+        }
+    }
+}
+
+impl Followup {
+    fn is_urgent(&self) -> bool {
+        self.has_log_write
+            || self.has_peer_messages
+            || self.has_execution_tasks
+            || self.has_client_output
+    }
+
+    fn carry_out(self, shared: &Shared, client_writes: ClientWrites) {
+        if self.has_log_write {
+            shared.log.notify();
+        }
+        if self.has_peer_messages {
+            shared.peers.flush_all(shared);
+        }
+        if self.has_execution_tasks {
+            shared.executor.notify();
+        }
+        if self.has_client_output {
+            let is_inline = client_writes == ClientWrites::InlineIfIdle && shared.log.is_empty();
+            shared.clients.send_output(is_inline, shared.start_time);
+        }
+        if self.has_ledger_tasks {
+            shared.ledger.tasks.notify();
+        }
+    }
+}
+
+impl NodeAccess<'_> {
+    pub fn get_node(&mut self) -> &mut Node {
+        &mut self.core.node
+    }
+
+    /// Handles a message that was read at the monotonic time `received_at`.
+    pub fn handle_peer_message(
+        &mut self,
+        peer: ReplicaId,
+        message: PeerMessage,
+        received_at: Duration,
+    ) {
+        if self.core.filter.is_some() {
+            return self.filter_traffic(Traffic::FromPeer(peer, message));
+        }
+        let result = self
+            .core
+            .node
+            .handle_peer_message(peer, message, received_at);
+        self.shared.metrics.record_result("peer", result);
+    }
+
+    /// Sets the node's time, and empties the inbox.
+    fn refresh_inputs(&mut self) {
+        let mut inbox = self.shared.node.inbox.lock();
+        let submissions = mem::take(&mut inbox.submissions);
+        let results = mem::take(&mut inbox.results);
+        drop(inbox);
+
+        let now = read_clocks(self.shared.start_time);
+        self.now = now.monotonic;
+        self.core.node.set_time(now);
+        self.core
+            .node
+            .handle_ledger_progress(self.shared.ledger.get_finished_bytes());
+        for result in results {
+            self.core.node.handle_executed(result);
+        }
+        for submission in submissions {
+            self.filter_traffic(Traffic::FromClient(submission));
+        }
+    }
+
+    /// Returns false if envelopes have arrived meanwhile that no later run is certain to take.
+    fn poll_node(&mut self) -> bool {
+        self.release_filtered_traffic();
+        self.core.node.poll();
+        // A filter can turn an outgoing message into input.
+        while self.route_effects() && self.core.filter.is_some() {
+            self.core.node.poll();
+        }
+
+        let filter_deadline = self
+            .core
+            .filter_deadline
+            .map(|deadline| deadline.saturating_duration_since(self.shared.start_time));
+        let deadline = self
+            .core
+            .node
+            .get_next_deadline()
+            .min(filter_deadline.unwrap_or(Duration::MAX));
+        if mem::replace(&mut self.core.timer_deadline, deadline) != deadline {
+            self.shared
+                .peers
+                .timer
+                .set_deadline(self.shared.start_time + deadline);
+        }
+
+        let node = &self.core.node;
+        let free_bytes = if node.is_batch_pending() {
+            node.get_missing_batch_bytes()
+        } else {
+            0
+        };
+        let mut inbox = self.shared.node.inbox.lock();
+        let was_waiting = mem::replace(&mut inbox.free_bytes, free_bytes) > 0;
+        inbox.submissions.is_empty() || free_bytes > 0 || !was_waiting
+    }
+
+    /// Returns whether there were any.
+    fn route_effects(&mut self) -> bool {
+        let effects = self.core.node.take_effects();
+        let has_effects = !effects.is_empty();
+        for effect in effects {
+            self.route_effect(effect);
+        }
+        has_effects
+    }
+
+    fn route_effect(&mut self, effect: Effect) {
+        let shared = self.shared;
+        match effect {
+            Effect::AppendRecord(record) => self.core.records.push(record),
+            Effect::SyncLog(request) => {
+                shared.log.push(LogWrite {
+                    records: mem::take(&mut self.core.records),
+                    request,
+                });
+                self.followup.has_log_write = true;
+            }
+            Effect::SendToPeers { recipient, message } => {
+                let peers = shared.identity.iter_peers();
+                for peer in peers.filter(|peer| recipient.includes(shared.identity.id, *peer)) {
+                    self.filter_traffic(Traffic::ToPeer(peer, message.clone()));
+                }
+            }
+            Effect::SendToClients(output) if self.core.filter.is_some() => {
+                for (client, message) in output.messages {
+                    self.filter_traffic(Traffic::ToClient(client, message));
+                }
+            }
+            Effect::SendToClients(output) => {
+                self.queue_client_output(ClientOutput::Messages(output))
+            }
+            Effect::AnnounceView(view) => self.queue_client_output(ClientOutput::View(view)),
+            Effect::Execute(task) => {
+                shared.executor.push(task);
+                self.followup.has_execution_tasks = true;
+            }
+            Effect::SubmitLedgerTask(task) => {
+                shared.ledger.tasks.push(task);
+                self.followup.has_ledger_tasks = true;
+            }
+            Effect::Report(event) => {
+                log_event(&event);
+                shared.metrics.record_event(&event);
+                match event {
+                    Event::Diverged(sequence) => shared.stop(Err(ServerError::Diverged(sequence))),
+                    Event::Started | Event::EnteredView(_) => {
+                        shared.peers.set_primary(self.core.node.get_primary())
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn queue_client_output(&mut self, output: ClientOutput) {
+        self.shared.clients.queue_output(output);
+        self.followup.has_client_output = true;
+    }
+
+    /// Delivers `traffic` through the filter, if there is one.
+    fn filter_traffic(&mut self, traffic: Traffic) {
+        let Some(filter) = &mut self.core.filter else {
+            return self.deliver_traffic(traffic);
+        };
+        let mut output = Vec::new();
+        filter.filter_traffic(Instant::now(), traffic, &mut output);
+        // The filter may have held the message back, and names its deadline at the next release.
+        self.core.filter_deadline = filter.release_traffic(Instant::now(), &mut output);
+        for traffic in output {
+            self.deliver_traffic(traffic);
+        }
+    }
+
+    fn release_filtered_traffic(&mut self) {
+        let Some(filter) = &mut self.core.filter else {
+            return;
+        };
+        let mut output = Vec::new();
+        self.core.filter_deadline = filter.release_traffic(Instant::now(), &mut output);
+        for traffic in output {
+            self.deliver_traffic(traffic);
+        }
+    }
+
+    fn deliver_traffic(&mut self, traffic: Traffic) {
+        let shared = self.shared;
+        match traffic {
+            Traffic::FromPeer(peer, message) => {
+                let result =
+                    self.core
+                        .node
+                        .handle_peer_message(peer, message, shared.start_time.elapsed());
+                shared.metrics.record_result("peer", result);
+            }
+            Traffic::FromClient(submission) => shared
+                .metrics
+                .record_result("client", self.core.node.handle_submission(submission)),
+            Traffic::ToPeer(peer, message) => {
+                shared.peers.queue_message(peer, message, self.now);
+                self.followup.has_peer_messages = true;
+            }
+            Traffic::ToClient(client, message) => {
+                let output = ClientMessages {
+                    messages: vec![(client, message)],
+                    ..ClientMessages::default()
+                };
+                self.queue_client_output(ClientOutput::Messages(output));
+            }
+        }
+    }
+}

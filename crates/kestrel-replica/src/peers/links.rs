@@ -1,0 +1,278 @@
+//! The links to the other replicas. Any thread writes to them, and the peers thread reads them.
+
+use std::fmt::Display;
+use std::io;
+use std::mem;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::Duration;
+
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, PeerMessage, PeerMessageKind};
+use kestrel_protocol::trace::Stage;
+use kestrel_transport::{Link, LinkLimits, Timer};
+use mio::event::Event;
+use mio::{Poll, Registry, Token};
+use parking_lot::Mutex;
+
+use super::budget::ReadBudget;
+use crate::mailbox::Mailbox;
+use crate::shared::Shared;
+use crate::work_queue::WorkQueue;
+
+const TIMER_TOKEN: Token = Token(usize::MAX - 1);
+/// A larger answer is decoded by the decoder thread, so that it does not delay the votes.
+const INLINE_ANSWER_BYTES_MAX: usize = 16 << 10;
+
+/// A change that the peers thread reports to the node.
+pub enum LinkChange {
+    /// A new link, which replaces any earlier one to that peer.
+    Connected(ReplicaId, Box<Link>),
+    Closed(ReplicaId),
+}
+
+/// What one read of a link has produced.
+pub enum Received {
+    Message(Box<PeerMessage>),
+    /// The frame has been passed to the decoder thread.
+    Delegated,
+    Nothing,
+    /// The peer has used up its budget until this monotonic time.
+    Paused(Duration),
+}
+
+struct Connection {
+    link: Option<Link>,
+    budget: ReadBudget,
+}
+
+struct Slot {
+    /// The messages for the next flush, each with the monotonic time at which it was queued.
+    outgoing: Mutex<Vec<(PeerMessage, Duration)>>,
+    connection: Mutex<Connection>,
+}
+
+pub struct PeerLinks {
+    /// Indexed by replica id. The link of replica `N` has token `N + 1`.
+    slots: Vec<Slot>,
+    /// The primary of the node's view.
+    primary: AtomicU16,
+    pub mailbox: Mailbox<LinkChange>,
+    /// Expires at the node's deadline.
+    pub timer: Timer,
+    /// The read budgets bound them.
+    pub undecoded_answers: WorkQueue<(ReplicaId, Vec<u8>)>,
+}
+
+impl PeerLinks {
+    pub fn new(cluster: &Cluster, poll: &Poll) -> io::Result<Self> {
+        let create_slot = |_| Slot {
+            outgoing: Mutex::default(),
+            connection: Mutex::new(Connection {
+                link: None,
+                budget: ReadBudget::new(cluster),
+            }),
+        };
+        Ok(Self {
+            slots: cluster.iter_replicas().map(create_slot).collect(),
+            primary: AtomicU16::new(0),
+            mailbox: Mailbox::new(poll)?,
+            timer: Timer::new(poll.registry(), TIMER_TOKEN)?,
+            undecoded_answers: WorkQueue::default(),
+        })
+    }
+
+    pub fn send_link(&self, peer: ReplicaId, link: Link) {
+        self.mailbox
+            .send(LinkChange::Connected(peer, Box::new(link)));
+    }
+
+    pub fn set_primary(&self, primary: ReplicaId) {
+        self.primary.store(primary.0, Ordering::Relaxed);
+    }
+
+    /// Installs `link`. An earlier link to `peer` is half-open, since the peer has dialed again, and is dropped.
+    pub fn insert_link(
+        &self,
+        peer: ReplicaId,
+        mut link: Link,
+        registry: &Registry,
+        shared: &Shared,
+    ) {
+        let result = link.register(registry, Token(peer.to_index() + 1));
+        let mut connection = self.slots[peer.to_index()].connection.lock();
+        connection.link = Some(link);
+        tracing::info!(peer = peer.0, "connected");
+        if let Err(error) = result {
+            connection.close(peer, &error, shared);
+        }
+    }
+
+    /// Returns the peer whose link `event` is for.
+    pub fn handle_event(&self, event: &Event, shared: &Shared) -> Option<ReplicaId> {
+        let index = event.token().0.checked_sub(1)?;
+        let peer = ReplicaId(u16::try_from(index).ok()?);
+        let mut connection = self.slots.get(index)?.connection.lock();
+        connection.link.as_mut()?.handle_event(event);
+        connection.flush(peer, shared);
+        Some(peer)
+    }
+
+    pub fn is_connected(&self, peer: ReplicaId) -> bool {
+        self.slots[peer.to_index()].connection.lock().link.is_some()
+    }
+
+    pub fn get_unsent_bytes(&self) -> usize {
+        let get_link_bytes = |slot: &Slot| {
+            slot.connection
+                .lock()
+                .link
+                .as_ref()
+                .map_or(0, Link::get_unsent_bytes)
+        };
+        self.slots.iter().map(get_link_bytes).sum()
+    }
+
+    pub fn receive_message(
+        &self,
+        peer: ReplicaId,
+        now: Duration,
+        shared: &Shared,
+    ) -> (Received, usize) {
+        let mut connection = self.slots[peer.to_index()].connection.lock();
+        let Connection {
+            link: Some(link),
+            budget,
+        } = &mut *connection
+        else {
+            return (Received::Nothing, 0);
+        };
+        if let Some(pause_end) = budget.get_pause_end(now) {
+            return (Received::Paused(pause_end), 0);
+        }
+
+        link.set_limits(LinkLimits {
+            frame_bytes_max: budget.get_frame_bytes_max(),
+            ..LinkLimits::PEER
+        });
+        let result = match link.receive_frame() {
+            Ok(None) => Ok((Received::Nothing, 0)),
+            Ok(Some(frame)) => self
+                .accept_frame(peer, frame, budget, now, shared)
+                .map(|received| (received, frame.len()))
+                .map_err(|error| error.to_string()),
+            Err(error) => Err(error.to_string()),
+        };
+        result.unwrap_or_else(|error| {
+            connection.close(peer, &error, shared);
+            (Received::Nothing, 0)
+        })
+    }
+
+    /// Charges `frame` to its sender by its kind, and only then decodes it.
+    fn accept_frame(
+        &self,
+        peer: ReplicaId,
+        frame: &[u8],
+        budget: &mut ReadBudget,
+        now: Duration,
+        shared: &Shared,
+    ) -> Result<Received, codec::DecodeError> {
+        match PeerMessageKind::from_frame(frame)? {
+            kind if kind.is_answer() => {
+                let expected_bytes_max = 2 * HISTORY_BYTES_TARGET
+                    .max(shared.identity.cluster.get_limits().checkpoint_chunk_bytes);
+                budget.charge_answer(frame.len(), expected_bytes_max, now);
+                if frame.len() > INLINE_ANSWER_BYTES_MAX {
+                    self.undecoded_answers.push((peer, frame.to_vec()));
+                    self.undecoded_answers.notify();
+                    return Ok(Received::Delegated);
+                }
+            }
+            _ if frame.len() > budget.get_unsolicited_bytes_max() => {
+                return Err(codec::DecodeError::Invalid(
+                    "a large frame answers no request",
+                ));
+            }
+            PeerMessageKind::Proposal if self.primary.load(Ordering::Relaxed) == peer.0 => {}
+            _ => budget.charge_message(frame.len(), now),
+        }
+        Ok(Received::Message(Box::new(codec::decode(frame)?)))
+    }
+
+    pub fn close_link(&self, peer: ReplicaId, error: &dyn Display, shared: &Shared) {
+        self.slots[peer.to_index()]
+            .connection
+            .lock()
+            .close(peer, error, shared);
+    }
+
+    pub fn queue_message(&self, peer: ReplicaId, message: PeerMessage, now: Duration) {
+        self.slots[peer.to_index()]
+            .outgoing
+            .lock()
+            .push((message, now));
+    }
+
+    /// Writes the queued messages, first to the primary, which needs them to close the next batch. A full backlog
+    /// closes a link, and its peer later fetches.
+    pub fn flush_all(&self, shared: &Shared) {
+        let primary_index = usize::from(self.primary.load(Ordering::Relaxed));
+        for index in (primary_index..self.slots.len()).chain(0..primary_index) {
+            let slot = &self.slots[index];
+            if slot.outgoing.lock().is_empty() {
+                continue;
+            }
+
+            // The messages are taken under the connection's lock, so that two threads cannot reorder them.
+            let peer = ReplicaId(index as u16);
+            let mut connection = slot.connection.lock();
+            let messages = mem::take(&mut *slot.outgoing.lock());
+            for (message, queued_at) in messages {
+                connection.encode_message(peer, message, queued_at, shared);
+            }
+            connection.flush(peer, shared);
+        }
+    }
+}
+
+impl Connection {
+    fn encode_message(
+        &mut self,
+        peer: ReplicaId,
+        mut message: PeerMessage,
+        queued_at: Duration,
+        shared: &Shared,
+    ) {
+        let Some(link) = &mut self.link else { return };
+        if let PeerMessage::Proposal(proposal) = &mut message {
+            for (_, trace) in &mut proposal.traces {
+                trace.set_interval(Stage::ProposalSend, queued_at, shared.start_time.elapsed());
+            }
+        }
+
+        self.budget.note_sent(&message);
+        if let Err(error) = link.queue_message(&message) {
+            self.close(peer, &error, shared);
+        }
+    }
+
+    fn flush(&mut self, peer: ReplicaId, shared: &Shared) {
+        if let Some(link) = &mut self.link
+            && link.get_unsent_bytes() > 0
+            && let Err(error) = link.flush()
+        {
+            self.close(peer, &error, shared);
+        }
+    }
+
+    fn close(&mut self, peer: ReplicaId, error: &dyn Display, shared: &Shared) {
+        if self.link.take().is_some() {
+            tracing::warn!(peer = peer.0, %error, "disconnected");
+            shared.metrics.peer_disconnections.inc();
+            shared.peers.mailbox.send(LinkChange::Closed(peer));
+            shared.connector.send(peer);
+        }
+    }
+}

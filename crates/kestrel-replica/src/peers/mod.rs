@@ -1,0 +1,161 @@
+//! The peers thread: reads the links to the other replicas, and runs the node's timers.
+
+mod budget;
+mod links;
+
+use std::time::Duration;
+
+use kestrel_protocol::client::ReplicaSet;
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::message::peer::PeerMessage;
+use mio::{Events, Poll};
+
+pub use self::links::PeerLinks;
+use self::links::{LinkChange, Received};
+use crate::error::ServerError;
+use crate::node_runner::ClientWrites;
+use crate::shared::Shared;
+
+/// Messages and bytes that one peer may deliver per iteration, so that a flood cannot starve the other peers.
+const MESSAGES_PER_ITERATION_MAX: usize = 64;
+const BYTES_PER_ITERATION_MAX: usize = 256 << 10;
+/// Interval at which the status and the gauges are refreshed.
+const STATUS_INTERVAL: Duration = Duration::from_millis(5);
+
+struct PeersThread<'a> {
+    shared: &'a Shared,
+    /// The links that may have frames to read.
+    readable: ReplicaSet,
+    /// The earliest monotonic time at which one of them may be read.
+    read_at: Option<Duration>,
+    messages: Vec<(ReplicaId, PeerMessage)>,
+    status_due_at: Duration,
+}
+
+pub fn run(shared: &Shared, mut poll: Poll) -> Result<(), ServerError> {
+    let mut thread = PeersThread {
+        shared,
+        readable: ReplicaSet::default(),
+        read_at: None,
+        messages: Vec::new(),
+        status_due_at: Duration::ZERO,
+    };
+    let mut events = Events::with_capacity(64);
+    while !shared.is_stopping() {
+        let changed_peers = thread.apply_link_changes(&poll);
+        thread.run_iteration(changed_peers);
+
+        let deadline = thread.read_at.map(|read_at| shared.start_time + read_at);
+        shared
+            .peers
+            .mailbox
+            .wait(&mut poll, &mut events, deadline)?;
+        for peer in events
+            .iter()
+            .filter_map(|event| shared.peers.handle_event(event, shared))
+        {
+            thread.readable.insert(peer);
+        }
+    }
+    Ok(())
+}
+
+/// The decoder thread: decodes the large answers to this replica's fetches.
+pub fn run_decoder(shared: &Shared) {
+    while let Some((peer, frame)) = shared.peers.undecoded_answers.wait_for_item(None) {
+        match codec::decode(&frame) {
+            Ok(message) => shared.run_node(ClientWrites::Delegated, |access| {
+                access.handle_peer_message(peer, message, shared.start_time.elapsed());
+            }),
+            Err(error) => shared.peers.close_link(peer, &error, shared),
+        }
+    }
+}
+
+impl PeersThread<'_> {
+    fn apply_link_changes(&mut self, poll: &Poll) -> Vec<(ReplicaId, bool)> {
+        let mut changes = Vec::new();
+        for change in self.shared.peers.mailbox.take_all() {
+            let peer = match change {
+                LinkChange::Connected(peer, link) => {
+                    self.shared
+                        .peers
+                        .insert_link(peer, *link, poll.registry(), self.shared);
+                    self.readable.insert(peer);
+                    peer
+                }
+                LinkChange::Closed(peer) => peer,
+            };
+            changes.push((peer, self.shared.peers.is_connected(peer)));
+        }
+        changes
+    }
+
+    fn run_iteration(&mut self, link_changes: Vec<(ReplicaId, bool)>) {
+        let shared = self.shared;
+        let received_at = shared.start_time.elapsed();
+        self.read_at = None;
+        for peer in self.readable.iter() {
+            self.read_link(peer, received_at);
+        }
+
+        let mut status = None;
+        shared.run_node(ClientWrites::Delegated, |access| {
+            for (peer, is_connected) in link_changes {
+                access.get_node().handle_link_change(peer, is_connected);
+            }
+            for (peer, message) in self.messages.drain(..) {
+                access.handle_peer_message(peer, message, received_at);
+            }
+            if received_at >= self.status_due_at {
+                status = Some((
+                    access.get_node().get_status(),
+                    access.get_node().get_backlog(),
+                ));
+            }
+        });
+
+        if let Some((status, backlog)) = status {
+            self.status_due_at = received_at + STATUS_INTERVAL;
+            let connected_peers = shared
+                .identity
+                .iter_peers()
+                .filter(|peer| shared.peers.is_connected(*peer));
+            shared
+                .metrics
+                .connected_peers
+                .set(connected_peers.count() as i64);
+            shared
+                .metrics
+                .record_backlog(backlog, shared.peers.get_unsent_bytes());
+            shared.metrics.record_status(&status);
+            *shared.status.lock() = status;
+        }
+    }
+
+    fn read_link(&mut self, peer: ReplicaId, now: Duration) {
+        let mut next_read_at = now;
+        let mut byte_count = 0;
+        for _ in 0..MESSAGES_PER_ITERATION_MAX {
+            let (received, size) = self.shared.peers.receive_message(peer, now, self.shared);
+            match received {
+                Received::Message(message) => self.messages.push((peer, *message)),
+                Received::Delegated => {}
+                Received::Nothing => return self.readable.remove(peer),
+                Received::Paused(pause_end) => {
+                    next_read_at = pause_end;
+                    break;
+                }
+            }
+            byte_count += size;
+            if byte_count >= BYTES_PER_ITERATION_MAX {
+                break;
+            }
+        }
+        self.read_at = Some(
+            self.read_at
+                .map_or(next_read_at, |read_at| read_at.min(next_read_at)),
+        );
+    }
+}
