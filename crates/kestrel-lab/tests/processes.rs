@@ -14,7 +14,7 @@ use kestrel_lab::chaos::cluster::LocalCluster;
 use kestrel_lab::chaos::filter::Faults;
 use kestrel_lab::chaos::{self, Outcome, run_chaos};
 use kestrel_lab::liars::Misbehaviour;
-use kestrel_protocol::effect::{Event, Suspicion};
+use kestrel_protocol::effect::Suspicion;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kestrel-lab");
@@ -77,11 +77,13 @@ fn run_with_faulty_primary(
             .map(|index| fs::read_to_string(cluster.get_log_path(index)).unwrap())
             .collect();
         logs.lines()
-            .filter(|line| line.contains("Suspected"))
+            .filter(|line| line.contains("suspected"))
             .for_each(|line| println!("{line}"));
-        is_suspected = reasons
-            .iter()
-            .any(|&reason| logs.contains(&format!("{:?}", Event::Suspected { view, reason })));
+        is_suspected = reasons.iter().map(<&str>::from).any(|reason| {
+            logs.contains(&format!(
+                r#"event="suspected" view={view} reason="{reason}""#
+            ))
+        });
         Ok(())
     });
     (is_suspected, report)

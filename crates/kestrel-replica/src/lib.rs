@@ -38,6 +38,7 @@ mod shared;
 mod work_queue;
 
 pub use error::ServerError;
+pub use events::log_event;
 pub use filter::{MessageFilter, Traffic};
 pub use placement::{CpuLayout, Placement};
 pub use process::{run, run_with_options};

@@ -23,14 +23,14 @@ pub enum EventKind {
 
 /// The text before each event's value.
 const PREFIXES: [(EventKind, &str); 6] = [
-    (EventKind::Activated, "event=Activated(View("),
-    (EventKind::Suspected, "event=Suspected { view: View("),
-    (EventKind::RolledBack, "event=RolledBack { batch_count: "),
+    (EventKind::Activated, r#"event="activated" view="#),
+    (EventKind::Suspected, r#"event="suspected" view="#),
+    (EventKind::RolledBack, r#"event="rolled_back" batch_count="#),
     (
         EventKind::CheckpointStable,
-        "event=CheckpointStable(Sequence(",
+        r#"event="checkpoint_stable" sequence="#,
     ),
-    (EventKind::Rejoined, "event=Rejoined(View("),
+    (EventKind::Rejoined, r#"event="rejoined" view="#),
     (EventKind::ViewChangeMessage, "view_change_bytes="),
 ];
 
@@ -113,20 +113,32 @@ mod tests {
             ReplicaEvent::CheckpointStable(Sequence(12)),
             ReplicaEvent::Rejoined(View(12)),
         ];
-        for (event, (kind, _)) in events.iter().zip(PREFIXES) {
-            let parsed = parse_event(
-                &format!("1970-01-01T00:00:01.000002Z  INFO event={event:?}"),
-                3,
-            );
-            assert_eq!(
-                parsed,
-                Some(Event {
-                    unix_ns: 1_000_002_000,
-                    replica_index: 3,
-                    kind,
-                    value: 12
-                })
-            );
-        }
+        let log_file = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt()
+            .with_writer(log_file.reopen().unwrap())
+            .with_ansi(false);
+        tracing::subscriber::with_default(subscriber.finish(), || {
+            events.iter().for_each(kestrel_replica::log_event)
+        });
+
+        let text = fs::read_to_string(log_file.path()).unwrap();
+        let parsed = text.lines().filter_map(|line| parse_event(line, 3));
+        let expected = PREFIXES[..events.len()].iter().map(|(kind, _)| (*kind, 12));
+        assert_eq!(
+            Vec::from_iter(parsed.map(|event| (event.kind, event.value))),
+            Vec::from_iter(expected)
+        );
+    }
+
+    #[test]
+    fn event_has_the_time_of_its_line() {
+        let expected = Event {
+            unix_ns: 1_000_002_000,
+            replica_index: 3,
+            kind: EventKind::ViewChangeMessage,
+            value: 12,
+        };
+        let line = "1970-01-01T00:00:01.000002Z  INFO view_change_bytes=12";
+        assert_eq!(parse_event(line, 3), Some(expected));
     }
 }

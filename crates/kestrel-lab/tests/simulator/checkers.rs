@@ -15,7 +15,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{Position, ReplicaId, Timestamp, View, WritePosition};
 use kestrel_protocol::message::consensus::{Order, Statement, Timeout, ViewChange, Vote};
-use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
 
@@ -170,11 +170,22 @@ impl Fixture {
 fn agreement_checker_catches_conflicting_histories_certificates_and_checkpoints() {
     let mut fixture = Fixture::new();
     let [first, second] = [0, 1].map(|index| fixture.create_statement(index));
-    fixture.tree.record_certificate(first).unwrap();
-    assert_violation(fixture.tree.record_certificate(second), Property::Agreement);
-    // With one liar, three correct votes can complete on the fast path, and two local commits on the commit path.
+    fixture
+        .tree
+        .record_certificate(first.view, first.point)
+        .unwrap();
+    assert_violation(
+        fixture.tree.record_certificate(second.view, second.point),
+        Property::Agreement,
+    );
+    // With one liar, three durable votes can complete on the fast path, and two local commits on the commit path.
     fixture.tree.mark_faulty(ReplicaId(3));
-    (0..3).for_each(|signer| fixture.tree.record_vote(ReplicaId(signer), &first).unwrap());
+    (0..3).for_each(|signer| {
+        fixture
+            .tree
+            .record_stored_vote(ReplicaId(signer), first.view, first.point)
+            .unwrap()
+    });
     fixture
         .tree
         .record_local_commit(ReplicaId(0), &second)
@@ -218,11 +229,12 @@ fn promise_checker_catches_contradictions() {
             parent: batch.parent,
             batch_digest: batch.get_digest(),
         });
-        PeerMessage::OrderRequest {
+        PeerMessage::Proposal(Proposal {
             order,
             batch,
             macs: Vec::new(),
-        }
+            traces: Vec::new(),
+        })
     });
     fixture.send_message(first).unwrap();
     assert_violation(fixture.send_message(second), Property::NoEquivocation);

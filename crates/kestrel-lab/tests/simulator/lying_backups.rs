@@ -1,13 +1,11 @@
 //! `f` backups that lie. They must neither stop the service nor force view changes.
 
-use std::sync::Arc;
-
 use kestrel_lab::liars::Misbehaviour;
-use kestrel_lab::simulator::{CheckResult, Counter, Crash, Endpoint, Payload, World};
+use kestrel_lab::simulator::{CheckResult, Counter, Crash, Endpoint, Payload, Verdict, World};
 use kestrel_protocol::client::Path;
-use kestrel_protocol::message::client::ToReplica;
-use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::Rejection;
+
+use kestrel_protocol::message::peer::{History, PeerMessage};
+use kestrel_protocol::node::RejectionKind;
 
 use crate::support::*;
 
@@ -64,26 +62,68 @@ fn backups_that_answer_only_replicas_or_only_some_clients_leave_the_commit_path(
     run_with_lying_backups(Misbehaviour::SelectiveSilence, |_| Ok(()));
 }
 
-/// One replica lies and one is silent, and only the client can assemble a certificate.
+/// One replica lies and one is silent, which leaves a quorum of valid votes only among seven.
 #[test]
-fn matching_reply_with_a_bad_signature_stays_out_of_the_client_certificate() {
+fn matching_vote_with_a_bad_signature_stays_out_of_the_certificate() {
     run_scenario(|world| {
-        let (cluster, silent) = (Arc::clone(world.get_cluster()), Endpoint::Node(3));
         assert!(![0, 3].contains(&world.get_primary()));
-        world.make_node_lie(0, &[Misbehaviour::BadSignature]);
-        drop_packets(world, move |packet| {
-            if let Payload::ToReplica(ToReplica::Certificate { certificate, .. }) = &packet.payload
-            {
-                assert!(certificate.is_valid(&cluster));
+        world.mark_faulty(0);
+        world.set_interceptor(|packet| match (packet.source, &mut packet.payload) {
+            (Endpoint::Node(3), _) => Verdict::Drop,
+            (Endpoint::Node(0), Payload::Peer(PeerMessage::Vote(vote))) => {
+                vote.signature.0[0] ^= 1;
+                Verdict::Deliver
             }
-            packet.source == silent || matches!(packet.payload, Payload::Peer(PeerMessage::Vote(_)))
+            // The liar's own certificate holds its valid signature.
+            (Endpoint::Node(0), Payload::Peer(PeerMessage::History(_))) => Verdict::Drop,
+            _ => Verdict::Deliver,
         });
         let request = world.submit_request(0);
         world.run_for(to_duration(40))?;
-        assert_eq!(
-            world.get_completion(request).is_some(),
-            world.get_cluster().get_fault_limit() >= 2
-        );
+
+        let has_quorum = world.get_cluster().get_fault_limit() >= 2;
+        assert_eq!(world.get_completion(request).is_some(), has_quorum);
+        for node in 1..world.get_node_count() {
+            assert!(
+                world
+                    .get_synced_state(node)
+                    .report
+                    .certificate
+                    .is_valid(world.get_cluster())
+            );
+        }
+        Ok(())
+    });
+}
+
+/// The certificate arrives as the answer to a fetch, which is the only way that a replica accepts one from a peer.
+#[test]
+fn forged_certificate_is_refused() {
+    run_scenario(|world| {
+        let liar = get_backup(world, 2);
+        let victim = get_backup(world, 1);
+        let certified = *world.get_synced_state(victim).get_certified();
+        world.mark_faulty(liar);
+        world.set_interceptor(move |packet| match &mut packet.payload {
+            _ if packet.target != Endpoint::Node(victim) => Verdict::Deliver,
+            Payload::Peer(PeerMessage::Vote(_)) => Verdict::Drop,
+            Payload::Peer(PeerMessage::History(_)) if packet.source != Endpoint::Node(liar) => {
+                Verdict::Drop
+            }
+            Payload::Peer(PeerMessage::History(history)) => {
+                let History { progress, .. } = &mut **history;
+                progress.certificate.as_mut().unwrap().signatures[0].1.0[0] ^= 1;
+                Verdict::Deliver
+            }
+            _ => Verdict::Deliver,
+        });
+        world.submit_request(0);
+        world.wait_until("the certificate is refused", |world| {
+            world.get_count(Counter::Rejected(RejectionKind::InvalidSignature)) > 0
+        })?;
+
+        world.run_for(to_duration(10))?;
+        assert_eq!(*world.get_synced_state(victim).get_certified(), certified);
         Ok(())
     });
 }
@@ -108,7 +148,7 @@ fn replayed_certificates_and_votes_fence_nobody() {
 #[test]
 fn flooding_backups_are_rate_limited() {
     run_with_lying_backups(Misbehaviour::Flood, |world| {
-        require_count(world, Counter::Rejected(Rejection::RateLimited))
+        require_count(world, Counter::Rejected(RejectionKind::RateLimited))
     });
 }
 

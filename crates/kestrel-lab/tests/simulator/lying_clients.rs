@@ -5,7 +5,7 @@ use kestrel_protocol::crypto::{
     Digest, Ed25519Verifier, PublicKey, SecretKey, Signature, SignatureCheck, Signer, Verifier,
 };
 use kestrel_protocol::ids::ClientId;
-use kestrel_protocol::node::Rejection;
+use kestrel_protocol::node::RejectionKind;
 
 use crate::support::*;
 
@@ -48,21 +48,13 @@ fn count_correct_executions(world: &mut World) -> usize {
 fn valid_macs_with_a_bad_signature_are_refused() {
     run_with_lying_client(
         ClientMisbehaviour::BadSignature,
-        Counter::Rejected(Rejection::InvalidSignature),
+        Counter::Rejected(RejectionKind::InvalidSignature),
     );
 }
 
 #[test]
 fn valid_signature_with_bad_macs_executes() {
     run_with_lying_client(ClientMisbehaviour::BadMacs, Counter::CachedOutcome);
-}
-
-#[test]
-fn forged_certificate_is_refused() {
-    run_with_lying_client(
-        ClientMisbehaviour::ForgedCertificate,
-        Counter::Rejected(Rejection::InvalidSignature),
-    );
 }
 
 #[test]
@@ -74,7 +66,7 @@ fn second_operation_under_one_number_is_refused() {
 fn request_in_another_clients_session_is_refused() {
     run_with_lying_client(
         ClientMisbehaviour::ForeignSession,
-        Counter::Rejected(Rejection::InvalidSignature),
+        Counter::Rejected(RejectionKind::InvalidSignature),
     );
 }
 

@@ -78,17 +78,19 @@ fn client_that_hears_less_than_a_quorum_completes_nothing() {
 }
 
 #[test]
-fn client_certificate_completes_a_request_when_replicas_hear_no_votes() {
+fn fetched_certificate_completes_a_request_when_only_one_replica_hears_votes() {
     run_scenario(|world| {
-        let (view, silent) = (world.get_view(), Endpoint::Node(get_backup(world, 1)));
-        drop_packets(world, move |it| {
-            it.source == silent || matches!(it.payload, Payload::Peer(PeerMessage::Vote(_)))
+        let view = world.get_view();
+        let silent = Endpoint::Node(get_backup(world, 1));
+        let collector = Endpoint::Node(get_backup(world, 2));
+        drop_packets(world, move |packet| {
+            let is_vote = matches!(packet.payload, Payload::Peer(PeerMessage::Vote(_)));
+            packet.source == silent || (is_vote && packet.target != collector)
         });
+
         let request = world.submit_request(0);
         assert_eq!(world.wait_for_completion(request)?.path, Path::Commit);
-        assert!(
-            world.get_count(Counter::AcceptedClientCertificate) > 0 && world.get_view() == view
-        );
+        assert_eq!(world.get_view(), view);
         Ok(())
     });
 }

@@ -137,7 +137,7 @@ fn receipt_request_that_must_retry_later_does_not_block_the_acknowledgement_that
             let request = world.submit_in_session(0, SessionId(0), options).unwrap();
             drop_packets(world, |packet| {
                 packet.payload.get_kind() == MessageKind::Submission
-                    || matches!(packet.payload, Payload::Peer(PeerMessage::Forward(_)))
+                    || matches!(packet.payload, Payload::Peer(PeerMessage::Forward { .. }))
             });
             world.run_for(to_duration(10))?;
             world.heal_network();

@@ -5,7 +5,7 @@ use kestrel_lab::liars::Misbehaviour;
 use kestrel_lab::simulator::command::choose_replica_count;
 use kestrel_lab::simulator::{ClientMisbehaviour, Counter, Coverage, Fault, RunReport, run_seed};
 use kestrel_protocol::effect::Suspicion;
-use kestrel_protocol::node::Rejection;
+use kestrel_protocol::node::RejectionKind;
 
 const SEED_COUNT: u64 = 400;
 const THREAD_COUNT: u64 = 4;
@@ -21,13 +21,13 @@ fn run_passing_seed(seed: u64) -> RunReport {
 
 fn list_expected_counters() -> Vec<Counter> {
     use Counter::*;
-    use Rejection::{
+    use RejectionKind::{
         InvalidSignature, Malformed, QueueFull, RateLimited, Starting, WrongSender, WrongView,
     };
     use Suspicion::*;
     #[rustfmt::skip]
     let paths = [
-        RolledBack, FetchedBatches, AcceptedClientCertificate, ForwardedEnvelope, RefusedEnvelope, CheckpointStable,
+        RolledBack, FetchedBatches,  ForwardedEnvelope, RefusedEnvelope, CheckpointStable,
         StateTransferStarted, StateTransferFinished, Fenced, Rejoined, Congested, FullSpeculationWindow, StoredEvidence,
         Backfilled, CrashWithUnsyncedRecords, CrashInViewChange, CrashInStateTransfer, CrashInRecovery,
         StoppedOnDiskError, OldDiskDetected, OldDiskUndetected, CompletedOnFastPath, CompletedOnCommitPath,

@@ -8,7 +8,7 @@ use kestrel_lab::simulator::{
     Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::Rejection;
+use kestrel_protocol::node::RejectionKind;
 
 use crate::support::*;
 
@@ -85,10 +85,14 @@ fn checkpoint_offers_that_disagree_with_their_proof_are_not_counted() {
             .into_iter()
             .for_each(|liar| world.mark_faulty(liar));
         world.set_interceptor(move |packet| match &mut packet.payload {
-            Payload::Peer(PeerMessage::CheckpointOffer(_)) if !liars.contains(&packet.source) => {
+            Payload::Peer(PeerMessage::CheckpointOffer { .. })
+                if !liars.contains(&packet.source) =>
+            {
                 Verdict::Drop
             }
-            Payload::Peer(PeerMessage::CheckpointOffer(offer)) => {
+            Payload::Peer(PeerMessage::CheckpointOffer {
+                checkpoint: offer, ..
+            }) => {
                 std::sync::Arc::make_mut(offer)
                     .manifest
                     .chunk_digests
@@ -99,7 +103,7 @@ fn checkpoint_offers_that_disagree_with_their_proof_are_not_counted() {
         });
         world.start_node(node)?;
         world.run_for(to_duration(500))?;
-        assert!(world.get_count(Counter::Rejected(Rejection::InvalidSignature)) > 0);
+        assert!(world.get_count(Counter::Rejected(RejectionKind::InvalidSignature)) > 0);
         assert_eq!(world.get_count(Counter::StateTransferStarted), 0);
         Ok(())
     });

@@ -12,7 +12,7 @@ use kestrel_protocol::message::client::ToReplica;
 use kestrel_protocol::message::consensus::{
     Certificate, Order, Report, Statement, ViewChange, Vote,
 };
-use kestrel_protocol::message::peer::{History, PeerMessage, Progress};
+use kestrel_protocol::message::peer::{History, PeerMessage, Progress, Proposal};
 use kestrel_protocol::node::selection::select_start_base;
 use kestrel_protocol::signed::Signed;
 
@@ -110,11 +110,12 @@ fn certify_fork(
             },
         );
         for &node in &roles.group_a {
-            let request = PeerMessage::OrderRequest {
+            let request = PeerMessage::Proposal(Proposal {
                 order,
                 batch: Arc::clone(&batch),
                 macs: vec![submission.macs[node]],
-            };
+                traces: Vec::new(),
+            });
             world.inject_message(primary, node, request);
         }
         parent = batch.get_point();
@@ -281,13 +282,7 @@ fn confirm_two_views(world: &mut World, roles: &Roles) -> Result<HistoryPoint, V
     let liars = roles.liars.clone();
     drop_packets(world, move |packet| match &packet.payload {
         Payload::Peer(PeerMessage::ViewChange(_)) => is_among(packet.source, &liars),
-        payload => {
-            matches!(
-                payload,
-                Payload::Peer(PeerMessage::Vote(_))
-                    | Payload::ToReplica(ToReplica::Certificate { .. })
-            )
-        }
+        payload => payload.get_kind() == MessageKind::Vote,
     });
     complete_requests(world, 2)?;
     let witness = roles.group_a[0];
@@ -394,7 +389,7 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
             Vec::from_iter((0..world.get_node_count()).filter(|node| !liars.contains(node)));
         world.set_interceptor(|packet| match &packet.payload {
             Payload::Peer(PeerMessage::Vote(_)) => Verdict::Hold,
-            Payload::ToReplica(ToReplica::Certificate { .. }) => Verdict::Drop,
+
             _ => Verdict::Deliver,
         });
         complete_requests(world, 1)?;
@@ -439,11 +434,12 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
                 world.inject_message(
                     primary,
                     node,
-                    PeerMessage::OrderRequest {
+                    PeerMessage::Proposal(Proposal {
                         order,
                         batch,
                         macs: Vec::new(),
-                    },
+                        traces: Vec::new(),
+                    }),
                 );
             }
             world.run_for(to_duration(1))?;

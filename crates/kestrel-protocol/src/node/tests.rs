@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use super::collector::Collector;
+use super::consensus::Collector;
+use super::pacing::BATCH_BYTES_TARGET;
 use super::queue::FairQueue;
 use super::selection::select_start_base;
+use crate::admission::{AdmittedSubmission, LogAccount};
 use crate::batch::HistoryPoint;
 use crate::cluster::{Cluster, Genesis, Limits, Member};
 use crate::codec;
@@ -220,40 +222,52 @@ fn quorum_with_a_repeated_signer_is_invalid() {
     );
 }
 
-fn create_submission(client: u32, nonce: u64, size: usize) -> Submission {
+/// Client `N` belongs to firm `N / 100`.
+fn create_submission(client: u32, nonce: u64, size: usize) -> AdmittedSubmission {
     let header = EnvelopeHeader {
         client: ClientId(client),
         nonce,
         needs_receipt: false,
     };
     let body = vec![0; size - ENVELOPE_OVERHEAD_BYTES].into();
-    Submission::new(
-        Envelope::from((header, body, Signature([0; 64]))),
-        Vec::new(),
-    )
+    let envelope = Envelope::from((header, body, Signature([0; 64])));
+    AdmittedSubmission {
+        view: View(0),
+        submission: Submission::new(envelope, Vec::new()),
+        account: LogAccount {
+            firm: ReplicaId((client / 100) as u16),
+            client_bytes_per_second: u64::MAX,
+            firm_bytes_per_second: None,
+        },
+        trace: None,
+    }
+}
+
+fn list_nonces(batch: &[AdmittedSubmission], client: u32) -> Vec<u64> {
+    let headers = batch
+        .iter()
+        .map(|admitted| admitted.submission.envelope.get_header());
+    headers
+        .filter(|header| header.client.0 == client)
+        .map(|header| header.nonce)
+        .collect()
 }
 
 #[test]
 fn queue_refuses_a_flooding_client_and_gives_the_others_an_equal_share() {
-    let mut queue = FairQueue::new(64 << 10);
+    let mut queue = FairQueue::new(&create_cluster("first"));
     let mut flood_count = 0;
-    while queue.has_room(ClientId(0)) {
+    while queue.has_capacity(ClientId(0), ReplicaId(0)) {
         queue.push(create_submission(0, flood_count, 8 << 10));
         flood_count += 1;
     }
-    assert_eq!(flood_count, 64);
-    assert!(queue.has_room(ClientId(1)));
+    assert_eq!(flood_count, 256);
+    assert!(queue.has_capacity(ClientId(1), ReplicaId(0)));
     (0..64).for_each(|nonce| queue.push(create_submission(1, nonce, 1 << 10)));
 
-    let batch = queue.take_batch();
+    let batch = queue.take_batch(BATCH_BYTES_TARGET);
     for (client, expected_counts) in [(0, 3..=4), (1, 28..=36)] {
-        let headers = batch
-            .iter()
-            .map(|submission| submission.envelope.get_header());
-        let nonces: Vec<_> = headers
-            .filter(|header| header.client.0 == client)
-            .map(|header| header.nonce)
-            .collect();
+        let nonces = list_nonces(&batch, client);
         assert!(
             expected_counts.contains(&nonces.len()),
             "client {client} has {} envelopes",
@@ -264,24 +278,28 @@ fn queue_refuses_a_flooding_client_and_gives_the_others_an_equal_share() {
 }
 
 #[test]
-fn backlogged_client_fills_a_batch_only_while_no_other_client_is_light() {
-    let mut queue = FairQueue::new(64 << 10);
-    (0..32).for_each(|nonce| queue.push(create_submission(0, nonce, 8 << 10)));
-    assert!(queue.has_full_batch());
-    assert_eq!(queue.take_batch().len(), 8);
+fn backlogged_client_fills_a_batch_and_never_delays_a_low_rate_client_by_one() {
+    let mut queue = FairQueue::new(&create_cluster("first"));
+    (0..200).for_each(|nonce| queue.push(create_submission(0, nonce, 8 << 10)));
+    assert_eq!(queue.take_batch(BATCH_BYTES_TARGET).len(), 8);
 
-    queue.push(create_submission(1, 0, 1 << 10));
-    assert_eq!(queue.take_batch().len(), 1 + 2);
-    assert!(!queue.has_full_batch());
-    assert_eq!(queue.take_batch().len(), 2);
-
-    for nonce in 32..32 + 2048 {
-        if queue.has_room(ClientId(0)) {
-            (0..2).for_each(|_| queue.push(create_submission(0, nonce, 8 << 10)));
-        }
-        if queue.take_batch().len() == 8 {
-            return assert!(nonce > 1000);
-        }
+    for (nonce, client) in (0..20).zip([1, 100].into_iter().cycle()) {
+        queue.push(create_submission(client, nonce, 1 << 10));
+        let batch = queue.take_batch(BATCH_BYTES_TARGET);
+        assert_eq!(list_nonces(&batch, client), [nonce]);
+        assert_eq!(list_nonces(&batch, 0).len(), 7);
     }
-    panic!("the share is still enforced 2,048 batches after the light client's last envelope");
+    assert_eq!(queue.take_batch(BATCH_BYTES_TARGET).len(), 8);
+}
+
+#[test]
+fn firm_with_many_clients_gets_the_same_share_as_a_firm_with_one() {
+    let mut queue = FairQueue::new(&create_cluster("first"));
+    for client in 0..=100 {
+        (0..64).for_each(|nonce| queue.push(create_submission(client, nonce, 1 << 10)));
+    }
+    assert_eq!(
+        list_nonces(&queue.take_batch(BATCH_BYTES_TARGET), 100).len(),
+        32
+    );
 }

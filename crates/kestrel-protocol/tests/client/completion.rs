@@ -1,7 +1,7 @@
-//! The two completion rules, the client's certificate, and receipts.
+//! The two completion rules, and receipts.
 
 use kestrel_protocol::client::{
-    InvalidMac, Path, Receipt, ReceiptError, ReplicaSet, Replies, RequestOptions,
+    InvalidMac, Path, Receipt, ReceiptError, Replies, ReplyLimits, RequestOptions,
 };
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
@@ -108,10 +108,10 @@ fn replies_that_differ_in_view_history_or_result_do_not_match() {
 }
 
 #[test]
-fn reply_needs_the_mac_and_the_vote_of_its_sender() {
+fn reply_needs_the_mac_of_its_sender() {
     let (mut harness, ordered) = start_one_request();
     harness.send_replies(0..6, &ordered);
-    let reply = harness.create_reply(6, &ordered);
+    let reply = ToClient::Reply(ordered.create_reply());
     harness.send(5, reply.clone());
     let mac_of_other = reply.compute_mac(harness.client.get_mac_key(ReplicaId(5)));
     for (replica, mac) in [
@@ -132,38 +132,57 @@ fn reply_needs_the_mac_and_the_vote_of_its_sender() {
 }
 
 #[test]
-fn certificate_omits_an_invalid_signature_and_completes_nothing_by_itself() {
+fn mac_of_a_reply_covers_its_view_history_and_result() {
     let (mut harness, ordered) = start_one_request();
-    let mut reply = harness.create_reply(0, &ordered);
-    if let ToClient::Reply { vote, .. } = &mut reply {
-        vote.signature.0[0] ^= 1;
-    }
-    harness.send(0, reply);
-    harness.send_replies(1..5, &ordered);
-    harness.advance(10 * MILLISECOND);
-    assert!(harness.output.certificates.is_empty());
+    harness.send_replies(0..6, &ordered);
+    let reply = ordered.create_reply();
+    let mut other_replies = [
+        reply.clone(),
+        reply.clone(),
+        reply.clone(),
+        alter_result(&ordered).create_reply(),
+    ];
+    other_replies[0].header.view = View(2);
+    other_replies[1].header.point.sequence = Sequence(99);
+    other_replies[2].header.point.digest.0[0] ^= 1;
 
-    harness.send_replies(5..6, &ordered);
-    harness.advance(10 * MILLISECOND);
-    let [(recipients, certificate)] = &harness.output.certificates[..] else {
-        panic!("expected one certificate")
-    };
-    assert!(certificate.is_valid(&harness.cluster));
-    assert_eq!(*recipients, ReplicaSet::from_count(7));
+    for other in other_replies {
+        let mac = ToClient::Reply(other).compute_mac(harness.client.get_mac_key(ReplicaId(6)));
+        let result = harness.client.handle_reply(
+            harness.now,
+            reply.header,
+            &reply.body.0,
+            &[(ReplicaId(6), mac)],
+            &mut harness.output,
+        );
+        assert_eq!(result, Err(InvalidMac(ReplicaId(6))));
+    }
     assert_eq!(list_paths(&harness), []);
-    harness.send_local_commits(1..6, &ordered);
+}
+
+#[test]
+fn quorum_of_replies_completes_nothing_without_local_commits() {
+    let (mut harness, ordered) = start_one_request();
+    harness.send_replies(0..6, &ordered);
+    harness.advance(20 * MILLISECOND);
+    harness.send_local_commits(2..6, &ordered);
+    assert_eq!(list_paths(&harness), []);
+
+    harness.send_local_commits(1..2, &ordered);
     assert_eq!(list_paths(&harness), [Path::Commit]);
 }
 
 #[test]
 fn flooding_replica_evicts_only_its_own_replies() {
     let (harness, ordered) = start_one_request();
-    let mut replies = Replies::new(&harness.cluster, 8);
-    let add_reply = |replies: &mut Replies, replica, ordered: &Ordered| {
-        let ToClient::Reply { vote, body } = harness.create_reply(replica, ordered) else {
-            unreachable!()
-        };
-        replies.add_reply(&harness.cluster, &vote, body, MILLISECOND);
+    let limits = ReplyLimits {
+        reply_count_max: 8,
+        reply_bytes_max: 1 << 20,
+    };
+    let mut replies = Replies::new(&harness.cluster, limits);
+    let add_reply = |replies: &mut Replies<()>, replica, ordered: &Ordered| {
+        let reply = ordered.create_reply();
+        replies.add_reply(ReplicaId(replica), reply.header, &reply.body.0, ());
     };
     [6, 0, 1]
         .into_iter()
@@ -187,11 +206,11 @@ fn flooding_replica_evicts_only_its_own_replies() {
     assert_eq!(group_count.get(), 9);
     (2..5).for_each(|replica| add_reply(&mut replies, replica, &ordered));
     (0..5).for_each(|replica| {
-        replies.add_local_commit(ReplicaId(replica), ordered.statement.get_rank())
+        replies.add_local_commit(ReplicaId(replica), ordered.statement.get_rank(), ())
     });
     assert_eq!(
-        replies.take_complete(&harness.cluster).unwrap().0.statement,
-        ordered.statement
+        replies.take_complete(&harness.cluster).unwrap().0.header,
+        ordered.create_reply().header
     );
 }
 

@@ -17,8 +17,8 @@ use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{
     ClientId, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
 };
-use kestrel_protocol::message::client::{ToClient, ToReplica};
-use kestrel_protocol::message::consensus::{Certificate, LocalCommit, Statement, Vote};
+use kestrel_protocol::message::client::{ReceiptPart, Reply, ReplyHeader, ToClient, ToReplica};
+use kestrel_protocol::message::consensus::{LocalCommit, Statement};
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::signed::Signed;
 use kestrel_protocol::state_machine::{Context, EventSink, Mode, NoEvents, StateMachine, UndoMark};
@@ -82,7 +82,7 @@ pub struct Delivery {
 #[derive(Default)]
 pub struct Output {
     pub submissions: Vec<(ReplicaSet, Envelope)>,
-    pub certificates: Vec<(ReplicaSet, Certificate)>,
+
     pub deliveries: Vec<Delivery>,
     pub opened: Vec<(SessionId, u64)>,
     pub abandoned: Vec<(u64, bool)>,
@@ -95,9 +95,6 @@ impl ClientEnvironment for Output {
         match message.clone() {
             ToReplica::Submit { submission, .. } => {
                 self.submissions.push((recipients, submission.envelope))
-            }
-            ToReplica::Certificate { certificate, .. } => {
-                self.certificates.push((recipients, certificate))
             }
             other => panic!("unexpected message {other:?}"),
         }
@@ -145,6 +142,13 @@ impl ClientEnvironment for Output {
 pub struct Ordered {
     pub statement: Statement,
     pub reply: ClientReply,
+}
+
+impl Ordered {
+    pub fn create_reply(&self) -> Reply {
+        let Statement { view, point, .. } = self.statement;
+        Reply::new(ReplyHeader { view, point }, self.reply.body.clone())
+    }
 }
 
 pub struct Harness {
@@ -325,21 +329,8 @@ impl Harness {
             .unwrap();
     }
 
-    pub fn create_reply(&self, replica: u16, ordered: &Ordered) -> ToClient {
-        let vote = Signed::sign(
-            Vote(ordered.statement),
-            &self.cluster,
-            ReplicaId(replica),
-            &self.keys[replica as usize],
-        );
-        ToClient::Reply {
-            vote,
-            body: ordered.reply.body.clone(),
-        }
-    }
-
     pub fn send_replies(&mut self, replicas: Range<u16>, ordered: &Ordered) {
-        replicas.for_each(|replica| self.send(replica, self.create_reply(replica, ordered)));
+        replicas.for_each(|replica| self.send(replica, ToClient::Reply(ordered.create_reply())));
     }
 
     pub fn send_local_commits(&mut self, replicas: Range<u16>, ordered: &Ordered) {
@@ -360,10 +351,10 @@ impl Harness {
             let reply_digests = vec![(ClientId(0), ordered.reply.digest)];
             self.send(
                 replica,
-                ToClient::ReceiptPart {
+                ToClient::ReceiptPart(Arc::new(ReceiptPart {
                     local_commit,
                     reply_digests,
-                },
+                })),
             );
         }
     }

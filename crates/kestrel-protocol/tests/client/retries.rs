@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_protocol::client::{Acknowledgement, ReplicaSet, RequestOptions, Tuning};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::ids::{ReplicaId, SessionId, View};
-use kestrel_protocol::message::client::ToClient;
+use kestrel_protocol::message::client::{Overload, ToClient};
 
 use crate::harness::{Harness, MILLISECOND};
 
@@ -147,6 +147,7 @@ fn endless_retry_later_from_the_primary_is_backed_off_and_leads_to_a_probe() {
                 1,
                 ToClient::RetryLater {
                     envelope_digest: envelope.get_digest(),
+                    cause: Overload::QueueFull,
                 },
             );
         }
@@ -162,7 +163,13 @@ fn endless_retry_later_from_the_primary_is_backed_off_and_leads_to_a_probe() {
 fn retry_later_from_a_backup_is_ignored() {
     let mut harness = Harness::start();
     let envelope_digest = harness.send_requests(1)[0].get_digest();
-    harness.send(3, ToClient::RetryLater { envelope_digest });
+    harness.send(
+        3,
+        ToClient::RetryLater {
+            envelope_digest,
+            cause: Overload::QueueFull,
+        },
+    );
     harness.advance(5 * MILLISECOND);
     assert_eq!(list_recipients(&harness), []);
 }

@@ -1,6 +1,7 @@
 //! One value of each variant of each message and record. The `wire` fuzz target shares this file.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
@@ -9,20 +10,24 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Mac, Signature};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::*;
-use kestrel_protocol::message::client::{FromReplica, ReplyBody, ToClient, ToReplica};
+use kestrel_protocol::message::client::{
+    Attach, AttachError, FromReplica, Overload, ReceiptPart, ReplyHeader, RouteId, ToClient,
+    ToReplica,
+};
 use kestrel_protocol::message::consensus::*;
 use kestrel_protocol::message::peer::{
-    Heartbeat, History, LatestMessages, PeerMessage, Progress, StartupAnswer,
+    Heartbeat, History, LatestMessages, PeerMessage, Progress, Proposal, StartupAnswer,
 };
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
-use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
+use kestrel_protocol::status::{Impairment, ReplicaState, ReplicaStatus};
 use kestrel_protocol::stream::{
     Cursor, Detail, Page, Segment, SegmentContent, StreamRequest, StreamResponse, SubscriptionId,
     Topic,
 };
+use kestrel_protocol::trace::{Stage, Trace};
 use serde::Serialize;
 
 const CLIENT: ClientId = ClientId(3);
@@ -42,6 +47,21 @@ const STATEMENT: Statement = Statement {
     point: POINT,
     results_digest: DIGEST,
 };
+const REPLY_HEADER: ReplyHeader = ReplyHeader {
+    view: VIEW,
+    point: POINT,
+};
+const ATTACH: Attach = Attach {
+    client: CLIENT,
+    route: RouteId::Relay(4),
+    mac: MAC,
+};
+
+fn create_trace() -> Trace {
+    let mut trace = Trace::new(7);
+    trace.set_duration(Stage::Sync, Duration::from_micros(900));
+    trace
+}
 
 fn sign<T>(body: T) -> Signed<T> {
     Signed {
@@ -115,19 +135,23 @@ fn create_peer_messages() -> Vec<PeerMessage> {
         commit_proof: Some(proof),
         checkpoint_proof: Some(checkpoint_proof.clone()),
     };
+    let stored = sign(Stored(STATEMENT.get_rank()));
     let signed_by_asker = LatestMessages {
         vote: Some(vote),
+        stored: Some(stored),
         local_commit: Some(local_commit),
         view_change: Some(view_change.clone()),
     };
     vec![
-        PeerMessage::OrderRequest {
+        PeerMessage::Proposal(Proposal {
             order,
             batch: batch.clone(),
             macs: vec![MAC],
-        },
+            traces: vec![(CLIENT, create_trace())],
+        }),
         PeerMessage::OrderHeader(order),
         PeerMessage::Vote(vote),
+        PeerMessage::Stored(stored),
         PeerMessage::LocalCommit(local_commit),
         PeerMessage::Equivocation(Box::new(Equivocation {
             first: order,
@@ -143,7 +167,10 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             timeout_certificate: timeouts,
             view_changes: vec![view_change],
         })),
-        PeerMessage::Forward(create_submission()),
+        PeerMessage::Forward {
+            submission: create_submission(),
+            checked_sequence: SEQUENCE,
+        },
         PeerMessage::Heartbeat(Heartbeat {
             view: VIEW,
             final_sequence: SEQUENCE,
@@ -156,15 +183,18 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             prefers_log: true,
         },
         PeerMessage::History(Box::new(History {
-            progress,
+            progress: progress.clone(),
             runs: runs.clone(),
             batches: vec![batch],
         })),
         PeerMessage::CheckpointVote(sign(manifest.to_vote())),
-        PeerMessage::CheckpointOffer(Arc::new(StableCheckpoint {
-            manifest,
-            proof: checkpoint_proof,
-        })),
+        PeerMessage::CheckpointOffer {
+            checkpoint: Arc::new(StableCheckpoint {
+                manifest,
+                proof: checkpoint_proof,
+            }),
+            progress: Box::new(progress),
+        },
         PeerMessage::ChunkRequest {
             sequence: SEQUENCE,
             index: 4,
@@ -215,18 +245,12 @@ fn create_records() -> Vec<Record> {
 
 fn create_frames_to_replica() -> Vec<ToReplica> {
     vec![
-        ToReplica::Attach {
-            client: CLIENT,
-            mac: MAC,
-        },
+        ToReplica::Attach(ATTACH),
         ToReplica::Detach { client: CLIENT },
         ToReplica::Submit {
             view: VIEW,
+            is_traced: true,
             submission: create_submission(),
-        },
-        ToReplica::Certificate {
-            client: CLIENT,
-            certificate: create_quorum(Vote(STATEMENT)),
         },
         ToReplica::Stream {
             client: CLIENT,
@@ -237,11 +261,12 @@ fn create_frames_to_replica() -> Vec<ToReplica> {
     ]
 }
 
-fn create_frames_from_replica() -> Vec<FromReplica> {
+fn create_frames_from_replica() -> Vec<FromReplica<'static>> {
     let status = ReplicaStatus {
         id: REPLICA,
         state: ReplicaState::Fenced,
         waiting_for: Some("peers".to_owned()),
+        impairment: Some(Impairment::HungDisk),
         view: VIEW,
         primary: ReplicaId(1),
         executed_sequence: Sequence(4),
@@ -250,18 +275,15 @@ fn create_frames_from_replica() -> Vec<FromReplica> {
         stable_sequence: Sequence(1),
     };
     let messages = [
-        ToClient::Reply {
-            vote: sign(Vote(STATEMENT)),
-            body: ReplyBody(DATA.into()),
-        },
         ToClient::LocalCommit(STATEMENT.get_rank()),
-        ToClient::ReceiptPart {
+        ToClient::ReceiptPart(Arc::new(ReceiptPart {
             local_commit: sign(LocalCommit(STATEMENT)),
             reply_digests: vec![(CLIENT, DIGEST)],
-        },
+        })),
         ToClient::View(VIEW),
         ToClient::RetryLater {
             envelope_digest: DIGEST,
+            cause: Overload::LogQuota,
         },
         ToClient::Stream(DATA.into()),
     ];
@@ -272,7 +294,24 @@ fn create_frames_from_replica() -> Vec<FromReplica> {
     });
     frames
         .chain([
-            FromReplica::AttachRefused { client: CLIENT },
+            FromReplica::ReplyHeader(REPLY_HEADER),
+            FromReplica::Reply {
+                client: CLIENT,
+                body: DATA,
+                mac: MAC,
+            },
+            FromReplica::Trace {
+                client: CLIENT,
+                trace: Box::new(create_trace()),
+            },
+            FromReplica::AttachAnswer {
+                attach: ATTACH,
+                result: Ok(()),
+            },
+            FromReplica::AttachAnswer {
+                attach: ATTACH,
+                result: Err(AttachError::TooManyLinks),
+            },
             FromReplica::Status(Box::new(status)),
         ])
         .collect()
@@ -402,6 +441,13 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
         FromRelay::Deliver {
             replica: REPLICA,
             frame: DATA,
+        },
+        FromRelay::Trace(Box::new(create_trace())),
+        FromRelay::Replies {
+            header: REPLY_HEADER,
+            body: DATA,
+            reply_macs: vec![(REPLICA, MAC)].into(),
+            local_commits: vec![(REPLICA, STATEMENT.get_rank(), MAC)].into(),
         },
     ];
     [

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use kestrel_config::find_free_ports;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::message::client::{FromReplica, ReplyBody, ToClient};
+
 use kestrel_protocol::message::relay::FromRelay;
 use kestrel_relay::{Relay, RelayOptions, RelayStatistics};
 use kestrel_transport::{Dialer, Identity, Link, Listener, Target};
@@ -84,58 +84,50 @@ pub enum Fault {
     /// Repeats the latest frames, in both directions, with each new one.
     Replay,
     AlterResults,
-    /// Delivers only replica 0's messages, under the id of every replica.
+    /// Delivers one replica's MAC of each reply, under the id of every replica.
     Impersonate,
     SendMalformed,
 }
 
-/// Returns the frames that a relay with `fault` sends to the client in place of `frame`.
+/// Returns the frames that a relay with `fault` sends to the client instead of `frame`.
 fn alter_frame(fault: Fault, frame: &[u8]) -> Vec<Vec<u8>> {
-    let Ok(FromRelay::Deliver {
-        replica,
-        frame: inner,
-    }) = codec::decode(frame)
-    else {
-        return vec![frame.to_vec()];
-    };
-    let mut decoded: FromReplica = codec::decode(inner).unwrap();
-    let deliver = |replica, it: &FromReplica| {
-        codec::encode(&FromRelay::Deliver {
-            replica,
-            frame: &codec::encode(it),
-        })
-    };
-    match (fault, &mut decoded) {
-        (Fault::Stall, _) => vec![],
-        (Fault::SendMalformed, _) => vec![deliver(ReplicaId(999), &decoded), vec![0xff; 9]],
+    let mut altered_body;
+    let mut message: FromRelay<'_> = codec::decode(frame).unwrap();
+    match (fault, &mut message) {
+        (Fault::Stall, FromRelay::Deliver { .. } | FromRelay::Replies { .. }) => return Vec::new(),
+        (Fault::SendMalformed, FromRelay::Deliver { replica, .. }) => *replica = ReplicaId(999),
         (
-            Fault::AlterResults,
-            FromReplica::Message {
-                message: ToClient::Reply { body, .. },
+            Fault::SendMalformed,
+            FromRelay::Replies {
+                reply_macs,
+                local_commits,
                 ..
             },
         ) => {
-            let mut altered = body.0.to_vec();
-            *altered.iter_mut().nth_back(2).unwrap() ^= 1;
-            *body = ReplyBody(altered.into());
-            vec![deliver(replica, &decoded)]
+            for (replica, _) in reply_macs {
+                *replica = ReplicaId(999);
+            }
+            for (replica, ..) in local_commits {
+                *replica = ReplicaId(999);
+            }
         }
-        (Fault::Impersonate, _) if replica.0 > 0 => vec![],
-        (Fault::Impersonate, _) => {
-            let impersonate = |id| {
-                if let FromReplica::Message {
-                    message: ToClient::Reply { vote, .. },
-                    ..
-                } = &mut decoded
-                {
-                    vote.signer = id;
-                }
-                deliver(id, &decoded)
-            };
-            (0..REPLICA_COUNT).map(ReplicaId).map(impersonate).collect()
+        (Fault::AlterResults, FromRelay::Replies { body, .. }) => {
+            altered_body = body.to_vec();
+            *altered_body.iter_mut().nth_back(2).unwrap() ^= 1;
+            *body = &altered_body;
         }
-        _ => vec![frame.to_vec()],
+        (Fault::Impersonate, FromRelay::Replies { reply_macs, .. }) => {
+            let (_, mac) = reply_macs[0];
+            *reply_macs = (0..REPLICA_COUNT).map(|id| (ReplicaId(id), mac)).collect();
+        }
+        _ => {}
     }
+
+    let garbage = (fault == Fault::SendMalformed).then(|| vec![0xff; 9]);
+    [codec::encode(&message)]
+        .into_iter()
+        .chain(garbage)
+        .collect()
 }
 
 /// Moves the frames of `source` to `destination`. `history` holds the earlier ones.

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use kestrel_book::Side;
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{Mac, MacKey, SecretKey, Signer};
+use kestrel_protocol::crypto::{Domain, Mac, MacKey, SecretKey, Signer};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
-use kestrel_protocol::ids::{ClientId, ReplicaId, View};
-use kestrel_protocol::message::client::{FromReplica, ToClient, ToReplica, compute_attach_mac};
-use kestrel_protocol::message::consensus::Certificate;
+use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, View};
+use kestrel_protocol::message::client::{
+    Attach, AttachError, FromReplica, RouteId, ToClient, ToReplica,
+};
+use kestrel_protocol::request::{Action, Request};
 use kestrel_transport::{Dialer, Link, LinkError, Target};
 use mio::{Events, Poll, Token};
 
@@ -99,10 +101,12 @@ impl<'a> RawClient<'a> {
 
     fn attach(&mut self) {
         let link_id = *self.get_link().get_id();
-        self.send(&ToReplica::Attach {
-            client: CLIENT,
-            mac: compute_attach_mac(&self.mac_key, &link_id),
-        });
+        self.send(&ToReplica::Attach(Attach::new(
+            CLIENT,
+            RouteId::Direct,
+            &self.mac_key,
+            &link_id,
+        )));
         self.receive(|frame| {
             matches!(
                 frame,
@@ -115,17 +119,31 @@ impl<'a> RawClient<'a> {
         .unwrap();
     }
 
-    /// Returns an empty envelope with valid MACs for a view that [`REPLICA`] leads, signed by `key`.
+    /// Returns an envelope with one acknowledgement and valid MACs for a view that [`REPLICA`] leads, signed by `key`.
     fn create_submit(&self, key: &SecretKey) -> ToReplica {
         let header = EnvelopeHeader {
             client: CLIENT,
             nonce: 1,
             needs_receipt: false,
         };
-        let envelope = Envelope::sign(header, Bytes::new(), &self.fixture.config.cluster, key);
+        let request = Request {
+            session: SessionId(0),
+            epoch: Epoch(0),
+            number: RequestNumber(0),
+            acknowledged_through: RequestNumber(0),
+            expiry: None,
+            action: Action::Acknowledge,
+        };
+        let envelope = Envelope::sign(
+            header,
+            codec::encode(&request).into(),
+            &self.fixture.config.cluster,
+            key,
+        );
         let macs = vec![envelope.compute_mac(&self.mac_key); REPLICA_COUNT.into()];
         ToReplica::Submit {
             view: View(REPLICA.0.into()),
+            is_traced: false,
             submission: Submission::new(envelope, macs),
         }
     }
@@ -156,19 +174,26 @@ fn is_refusal(frame: &FromReplica) -> bool {
 }
 
 #[test]
-fn attach_needs_the_mac_of_this_link() {
+fn attach_needs_the_mac_of_this_link_and_route() {
     let fixture = Fixture::start(|_| ());
     let mut client = RawClient::connect(&fixture);
-    for mac in [
-        Mac::default(),
-        compute_attach_mac(&client.mac_key, &[0; 32]),
+    let link_id = *client.get_link().get_id();
+    let valid = Attach::new(CLIENT, RouteId::Relay(0), &client.mac_key, &link_id);
+    for attach in [
+        Attach {
+            mac: Mac::default(),
+            ..valid
+        },
+        Attach {
+            route: RouteId::Direct,
+            ..valid
+        },
+        Attach::new(CLIENT, RouteId::Direct, &client.mac_key, &[0; 32]),
     ] {
-        client.send(&ToReplica::Attach {
-            client: CLIENT,
-            mac,
-        });
+        client.send(&ToReplica::Attach(attach));
+        let result = Err(AttachError::UnknownClient);
         client
-            .receive(|frame| *frame == FromReplica::AttachRefused { client: CLIENT })
+            .receive(|frame| *frame == FromReplica::AttachAnswer { attach, result })
             .unwrap();
     }
     client.attach();
@@ -209,15 +234,14 @@ async fn flood_is_refused_and_other_clients_are_served() {
     let mut client = RawClient::connect(&fixture);
     client.attach();
     let submit = client.create_submit(&client.key);
-    // Certificates cost the client thread nothing, so they exhaust the budget however slow the machine is.
-    let certificate = Certificate::from_genesis(&fixture.config.cluster);
+    // An empty stream request costs the client thread little, so these exhaust the budget however slow the machine is.
+    let stream_request = ToReplica::Stream {
+        client: CLIENT,
+        request: Bytes::new(),
+        mac: client.mac_key.compute_mac(Domain::FromClient, &[&[]]),
+    };
     for _ in 0..2000 {
-        (0..15).for_each(|_| {
-            client.send(&ToReplica::Certificate {
-                client: CLIENT,
-                certificate: certificate.clone(),
-            })
-        });
+        (0..15).for_each(|_| client.send(&stream_request));
         client.send(&submit);
     }
     client.receive(is_refusal).unwrap();
