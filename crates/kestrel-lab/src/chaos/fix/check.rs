@@ -162,7 +162,7 @@ fn compute_answer(execution: &Execution) -> Report {
         },
         (Some(Operation::Replace(replacement)), _) => Report::Replaced {
             cumulative_quantity,
-            leaves_quantity: replacement.quantity.0 - cumulative_quantity,
+            leaves_quantity: replacement.quantity.0.saturating_sub(cumulative_quantity),
         },
         _ => Report::Canceled {
             cumulative_quantity,
