@@ -7,6 +7,7 @@ use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::envelope::ENVELOPE_BYTES_MAX;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::node::{Capacity, Timing};
+use kestrel_protocol::quota::UNLIMITED;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -31,9 +32,11 @@ pub struct Configuration {
     pub seed: u64,
     pub replica_count: usize,
     pub limits: Limits,
+    /// Each firm's `log_bytes_per_second`.
+    pub log_quota: u64,
     pub timing: Timing,
     pub tuning: Tuning,
-    /// Clients in the genesis state. Client index `N` has id `N`.
+    /// Clients in the genesis state. Client index `N` has id `N`, and belongs to firm `N % replica_count`.
     pub client_count: usize,
     pub sessions_per_client: usize,
     /// Adds two clients: firm 0, and a client that it registers through the log.
@@ -82,6 +85,7 @@ impl Configuration {
             seed: 0,
             replica_count,
             limits,
+            log_quota: UNLIMITED,
             timing: Timing::default(),
             tuning: Tuning::default(),
             client_count: 2,
@@ -139,6 +143,7 @@ impl Configuration {
         Self {
             seed,
             limits,
+            log_quota: choose_value(random, &[128 << 10, UNLIMITED]),
             timing,
             tuning,
             client_count: random.gen_range(1..=3),

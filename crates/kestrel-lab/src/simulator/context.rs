@@ -10,6 +10,7 @@ use kestrel_book::BookConfiguration;
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Member};
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Timestamp};
+use kestrel_protocol::quota::Quotas;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -119,9 +120,9 @@ fn create_cluster(configuration: &Configuration) -> Cluster {
         replica_key: create_replica_key(replica).get_public_key(),
         firm_key: create_client_key(ClientId::from_firm(replica)).get_public_key(),
     };
-    let create_client = |id| GenesisClient {
+    let create_client = |id: ClientId| GenesisClient {
         id,
-        firm: ReplicaId(0),
+        firm: ReplicaId((id.0 as usize % configuration.replica_count) as u16),
         key: create_client_key(id).get_public_key(),
     };
     let genesis = Genesis {
@@ -136,7 +137,10 @@ fn create_cluster(configuration: &Configuration) -> Cluster {
             .collect(),
         limits: configuration.limits,
         application: BookConfiguration::default().encode(),
-        quotas: None,
+        quotas: Some(Quotas {
+            log_bytes_per_second: configuration.log_quota,
+            ..Quotas::UNLIMITED
+        }),
     };
     Cluster::new(genesis, Arc::new(SimulatedVerifier))
         .expect("the configuration defines a valid cluster")

@@ -309,6 +309,13 @@ impl Driver<'_> {
                 self.machine
                     .promises
                     .check_client_message(&message, &self.context.agreement)?;
+                if let ToClient::LocalCommit(rank) = message
+                    && let Some(statement) = self.machine.promises.find_certified_statement(rank)
+                {
+                    self.context
+                        .agreement
+                        .record_local_commit(self.machine.id, &statement)?;
+                }
             }
             self.process.admission.note_message(client, &message, now);
             self.send_outbound(Outbound::Client(client, message));

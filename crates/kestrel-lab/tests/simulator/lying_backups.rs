@@ -1,7 +1,9 @@
 //! `f` backups that lie. They must neither stop the service nor force view changes.
 
 use kestrel_lab::liars::Misbehaviour;
-use kestrel_lab::simulator::{CheckResult, Counter, Crash, Endpoint, Payload, Verdict, World};
+use kestrel_lab::simulator::{
+    CheckResult, Counter, Crash, Endpoint, MessageKind, Payload, Verdict, World,
+};
 use kestrel_protocol::client::Path;
 
 use kestrel_protocol::message::peer::{History, PeerMessage};
@@ -45,7 +47,12 @@ fn backups_that_answer_only_replicas_or_only_some_clients_leave_the_commit_path(
         run_scenario(|world| {
             let liars = Vec::from_iter(list_last_backups(world).into_iter().map(Endpoint::Node));
             drop_packets(world, move |it| {
-                liars.contains(&it.source) && it.target >= Endpoint::Client(first_ignored_client)
+                if it.target >= Endpoint::Client(first_ignored_client) {
+                    liars.contains(&it.source)
+                } else {
+                    // This leaves the client that they answer only the fast path.
+                    is_to_client(it) && it.payload.get_kind() == MessageKind::LocalCommit
+                }
             });
             for client in 0..2 {
                 let request = world.submit_request(client);

@@ -23,6 +23,7 @@ fn run_with_lying_client(misbehaviour: ClientMisbehaviour, counter: Counter) {
             ) = (32 << 10, 32 << 10);
             configuration.limits.checkpoint_log_bytes = 64 << 10;
             configuration.tuning.watch_one_in = 2;
+            configuration.log_quota = 1 << 20;
         },
         |world| {
             let view = world.get_view();

@@ -5,6 +5,7 @@ use kestrel_protocol::client::Path;
 use kestrel_protocol::ids::View;
 use kestrel_protocol::message::consensus::{LocalCommit, Statement, ViewChange, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::status::ReplicaState;
 
 use crate::support::*;
 
@@ -120,7 +121,12 @@ fn primary_that_restarts_after_sending_an_unstored_batch_never_proposes_in_that_
         let stored_tip = world.get_synced_state(primary).tip;
         world.submit_request(1);
         world.run_for(to_duration(300))?;
-        assert!(world.is_active(primary) && world.get_view() == view);
+        assert_eq!(
+            get_running_status(world, primary).state,
+            ReplicaState::ChangingView
+        );
+        assert_eq!(world.get_synced_state(primary).get_certified().view, view);
+        assert_eq!(world.get_view(), view);
         assert_eq!(world.get_synced_state(primary).tip, stored_tip);
         world.heal_network();
         world.wait_for_completion(request).map(|_| ())

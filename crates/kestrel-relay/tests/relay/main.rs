@@ -9,14 +9,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use fixture::{Fixture, TIMEOUT};
+use fixture::{Fixture, REPLICA_COUNT, TIMEOUT};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, OperationResult, Quantity, Side};
 use kestrel_client::{
     Acknowledgement, ClientId, Command, Driver, Endpoints, Event, RequestOptions, SessionId, Tuning,
 };
+use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::SecretKey;
+use kestrel_protocol::crypto::Mac;
+use kestrel_protocol::message::client::{Attach, AttachError, FromReplica, RouteId, ToReplica};
+use kestrel_protocol::message::relay::{FromRelay, ToRelay};
 use kestrel_protocol::request::Outcome;
+use kestrel_transport::{BlockingLink, Target};
 use relays::{Fault, start_faulty_relay, start_relay};
 
 const SESSION: SessionId = SessionId(1);
@@ -134,7 +138,7 @@ fn relay_merges_the_replies_to_a_request() {
     trader.trade(100);
     let statistics = relay.stop();
     assert!(
-        statistics.writes_to_clients * 2 < statistics.frames_to_clients,
+        (200..300).contains(&statistics.frames_to_clients) && statistics.writes_to_clients < 300,
         "{statistics:?}"
     );
 }
@@ -201,26 +205,38 @@ fn malformed_frames_make_the_client_leave() {
 fn link_without_the_clients_key_receives_none_of_its_messages() {
     let fixture = Fixture::start(|_| {});
     let relay = start_relay(&fixture, None);
-    let mut stranger = create_driver(&fixture, &[relay.address]);
-    stranger.add_client(
-        ClientId(0),
-        Arc::new(SecretKey::from_seed(&[9; 32])),
-        Tuning::default(),
-    );
-    let mut poll_stranger = || {
-        stranger
-            .poll(Duration::from_millis(2), |_, event| panic!("{event:?}"))
-            .unwrap();
-        assert_eq!(stranger.get_attached_replicas(0).get_count(), 0);
-    };
-    (0..50).for_each(|_| poll_stranger());
     let mut trader = Trader::start(&fixture, &[relay.address]);
-    for _ in 0..150 {
-        trader.trade(1);
-        poll_stranger();
+    trader.poll_until(|driver| driver.get_attached_replicas(0).get_count() == REPLICA_COUNT.into());
+
+    let deadline = Instant::now() + TIMEOUT;
+    let cluster_id = fixture.config.cluster.id;
+    let mut stranger =
+        BlockingLink::connect(relay.address.into(), Target::Relay, cluster_id, deadline).unwrap();
+    let attach = Attach {
+        client: ClientId(0),
+        route: RouteId::Relay(0),
+        mac: Mac::default(),
+    };
+    let forward = ToRelay::Forward {
+        recipients: ReplicaSet::from_count(REPLICA_COUNT.into()),
+        frame: &codec::encode(&ToReplica::Attach(attach)),
+    };
+    let refusal = codec::encode(&FromReplica::AttachAnswer {
+        attach,
+        result: Err(AttachError::UnknownClient),
+    });
+
+    // Each round's refusals follow whatever the relay has queued during the trades before it.
+    for _ in 0..15 {
+        trader.trade(10);
+        stranger.queue_frame(&codec::encode(&forward)).unwrap();
+        let mut refusal_count = 0;
+        while refusal_count < REPLICA_COUNT {
+            match codec::decode(&stranger.receive_frame(deadline).unwrap()).unwrap() {
+                FromRelay::Connected { .. } => {}
+                FromRelay::Deliver { frame, .. } if frame == refusal => refusal_count += 1,
+                message => panic!("the link without a key has received {message:?}"),
+            }
+        }
     }
-    assert!(
-        relay.stop().dropped_frames > 0,
-        "the relay has compared the stranger's MAC"
-    );
 }

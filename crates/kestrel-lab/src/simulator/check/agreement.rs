@@ -16,13 +16,12 @@ use kestrel_protocol::message::consensus::Statement;
 
 use super::{CheckResult, require};
 
-/// The replicas that have sent a vote, and a local commit, of one statement while they were correct.
+/// The replicas that have voted for one statement while they were correct.
 #[derive(Clone, Copy, Default)]
 struct Senders {
     voters: ReplicaSet,
     /// Those whose vote is durable, and which can therefore have replied.
     stored_voters: ReplicaSet,
-    committers: ReplicaSet,
 }
 
 pub struct AgreementChecker {
@@ -33,6 +32,8 @@ pub struct AgreementChecker {
     /// The longest binding history, indexed by sequence.
     binding_points: Vec<HistoryPoint>,
     senders: BTreeMap<(View, HistoryPoint), Senders>,
+    /// For each view, the longest history for which each replica has sent a local commit while it was correct.
+    committed_points: BTreeMap<View, BTreeMap<ReplicaId, HistoryPoint>>,
     /// The longest certified history of each view.
     certified_points: BTreeMap<View, HistoryPoint>,
     manifests: BTreeMap<Sequence, Manifest>,
@@ -45,6 +46,7 @@ impl AgreementChecker {
             batches: HashMap::new(),
             binding_points: vec![cluster.get_genesis_point()],
             senders: BTreeMap::new(),
+            committed_points: BTreeMap::new(),
             certified_points: BTreeMap::new(),
             manifests: BTreeMap::new(),
             cluster,
@@ -111,17 +113,35 @@ impl AgreementChecker {
         self.bind_if_completable(view, point)
     }
 
+    /// Records a local commit to a peer or a client. It covers every prefix of its history.
     pub fn record_local_commit(&mut self, signer: ReplicaId, statement: &Statement) -> CheckResult {
-        self.senders
-            .entry((statement.view, statement.point))
-            .or_default()
-            .committers
-            .insert(signer);
-        self.bind_if_completable(statement.view, statement.point)
+        let points = self.committed_points.entry(statement.view).or_default();
+        let point = points.entry(signer).or_insert(statement.point);
+        *point = statement.point.max(*point);
+        self.bind_committed_history(statement.view)
+    }
+
+    fn bind_committed_history(&mut self, view: View) -> CheckResult {
+        let committers = self.committed_points[&view].iter();
+        let correct_committers = committers.filter(|(signer, _)| !self.faulty.contains(**signer));
+        let mut points: Vec<_> = correct_committers.map(|(_, point)| *point).collect();
+        points.sort();
+
+        let needed_count = self
+            .cluster
+            .get_quorum_size()
+            .saturating_sub(self.faulty.get_count());
+        match points.into_iter().nth_back(needed_count.saturating_sub(1)) {
+            Some(point) => self.bind_history(point, "can complete on the commit path"),
+            None => Ok(()),
+        }
     }
 
     /// Counts every statement again, for replicas that have been marked as faulty since.
     pub fn recount_senders(&mut self) -> CheckResult {
+        for view in Vec::from_iter(self.committed_points.keys().copied()) {
+            self.bind_committed_history(view)?;
+        }
         let keys = Vec::from_iter(self.senders.keys().copied());
         keys.into_iter()
             .try_for_each(|(view, point)| self.bind_if_completable(view, point))
@@ -131,7 +151,6 @@ impl AgreementChecker {
         let Senders {
             voters,
             stored_voters,
-            committers,
         } = self.senders[&(view, point)];
         let count_with_liars = |senders: ReplicaSet| {
             senders.subtract(self.faulty).get_count() + self.faulty.get_count()
@@ -139,18 +158,14 @@ impl AgreementChecker {
         let is_certifiable = count_with_liars(voters) >= self.cluster.get_quorum_size();
         let is_stored_everywhere =
             count_with_liars(stored_voters) == self.cluster.get_replica_count();
-        let is_committed = count_with_liars(committers) >= self.cluster.get_quorum_size();
 
         if is_certifiable {
             self.record_certificate(view, point)?;
         }
         if is_stored_everywhere {
-            self.bind_history(point, "can complete on the fast path")
-        } else if is_committed {
-            self.bind_history(point, "can complete on the commit path")
-        } else {
-            Ok(())
+            self.bind_history(point, "can complete on the fast path")?;
         }
+        Ok(())
     }
 
     /// Returns the longest history of `view` that has been certified, or that the liars could certify.

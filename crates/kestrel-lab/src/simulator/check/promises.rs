@@ -58,6 +58,8 @@ pub struct PromiseChecker {
     /// The latest synced vote that is not a confirm vote.
     stored_vote: Option<Statement>,
     highest_local_commit: Rank,
+    /// The statement of each synced certificate.
+    certified_statements: BTreeMap<Rank, Statement>,
     reported_view: View,
 }
 
@@ -77,12 +79,18 @@ impl PromiseChecker {
             highest_vote: Rank::default(),
             stored_vote: None,
             highest_local_commit: Rank::default(),
+            certified_statements: BTreeMap::new(),
             reported_view: View(0),
         }
     }
 
     pub fn get_synced_state(&self) -> &DurableState {
         &self.synced
+    }
+
+    /// Returns what a client's local commit at `rank` stands for, if a certificate of that rank has been synced.
+    pub fn find_certified_statement(&self, rank: Rank) -> Option<Statement> {
+        self.certified_statements.get(&rank).copied()
     }
 
     pub fn has_unsynced_records(&self) -> bool {
@@ -117,6 +125,9 @@ impl PromiseChecker {
             certified.get_rank(),
             self.synced.get_vote_mark(),
         );
+
+        self.certified_statements
+            .insert(certified.get_rank(), *certified);
 
         if !self.synced.is_fenced {
             self.highest_marks = (
