@@ -2,6 +2,7 @@
 
 use kestrel_lab::simulator::{Counter, Crash, Endpoint, MessageKind, Payload, Verdict};
 use kestrel_protocol::client::Path;
+use kestrel_protocol::effect::Suspicion;
 use kestrel_protocol::ids::View;
 use kestrel_protocol::message::consensus::{LocalCommit, Statement, ViewChange, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
@@ -22,6 +23,17 @@ fn requests_completed_on_the_fast_path_survive_a_restart_of_all_replicas() {
             "no certificate covers the request"
         );
         crash_all_nodes(world)
+    });
+}
+
+#[test]
+fn primary_that_starts_together_with_its_backups_is_not_blamed() {
+    run_scenario(|world| {
+        assert_eq!(
+            world.get_count(Counter::Suspected(Suspicion::Unreachable)),
+            0
+        );
+        Ok(())
     });
 }
 

@@ -150,7 +150,15 @@ impl FailureDetector {
         } else if self.may_skip_view(consensus.get_view())
             && !self.is_available(consensus.get_primary(), observation)
         {
-            return Some(Suspicion::Unreachable);
+            // A primary that says that it is starting, fenced or impaired is not at fault, and gets no penalty.
+            let primary = observation.peers.get_peer(consensus.get_primary());
+            let is_reachable =
+                primary.is_reachable(observation.now, self.get_silence_timeout(observation.peers));
+            return Some(if is_reachable {
+                Suspicion::Skipped
+            } else {
+                Suspicion::Unreachable
+            });
         }
 
         let is_stalled = self.get_stall_duration(observation.now)
