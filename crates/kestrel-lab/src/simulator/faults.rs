@@ -24,6 +24,8 @@ pub enum Fault {
     IsolatedNode,
     /// Some links lose, duplicate, delay and reorder packets.
     NoisyLinks,
+    /// Everything reaches one node 20 ms late.
+    SlowNode,
     /// One kind of message does not reach some endpoints.
     BlockedMessageKind,
     /// A client reaches only some replicas.
@@ -238,6 +240,7 @@ impl FaultInjector {
             Fault::Partition => side.contains(source) != side.contains(target),
             Fault::OneWayPartition => !side.contains(source) && side.contains(target),
             Fault::IsolatedNode => [*source, *target].contains(&victim),
+            Fault::SlowNode => *target == victim,
             Fault::PartialClient => [(source, target), (target, source)]
                 .iter()
                 .any(|it| *it.0 == client && side.contains(it.1)),
@@ -253,6 +256,10 @@ impl FaultInjector {
                 duplication_probability: choose_value(random, &[0.0, 0.2]),
                 delay: Duration::from_millis(choose_value(random, &[0, 0, 20])),
                 jitter: Duration::from_millis(choose_value(random, &[0, 2, 20, 300])),
+                ..LinkFaults::default()
+            },
+            Fault::SlowNode => LinkFaults {
+                delay: Duration::from_millis(20),
                 ..LinkFaults::default()
             },
             Fault::BlockedMessageKind => LinkFaults {

@@ -12,7 +12,7 @@ use kestrel_protocol::message::client::ToReplica;
 use kestrel_protocol::message::consensus::{
     Certificate, Order, Report, Statement, ViewChange, Vote,
 };
-use kestrel_protocol::message::peer::{History, PeerMessage, Progress, Proposal};
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::node::selection::select_start_base;
 use kestrel_protocol::signed::Signed;
 
@@ -80,6 +80,7 @@ fn certify_fork(
         MessageKind::Submission if packet.source == Endpoint::Client(0) => Verdict::Hold,
         MessageKind::Vote if is_among(packet.source, &group_a) => Verdict::Hold,
         MessageKind::Order if is_among(packet.target, &group_a) => Verdict::Drop,
+        MessageKind::ViewChange if is_among(packet.source, &group_a[1..]) => Verdict::Drop,
         MessageKind::Vote | MessageKind::History => Verdict::Drop,
         _ => Verdict::Deliver,
     });
@@ -198,18 +199,17 @@ fn run_attack(
     let request_b = world.submit_request(1);
     let isolated = Vec::from_iter(is_certificate_held.then_some(roles.group_a[1]));
     for &node in &isolated {
-        let progress = Progress {
-            certificate: Some(certificate.clone()),
-            ..Progress::default()
-        };
-        world.inject_message(
-            roles.liars[0],
-            node,
-            PeerMessage::History(Box::new(History {
-                progress,
-                ..History::default()
-            })),
-        );
+        for (signer, _) in &certificate.signatures {
+            let vote = certificate.extract_signed(*signer).unwrap();
+            world.inject_packet(Packet {
+                source: Endpoint::Node(signer.to_index()),
+                target: Endpoint::Node(node),
+                payload: Payload::Peer(PeerMessage::Vote(vote)),
+            });
+        }
+        world.wait_until("one correct replica holds the certificate", |world| {
+            *world.get_synced_state(node).get_certified() == certificate.body.0
+        })?;
     }
     world.wait_until("the second view begins", |world| {
         world.get_view() > roles.view
