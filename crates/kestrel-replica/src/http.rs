@@ -73,7 +73,7 @@ async fn serve_connection(connection: AcceptedConnection, routes: Router) {
 }
 
 async fn serve_metrics(State(shared): State<Arc<Shared>>) -> impl IntoResponse {
-    let peer_count = shared.cluster.get_replica_count() - 1;
+    let peer_count = shared.identity.cluster.get_replica_count() - 1;
     shared.metrics.expected_peers.set(peer_count as i64);
     shared
         .metrics

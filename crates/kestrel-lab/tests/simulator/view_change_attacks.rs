@@ -76,8 +76,11 @@ fn certify_fork(
     batch_count: usize,
 ) -> Result<Certificate, Violation> {
     let (primary, group_a) = (roles.liars[0], roles.group_a.clone());
+    let mut is_b_sent = false;
     world.set_interceptor(move |packet| match packet.payload.get_kind() {
         MessageKind::Submission if packet.source == Endpoint::Client(0) => Verdict::Hold,
+        // Retries would make history `b` as long as `a`.
+        MessageKind::Submission if std::mem::replace(&mut is_b_sent, true) => Verdict::Drop,
         MessageKind::Vote if is_among(packet.source, &group_a) => Verdict::Hold,
         MessageKind::Order if is_among(packet.target, &group_a) => Verdict::Drop,
         MessageKind::ViewChange if is_among(packet.source, &group_a[1..]) => Verdict::Drop,
