@@ -54,6 +54,105 @@ It was faster in 7 of 8 pairs, but the ranges overlap, so the gain of 9% is only
 idle cores the wait is shorter, and the gain may be smaller still. Export and verification remain linear in the unpruned
 history, because the replay is sequential.
 
+## Ten times the reference load
+
+A day at the reference load is 3.5 billion requests, so each step should handle 1,500,000 requests/s beside a trading
+replica. **That is met by the log export and the prune, and missed by everything that replays: 8.5 times with 16 keys, and
+5.5 times with 1,000.**
+
+Two histories that the first release wrote: 8,751,212 requests with 1,115,714 signatures of 16 keys, a quarter of them the
+preload, and 1,801,845 requests with 1,736,834 signatures of 1,000 keys. Seconds, in three alternating runs on 32 shared
+cores at a load average of 12 to 56. The new orders file has three more columns, and 46% more bytes.
+
+| | 16 keys, before | After | 1,000 keys, before | After |
+|---|---|---|---|---|
+| `export --log` | 4.10, 2.03, 2.72 | 1.76, 1.08, 1.76 | 1.81, 1.59, 1.78 | 0.79, 1.03, 0.96 |
+| `export --orders --trades` | 9.45, 7.24, 8.01 | 7.78, 6.82, 6.82 | 2.92, 3.53, 3.13 | 2.14, 2.03, 2.38 |
+| `verify --log` | 11.41, 9.05, 9.76 | 7.46, 6.80, 6.57 | 4.90, 5.64, 5.47 | 1.86, 2.31, 2.08 |
+| `verify` with both CSV files | 12.57, 12.02, 11.63 | 6.56, 6.32, 6.61 | 5.45, 5.17, 5.84 | 2.15, 2.22, 2.33 |
+
+The roofline is the engine alone, on batches that are already decoded. Nanoseconds per request, two runs:
+
+| | 16 keys | 1,000 keys |
+|---|---|---|
+| No events and no replies | 714, 621 | 977, 834 |
+| With events, which the rows need | 709, 693 | 726, 1,010 |
+| With events, outcomes and replies, as the first release replayed | 789, 853 | 1,254, 1,617 |
+| The whole new `verify`, median | 755 | 1,230 |
+
+The target is 667 ns. So no sequential replay meets it on this machine, and the audit is now within 10 to 40% of one.
+
+| Change | Gain, from single runs unless it says otherwise |
+|---|---|
+| Signatures in groups of a few thousand instead of 32, on plain threads instead of a work-stealing pool | CPU of `verify` from 46 to 27 s with 16 keys, and from 63 to 30 s with 1,000. With 16 keys the wall time stayed, because the replay was the limit |
+| Rows formatted in parallel, and compared as bytes until the first difference | The CSV files add nothing to the wall time of `verify`, where they added about 2 s |
+| Decoding on four threads, and replies hashed only for the batches that a proof signs | Together: `verify` from 9.2 to 7.5 s and from 3.6 to 2.3 s; `export --log` from 3.1 to 1.3 s and from 1.9 to 1.1 s |
+| The prefault thread of the replica | Page faults of the growing book were 10% of the replay's samples. Not timed alone |
+| Reading each cache line of a batch's envelopes before the engine does | None in six alternating pairs per history (medians 7.3 against 7.1 s, and 2.4 against 2.3 s). Removed |
+
+**Wrong guess:** that signatures and CSV formatting were the limit. Moving both off the critical thread changed almost
+nothing with 16 keys.
+
+Two designs could pass the roofline. Neither was built:
+
+- **Replay several checkpoint intervals at once.** It needs every stable checkpoint in the archive and in the log. That adds
+  19 MB to each 110 MB of archive, and the replica could no longer overwrite its previous checkpoint file, which
+  `log-writes.md` measured as 2.3 instead of 1.7 ms at the p99 of a sync. Each further lane holds an order book and the
+  rows of one interval, about 0.9 GB. Two lanes should give about 1.7 times the rate. It costs every request's tail for the
+  sake of a background job, but exports by time would gain from it too.
+- **Run the sessions and the book on two threads.** The book is about 55% of the replay's samples. But the sessions' limits
+  depend on the sizes of the book's results, so the first thread would have to guess them, and a client can make a guess
+  wrong. The rollback belongs in the engine, where it would also raise the peak rate.
+
+## Beside a replica
+
+A probe wrote 8 KiB directly and synced it, in a loop, while a command ran on the same disk. Milliseconds, three
+alternating runs at a load average of 30 to 46, which also disturbed the probe:
+
+| Neighbour | p99 | Longest | Duration, s |
+|---|---|---|---|
+| None | 1.6, 4.6, 1.7 | 6, 28, 53 | |
+| Export of 1.25 GB through the page cache | 4.4, 3.4, 5.6 | 393, 152, 173 | 8.3, 9.4, 9.5 |
+| **Export of 1.67 GB in direct writes of 256 KiB, at idle priority** | 7.6, 4.3, 3.8 | 47, 46, 36 | 20.7, 15.0, 13.1 |
+| Prune of one file at a time | 2.3, 4.7, 3.2 | 35, 49, 22 | 3.1, 3.3, 3.2 |
+| **Prune of four** | 2.0, 5.9, 0.5 | 25, 86, 5 | 1.6, 1.6, 1.5 |
+
+Direct writes remove the long stalls, and leave the p99 where it was. Idle priority has a price on a saturated machine:
+beside the reference load, at a load average of about 40, exports ran at 200,000 to 810,000 requests/s and verification at
+280,000 to 1,150,000. The prune ran at 4,400,000 to 5,200,000, and at 1,300,000 to 1,600,000 with one file at a time. The
+load's latency in those runs was as bad between the steps as during them, so they say nothing about it. Small inputs keep
+their priority, since an idle thread gets 0.3% of a busy core.
+
+## Pruning while trading
+
+A prune needs a checkpoint within the export, and the replica keeps only the newest. After an export of more than one
+interval, there was none.
+
+| Option | Verdict |
+|---|---|
+| The prune replays to the end of the export, and writes a base itself | That base has no quorum's proof, so later logs would not verify by themselves |
+| Keep the newest checkpoint as the base, and the unexported batches before it | No state precedes those batches, so they could never become rows |
+| Each prune pins a checkpoint for the next | The first prune removes nothing |
+| **The export links the stable checkpoint into `pinned/`** | Chosen. It copies nothing, the base keeps its format, and a wiped disk loses its pins |
+
+The marker now holds the history digest, because a recovery can give other batches the same sequences. A marker of the
+first release does not say whether its export had a signed log, so it permits nothing by itself.
+
+An incremental log could have held only the new batches. It repeats a checkpoint and one interval instead, so that one lost
+file does not make all later ones unverifiable. For verification, a file with the replayed state is exactly as strong as
+reading all logs again, whereas starting from each log's checkpoint would trust the quorum for the state.
+
+## What a receipt proves
+
+The first rules returned a cached outcome for any operation with the same 63-bit fingerprint, and a commit proof does not
+show which rules its batch had. A version byte in the receipt proves nothing, since the forger writes the file.
+
+| Option | Verdict |
+|---|---|
+| The receipt opens the batch digest, which covers the rules version | 96 bytes per envelope of the batch, from each replica to each client that asks |
+| The engine appends the rules version to a reply | Changes the reply's format |
+| **The envelope has a second request that the first rules cannot decode** | Chosen. It is 6 bytes, and its outcome is the proof |
+
 ## Decisions
 
 - **The log has one entry per batch**, not per run, so that a decoding error still has a position.
@@ -65,6 +164,10 @@ history, because the replay is sequential.
   on earlier state, but a wrong result that left no trace in a proven batch would pass. A receipt covers any one request.
 - **CSV files are compared with the replay.** People read the CSV, so a valid log beside an edited CSV must fail.
 - **Reads have no rows.** They take positions, but a file with only order flow can be replayed as a trace.
+- **An invalid envelope is a finding, not a failure.** One firm can put one into the final history, and must not be able to
+  make the rest unverifiable. Findings are printed as they come, so that a flood of them cannot displace another.
+- **A number that a spreadsheet has rounded never verifies**, since it may name another order. The text columns are on by
+  default although they cost 46% more bytes.
 - **Prune follows a marker outside `data/`** that records a range, not only its end: a rebuilt replica may later backfill
   batches that precede its first export. An export after a prune refuses to replace a file, since the obvious loop of
   export and prune under one name would otherwise destroy the only copy.
