@@ -4,6 +4,7 @@ pub mod bench;
 pub mod chaos;
 pub mod engine_bench;
 pub mod fill_bench;
+pub mod floor;
 pub mod history;
 mod interrupt;
 pub mod liars;

@@ -3,7 +3,9 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kestrel_lab::{bench, chaos, engine_bench, fill_bench, model, simulator, targets, verify};
+use kestrel_lab::{
+    bench, chaos, engine_bench, fill_bench, floor, model, simulator, targets, verify,
+};
 
 /// Load, checkers and faults for a Kestrel cluster.
 #[derive(Parser)]
@@ -21,7 +23,9 @@ enum Command {
     BenchFills(fill_bench::FillBenchArguments),
     /// Times one engine with the real book, without network, authentication or log.
     BenchEngine(engine_bench::EngineBenchArguments),
-    /// Merges the reports of several bench processes.
+    /// Measures the latency of the bare I/O that a request cannot avoid.
+    Floor(Box<floor::Arguments>),
+    /// Merges the reports of several bench or floor processes.
     Merge(bench::MergeArguments),
     /// Checks histories against the replicas' final order and a reference book.
     Verify(verify::VerifyArguments),
@@ -46,6 +50,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Bench(arguments) => bench::run(&arguments),
         Command::BenchFills(arguments) => fill_bench::run_command(arguments),
         Command::BenchEngine(arguments) => engine_bench::run_command(arguments),
+        Command::Floor(arguments) => floor::run(&arguments),
         Command::Merge(arguments) => bench::run_merge(&arguments),
         Command::Verify(arguments) => verify::run(&arguments),
         Command::Model(arguments) => model::run(arguments),

@@ -1,4 +1,7 @@
-//! `bench`, `merge` and `verify` through the command line, against real replica processes.
+//! The measuring commands and `verify` through the command line, against real processes.
+
+#[path = "commands/floor.rs"]
+mod floor;
 
 use std::fs;
 use std::path::Path;
@@ -36,12 +39,11 @@ fn start_cluster() -> LocalCluster {
     .unwrap()
 }
 
-/// Starts the program in the cluster's directory.
-fn spawn_command(cluster: &LocalCluster, line: &str) -> Child {
+fn spawn_command(directory: &Path, line: &str) -> Child {
     let mut command = Command::new(PROGRAM);
     command
         .args(line.split(' '))
-        .current_dir(cluster.get_path())
+        .current_dir(directory)
         .stdout(Stdio::piped())
         .stderr(Stdio::piped());
     command.spawn().unwrap()
@@ -61,8 +63,8 @@ fn wait_for_exit(child: Child, expects_success: bool) -> String {
 }
 
 #[track_caller]
-fn run_command(cluster: &LocalCluster, line: &str, expects_success: bool) -> String {
-    wait_for_exit(spawn_command(cluster, line), expects_success)
+fn run_command(directory: &Path, line: &str, expects_success: bool) -> String {
+    wait_for_exit(spawn_command(directory, line), expects_success)
 }
 
 fn read_file(cluster: &LocalCluster, name: &str) -> String {
@@ -81,7 +83,7 @@ fn trace_runs_twice_and_an_altered_history_fails() {
         let line =
             format!("bench --dir . --trace trace.csv --history {name}.csv --report {name}.json");
         assert!(
-            run_command(&cluster, &line, true)
+            run_command(cluster.get_path(), &line, true)
                 .lines()
                 .any(|line| line.starts_with("measuring"))
         );
@@ -110,7 +112,7 @@ fn trace_runs_twice_and_an_altered_history_fails() {
 
     cluster.wipe_disk(0).unwrap();
     let verdict = run_command(
-        &cluster,
+        cluster.get_path(),
         "verify --dir . --history first.csv second.csv --wait-seconds 60",
         true,
     );
@@ -124,8 +126,12 @@ fn trace_runs_twice_and_an_altered_history_fails() {
     )
     .unwrap();
     assert!(
-        run_command(&cluster, "verify --dir . --history altered.csv", false)
-            .contains("wrong result (P2): 1")
+        run_command(
+            cluster.get_path(),
+            "verify --dir . --history altered.csv",
+            false
+        )
+        .contains("wrong result (P2): 1")
     );
 }
 
@@ -135,7 +141,7 @@ fn shards_together_send_the_load_of_one_process() {
     let load =
         "bench --dir . --rate 500 --seconds 1 --sessions 40 --resting-orders 100 --threads 1";
     run_command(
-        &cluster,
+        cluster.get_path(),
         &format!("{load} --history all.csv --report all.json"),
         true,
     );
@@ -143,7 +149,7 @@ fn shards_together_send_the_load_of_one_process() {
     let shards = [0, 1, 2].map(|index| {
         let shard = format!("--shard-index {index} --shard-count 3 --start-at {start_seconds}");
         spawn_command(
-            &cluster,
+            cluster.get_path(),
             &format!("{load} {shard} --history {index}.khist --report {index}.json"),
         )
     });
@@ -151,7 +157,7 @@ fn shards_together_send_the_load_of_one_process() {
         .into_iter()
         .for_each(|shard| drop(wait_for_exit(shard, true)));
     run_command(
-        &cluster,
+        cluster.get_path(),
         "merge 0.json 1.json 2.json --report merged.json",
         true,
     );
@@ -163,9 +169,12 @@ fn shards_together_send_the_load_of_one_process() {
         merged["completed"] == whole["sent"] && whole["sent"].as_u64() > Some(400),
         "{merged}\n{whole}"
     );
-    assert!(run_command(&cluster, "merge 0.json 2.json", false).contains("only 2 of the 3 shards"));
+    assert!(
+        run_command(cluster.get_path(), "merge 0.json 2.json", false)
+            .contains("only 2 of the 3 shards")
+    );
     run_command(
-        &cluster,
+        cluster.get_path(),
         "verify --dir . --history all.csv 0.khist 1.khist 2.khist --wait-seconds 60",
         true,
     );
@@ -176,7 +185,7 @@ fn bench_stops_by_itself_without_a_quorum() {
     let mut cluster = start_cluster();
     cluster.kill_replicas(&[0, 1]).unwrap();
     let output = run_command(
-        &cluster,
+        cluster.get_path(),
         "bench --dir . --sessions 1 --timeout 0.5 --report report.json",
         false,
     );
@@ -189,7 +198,7 @@ fn replay_ahead_verifies_an_order_that_no_replica_holds_any_more() {
     let mut cluster = start_cluster();
     fs::write(cluster.get_path().join("trace.csv"), TRACE).unwrap();
     run_command(
-        &cluster,
+        cluster.get_path(),
         "bench --dir . --trace trace.csv --history correct.csv",
         true,
     );

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use clap::Parser;
 use kestrel_config::{DevelopmentOptions, find_free_ports};
-use kestrel_lab::bench::{BenchArguments, Control, Report};
+use kestrel_lab::bench::{BenchArguments, Control, Report, RunArguments};
 use kestrel_lab::chaos::cluster::LocalCluster;
 use kestrel_lab::chaos::filter::Faults;
 use kestrel_lab::chaos::{self, Outcome, run_chaos};
@@ -37,8 +37,11 @@ fn run_with_faults(
         seconds: 4.0,
         sessions: Some(64),
         resting_orders: 2000,
-        threads: Some(1),
-        timeout: 60.0,
+        run: RunArguments {
+            threads: Some(1),
+            timeout: 60.0,
+            ..RunArguments::default()
+        },
         ..BenchArguments::new(cluster.get_path())
     };
     let inject_after_delay = |cluster: &mut LocalCluster, _: &Control| {
@@ -206,7 +209,10 @@ fn replica_paused_for_a_minute_at_full_load_leaves_the_queues_bounded_and_catche
     .unwrap();
     let bench = BenchArguments {
         seconds: 75.0,
-        timeout: 60.0,
+        run: RunArguments {
+            timeout: 60.0,
+            ..RunArguments::default()
+        },
         ..BenchArguments::new(cluster.get_path())
     };
     let mut unsent_bytes = 0;

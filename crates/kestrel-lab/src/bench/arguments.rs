@@ -1,10 +1,13 @@
-//! The options of `kestrel-lab bench`.
+//! The options of `kestrel-lab bench`, and those that `floor` shares.
 
 use std::path::PathBuf;
+use std::thread;
 
+use anyhow::ensure;
 use clap::Parser;
 use kestrel_config::Address;
 
+use super::OutputArguments;
 use crate::workload::Workload;
 
 /// Offers open-loop load, timed from each request's scheduled send.
@@ -42,24 +45,40 @@ pub struct BenchArguments {
     /// Requests per second of client key 0 in the workload "flood"
     #[arg(long, default_value_t = 2_000_000.0, value_parser = parse_positive)]
     pub flood_rate: f64,
-    /// Write the report of the timed requests as JSON [default: print it on standard output]
-    #[arg(long, value_name = "FILE")]
-    pub report: Option<PathBuf>,
     /// Write one row per request: CSV, or the compact format if the name ends in .khist
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
-    /// Give up on the unfinished requests after this many seconds without a completion
-    #[arg(long, default_value_t = 20.0, value_name = "SECONDS", value_parser = parse_positive)]
-    pub timeout: f64,
     /// Use only the first N client keys of cluster.toml
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
-    /// Load threads [default: a quarter of the cores, and at most one per client key]
-    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
-    pub threads: Option<u32>,
     /// Shortest sleep of a load thread. A request that becomes due during it waits, and the wait counts as latency
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pub send_interval_us: u64,
+    /// Connect through these relays instead of those in cluster.toml
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
+    pub relays: Vec<Address>,
+    /// Connect to the replicas, even if cluster.toml lists relays
+    #[arg(long, conflicts_with = "relays")]
+    pub direct: bool,
+    /// Reach the replicas at these addresses, in order of id, instead of those in cluster.toml
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
+    pub replica_addresses: Vec<Address>,
+    #[command(flatten)]
+    pub run: RunArguments,
+}
+
+/// The options that `bench` and `floor` share.
+#[derive(Clone, Debug, Parser)]
+#[command(about = None, long_about = None)]
+pub struct RunArguments {
+    #[command(flatten)]
+    pub output: OutputArguments,
+    /// Give up on the unfinished requests after this many seconds without a completion
+    #[arg(long, default_value_t = 20.0, value_name = "SECONDS", value_parser = parse_positive)]
+    pub timeout: f64,
+    /// Load threads [default: a quarter of the cores, and at most one per client key]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1024))]
+    pub threads: Option<u32>,
     /// Trace one envelope in this many, for the report's breakdown by stage. 0 turns tracing off
     #[arg(long, default_value_t = 64, value_name = "N")]
     pub trace_one_in: u32,
@@ -72,21 +91,50 @@ pub struct BenchArguments {
     /// Number of processes that share the load. Give all of them the same totals and the same seed
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub shard_count: u32,
-    /// Start the timed load at this Unix time. If the preload ends later, the delay counts as latency
+    /// Start the timed load at this Unix time. If the preparation ends later, the delay counts as latency
     #[arg(long, value_name = "UNIX_SECONDS", value_parser = parse_non_negative)]
     pub start_at: Option<f64>,
-    /// Connect through these relays instead of those in cluster.toml
-    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
-    pub relays: Vec<Address>,
-    /// Connect to the replicas, even if cluster.toml lists relays
-    #[arg(long, conflicts_with = "relays")]
-    pub direct: bool,
-    /// Reach the replicas at these addresses, in order of id, instead of those in cluster.toml
-    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]
-    pub replica_addresses: Vec<Address>,
-    /// Print no progress
+    /// Print no progress, and no stages unless --floor is given
     #[arg(long)]
     pub quiet: bool,
+}
+
+impl Default for RunArguments {
+    fn default() -> Self {
+        Self::parse_from(["run"])
+    }
+}
+
+impl RunArguments {
+    pub(crate) fn get_start_ns(&self) -> Option<u64> {
+        self.start_at.map(|seconds| (seconds * 1e6) as u64 * 1000)
+    }
+
+    pub(crate) fn get_thread_count(&self) -> usize {
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
+        self.threads
+            .map_or(core_count.div_ceil(4), |count| count as usize)
+    }
+
+    /// Returns the indexes of this shard's keys, among `client_count` keys.
+    pub(crate) fn list_shard_clients(&self, client_count: u32) -> anyhow::Result<Vec<u32>> {
+        let Self {
+            shard_index,
+            shard_count,
+            ..
+        } = *self;
+        ensure!(
+            shard_index < shard_count,
+            "--shard-index {shard_index} must be below --shard-count {shard_count}"
+        );
+        ensure!(
+            shard_count <= client_count,
+            "--shard-count {shard_count} exceeds the {client_count} client keys"
+        );
+        Ok((shard_index..client_count)
+            .step_by(shard_count as usize)
+            .collect())
+    }
 }
 
 impl BenchArguments {

@@ -7,12 +7,12 @@ use hdrhistogram::serialization::{
 use serde::{Deserialize, Serialize, de, ser};
 
 use super::stages::StageSums;
-use super::{BenchArguments, Timeline};
+use super::{RunArguments, Timeline};
 use crate::history::{Row, Status};
 
 /// Latencies are exact below 2,048 us, and within 0.1% above.
 const SIGNIFICANT_DIGITS: u8 = 3;
-/// Entries of a timeline, and bytes of an activity bitmap. Later times fall into the last one.
+/// Entries of a timeline. Later times fall into the last one.
 const SERIES_LENGTH_MAX: u64 = 1 << 20;
 
 /// Microseconds. The JSON form is HdrHistogram's compressed V2 encoding, in hexadecimal.
@@ -80,13 +80,11 @@ pub struct Measurement {
     pub refusals: LatencyHistogram,
     #[serde(default)]
     pub stages: StageSums,
-    /// Only in a shard: one bit per millisecond, set if a request completed in it.
-    #[serde(with = "hex")]
-    pub activity: Vec<u8>,
+    /// After a merge of reports: each shard's own `longest_gap_us`.
+    #[serde(default)]
+    pub shard_gaps_us: Vec<u64>,
     #[serde(skip)]
     pub timeline: Timeline,
-    #[serde(skip)]
-    pub is_shard: bool,
     #[serde(skip)]
     pub is_flooding: bool,
 }
@@ -109,14 +107,13 @@ fn merge_series<T: Copy + Default>(series: &mut Vec<T>, other: &[T], combine: im
 }
 
 impl Measurement {
-    pub fn new(arguments: &BenchArguments, is_flooding: bool) -> Self {
+    pub fn new(arguments: &RunArguments, is_flooding: bool) -> Self {
         Self {
             miss_latency_us: (arguments.timeout * 1e6) as u64,
             timeline: Timeline {
                 interval_ms: arguments.timeline_ms,
                 ..Timeline::default()
             },
-            is_shard: arguments.shard_count > 1,
             is_flooding,
             ..Self::default()
         }
@@ -135,23 +132,28 @@ impl Measurement {
             Status::Refused => return self.refused_count += 1,
             Status::Unanswered => return self.unanswered_count += 1,
         };
-        let latency_ns = completion.completed_ns.saturating_sub(row.sent_ns);
-        let completion_ns = completion.completed_ns - start_ns;
         self.fast_count += u64::from(completion.is_fast);
         self.rejected_count += u64::from(!completion.is_accepted);
-        self.duration_ns = self.duration_ns.max(completion_ns);
+        self.record_completion(row.sent_ns - start_ns, completion.completed_ns - start_ns);
+    }
+
+    /// Both times count from the start.
+    pub fn record_completion(&mut self, scheduled_ns: u64, completed_ns: u64) {
+        let latency_ns = completed_ns.saturating_sub(scheduled_ns);
+        self.duration_ns = self.duration_ns.max(completed_ns);
         self.latencies.record_nanoseconds(latency_ns);
+
         let interval_ns = self.timeline.interval_ms * 1_000_000;
-        *get_entry(&mut self.timeline.completed, completion_ns / interval_ns) += 1;
+        *get_entry(&mut self.timeline.completed, completed_ns / interval_ns) += 1;
         let latency_max_us = get_entry(
             &mut self.timeline.latency_max_us,
-            (row.sent_ns - start_ns) / interval_ns,
+            scheduled_ns / interval_ns,
         );
         *latency_max_us = (latency_ns / 1000).max(*latency_max_us);
-        if self.is_shard {
-            let millisecond = completion_ns / 1_000_000;
-            *get_entry(&mut self.activity, millisecond / 8) |= 1 << (millisecond % 8);
-        }
+    }
+
+    pub fn record_gap(&mut self, gap_us: u64) {
+        self.longest_gap_us = self.longest_gap_us.max(gap_us);
     }
 
     /// Adds a measurement with the same start time and timeline interval.
@@ -164,15 +166,13 @@ impl Measurement {
         self.transmission_count += other.transmission_count;
         self.envelope_count += other.envelope_count;
         self.duration_ns = self.duration_ns.max(other.duration_ns);
-        self.longest_gap_us = self.longest_gap_us.max(other.longest_gap_us);
+        self.record_gap(other.longest_gap_us);
         self.miss_latency_us = self.miss_latency_us.max(other.miss_latency_us);
         self.latencies.merge(&other.latencies);
         self.lags.merge(&other.lags);
         self.stages.merge(&other.stages);
         self.refusals.merge(&other.refusals);
-        merge_series(&mut self.activity, &other.activity, |left, right| {
-            left | right
-        });
+        self.shard_gaps_us.extend(&other.shard_gaps_us);
         merge_series(
             &mut self.timeline.completed,
             &other.timeline.completed,
@@ -183,17 +183,5 @@ impl Measurement {
             &other.timeline.latency_max_us,
             u64::max,
         );
-    }
-
-    /// Returns the longest distance between two milliseconds with a completion, which is within 1 ms of the gap.
-    pub fn compute_activity_gap_us(&self) -> u64 {
-        let is_active =
-            |millisecond: &usize| self.activity[millisecond / 8] & (1 << (millisecond % 8)) != 0;
-        let active: Vec<usize> = (0..self.activity.len() * 8).filter(is_active).collect();
-        active
-            .windows(2)
-            .map(|pair| (pair[1] - pair[0]) as u64 * 1000)
-            .max()
-            .unwrap_or(0)
     }
 }

@@ -1,45 +1,30 @@
 //! Combines the reports of the shards of one run.
 
-use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 
-use super::Report;
+use super::{OutputArguments, Report, ReportOutput};
 
 /// Combines the reports of the processes of one sharded run.
 ///
-/// Counts and histograms are added exactly. The longest gap is over all shards, to within 1 ms and the clock error.
+/// Counts and histograms are added exactly. Each shard measures its longest gap on its own clock, and the report has
+/// their maximum and their median.
 #[derive(Debug, clap::Args)]
 pub struct MergeArguments {
-    /// Reports that `bench` wrote with one --start-at
+    /// Reports that `bench` or `floor client` wrote with one --start-at
     #[arg(required = true, value_name = "FILE")]
     pub inputs: Vec<PathBuf>,
-    /// Write the combined report here [default: print it on standard output]
-    #[arg(long, value_name = "FILE")]
-    pub report: Option<PathBuf>,
+    #[command(flatten)]
+    pub output: OutputArguments,
 }
 
 /// Runs the command. If shards are missing, it writes the report of the others and fails.
 pub fn run_merge(arguments: &MergeArguments) -> anyhow::Result<()> {
-    let read_report = |path: &PathBuf| {
-        let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-        parse_file().with_context(|| format!("cannot read report {}", path.display()))
-    };
-    let merged = merge_reports(
-        arguments
-            .inputs
-            .iter()
-            .map(read_report)
-            .collect::<anyhow::Result<_>>()?,
-    )?;
-    match &arguments.report {
-        Some(path) => File::create(path)
-            .and_then(|file| merged.write_json(file))
-            .with_context(|| format!("cannot write report {}", path.display()))?,
-        None => merged.write_json(std::io::stdout().lock())?,
-    }
-    eprintln!("{merged}");
+    let reports = arguments.inputs.iter().map(|path| Report::read(path));
+    let merged = merge_reports(reports.collect::<anyhow::Result<_>>()?)?;
+    ReportOutput::open(&arguments.output)?.publish_report(&merged, false)?;
+
     let (count, expected) = (merged.shard_indexes.len(), merged.shard_count as usize);
     ensure!(
         count == expected,
@@ -51,6 +36,9 @@ pub fn run_merge(arguments: &MergeArguments) -> anyhow::Result<()> {
 fn merge_reports(mut reports: Vec<Report>) -> anyhow::Result<Report> {
     for report in &mut reports {
         report.measurement.timeline = report.timeline.clone();
+        if report.measurement.shard_gaps_us.is_empty() {
+            report.measurement.shard_gaps_us.push(report.longest_gap_us);
+        }
     }
     let (first, others) = reports.split_first().context("no report is given")?;
     let (mut measurement, mut shard_indexes) =
@@ -76,9 +64,6 @@ fn merge_reports(mut reports: Vec<Report>) -> anyhow::Result<Report> {
     if let Some(pair) = shard_indexes.windows(2).find(|pair| pair[0] == pair[1]) {
         bail!("shard {} is given twice", pair[0]);
     }
-    if !others.is_empty() {
-        measurement.longest_gap_us = measurement.compute_activity_gap_us();
-    }
     Ok(Report::from_measurement(
         measurement,
         first.start_unix_ns,
@@ -90,15 +75,15 @@ fn merge_reports(mut reports: Vec<Report>) -> anyhow::Result<Report> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::bench::{BenchArguments, Measurement};
+    use crate::bench::{Measurement, RunArguments};
     use crate::history::{Completion, Row, Status};
 
     /// Returns the report of a shard whose requests are all sent at time 0, after a round trip through JSON.
     fn create_report(shard_index: u32, completion_times_ms: &[u64]) -> Report {
-        let arguments = BenchArguments {
+        let arguments = RunArguments {
             shard_index,
-            shard_count: 2,
-            ..BenchArguments::new(".")
+            shard_count: 3,
+            ..RunArguments::default()
         };
         let mut measurement = Measurement::new(&arguments, false);
         for time_ms in completion_times_ms {
@@ -119,6 +104,9 @@ mod tests {
             };
             measurement.record_row(&row, 0);
         }
+        for pair in completion_times_ms.windows(2) {
+            measurement.record_gap((pair[1] - pair[0]) * 1000);
+        }
         let report = Report::from_threads(&arguments, 0, vec![measurement]);
         serde_json::from_str(&serde_json::to_string(&report).unwrap()).unwrap()
     }
@@ -134,11 +122,20 @@ mod tests {
             (merged.sent, merged.completed, merged.fast_path_share),
             (4, 4, 0.75)
         );
-        assert_eq!(
-            (merged.latency_us.p50, merged.longest_gap_us),
-            (2000, 98_000)
-        );
+        assert_eq!(merged.latency_us.p50, 2000);
         assert_eq!(merged.timeline.completed, [2, 2]);
+    }
+
+    #[test]
+    fn outage_is_not_hidden_by_the_completions_of_a_shard_with_another_clock() {
+        let merged = merge_reports(vec![
+            create_report(0, &[1, 51]),
+            create_report(1, &[20, 68]),
+        ])
+        .unwrap();
+        let merged = merge_reports(vec![merged, create_report(2, &[35, 36])]).unwrap();
+        assert_eq!(merged.longest_gap_us, 50_000);
+        assert_eq!(merged.median_shard_gap_us, Some(48_000));
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod arguments;
 mod measurement;
 mod merge;
+mod output;
 mod report;
 mod stages;
 mod worker;
@@ -20,12 +21,12 @@ use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::client::Tuning;
 use kestrel_replica::CpuLayout;
 
-pub use self::arguments::BenchArguments;
 pub(crate) use self::arguments::parse_positive;
-pub(crate) use self::measurement::LatencyHistogram;
-use self::measurement::Measurement;
-
+pub use self::arguments::{BenchArguments, RunArguments};
+pub(crate) use self::measurement::{LatencyHistogram, Measurement};
 pub use self::merge::{MergeArguments, run_merge};
+pub use self::output::OutputArguments;
+pub(crate) use self::output::ReportOutput;
 pub use self::report::{Percentiles, Report, Timeline};
 pub use self::stages::{Breakdown, StageReport};
 use self::worker::Worker;
@@ -34,7 +35,7 @@ use crate::progress::Progress;
 use crate::workload::{Generator, GeneratorOptions, RequestSource, Workload, read_trace};
 
 /// Time from the end of the preload to the first scheduled send, in which every thread learns the start time.
-const START_DELAY_NS: u64 = 20_000_000;
+pub(crate) const START_DELAY_NS: u64 = 20_000_000;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Unix time that never steps: one reading of the wall clock, advanced by the monotonic clock.
@@ -59,6 +60,14 @@ impl Clock {
         self.convert_instant(Instant::now())
     }
 
+    pub fn get_elapsed(&self) -> Duration {
+        self.origin.elapsed()
+    }
+
+    pub fn convert_unix_ns(&self, unix_ns: u64) -> Instant {
+        self.origin + Duration::from_nanos(unix_ns.saturating_sub(self.origin_unix_ns))
+    }
+
     pub fn convert_instant(&self, instant: Instant) -> u64 {
         self.origin_unix_ns + (instant - self.origin).as_nanos() as u64
     }
@@ -80,40 +89,85 @@ pub struct Control {
     preloaded_count: AtomicU64,
     opened_count: AtomicU64,
     ready_thread_count: AtomicUsize,
-    has_failed: AtomicBool,
+    pub(crate) has_failed: AtomicBool,
     last_completion_ns: AtomicU64,
 }
 
 impl Control {
+    /// Returns a control that SIGINT and SIGTERM stop.
+    pub(crate) fn register_signals() -> std::io::Result<Self> {
+        Ok(Self {
+            is_stopped: crate::interrupt::register_signals()?,
+            ..Self::default()
+        })
+    }
+
     pub fn should_stop(&self) -> bool {
         self.is_stopped.load(Relaxed) || self.has_failed.load(Relaxed)
     }
+
+    /// Notes a completion at `now_ns`, and returns the microseconds since the previous one in any thread.
+    pub(crate) fn measure_gap(&self, now_ns: u64) -> u64 {
+        match self.last_completion_ns.fetch_max(now_ns, Relaxed) {
+            0 => 0,
+            previous_ns => now_ns.saturating_sub(previous_ns) / 1000,
+        }
+    }
 }
 
-/// Runs the command: [`run_bench`], stopped by SIGINT or SIGTERM.
-pub fn run(arguments: &BenchArguments) -> anyhow::Result<()> {
-    let control = Control {
-        is_stopped: crate::interrupt::register_signals()?,
-        ..Control::default()
-    };
-    let report = run_bench(arguments, &control)?;
-    eprintln!("{report}");
-    if let Some(stages) = report.stages.as_ref().filter(|_| !arguments.quiet) {
-        eprintln!("{stages}");
-    }
-    if arguments.report.is_none() {
-        report.write_json(std::io::stdout().lock())?;
-    }
+/// Calls `measure` and publishes its report, also after a failure.
+pub(crate) fn run_and_publish(
+    arguments: &RunArguments,
+    measure: impl FnOnce(&Control) -> anyhow::Result<RunOutcome>,
+) -> anyhow::Result<()> {
+    let control = Control::register_signals()?;
+    let output = ReportOutput::open(&arguments.output)?;
+    let outcome = measure(&control)?;
+    output.publish_report(&outcome.report, arguments.quiet)?;
+    outcome.result?;
     ensure!(!control.is_stopped.load(Relaxed), "the run was interrupted");
     Ok(())
 }
 
-/// Makes one run, and writes the files that `arguments` names, also after a failure of the cluster.
-pub fn run_bench<'a>(
+/// A run that has begun has a report, even if it then failed.
+pub(crate) struct RunOutcome {
+    pub report: Report,
+    pub result: anyhow::Result<()>,
+}
+
+impl RunOutcome {
+    pub fn from_threads(
+        arguments: &RunArguments,
+        start_ns: u64,
+        threads: Vec<(Measurement, anyhow::Result<()>)>,
+    ) -> Self {
+        let (measurements, results): (Vec<_>, Vec<_>) = threads.into_iter().unzip();
+        Self {
+            report: Report::from_threads(arguments, start_ns, measurements),
+            result: results.into_iter().collect(),
+        }
+    }
+
+    pub fn into_report(self) -> anyhow::Result<Report> {
+        self.result.map(|()| self.report)
+    }
+}
+
+/// Runs the command.
+pub fn run(arguments: &BenchArguments) -> anyhow::Result<()> {
+    run_and_publish(&arguments.run, |control| measure_load(arguments, control))
+}
+
+/// Makes one run and returns its report. It writes the history also after a failure of the cluster.
+pub fn run_bench(arguments: &BenchArguments, control: &Control) -> anyhow::Result<Report> {
+    measure_load(arguments, control)?.into_report()
+}
+
+fn measure_load<'a>(
     arguments: &'a BenchArguments,
     control: &'a Control,
-) -> anyhow::Result<Report> {
-    let mut progress = Progress::new(arguments.quiet);
+) -> anyhow::Result<RunOutcome> {
+    let mut progress = Progress::new(arguments.run.quiet);
     let directory = ClusterDirectory::new(&arguments.directory);
     let config = directory.load_config()?;
     let sources = create_sources(arguments, &config)?;
@@ -126,9 +180,6 @@ pub fn run_bench<'a>(
         .map(|(_, source)| source.count_preload())
         .sum();
     let mut workers = create_workers(arguments, &directory, &config, sources, control)?;
-    let create_report =
-        |path| File::create(path).with_context(|| format!("cannot create report {path:?}"));
-    let report_file = arguments.report.as_ref().map(create_report).transpose()?;
     let history = arguments
         .history
         .as_deref()
@@ -169,28 +220,21 @@ pub fn run_bench<'a>(
             .collect()
     });
 
-    let (measurements, results): (Vec<_>, Vec<_>) = outcomes.into_iter().unzip();
-    let report = Report::from_threads(
-        arguments,
-        control.start_ns.get().copied().unwrap_or(0),
-        measurements,
-    );
-    if let Some(file) = report_file {
-        report.write_json(file).context("cannot write the report")?;
-    }
+    let start_ns = control.start_ns.get().copied().unwrap_or(0);
+    let mut outcome = RunOutcome::from_threads(&arguments.run, start_ns, outcomes);
     progress.update_state("writing the history".into());
-    history.map(HistoryWriter::finish).transpose()?;
-    results.into_iter().collect::<anyhow::Result<()>>()?;
-    Ok(report)
+    if let Some(history) = history {
+        outcome.result = history.finish().and(outcome.result);
+    }
+    Ok(outcome)
 }
 
 fn start_timed_load(arguments: &BenchArguments, control: &Control, progress: &Progress) {
     let now_ns = control.clock.get_unix_ns();
     let start_ns = arguments
-        .start_at
-        .map_or(now_ns + START_DELAY_NS, |seconds| {
-            (seconds * 1e6) as u64 * 1000
-        });
+        .run
+        .get_start_ns()
+        .unwrap_or(now_ns + START_DELAY_NS);
     if start_ns < now_ns {
         let delay = Duration::from_nanos(now_ns - start_ns);
         progress.print_line(&format!(
@@ -236,25 +280,13 @@ fn create_sources(
 ) -> anyhow::Result<Vec<IndexedSource>> {
     let listed_count = config.cluster.genesis.clients.len() as u32;
     let client_count = arguments.clients.unwrap_or(listed_count);
-    let &BenchArguments {
-        shard_index,
-        shard_count,
-        ..
-    } = arguments;
     ensure!(listed_count > 0, "cluster.toml lists no client keys");
     ensure!(
         client_count <= listed_count,
         "--clients is {client_count}, and cluster.toml lists {listed_count} keys"
     );
-    ensure!(
-        shard_index < shard_count,
-        "--shard-index {shard_index} must be below --shard-count {shard_count}"
-    );
-    ensure!(
-        shard_count <= client_count,
-        "--shard-count {shard_count} exceeds the {client_count} client keys"
-    );
-    let is_in_shard = |client_index: u32| client_index % shard_count == shard_index;
+    let shard_clients = arguments.run.list_shard_clients(client_count)?;
+    let is_in_shard = |client_index: u32| shard_clients.binary_search(&client_index).is_ok();
 
     if let Some(path) = &arguments.trace {
         let read_file = || {
@@ -316,10 +348,7 @@ fn create_workers<'a>(
     sources: Vec<IndexedSource>,
     control: &'a Control,
 ) -> anyhow::Result<Vec<Worker<'a>>> {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    let thread_count = arguments
-        .threads
-        .map_or(core_count.div_ceil(4), |count| count as usize);
+    let thread_count = arguments.run.get_thread_count();
     let mut groups: Vec<Vec<IndexedSource>> = (0..=thread_count).map(|_| Vec::new()).collect();
     for (ordinal, source) in sources.into_iter().enumerate() {
         groups[if is_flooding(arguments, source.0) {

@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::io::{self, BufWriter, Write};
+use std::path::Path;
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use super::measurement::{LatencyHistogram, Measurement};
-use super::{BenchArguments, StageReport};
+use super::{RunArguments, StageReport};
 
 /// Microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,7 +66,11 @@ pub struct Report {
     pub fast_path_share: f64,
     /// Of all sent requests. A miss ranks above every completed request.
     pub latency_us: Percentiles,
+    /// In a merged report, the maximum over the shards.
     pub longest_gap_us: u64,
+    /// In a merged report, the median of the shards' longest gaps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub median_shard_gap_us: Option<u64>,
     pub completed_latency_us: Percentiles,
     /// In the workload `flood`: `latency_us` without the flooding key.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -106,8 +112,8 @@ fn compute_latency(measurement: &Measurement) -> Percentiles {
 }
 
 impl Report {
-    pub(super) fn from_threads(
-        arguments: &BenchArguments,
+    pub(crate) fn from_threads(
+        arguments: &RunArguments,
         start_unix_ns: u64,
         threads: Vec<Measurement>,
     ) -> Self {
@@ -146,6 +152,8 @@ impl Report {
         let submitted_count = measurement
             .sent_count
             .saturating_sub(measurement.refused_count);
+        measurement.shard_gaps_us.sort_unstable();
+        let shard_gaps_us = &measurement.shard_gaps_us;
         Self {
             sent: measurement.sent_count,
             completed,
@@ -155,6 +163,7 @@ impl Report {
             fast_path_share: divide(measurement.fast_count, completed),
             latency_us: compute_latency(&measurement),
             longest_gap_us: measurement.longest_gap_us,
+            median_shard_gap_us: shard_gaps_us.get(shard_gaps_us.len() / 2).copied(),
             completed_latency_us,
             stages: p50.zip(p99).map(|(p50, p99)| StageReport { p50, p99 }),
             other_clients_latency_us: None,
@@ -172,6 +181,11 @@ impl Report {
             timeline: std::mem::take(&mut measurement.timeline),
             measurement,
         }
+    }
+
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        parse_file().with_context(|| format!("cannot read report {}", path.display()))
     }
 
     /// Writes one line.
@@ -216,6 +230,10 @@ impl fmt::Display for Report {
             formatter,
             "rate: {completed_per_second:.0}/s, {fast_percent:.1}% fast path, longest gap {gap_ms:.1} ms"
         )?;
+        if let Some(gap_us) = self.median_shard_gap_us {
+            let gap_ms = gap_us as f64 / 1000.0;
+            writeln!(formatter, "longest gap of the median shard: {gap_ms:.1} ms")?;
+        }
         writeln!(formatter, "generator lag: {}", self.generator_lag_us)?;
         if let Some(latency) = self.other_clients_latency_us {
             writeln!(formatter, "latency without the flooding key: {latency}")?;

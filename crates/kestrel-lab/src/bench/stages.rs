@@ -1,7 +1,6 @@
 //! Breaks a latency percentile down by stage, from the sampled traces of the requests that took about that long.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use kestrel_protocol::trace::{Stage, Trace};
 use serde::{Deserialize, Serialize};
@@ -87,6 +86,12 @@ pub struct Breakdown {
 }
 
 impl Breakdown {
+    /// Returns 0 for a stage that the breakdown lacks.
+    pub fn get_stage_us(&self, name: &str) -> u64 {
+        let stage = self.stages_us.iter().find(|(other, _)| other == name);
+        stage.map_or(0, |(_, duration_us)| *duration_us)
+    }
+
     pub fn get_total_us(&self) -> u64 {
         self.stages_us
             .iter()
@@ -101,19 +106,32 @@ pub struct StageReport {
     pub p99: Breakdown,
 }
 
-impl fmt::Display for StageReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(formatter, "{:<16}{:>9}{:>9}", "stage", "p50 us", "p99 us")?;
-        for ((name, p50_us), (_, p99_us)) in self.p50.stages_us.iter().zip(&self.p99.stages_us) {
-            writeln!(formatter, "{name:<16}{p50_us:>9}{p99_us:>9}")?;
+impl StageReport {
+    /// Returns one line per stage, with the durations of `floor` beside those of this report.
+    pub fn format_table(&self, floor: Option<&Self>) -> String {
+        let columns = [
+            ("p50 us", Some(&self.p50)),
+            ("floor", floor.map(|floor| &floor.p50)),
+            ("p99 us", Some(&self.p99)),
+            ("floor", floor.map(|floor| &floor.p99)),
+        ];
+        let format_row = |label: &str, format_cell: &dyn Fn(&str, &Breakdown) -> String| {
+            let cells = columns.iter().filter_map(|(title, breakdown)| {
+                Some(format!("{:>9}", format_cell(title, (*breakdown)?)))
+            });
+            format!("{label:<16}{}", String::from_iter(cells))
+        };
+
+        let mut rows = vec![format_row("stage", &|title, _| title.to_owned())];
+        for (name, _) in &self.p50.stages_us {
+            rows.push(format_row(name, &|_, breakdown| {
+                breakdown.get_stage_us(name).to_string()
+            }));
         }
-        write!(
-            formatter,
-            "{:<16}{:>9}{:>9}",
-            "sum",
-            self.p50.get_total_us(),
-            self.p99.get_total_us()
-        )
+        rows.push(format_row("sum", &|_, breakdown| {
+            breakdown.get_total_us().to_string()
+        }));
+        rows.join("\n")
     }
 }
 

@@ -79,7 +79,7 @@ impl<'a> Worker<'a> {
             unopened_count: 0,
             start_ns: None,
             last_progress_ns: 0,
-            measurement: Measurement::new(arguments, is_flooding),
+            measurement: Measurement::new(&arguments.run, is_flooding),
             error: None,
         };
         Self {
@@ -145,7 +145,7 @@ impl<'a> Worker<'a> {
             ensure!(
                 !self.has_timed_out(),
                 "no answer for {} s (--timeout) while {}; check the cluster with `kestrel status`",
-                self.arguments.timeout,
+                self.arguments.run.timeout,
                 if self.tracker.unopened_count > 0 {
                     "opening the sessions"
                 } else {
@@ -181,7 +181,7 @@ impl<'a> Worker<'a> {
         for index in 0..self.tracker.lanes.len() {
             self.driver
                 .get_client(index)
-                .set_trace_rate(self.arguments.trace_one_in);
+                .set_trace_rate(self.arguments.run.trace_one_in);
         }
         let initial_counts = self.count_transmissions();
         let result = self.follow_schedule(start_ns);
@@ -331,7 +331,7 @@ impl<'a> Worker<'a> {
 
     fn has_timed_out(&self) -> bool {
         let idle_ns = self.tracker.control.clock.get_unix_ns() - self.tracker.last_progress_ns;
-        idle_ns as f64 > self.arguments.timeout * 1e9
+        idle_ns as f64 > self.arguments.run.timeout * 1e9
     }
 
     /// Returns the transmissions of requests and the envelopes so far.
@@ -415,13 +415,8 @@ impl Tracker<'_> {
     /// Measures the time since the latest completion in any thread.
     fn record_gap(&mut self, now_ns: u64) {
         if self.start_ns.is_some() {
-            let previous_ns = self.control.last_completion_ns.fetch_max(now_ns, Relaxed);
-            let gap_us = if previous_ns == 0 {
-                0
-            } else {
-                now_ns.saturating_sub(previous_ns) / 1000
-            };
-            self.measurement.longest_gap_us = self.measurement.longest_gap_us.max(gap_us);
+            self.measurement
+                .record_gap(self.control.measure_gap(now_ns));
         }
     }
 }

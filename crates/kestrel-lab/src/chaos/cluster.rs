@@ -21,7 +21,7 @@ use kestrel_storage::{RealDisk, StorageOptions, Store};
 use tempfile::TempDir;
 
 use super::filter::Faults;
-use crate::bench::{BenchArguments, Control, Report, run_bench};
+use crate::bench::{BenchArguments, Control, Report, RunArguments, run_bench};
 use crate::verify::{VerifyArguments, verify_histories};
 
 /// Longest wait for the cluster to reach a state. A rejoin can need two scheduled rotations and a state transfer.
@@ -327,7 +327,10 @@ impl LocalCluster {
         let bench = BenchArguments {
             directory: self.get_path().into(),
             history: Some(history.clone()),
-            quiet: true,
+            run: RunArguments {
+                quiet: true,
+                ..bench.run
+            },
             ..bench
         };
         let control = Control::default();

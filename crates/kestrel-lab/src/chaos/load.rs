@@ -11,7 +11,7 @@ use kestrel_config::Address;
 
 use super::Arguments;
 use super::fix::{self, Trader};
-use crate::bench::{BenchArguments, Clock, Control, Report, run_bench};
+use crate::bench::{BenchArguments, Clock, Control, Report, RunArguments, run_bench};
 use crate::history::{HistoryWriter, Row};
 use crate::verify::Verifier;
 
@@ -51,14 +51,17 @@ impl<'a> Load<'a> {
                 sessions: Some(arguments.sessions),
                 resting_orders: arguments.resting_orders,
                 seed: arguments.seed,
-                timeout: ANSWER_TIMEOUT.as_secs_f64(),
                 clients: Some(CLIENT_COUNT),
-                threads: Some(arguments.rate.div_ceil(20_000 * shard_count)),
                 history: Some(directory.join(format!("{name}.khist"))),
                 relays: Vec::from_iter((shard_index > 0).then(|| relay.clone())),
-                shard_index,
-                shard_count,
-                quiet: true,
+                run: RunArguments {
+                    timeout: ANSWER_TIMEOUT.as_secs_f64(),
+                    threads: Some(arguments.rate.div_ceil(20_000 * shard_count)),
+                    shard_index,
+                    shard_count,
+                    quiet: true,
+                    ..RunArguments::default()
+                },
                 ..BenchArguments::new(directory)
             };
             // With one clock, the check of real-time order between the histories is exact.

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 
 use super::Arguments;
 use super::cases::{CASES, Case, REFERENCE_ORDER_COUNT, REFERENCE_SESSION_COUNT, Rate, Scenario};
-use crate::bench::BenchArguments;
+use crate::bench::{BenchArguments, RunArguments};
 use crate::workload::Workload;
 
 /// The default rates of `curve`, as multiples of `--highest-rate`. T1 and T3 add their own points.
@@ -85,8 +85,11 @@ impl Plan {
                 } else {
                     0.0
                 },
-            // A timeline has at most a million entries.
-            timeline_ms: (self.seconds / 900.0).ceil() as u64,
+            run: RunArguments {
+                // A timeline has at most a million entries.
+                timeline_ms: (self.seconds / 900.0).ceil() as u64,
+                ..RunArguments::default()
+            },
             seed,
             ..defaults
         }
