@@ -10,6 +10,7 @@ use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage
 
 use crate::archive::backfill::Backfill;
 use crate::archive::writer::{Archive, Source};
+use crate::checkpoint::file::Checkpoint;
 use crate::checkpoint::server::ChunkServer;
 use crate::checkpoint::writer::CheckpointWriter;
 use crate::error::Result;
@@ -57,6 +58,8 @@ pub struct Background {
     warnings: Vec<String>,
     /// The archive is durable through the newest durable checkpoint, so the log is released through it.
     checkpoint_sequence: Sequence,
+    /// A start could replay the archive through this sequence, so the log is released through it too.
+    archived_sequence: Sequence,
     free_bytes: u64,
     next_slice_at: Option<Duration>,
     next_space_check_at: Duration,
@@ -83,6 +86,7 @@ impl Background {
             chunk_server: ChunkServer::default(),
             warnings,
             checkpoint_sequence,
+            archived_sequence: Sequence(0),
             free_bytes: u64::MAX,
             next_slice_at: None,
             next_space_check_at: Duration::ZERO,
@@ -234,12 +238,18 @@ impl Background {
     fn write_slices(&mut self, outputs: &mut Vec<Output>) -> Result<Option<Duration>> {
         let is_served = |sequence| self.chunk_server.is_served(sequence);
         let stored = self.checkpoints.write_slice(is_served)?;
-        if let Some(manifest) = stored {
-            self.shared.lock().snapshot_count -= 1;
+        if let Some(Checkpoint { manifest, snapshot }) = stored {
+            let mut queues = self.shared.lock();
+            queues.snapshot_count -= 1;
+            let previous_buffer = std::mem::replace(&mut queues.snapshot_buffer, snapshot);
+            drop((queues, previous_buffer));
             self.checkpoint_sequence = manifest.point.sequence;
             outputs.push(Output::CheckpointStored(manifest));
         }
-        let has_retired = self.pool.retire_segment(self.checkpoint_sequence)?;
+        self.release_archived_segment()?;
+        let has_retired = self
+            .pool
+            .retire_segment(self.checkpoint_sequence.max(self.archived_sequence))?;
         if self.pool.needs_spare() {
             self.pool.prepare_slice()?;
         }
@@ -249,6 +259,23 @@ impl Background {
         let pool_interval =
             (has_retired || self.pool.needs_spare()).then_some(self.store.options.slice_interval);
         Ok(self.checkpoints.get_slice_interval().or(pool_interval))
+    }
+
+    /// Syncs the archive if that releases the oldest segment, and the log would still hold `retained_log_bytes`.
+    fn release_archived_segment(&mut self) -> Result<()> {
+        let Some(sequence) = self.pool.find_surplus_sequence() else {
+            return Ok(());
+        };
+        if sequence > self.checkpoint_sequence.max(self.archived_sequence) {
+            let contiguous_sequence = self
+                .archive
+                .find_contiguous_sequence(self.checkpoint_sequence);
+            if contiguous_sequence >= sequence {
+                self.archive.sync_runs(Source::Ledger)?;
+                self.archived_sequence = sequence;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the answer to `request`, and charges `peer` for it. A failed read gives an empty answer.

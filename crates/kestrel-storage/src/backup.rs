@@ -47,8 +47,8 @@ impl Store {
         target.check_empty()?;
         target.write_fence_marker()?;
         target.create_directories(&DIRECTORIES)?;
-        // In this order, the checkpoint covers what the log has dropped, and the archive reaches the checkpoint.
-        retry_after_races(|| self.copy_log(target))?;
+        // In this order, the archive reaches both the checkpoint and what the log has dropped.
+        self.copy_log(target)?;
         for directory in [CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY, EVIDENCE_DIRECTORY] {
             self.copy_directory(target, directory)?;
         }
@@ -63,15 +63,21 @@ impl Store {
 
     /// Copies the intact frames. A plain copy of a segment that is being written could hold a hole.
     fn copy_log(&self, target: &Self) -> Result<()> {
-        for name in target.list_names(LOG_DIRECTORY)? {
-            target.remove_file(&format!("{LOG_DIRECTORY}/{name}"))?;
-        }
-        let summary = self.scan_log(0, |segment| {
+        // The log is read before anything is written, because a slow target would fall behind the recycling of segments.
+        let segments = retry_after_races(|| {
+            let mut segments = Vec::new();
+            self.scan_log(0, |segment| {
+                segments.push((segment.number, segment.contents.to_vec()));
+                Ok(())
+            })?;
+            Ok(segments)
+        })?;
+        for (number, contents) in segments {
             target
-                .open_file(&format_segment_path(segment.number), OpenMode::Create)?
-                .write_at(0, segment.contents)
-        });
-        summary.map(drop)
+                .open_file(&format_segment_path(number), OpenMode::Create)?
+                .write_at(0, &contents)?;
+        }
+        Ok(())
     }
 
     /// Copies the files of `directory`, and lists it again if a running replica renames or removes one.

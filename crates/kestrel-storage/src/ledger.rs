@@ -23,8 +23,6 @@ pub struct Ledger<S: StateMachine> {
     store: Store,
     shared: Arc<Shared>,
     engine: Engine<S>,
-    /// The length of the last snapshot, from which the next one's buffer is sized.
-    snapshot_bytes: usize,
 }
 
 impl<S: StateMachine> Ledger<S> {
@@ -33,7 +31,6 @@ impl<S: StateMachine> Ledger<S> {
             store: store.clone(),
             shared,
             engine,
-            snapshot_bytes: 0,
         }
     }
 
@@ -128,9 +125,9 @@ impl<S: StateMachine> Ledger<S> {
             .filter(|batch| batch.get_sequence() >= first_sequence)
         {
             if self.engine.execute(batch, events).is_checkpoint {
-                let mut bytes = Vec::with_capacity(self.snapshot_bytes + self.snapshot_bytes / 4);
+                let mut bytes = std::mem::take(&mut self.shared.lock().snapshot_buffer);
+                bytes.clear();
                 self.engine.write_snapshot(&mut bytes);
-                self.snapshot_bytes = bytes.len();
                 snapshots.push(Snapshot {
                     point: batch.get_point(),
                     bytes,

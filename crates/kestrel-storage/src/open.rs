@@ -74,9 +74,12 @@ impl Store {
 
         // The base of the archive is no checkpoint that peers can fetch.
         let stored_sequences = self.list_checkpoints(CHECKPOINT_DIRECTORY)?;
-        let stored_manifest = checkpoint
-            .map(|checkpoint| checkpoint.manifest)
-            .filter(|manifest| stored_sequences.contains(&manifest.point.sequence));
+        let (manifest, snapshot) = checkpoint
+            .map(|checkpoint| (checkpoint.manifest, checkpoint.snapshot))
+            .unzip();
+        shared.lock().snapshot_buffer = snapshot.unwrap_or_default();
+        let stored_manifest =
+            manifest.filter(|manifest| stored_sequences.contains(&manifest.point.sequence));
         let mut replay = Replay {
             store: self,
             state: RecoveredState::new(&self.cluster, speculative_engine?, stored_manifest, stable),

@@ -11,6 +11,8 @@ pub struct StorageOptions {
     /// Size of the first log segments. Later ones grow with the log.
     pub segment_bytes_min: u64,
     pub segment_bytes_max: u64,
+    /// Bytes of closed segments that are kept although the archive holds their batches, until a checkpoint covers them.
+    pub retained_log_bytes: u64,
     /// Bytes of retired segments that are kept for reuse. The others are removed.
     pub recycled_bytes_max: u64,
     /// Bytes of batches that are compressed together and share one commit proof in the archive.
@@ -51,6 +53,7 @@ impl Default for StorageOptions {
             block_bytes: 4096,
             segment_bytes_min: 2 << 20,
             segment_bytes_max: 16 << 20,
+            retained_log_bytes: 32 << 20,
             recycled_bytes_max: 1 << 30,
             archive_block_bytes: 512 << 10,
             archive_file_bytes: 64 << 20,
@@ -78,6 +81,7 @@ impl StorageOptions {
             block_bytes: 512,
             segment_bytes_min: 8 << 10,
             segment_bytes_max: 16 << 10,
+            retained_log_bytes: 8 << 10,
             recycled_bytes_max: 64 << 10,
             archive_block_bytes: 2 << 10,
             archive_file_bytes: 8 << 10,

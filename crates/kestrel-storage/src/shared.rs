@@ -33,6 +33,8 @@ pub(crate) struct Queues {
     pub queued_bytes: usize,
     /// Snapshots that are in memory and not yet durable.
     pub snapshot_count: usize,
+    /// The buffer of the last snapshot that was written or read. The page faults of a new one would double the ledger's pause.
+    pub snapshot_buffer: Vec<u8>,
 }
 
 pub(crate) struct Shared {

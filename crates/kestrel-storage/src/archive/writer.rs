@@ -27,6 +27,7 @@ struct OpenFile {
     file: File,
     range: SequenceRange,
     length: u64,
+    is_name_durable: bool,
 }
 
 /// Consecutive runs on their way into one file.
@@ -84,6 +85,17 @@ impl Archive {
 
     pub fn advance_final_sequence(&mut self, sequence: Sequence) {
         self.final_sequence = self.final_sequence.max(sequence);
+    }
+
+    /// Returns the end of the batches after `checkpoint` that the sealed files and the ledger's runs hold without a gap.
+    pub fn find_contiguous_sequence(&self, checkpoint: Sequence) -> Sequence {
+        let ranges = self
+            .index
+            .merge_ranges(self.streams[Source::Ledger as usize].iter_ranges());
+        let range = ranges
+            .into_iter()
+            .find(|range| range.contains(checkpoint.next()));
+        range.map_or(checkpoint, |range| range.last)
     }
 
     /// Returns the final sequences that are neither held nor pruned.
@@ -158,6 +170,7 @@ impl Archive {
                     file,
                     range,
                     length: 0,
+                    is_name_durable: false,
                 })
             }
         };
@@ -175,7 +188,11 @@ impl Archive {
             return Ok(());
         };
         open_file.file.sync()?;
-        self.store.sync_directory(ARCHIVE_DIRECTORY)
+        if !open_file.is_name_durable {
+            self.store.sync_directory(ARCHIVE_DIRECTORY)?;
+            open_file.is_name_durable = true;
+        }
+        Ok(())
     }
 
     /// Makes every run from `source` durable, and ends the file.

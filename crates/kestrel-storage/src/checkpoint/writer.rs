@@ -9,7 +9,7 @@ use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint, compute_chunk_dig
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::Sequence;
 
-use super::file::format_checkpoint_path;
+use super::file::{Checkpoint, format_checkpoint_path};
 use crate::disk::OpenMode;
 use crate::error::Result;
 use crate::store::{
@@ -72,12 +72,12 @@ impl CheckpointWriter {
         })
     }
 
-    /// Hashes and writes one slice. Returns the manifest if that made a checkpoint durable. A checkpoint for which
+    /// Hashes and writes one slice. Returns the checkpoint if that made it durable. A checkpoint for which
     /// `is_served` holds is open for a peer, and is not overwritten.
     pub fn write_slice(
         &mut self,
         is_served: impl Fn(Sequence) -> bool,
-    ) -> Result<Option<Manifest>> {
+    ) -> Result<Option<Checkpoint>> {
         let (store, Some(snapshot)) = (&self.store, self.snapshots.front()) else {
             return Ok(None);
         };
@@ -144,9 +144,9 @@ impl CheckpointWriter {
         if snapshot.stable.is_some() {
             self.replace_archive_base(manifest.point.sequence)?;
         }
-        self.snapshots.pop_front();
         self.retire_obsolete_files()?;
-        Ok(Some(manifest))
+        let snapshot = self.snapshots.pop_front().map(|snapshot| snapshot.bytes);
+        Ok(snapshot.map(|snapshot| Checkpoint { manifest, snapshot }))
     }
 
     /// Opens a retired file under `path` if nothing else uses it, and otherwise a new file.

@@ -128,16 +128,25 @@ impl SegmentPool {
         self.retired.iter().map(|(_, length)| length).sum()
     }
 
-    /// Returns the bytes of closed and retired segments, which measure how much the log needs between checkpoints.
+    fn get_closed_bytes(&self) -> u64 {
+        self.queues
+            .lock()
+            .closed
+            .iter()
+            .map(|segment| segment.length)
+            .sum()
+    }
+
+    /// Returns the bytes of closed and retired segments, which measure how much the log needs between releases.
     fn get_demand_bytes(&self) -> u64 {
-        self.get_retired_bytes()
-            + self
-                .queues
-                .lock()
-                .closed
-                .iter()
-                .map(|segment| segment.length)
-                .sum::<u64>()
+        self.get_retired_bytes() + self.get_closed_bytes()
+    }
+
+    /// Returns the sequence that releases the oldest segment, if the later closed ones hold `retained_log_bytes`.
+    pub fn find_surplus_sequence(&self) -> Option<Sequence> {
+        let oldest = *self.queues.lock().closed.front()?;
+        let later_bytes = self.get_closed_bytes() - oldest.length;
+        (later_bytes >= self.directory.options.retained_log_bytes).then_some(oldest.sequence_max)
     }
 
     pub fn get_spare_bytes(&self) -> u64 {
@@ -157,7 +166,7 @@ impl SegmentPool {
                 .clamp(1, 2 * options.segment_bytes_max)
     }
 
-    /// Retires the oldest segment if a checkpoint at `released` covers it, and returns whether it did.
+    /// Retires the oldest segment if it holds nothing after `released`, and returns whether it did.
     pub fn retire_segment(&mut self, released: Sequence) -> Result<bool> {
         let Some(closed) = self
             .queues
@@ -211,7 +220,14 @@ impl SegmentPool {
     fn begin_preparation(&mut self) -> Result<Preparation> {
         let (path, mode, filled_bytes, target_bytes) = match self.retired.pop() {
             Some((number, length)) => {
-                (format_retired_path(number), OpenMode::Write, length, length)
+                // A short segment from the start of a busy log would otherwise be recycled for ever.
+                let target_bytes = length.max(self.get_closed_bytes() / 2);
+                (
+                    format_retired_path(number),
+                    OpenMode::Write,
+                    length,
+                    target_bytes,
+                )
             }
             None => {
                 let path = format_path(LOG_DIRECTORY, self.next_number, TEMPORARY_EXTENSION);

@@ -17,7 +17,7 @@ pub(crate) fn decode_records(mut payload: &[u8]) -> std::result::Result<Vec<Reco
     Ok(records)
 }
 
-/// Returns the sequence through which a checkpoint must reach before `record` may be dropped.
+/// Returns the sequence through which a checkpoint or the archive must reach before `record` may be dropped.
 pub(crate) fn get_retention_sequence(record: &Record) -> Sequence {
     match record {
         Record::Batch(batch) => batch.get_sequence(),

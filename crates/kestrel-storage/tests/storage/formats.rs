@@ -4,11 +4,16 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use kestrel_protocol::ids::Sequence;
-use kestrel_storage::RealDisk;
+use kestrel_lab::simulator::disk::SimulatedDisk;
+use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_storage::{RealDisk, StorageOptions, Store};
 
-use crate::fixture::{BATCH_COUNT, Node, check_final_runs, create_filled_disk, create_store};
+use crate::fixture::{
+    BATCH_COUNT, CLUSTER, Node, Promises, check_final_runs, create_filled_disk, create_options,
+    create_store,
+};
 
 const LAST_SEQUENCE: u64 = 24;
 
@@ -44,7 +49,23 @@ fn write_files(root: &Path, files: &[(String, Vec<u8>)]) {
 
 #[test]
 fn sample_data_directory_opens_and_matches_what_is_written() {
-    let disk = create_filled_disk(LAST_SEQUENCE);
+    // The sample's segments were released by checkpoints only.
+    let disk = SimulatedDisk::new(0);
+    create_store(&disk, 0).initialize().unwrap();
+    let options = StorageOptions {
+        retained_log_bytes: u64::MAX,
+        ..create_options(1)
+    };
+    let mut node = Node::open(Store::new(
+        Arc::new(disk.clone()),
+        CLUSTER.clone(),
+        ReplicaId(0),
+        options,
+    ))
+    .unwrap();
+    node.append_through(LAST_SEQUENCE, &mut Promises::default())
+        .unwrap();
+    node.shut_down();
     let base = create_store(&disk, 2)
         .prune(Sequence(LAST_SEQUENCE))
         .unwrap()

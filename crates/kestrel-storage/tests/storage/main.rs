@@ -10,5 +10,6 @@ mod peers;
 mod pins;
 mod real_disk;
 mod record_log;
+mod recycling;
 mod repair;
 mod salvage;

@@ -1,0 +1,53 @@
+//! The archive releases the log between checkpoints.
+
+use std::time::Duration;
+
+use kestrel_lab::simulator::{Configuration, Counter, Crash, World};
+
+const REPLICA_COUNT: usize = 4;
+const LOAD_INTERVAL: Duration = Duration::from_millis(2);
+
+fn start_load_without_checkpoints(seed: u64) -> World {
+    let mut configuration = Configuration::new(REPLICA_COUNT);
+    configuration.seed = seed;
+    configuration.limits.checkpoint_log_bytes = 768 << 20;
+    configuration.limits.checkpoint_interval_us = 25_000_000;
+    let mut world = World::start(configuration).unwrap();
+    world.set_load(Some(LOAD_INTERVAL));
+    world
+}
+
+fn measure_log(world: &World) -> usize {
+    let files = world.get_disk(0).read_files();
+    let log_files = files.iter().filter(|(path, _)| path.starts_with("log/"));
+    log_files.map(|(_, contents)| contents.len()).sum()
+}
+
+#[test]
+fn log_stops_growing_without_a_checkpoint() {
+    let mut world = start_load_without_checkpoints(0);
+    world.run_for(Duration::from_secs(1)).unwrap();
+    let early_bytes = measure_log(&world);
+    world.run_for(Duration::from_secs(4)).unwrap();
+    assert!(measure_log(&world) < early_bytes * 5 / 4);
+    assert_eq!(world.get_count(Counter::CheckpointStable), 0);
+}
+
+#[test]
+fn power_loss_of_all_replicas_loses_no_batch_that_the_log_has_released() {
+    for seed in 0..20 {
+        let mut world = start_load_without_checkpoints(seed);
+        world
+            .run_for(Duration::from_millis(300 + 7 * seed))
+            .unwrap();
+        for node in 0..REPLICA_COUNT {
+            world.crash_node(node, Crash::PowerLoss).unwrap();
+        }
+        let files = world.get_disk(0).read_files();
+        assert!(files.iter().all(|(path, _)| path != "log/000000000003.wal"));
+
+        world.heal_and_check().unwrap();
+        let request = world.submit_request(0);
+        world.wait_for_completion(request).unwrap();
+    }
+}
