@@ -58,7 +58,8 @@ history, because the replay is sequential.
 
 A day at the reference load is 3.5 billion requests, so each step should handle 1,500,000 requests/s beside a trading
 replica. **That is met by the log export and the prune, and missed by everything that replays: 8.5 times with 16 keys, and
-5.5 times with 1,000.**
+5.5 times with 1,000.** The prune was timed with 16 keys only. Its 110 MB/s would be 8 times the load with 1,000 keys, or 12
+times if enough files keep all four removals busy.
 
 Two histories that the first release wrote: 8,751,212 requests with 1,115,714 signatures of 16 keys, a quarter of them the
 preload, and 1,801,845 requests with 1,736,834 signatures of 1,000 keys. Seconds, in three alternating runs on 32 shared
