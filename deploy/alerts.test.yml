@@ -15,6 +15,7 @@ tests:
       - { series: kestrel_is_disk_space_low, values: 0x200 }
       - { series: kestrel_is_event_history_incomplete, values: 0x20 1x8 0x170 }
       - { series: kestrel_equivocations_total, values: 0x200 }
+      - { series: 'kestrel_impairment{cause="hung_disk"}', values: 0x200 }
       - { series: kestrel_disk_free_bytes, values: 1000000-1x200 }
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.001"}', values: 0+100x200 }
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="+Inf"}', values: 0+100x200 }
@@ -108,3 +109,23 @@ tests:
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="+Inf"}', values: 0+100x200 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="KestrelSlowDisk"}', eval_time: 45m, exp_samples: [] }
+
+  - name: an impairment names its cause, and an invalid signature its firm
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_impairment{cause="wrong_clock"}', values: 0 1x8 }
+      - { series: 'kestrel_impairment{cause="hung_disk"}', values: 0x9 }
+      - { series: 'kestrel_invalid_signatures_total{firm="4"}', values: _ 1x8 }
+    alert_rule_test:
+      - alertname: KestrelReplicaImpaired
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, cause: wrong_clock }
+            exp_annotations:
+              summary: "The replica cannot vote because of a fault of its machine: wrong_clock."
+      - alertname: KestrelInvalidSignature
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical, firm: "4" }
+            exp_annotations:
+              summary: A client of firm 4 has an invalid signature in a final batch. The log names it.

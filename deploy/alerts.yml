@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: The replica is not active. `kestrel status` shows what it is waiting for.
 
+      - alert: KestrelReplicaImpaired
+        expr: kestrel_impairment == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "The replica cannot vote because of a fault of its machine: {{ $labels.cause }}."
+
       # The primary rotates within 9 s even when idle, and each new view adds a final batch.
       - alert: KestrelNoProgress
         expr: changes(kestrel_sequence{stage="final"}[1m]) == 0
@@ -92,3 +99,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Primaries are repeatedly replaced for withholding or delaying requests.
+
+      # The series appears with its first increment. The alert lasts until a restart.
+      - alert: KestrelInvalidSignature
+        expr: kestrel_invalid_signatures_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: A client of firm {{ $labels.firm }} has an invalid signature in a final batch. The log names it.

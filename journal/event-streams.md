@@ -42,3 +42,67 @@ They are too short to be sure of a checkpoint or of many evictions, so the desig
 The guess was that subscribers cost little, because the stream threads use 8% of a core. But 19 of them nearly doubled the requests'
 latency. Three causes are possible, and were not separated: each `kestrel watch` is a further link of a client that trades, a replica with more
 than 24 links no longer replies from its log thread, and the subscribers' processes compete for the same cores.
+
+## What the subscribers cost
+
+With the subscribers inside the load's own threads, 16 for executions and seven each for trades and depth, the released
+design sent 55,000 to 69,000 pages and 200 MB a second at 150,000 requests/s. All seven replicas sent everything, as often as a
+batch became final, and each page crossed two threads: ledger to service, and service to a client thread. Separate `kestrel watch`
+processes add to that, as the code shows: a page went to every link of its client, also the one that trades, and the extra links took the
+replica past the count at which its log thread writes the replies itself.
+
+| Change | Reason |
+|---|---|
+| A page goes only to the link that asked | A trading link no longer carries a watcher's depth feed |
+| `f + 1` replicas send, and the others join on a hedge | One correct replica among them reveals every event, so silence cannot hide one |
+| One of them sends events, the others digests | Bytes fall from seven copies to one |
+| Segments of 256 events per batch | Digests need boundaries that all replicas share, while pages end wherever a replica's timer or block does |
+| The ledger thread records, and sends private events itself | One hand-off and one encoding less; subscriptions without an event are not visited |
+| Public topics every 5 ms, encoded and hashed once | Their pages no longer follow the batch rate |
+| One renewal a second, whose answer is the heartbeat | An idle subscription had 14 requests and up to 84 pages a second, and has 3 and 3 |
+
+Three runs of 8 s each (two for the released design and for the last row; the third of each ended when a depth subscriber fell 12 MiB behind during a
+stall of the host). The host's load average was 32 to 48 on 32 cores. CPU is that which the subscribers add, per replica, in percent of
+a core. The changes of the table above were measured together only.
+
+| Design | Pages/s | MB/s | Ledger | Service | Client threads | Their wake-ups/s |
+|---|---|---|---|---|---|---|
+| Released streams | 56,000-69,000 | 198-211 | 0 to 1 | 11 to 12 | 16 to 19 | +1,800 to 2,000 |
+| New; the client thread is woken | 20,000-22,000 | 36-40 | 4 to 5 | 3 to 4 | 9 to 12 | +1,500 to 1,700 |
+| New; the sender writes to the link if it gets the lock | 20,000-22,000 | 38-42 | 7 | 5 | 2 | +60 to 320 |
+| New; pages wait for the next replies | 19,000-21,000 | 42 | 2 | 2 to 3 | 2 to 6 | +150 to 310 |
+
+A profile shows no stream function above 0.3% of a replica's samples. What remains is the system calls and wake-ups of the sends.
+
+**Latency was not resolved.** Request p99 without any subscriber ranged from 12 to 350 ms on that host. A maker's fill arrived, at the
+median, 1.8 and 3.8 ms after the median replica's finality with the released streams, 2.5 to 3.7 ms with the new ones, and 2.4 to 4.1 ms
+with direct writes. Waiting for the next replies gave 3.9 and 7.9 ms. The new design waits for the slowest of three replicas and not for the
+third fastest of seven, and the third and the sixth replica's finality were 1.3 ms apart at best. Four or seven senders for
+executions were tried at load averages of up to 90, which showed nothing. That is the first thing to try again on a quiet host.
+
+The hedge timeout was first meant to follow the measured delay of agreement. On paper a replica that is always slow then trains the
+subscriber to wait for it, and a fixed timeout makes every subscriber of an overloaded cluster call in all replicas. Doubling at each hedge
+and halving every 4 s has neither fault.
+
+## Lost events
+
+A replica that fetched a checkpoint never had the events before it, so replacing every disk in turn lost all earlier fills.
+
+| Option | Verdict |
+|---|---|
+| Execute the backfilled archive again | Not built. It needs a third engine with the whole book, and fails once the archive is pruned |
+| Fetch over the consensus links | Not built. Blocks of 256 KiB would queue before votes |
+| **Fetch over a link of its own, with `f + 1` agreement** | Chosen |
+
+The fetch runs from the newest event backwards, so it needs no stored state to know where a full file ends. Peers are asked in the order
+of the time that they have used. Short answers are joined before they are stored, because a peer that sent one event at a time
+would otherwise take an extent for each. Seven disks with 12 MB of the released version's events were replaced in turn, each in 4.3 to
+5.8 s on the busy host, and 261,187 events then read back as the released version had printed them. Each replica was active after less
+than 1 s, so being active is not the signal for the next replacement.
+
+The first process test of this passed before the fix: peers serve recent batches from memory, and the new replica executed them all. The
+test now restarts the peers, and asserts that there was a gap.
+
+Evicting from the largest of 30 partitions let six rivals push a firm with one busy partition down to a thirtieth of the file. Eviction is now
+by firm. A checkpoint also closed a block for a single event, which took a 16 KiB extent, so whoever caused checkpoints shortened a
+quiet firm's retention. Such a block is now written again with the next checkpoint's events.

@@ -86,7 +86,9 @@ fn prometheus_scrapes_every_metric_of_the_rules_and_notices_a_stopped_replica() 
     let rules = fs::read_to_string(format!("{DEPLOY_DIRECTORY}/alerts.yml")).unwrap();
     let words =
         rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
-    let names: BTreeSet<_> = words.filter(|word| word.starts_with("kestrel_")).collect();
+    let mut names: BTreeSet<_> = words.filter(|word| word.starts_with("kestrel_")).collect();
+    // A healthy cluster has no series of this counter.
+    assert!(names.remove("kestrel_invalid_signatures_total"));
     assert!(names.len() > 5);
     names.into_iter().for_each(wait_for_series);
     wait_for_series(
