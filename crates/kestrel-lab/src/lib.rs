@@ -3,7 +3,6 @@
 pub mod bench;
 pub mod chaos;
 pub mod engine_bench;
-pub mod fill_bench;
 pub mod floor;
 pub mod history;
 mod interrupt;

@@ -3,9 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kestrel_lab::{
-    bench, chaos, engine_bench, fill_bench, floor, model, simulator, targets, verify,
-};
+use kestrel_lab::{bench, chaos, engine_bench, floor, model, simulator, targets, verify};
 
 /// Load, checkers and faults for a Kestrel cluster.
 #[derive(Parser)]
@@ -19,8 +17,6 @@ struct Arguments {
 enum Command {
     /// Offers open-loop load to a running cluster, and reports latency from the scheduled send.
     Bench(Box<bench::BenchArguments>),
-    /// Times fills from the taker's send to the resting order's owner, on a running cluster.
-    BenchFills(fill_bench::FillBenchArguments),
     /// Times one engine with the real book, without network, authentication or log.
     BenchEngine(engine_bench::EngineBenchArguments),
     /// Measures the latency of the bare I/O that a request cannot avoid.
@@ -48,7 +44,6 @@ enum Command {
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Bench(arguments) => bench::run(&arguments),
-        Command::BenchFills(arguments) => fill_bench::run_command(arguments),
         Command::BenchEngine(arguments) => engine_bench::run_command(arguments),
         Command::Floor(arguments) => floor::run(&arguments),
         Command::Merge(arguments) => bench::run_merge(&arguments),

@@ -2,6 +2,8 @@
 
 #[path = "commands/floor.rs"]
 mod floor;
+#[path = "commands/workloads.rs"]
+mod workloads;
 
 use std::fs;
 use std::path::Path;

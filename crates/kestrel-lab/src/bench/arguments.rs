@@ -42,7 +42,7 @@ pub struct BenchArguments {
     /// Selects the generated flow
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Requests per second of client key 0 in the workload "flood"
+    /// Requests per second of client key 0 in the flood workloads
     #[arg(long, default_value_t = 2_000_000.0, value_parser = parse_positive)]
     pub flood_rate: f64,
     /// Write one row per request: CSV, or the compact format if the name ends in .khist
@@ -51,6 +51,9 @@ pub struct BenchArguments {
     /// Use only the first N client keys of cluster.toml
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub clients: Option<u32>,
+    /// Every load key follows its executions, and the last N keys of cluster.toml follow trades and depth [N: 7]
+    #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "7")]
+    pub subscribers: Option<u32>,
     /// Shortest sleep of a load thread. A request that becomes due during it waits, and the wait counts as latency
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pub send_interval_us: u64,

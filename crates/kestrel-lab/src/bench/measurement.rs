@@ -7,6 +7,7 @@ use hdrhistogram::serialization::{
 use serde::{Deserialize, Serialize, de, ser};
 
 use super::stages::StageSums;
+use super::streams::StreamMeasurement;
 use super::{RunArguments, Timeline};
 use crate::history::{Row, Status};
 
@@ -27,12 +28,16 @@ impl Default for LatencyHistogram {
 
 impl LatencyHistogram {
     pub fn record_nanoseconds(&mut self, value_ns: u64) {
+        self.record_repeatedly(value_ns, 1);
+    }
+
+    pub fn record_repeatedly(&mut self, value_ns: u64, count: u64) {
         self.0
-            .record(value_ns / 1000)
+            .record_n(value_ns / 1000, count)
             .expect("the histogram resizes itself");
     }
 
-    fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.0.auto(true);
         self.0.add(&other.0).expect("the histogram resizes itself");
     }
@@ -80,6 +85,8 @@ pub struct Measurement {
     pub refusals: LatencyHistogram,
     #[serde(default)]
     pub stages: StageSums,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub streams: Option<StreamMeasurement>,
     /// After a merge of reports: each shard's own `longest_gap_us`.
     #[serde(default)]
     pub shard_gaps_us: Vec<u64>,
@@ -172,6 +179,9 @@ impl Measurement {
         self.lags.merge(&other.lags);
         self.stages.merge(&other.stages);
         self.refusals.merge(&other.refusals);
+        if let Some(streams) = &other.streams {
+            self.streams.get_or_insert_default().merge(streams);
+        }
         self.shard_gaps_us.extend(&other.shard_gaps_us);
         merge_series(
             &mut self.timeline.completed,

@@ -5,20 +5,18 @@ mod measurement;
 mod merge;
 mod output;
 mod report;
+mod setup;
 mod stages;
+mod streams;
+mod tracker;
 mod worker;
 
-use std::fs::File;
-use std::io::BufReader;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::thread;
+use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, ensure};
-use kestrel_client::{Driver, Endpoints};
-use kestrel_config::{ClusterConfig, ClusterDirectory};
-use kestrel_protocol::client::Tuning;
+use anyhow::ensure;
 use kestrel_replica::CpuLayout;
 
 pub(crate) use self::arguments::parse_positive;
@@ -28,14 +26,17 @@ pub use self::merge::{MergeArguments, run_merge};
 pub use self::output::OutputArguments;
 pub(crate) use self::output::ReportOutput;
 pub use self::report::{Percentiles, Report, Timeline};
+use self::setup::Setup;
 pub use self::stages::{Breakdown, StageReport};
-use self::worker::Worker;
+use self::streams::{ExpectedEvents, StreamLog, compare_events};
+pub use self::streams::{StreamCounts, StreamReport};
 use crate::history::HistoryWriter;
 use crate::progress::Progress;
-use crate::workload::{Generator, GeneratorOptions, RequestSource, Workload, read_trace};
 
 /// Time from the end of the preload to the first scheduled send, in which every thread learns the start time.
 pub(crate) const START_DELAY_NS: u64 = 20_000_000;
+/// Longest sleep of a thread. It bounds the reaction to the start time and to a stop.
+const SLEEP_MAX: Duration = Duration::from_millis(5);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Unix time that never steps: one reading of the wall clock, advanced by the monotonic clock.
@@ -89,6 +90,10 @@ pub struct Control {
     preloaded_count: AtomicU64,
     opened_count: AtomicU64,
     ready_thread_count: AtomicUsize,
+    /// The load threads that wait for no further answer.
+    finished_thread_count: AtomicUsize,
+    /// The Unix time by which all load threads had finished.
+    finish_ns: OnceLock<u64>,
     pub(crate) has_failed: AtomicBool,
     last_completion_ns: AtomicU64,
 }
@@ -163,14 +168,20 @@ pub fn run_bench(arguments: &BenchArguments, control: &Control) -> anyhow::Resul
     measure_load(arguments, control)?.into_report()
 }
 
-fn measure_load<'a>(
-    arguments: &'a BenchArguments,
-    control: &'a Control,
-) -> anyhow::Result<RunOutcome> {
+/// What one load or subscriber thread leaves, also after a failure.
+struct ThreadOutcome {
+    measurement: Measurement,
+    expected_events: ExpectedEvents,
+    streams: Vec<StreamLog>,
+    result: anyhow::Result<()>,
+}
+
+fn measure_load(arguments: &BenchArguments, control: &Control) -> anyhow::Result<RunOutcome> {
+    kestrel_transport::raise_descriptor_limit()?;
     let mut progress = Progress::new(arguments.run.quiet);
-    let directory = ClusterDirectory::new(&arguments.directory);
-    let config = directory.load_config()?;
-    let sources = create_sources(arguments, &config)?;
+    let setup = Setup::new(arguments, control)?;
+    let sources = setup.create_sources()?;
+    let follows_all_makers = sources.len() == setup.listed_count as usize;
     let session_count = sources
         .iter()
         .map(|(_, source)| source.list_sessions().len())
@@ -179,7 +190,8 @@ fn measure_load<'a>(
         .iter()
         .map(|(_, source)| source.count_preload())
         .sum();
-    let mut workers = create_workers(arguments, &directory, &config, sources, control)?;
+    let mut workers = setup.create_workers(sources)?;
+    let market_subscribers = setup.create_market_subscribers()?;
     let history = arguments
         .history
         .as_deref()
@@ -191,42 +203,87 @@ fn measure_load<'a>(
             .for_each(|worker| worker.set_history(history));
     }
 
-    let mut layout = CpuLayout::detect(config.cluster.get_replica_count(), None)?;
-    let outcomes: Vec<(Measurement, anyhow::Result<()>)> = thread::scope(|scope| {
-        let spawn_worker = |worker: Worker<'a>| {
+    let mut layout = CpuLayout::detect(setup.config.cluster.get_replica_count(), None)?;
+    let load_thread_count = workers.len();
+    let outcomes = thread::scope(|scope| {
+        let mut threads = Vec::new();
+        for worker in workers {
             let placement = layout.place_client();
-            let run_worker = move || {
+            threads.push(spawn_thread(scope, "load", move || {
                 placement.apply();
                 worker.run()
-            };
-            thread::Builder::new()
-                .name("load".into())
-                .spawn_scoped(scope, run_worker)
-                .expect("cannot start a load thread")
-        };
-        let threads: Vec<_> = workers.into_iter().map(spawn_worker).collect();
+            }));
+        }
+        for subscribers in market_subscribers {
+            threads.push(spawn_thread(scope, "subscribers", move || {
+                subscribers.run(load_thread_count)
+            }));
+        }
         while !threads.iter().all(|thread| thread.is_finished()) {
             if control.start_ns.get().is_none()
                 && control.ready_thread_count.load(Relaxed) == threads.len()
             {
                 start_timed_load(arguments, control, &progress);
             }
+            if control.start_ns.get().is_some()
+                && control.finished_thread_count.load(Relaxed) == load_thread_count
+            {
+                control
+                    .finish_ns
+                    .get_or_init(|| control.clock.get_unix_ns());
+            }
             progress.update_state(describe_progress(control, session_count, preload_count));
             thread::sleep(PROGRESS_INTERVAL);
         }
-        threads
-            .into_iter()
-            .map(|thread| thread.join().expect("a load thread panicked"))
-            .collect()
+        threads.into_iter().map(join_thread).collect()
     });
 
-    let start_ns = control.start_ns.get().copied().unwrap_or(0);
-    let mut outcome = RunOutcome::from_threads(&arguments.run, start_ns, outcomes);
-    progress.update_state("writing the history".into());
+    let mut outcome = combine_outcomes(arguments, control, outcomes, follows_all_makers);
     if let Some(history) = history {
+        progress.update_state("writing the history".into());
         outcome.result = history.finish().and(outcome.result);
     }
     Ok(outcome)
+}
+
+pub(crate) fn spawn_thread<'scope, T: Send + 'scope>(
+    scope: &'scope Scope<'scope, '_>,
+    name: &str,
+    function: impl FnOnce() -> T + Send + 'scope,
+) -> ScopedJoinHandle<'scope, T> {
+    let builder = thread::Builder::new().name(name.into());
+    builder
+        .spawn_scoped(scope, function)
+        .expect("cannot start a thread")
+}
+
+pub(crate) fn join_thread<T>(thread: ScopedJoinHandle<'_, T>) -> T {
+    thread.join().expect("a thread panicked")
+}
+
+fn combine_outcomes(
+    arguments: &BenchArguments,
+    control: &Control,
+    outcomes: Vec<ThreadOutcome>,
+    follows_all_makers: bool,
+) -> RunOutcome {
+    let mut threads = Vec::new();
+    let mut expected_events = Vec::new();
+    let mut logs = Vec::new();
+    for outcome in outcomes {
+        threads.push((outcome.measurement, outcome.result));
+        expected_events.push(outcome.expected_events);
+        logs.extend(outcome.streams);
+    }
+    if arguments.subscribers.is_some() {
+        let measurement = Measurement {
+            streams: Some(compare_events(&expected_events, &logs, follows_all_makers)),
+            ..Measurement::default()
+        };
+        threads.push((measurement, Ok(())));
+    }
+    let start_ns = control.start_ns.get().copied().unwrap_or(0);
+    RunOutcome::from_threads(&arguments.run, start_ns, threads)
 }
 
 fn start_timed_load(arguments: &BenchArguments, control: &Control, progress: &Progress) {
@@ -268,151 +325,4 @@ fn describe_progress(control: &Control, session_count: usize, preload_count: u64
             format!("at {seconds} s: {sent} sent, {completed} completed")
         }
     }
-}
-
-/// The index of a client key in `cluster.toml`, and its requests.
-type IndexedSource = (u32, Box<dyn RequestSource>);
-
-/// Returns the sources of this shard's client keys that have a session.
-fn create_sources(
-    arguments: &BenchArguments,
-    config: &ClusterConfig,
-) -> anyhow::Result<Vec<IndexedSource>> {
-    let listed_count = config.cluster.genesis.clients.len() as u32;
-    let client_count = arguments.clients.unwrap_or(listed_count);
-    ensure!(listed_count > 0, "cluster.toml lists no client keys");
-    ensure!(
-        client_count <= listed_count,
-        "--clients is {client_count}, and cluster.toml lists {listed_count} keys"
-    );
-    let shard_clients = arguments.run.list_shard_clients(client_count)?;
-    let is_in_shard = |client_index: u32| shard_clients.binary_search(&client_index).is_ok();
-
-    if let Some(path) = &arguments.trace {
-        let read_file = || {
-            read_trace(
-                BufReader::with_capacity(1 << 20, File::open(path)?),
-                client_count,
-            )
-        };
-        let traces =
-            read_file().with_context(|| format!("cannot read trace {}", path.display()))?;
-        let traces = (0..)
-            .zip(traces)
-            .filter(|(index, it)| is_in_shard(*index) && it.preload.len() + it.timed.len() > 0);
-        return Ok(traces
-            .map(|(index, trace)| (index, Box::new(trace) as _))
-            .collect());
-    }
-    let (book, session_count) = (&config.book, arguments.get_session_count());
-    ensure!(
-        book.accepts_any_symbol || !book.symbols.is_empty(),
-        "cluster.toml lists no symbols; use --trace"
-    );
-    let options = GeneratorOptions::new(
-        arguments.workload,
-        arguments.seed,
-        (client_count, session_count),
-        arguments.resting_orders,
-        (arguments.seconds * 1e9) as u64,
-        if book.accepts_any_symbol {
-            &[]
-        } else {
-            &book.symbols
-        },
-    );
-    let active_count = client_count.min(session_count);
-    let create_source = |index| {
-        let rate = if is_flooding(arguments, index) {
-            arguments.flood_rate
-        } else {
-            arguments.get_rate() / f64::from(active_count)
-        };
-        (index, Box::new(Generator::new(&options, index, rate)) as _)
-    };
-    Ok((0..active_count)
-        .filter(|index| is_in_shard(*index))
-        .map(create_source)
-        .collect())
-}
-
-fn is_flooding(arguments: &BenchArguments, client_index: u32) -> bool {
-    arguments.workload == Workload::Flood && client_index == 0
-}
-
-/// Spreads the keys over the threads. A flooding key gets a thread of its own, so that it delays no other key here.
-fn create_workers<'a>(
-    arguments: &'a BenchArguments,
-    directory: &ClusterDirectory,
-    config: &ClusterConfig,
-    sources: Vec<IndexedSource>,
-    control: &'a Control,
-) -> anyhow::Result<Vec<Worker<'a>>> {
-    let thread_count = arguments.run.get_thread_count();
-    let mut groups: Vec<Vec<IndexedSource>> = (0..=thread_count).map(|_| Vec::new()).collect();
-    for (ordinal, source) in sources.into_iter().enumerate() {
-        groups[if is_flooding(arguments, source.0) {
-            thread_count
-        } else {
-            ordinal % thread_count
-        }]
-        .push(source);
-    }
-    let endpoints = create_endpoints(arguments, config)?;
-    // A trace is in memory anyway, so its requests wait instead of being refused.
-    let backlog_max = if arguments.trace.is_some() {
-        u32::MAX as usize / 2
-    } else {
-        Tuning::default().backlog_max
-    };
-    let mut workers = Vec::new();
-    for group in groups.into_iter().filter(|group| !group.is_empty()) {
-        let mut driver = Driver::new(endpoints.clone())?;
-        for (index, _) in &group {
-            let id = config.cluster.genesis.clients[*index as usize].id;
-            let key = Arc::new(directory.load_client_key(config, id)?);
-            driver.add_client(
-                id,
-                key,
-                Tuning {
-                    backlog_max,
-                    ..Tuning::default()
-                },
-            );
-        }
-        let is_flooding = is_flooding(arguments, group[0].0);
-        workers.push(Worker::new(
-            arguments,
-            control,
-            driver,
-            group.into_iter().map(|it| it.1).collect(),
-            is_flooding,
-        ));
-    }
-    Ok(workers)
-}
-
-fn create_endpoints(
-    arguments: &BenchArguments,
-    config: &ClusterConfig,
-) -> anyhow::Result<Endpoints> {
-    let mut config = config.clone();
-    if !arguments.replica_addresses.is_empty() {
-        let (count, expected) = (
-            arguments.replica_addresses.len(),
-            config.replica_addresses.len(),
-        );
-        ensure!(
-            count == expected,
-            "--replica-addresses has {count} addresses; expected {expected}"
-        );
-        config
-            .replica_addresses
-            .clone_from(&arguments.replica_addresses);
-    }
-    if arguments.direct || !arguments.relays.is_empty() {
-        config.relay_addresses.clone_from(&arguments.relays);
-        config.firm_relay_addresses.clear();
-    }
-    Ok(Endpoints::from_config(&config))
 }

@@ -8,7 +8,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use super::measurement::{LatencyHistogram, Measurement};
-use super::{RunArguments, StageReport};
+use super::{RunArguments, StageReport, StreamReport};
 
 /// Microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub median_shard_gap_us: Option<u64>,
     pub completed_latency_us: Percentiles,
-    /// In the workload `flood`: `latency_us` without the flooding key.
+    /// In a flood workload: `latency_us` without the flooding key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub other_clients_latency_us: Option<Percentiles>,
     /// The part of the latency that the generator caused by submitting late.
@@ -82,6 +82,9 @@ pub struct Report {
     /// `completed_latency_us` by stage, if any request was traced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stages: Option<StageReport>,
+    /// With `--subscribers`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub streams: Option<StreamReport>,
     /// Completed requests that the book rejected.
     pub rejected: u64,
     pub transmissions_per_request: f64,
@@ -154,6 +157,7 @@ impl Report {
             .saturating_sub(measurement.refused_count);
         measurement.shard_gaps_us.sort_unstable();
         let shard_gaps_us = &measurement.shard_gaps_us;
+        let streams = measurement.streams.as_ref();
         Self {
             sent: measurement.sent_count,
             completed,
@@ -169,6 +173,7 @@ impl Report {
             other_clients_latency_us: None,
             generator_lag_us: Percentiles::compute(&measurement.lags, 0, 0),
             refusal_latency_us: Percentiles::compute(&measurement.refusals, 0, 0),
+            streams: streams.map(|streams| streams.to_report(measurement.miss_latency_us)),
             rejected: measurement.rejected_count,
             transmissions_per_request: divide(measurement.transmission_count, submitted_count),
             requests_per_envelope: divide(
@@ -235,6 +240,9 @@ impl fmt::Display for Report {
             writeln!(formatter, "longest gap of the median shard: {gap_ms:.1} ms")?;
         }
         writeln!(formatter, "generator lag: {}", self.generator_lag_us)?;
+        if let Some(streams) = &self.streams {
+            writeln!(formatter, "{streams}")?;
+        }
         if let Some(latency) = self.other_clients_latency_us {
             writeln!(formatter, "latency without the flooding key: {latency}")?;
         }

@@ -16,10 +16,10 @@ use rand_distr::Exp1;
 
 use super::arguments::{LoadArguments, Replies};
 use super::connection::EventLoop;
-use super::threads::{ThreadGroup, join_thread};
+use super::threads::ThreadGroup;
 use super::upstream::{FrameWriter, ReplyReader, connect_source};
 use super::wire::{FRAME_REQUESTS_MAX, Settings};
-use crate::bench::{Control, Measurement, RunOutcome, START_DELAY_NS};
+use crate::bench::{Control, Measurement, RunOutcome, START_DELAY_NS, join_thread, spawn_thread};
 
 /// Where the clients connect.
 #[derive(Clone, Copy)]
@@ -98,7 +98,7 @@ pub fn run_clients(
     let outcomes = thread::scope(|scope| {
         let spawn_worker = |clients| {
             let worker = Worker::new(clients, arguments, route, schedule, group.control);
-            scope.spawn(move || {
+            spawn_thread(scope, "floor-load", move || {
                 group.pin_thread();
                 worker.run()
             })

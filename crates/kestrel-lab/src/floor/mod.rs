@@ -23,8 +23,8 @@ pub use self::arguments::Arguments;
 use self::arguments::{ClientArguments, RelayArguments, ReplicaArguments, Role};
 use self::client::{Route, run_clients};
 use self::replica::Log;
-use self::threads::{ThreadGroup, join_thread};
-use crate::bench::{Control, RunOutcome, run_and_publish};
+use self::threads::ThreadGroup;
+use crate::bench::{Control, RunOutcome, join_thread, run_and_publish};
 
 const LOCAL_REPLICA_COUNT: usize = 7;
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -15,9 +15,10 @@ use kestrel_protocol::trace::{Stage, Trace};
 use super::arguments::Replies;
 use super::connection::EventLoop;
 use super::server::{Frame, QUEUE_LENGTH_MAX, Server, write_replies};
-use super::threads::{ThreadGroup, join_thread};
+use super::threads::ThreadGroup;
 use super::upstream::{FrameWriter, ReplyReader, connect_source};
 use super::wire::FRAME_REQUESTS_MAX;
+use crate::bench::join_thread;
 
 /// The clients' frames that went to the primary as one frame.
 struct MergedFrame {

@@ -17,7 +17,8 @@ use kestrel_protocol::trace::Stage;
 use super::arguments::LogArguments;
 use super::connection::Connection;
 use super::server::{Frame, QUEUE_LENGTH_MAX, Server, write_replies};
-use super::threads::{ThreadGroup, join_thread};
+use super::threads::ThreadGroup;
+use crate::bench::join_thread;
 
 const BLOCK_BYTES: usize = 4096;
 /// The log thread replies to up to this many sources itself. More writes would delay the next sync by longer than the

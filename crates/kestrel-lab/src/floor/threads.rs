@@ -3,13 +3,13 @@
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::thread::{self, Scope, ScopedJoinHandle};
+use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use kestrel_replica::CpuLayout;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::bench::Control;
+use crate::bench::{Control, spawn_thread};
 
 /// Threads that stop together.
 pub struct ThreadGroup<'a> {
@@ -72,13 +72,6 @@ impl<'a> ThreadGroup<'a> {
     ) -> ScopedJoinHandle<'scope, anyhow::Result<T>> {
         let run_function =
             move || function().inspect_err(|_| self.control.has_failed.store(true, Relaxed));
-        thread::Builder::new()
-            .name(name.into())
-            .spawn_scoped(scope, run_function)
-            .expect("cannot start a floor thread")
+        spawn_thread(scope, name, run_function)
     }
-}
-
-pub fn join_thread<T>(thread: ScopedJoinHandle<'_, T>) -> T {
-    thread.join().expect("a floor thread panicked")
 }

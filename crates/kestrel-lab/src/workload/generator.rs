@@ -9,7 +9,6 @@
 //! | 2 to 4 | sweep orders, in symbol 0 | sweeps |
 //! | 5 and beyond | tracked orders; the deep queues are at 5 in symbol 0 | a cancel, after any number of replaces |
 
-use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -20,7 +19,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, WeightedAliasIndex};
 
-use super::profile::{BURST_DURATION_NS, BURST_PERIOD_NS, Profile};
+use super::arrivals::{Arrival, Arrivals};
+use super::flood::CostlyFlood;
+use super::profile::Profile;
+use super::tracked::{Lifetime, TrackedOrder, TrackedOrders};
 use super::{RequestSource, ScheduledRequest, Workload};
 
 /// 0.01, in price units.
@@ -29,8 +31,7 @@ const TOUCH_TICKS: u16 = 1;
 const SWEEP_TICKS: RangeInclusive<u16> = 2..=4;
 const DEEP_QUEUE_TICKS: u16 = 5;
 const TRACKED_TICKS_MAX: u16 = 200;
-/// Mean distance of a tracked order beyond [`DEEP_QUEUE_TICKS`].
-const TRACKED_TICKS_MEAN: f64 = 12.0;
+const EXPIRING_LIFETIME_NS: RangeInclusive<u64> = 1_000_000_000..=5_000_000_000;
 const LOT_SIZE: u64 = 100;
 const MAKER_LOTS: RangeInclusive<u16> = 1..=10;
 /// Two takers (mean 3 lots) per touch order (mean 5.5 lots) keep the queues at the best price short but rarely empty.
@@ -75,9 +76,7 @@ impl GeneratorOptions {
             [] => (0..profile.symbol_count).map(create_symbol).collect(),
             listed => listed[..listed.len().min(profile.symbol_count)].into(),
         };
-        let weights = (1..=symbols.len())
-            .map(|rank| (rank as f64).powf(-profile.zipf_exponent) as f32)
-            .collect();
+        let weights = profile.list_symbol_weights(symbols.len());
         let symbol_popularity =
             Arc::new(WeightedAliasIndex::new(weights).expect("the weights are positive"));
         Self {
@@ -100,17 +99,6 @@ impl GeneratorOptions {
     }
 }
 
-/// An order that the generator will cancel.
-#[derive(Clone, Copy)]
-struct TrackedOrder {
-    id: ClientOrderId,
-    session_index: u32,
-    symbol_index: u16,
-    side: Side,
-    ticks: u16,
-    lots: u16,
-}
-
 /// The flow of one client key. It depends only on the options, the key's index and the sessions' epochs.
 pub struct Generator {
     options: GeneratorOptions,
@@ -122,11 +110,9 @@ pub struct Generator {
     preload_count: u64,
     /// The probability that a preloaded order is a sweep order.
     preload_sweep_share: f64,
-    mean_gap_ns: f64,
-    /// The time that the next request would have without bursts.
-    base_time_ns: f64,
-    long_lived: Vec<TrackedOrder>,
-    short_lived: VecDeque<TrackedOrder>,
+    arrivals: Arrivals,
+    tracked: TrackedOrders,
+    costly_flood: Option<CostlyFlood>,
 }
 
 impl Generator {
@@ -142,39 +128,22 @@ impl Generator {
             .saturating_sub(client_index.into())
             .div_ceil(active_client_count);
         let sweep_share = 2.0 * profile.sweep_fill_count / resting_order_count as f64;
+        let session_count = options.count_sessions(client_index);
+        let flood_kind = profile.costly_flood.filter(|_| client_index == 0);
         Self {
             options: options.clone(),
             client_index,
             random: SmallRng::seed_from_u64(
                 options.seed ^ u64::from(client_index).rotate_right(24),
             ),
-            epochs: vec![0; options.count_sessions(client_index) as usize],
+            epochs: vec![0; session_count as usize],
             request_count: 0,
             preload_count,
             preload_sweep_share: sweep_share.min(profile.sweep_order_share),
-            mean_gap_ns: 1e9 / rate,
-            base_time_ns: 0.0,
-            // The margin covers the random walk of the length, so that no timed request waits for a reallocation.
-            long_lived: Vec::with_capacity(preload_count as usize + (1 << 16)),
-            short_lived: VecDeque::new(),
+            arrivals: Arrivals::new(&profile, rate),
+            tracked: TrackedOrders::new(preload_count as usize),
+            costly_flood: flood_kind.map(|kind| CostlyFlood::new(kind, session_count, rate)),
         }
-    }
-
-    /// Advances the arrival process. Bursts compress a span of base time by `burst_factor`.
-    fn draw_time(&mut self) -> u64 {
-        let profile = &self.options.profile;
-        let gap = if profile.is_poisson {
-            Exp1.sample(&mut self.random)
-        } else {
-            1.0
-        };
-        self.base_time_ns += gap * self.mean_gap_ns;
-        let calm_ns = (BURST_PERIOD_NS - BURST_DURATION_NS) as f64;
-        let base_period_ns = calm_ns + BURST_DURATION_NS as f64 * profile.burst_factor;
-        let period_count = (self.base_time_ns / base_period_ns).floor();
-        let offset_ns = self.base_time_ns - period_count * base_period_ns;
-        let burst_offset_ns = (offset_ns - calm_ns).max(0.0) / profile.burst_factor;
-        (period_count * BURST_PERIOD_NS as f64 + offset_ns.min(calm_ns) + burst_offset_ns) as u64
     }
 
     fn allocate_id(&mut self, session_index: u32) -> ClientOrderId {
@@ -188,7 +157,8 @@ impl Generator {
     fn draw_tracked_ticks(&mut self) -> u16 {
         let distance: f64 = Exp1.sample(&mut self.random);
         DEEP_QUEUE_TICKS
-            + ((distance * TRACKED_TICKS_MEAN) as u16).min(TRACKED_TICKS_MAX - DEEP_QUEUE_TICKS)
+            + ((distance * self.options.profile.distance_mean_ticks) as u16)
+                .min(TRACKED_TICKS_MAX - DEEP_QUEUE_TICKS)
     }
 
     /// Draws an order of a popular symbol at `ticks`.
@@ -227,8 +197,8 @@ impl Generator {
         )
     }
 
-    fn to_request(&self, order: &TrackedOrder, operation: Operation) -> ScheduledRequest {
-        let session = order.session_index * self.options.client_count + self.client_index;
+    fn to_request(&self, session_index: u32, operation: Operation) -> ScheduledRequest {
+        let session = session_index * self.options.client_count + self.client_index;
         ScheduledRequest {
             time_ns: 0,
             session,
@@ -237,20 +207,31 @@ impl Generator {
     }
 
     fn create_maker(&self, order: &TrackedOrder) -> ScheduledRequest {
-        self.to_request(order, Operation::New(self.to_new_order(order)))
+        self.to_request(
+            order.session_index,
+            Operation::New(self.to_new_order(order)),
+        )
     }
 
-    fn create_tracked_order(&mut self, is_short_lived: bool) -> ScheduledRequest {
+    fn draw_lifetime(&mut self, time_ns: u64) -> Lifetime {
+        let profile = &self.options.profile;
+        let draw: f64 = self.random.r#gen();
+        if draw < profile.quick_cancel_share {
+            Lifetime::Short
+        } else if draw < profile.quick_cancel_share + profile.expiring_share {
+            Lifetime::Until(time_ns + self.random.gen_range(EXPIRING_LIFETIME_NS))
+        } else {
+            Lifetime::Long
+        }
+    }
+
+    fn create_tracked_order(&mut self, lifetime: Lifetime) -> ScheduledRequest {
         let ticks = self.draw_tracked_ticks();
         let mut order = self.draw_order(ticks, MAKER_LOTS);
         if self.random.gen_bool(self.options.profile.deep_queue_share) {
             (order.symbol_index, order.ticks) = (0, DEEP_QUEUE_TICKS);
         }
-        if is_short_lived {
-            self.short_lived.push_back(order)
-        } else {
-            self.long_lived.push(order)
-        }
+        self.tracked.insert_order(order, lifetime);
         self.create_maker(&order)
     }
 
@@ -285,7 +266,7 @@ impl Generator {
             1 => taker.time_in_force = TimeInForce::Fok,
             _ => {}
         }
-        self.to_request(&target, Operation::New(taker))
+        self.to_request(target.session_index, Operation::New(taker))
     }
 
     fn create_sweep(&mut self) -> ScheduledRequest {
@@ -294,23 +275,14 @@ impl Generator {
             symbol_index: 0,
             ..self.draw_order(*SWEEP_TICKS.end(), lots..=lots)
         };
-        self.to_request(&target, Operation::New(self.to_taker(&target)))
+        self.to_request(target.session_index, Operation::New(self.to_taker(&target)))
     }
 
-    fn draw_long_lived_index(&mut self) -> Option<usize> {
-        (!self.long_lived.is_empty()).then(|| self.random.gen_range(0..self.long_lived.len()))
-    }
-
-    fn create_cancel(&mut self) -> Option<ScheduledRequest> {
-        let order = match self.short_lived.pop_front() {
-            Some(order) => order,
-            None => self
-                .draw_long_lived_index()
-                .map(|index| self.long_lived.swap_remove(index))?,
-        };
+    fn create_cancel(&mut self, time_ns: u64) -> Option<ScheduledRequest> {
+        let order = self.tracked.take_order(time_ns, &mut self.random)?;
         let client_order_id = self.allocate_id(order.session_index);
         Some(self.to_request(
-            &order,
+            order.session_index,
             Operation::Cancel {
                 client_order_id,
                 original_client_order_id: order.id,
@@ -320,8 +292,8 @@ impl Generator {
 
     /// Changes the quantity and, in half of the cases, the price. An order in a deep queue stays there.
     fn create_replace(&mut self) -> Option<ScheduledRequest> {
-        let index = self.draw_long_lived_index()?;
-        let original = self.long_lived[index];
+        let index = self.tracked.draw_long_lived_index(&mut self.random)?;
+        let original = *self.tracked.get_long_lived(index);
         let is_in_deep_queue = (original.symbol_index, original.ticks) == (0, DEEP_QUEUE_TICKS);
         let ticks = if is_in_deep_queue || self.random.r#gen() {
             original.ticks
@@ -335,7 +307,7 @@ impl Generator {
             lots: self.random.gen_range(MAKER_LOTS),
             ..original
         };
-        self.long_lived[index] = order;
+        *self.tracked.get_long_lived(index) = order;
         let replacement = Replacement {
             client_order_id: id,
             original_client_order_id: original.id,
@@ -343,7 +315,45 @@ impl Generator {
             quantity: order.get_quantity(),
             includes_fills: false,
         };
-        Some(self.to_request(&order, Operation::Replace(replacement)))
+        Some(self.to_request(order.session_index, Operation::Replace(replacement)))
+    }
+
+    /// Returns `None` unless this key sends a costly flood.
+    fn create_flood_request(&mut self) -> Option<ScheduledRequest> {
+        let session_index = self.costly_flood.as_ref()?.get_session_index();
+        let id = self.allocate_id(session_index);
+        let operation = self.costly_flood.as_mut()?.create_operation(id);
+        Some(self.to_request(session_index, operation))
+    }
+
+    /// A cancel or replace without a target becomes a new order.
+    fn create_flow_request(&mut self, arrival: &Arrival) -> ScheduledRequest {
+        let profile = self.options.profile;
+        let is_cancel_burst = arrival.is_in_burst && profile.bursts.has_only_cancels;
+        let mut draw: f64 = self.random.r#gen();
+        let mut is_drawn = |share: f64| {
+            draw -= share;
+            draw < 0.0
+        };
+        let request = if is_cancel_burst || is_drawn(profile.get_cancel_share()) {
+            self.create_cancel(arrival.time_ns)
+        } else if is_drawn(profile.replace_share) {
+            self.create_replace()
+        } else if is_drawn(profile.taker_share) {
+            Some(self.create_taker())
+        } else if is_drawn(profile.touch_share) {
+            Some(self.create_touch_order())
+        } else if is_drawn(profile.sweep_order_share / profile.sweep_fill_count) {
+            Some(self.create_sweep())
+        } else if is_drawn(profile.sweep_order_share) {
+            Some(self.create_sweep_order())
+        } else {
+            None
+        };
+        request.unwrap_or_else(|| {
+            let lifetime = self.draw_lifetime(arrival.time_ns);
+            self.create_tracked_order(lifetime)
+        })
     }
 }
 
@@ -387,40 +397,25 @@ impl RequestSource for Generator {
         } else if draw < self.preload_sweep_share + self.options.profile.touch_share {
             self.create_touch_order()
         } else {
-            self.create_tracked_order(false)
+            self.create_tracked_order(Lifetime::Long)
         })
     }
 
     fn take_timed(&mut self) -> Option<ScheduledRequest> {
-        let time_ns = self.draw_time();
-        if time_ns >= self.options.duration_ns {
+        let arrival = self.arrivals.draw_arrival(&mut self.random);
+        if arrival.time_ns >= self.options.duration_ns {
             return None;
         }
-        let profile = self.options.profile;
-        let mut draw: f64 = self.random.r#gen();
-        let mut is_drawn = |share: f64| {
-            draw -= share;
-            draw < 0.0
-        };
-        let request = if is_drawn(profile.get_cancel_share()) {
-            self.create_cancel()
-        } else if is_drawn(profile.replace_share) {
-            self.create_replace()
-        } else if is_drawn(profile.taker_share) {
-            Some(self.create_taker())
-        } else if is_drawn(profile.touch_share) {
-            Some(self.create_touch_order())
-        } else if is_drawn(profile.sweep_order_share / profile.sweep_fill_count) {
-            Some(self.create_sweep())
-        } else if is_drawn(profile.sweep_order_share) {
-            Some(self.create_sweep_order())
-        } else {
-            None
-        };
-        let request = request.unwrap_or_else(|| {
-            let is_short_lived = self.random.gen_bool(profile.quick_cancel_share);
-            self.create_tracked_order(is_short_lived)
-        });
-        Some(ScheduledRequest { time_ns, ..request })
+        let request = self.create_flood_request();
+        Some(ScheduledRequest {
+            time_ns: arrival.time_ns,
+            ..request.unwrap_or_else(|| self.create_flow_request(&arrival))
+        })
+    }
+
+    fn handle_refusal(&mut self, request: &ScheduledRequest) {
+        if let Some(flood) = &mut self.costly_flood {
+            flood.handle_refusal(&request.operation);
+        }
     }
 }

@@ -1,10 +1,13 @@
 //! The requests that `bench` sends: a generated flow or a trace.
 
+mod arrivals;
+mod flood;
 mod generator;
 mod profile;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod tracked;
 
 use kestrel_book::Operation;
 
@@ -12,7 +15,7 @@ pub use self::generator::{Generator, GeneratorOptions};
 pub use self::profile::{BURST_DURATION_NS, BURST_PERIOD_NS, Workload};
 pub use self::trace::{Trace, read_trace};
 
-/// A new order, cancel or replace of one session.
+/// A request of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScheduledRequest {
     /// Nanoseconds from the start of the timed load. It is 0 in the preload.
@@ -36,4 +39,7 @@ pub trait RequestSource: Send {
 
     /// Returns the next timed request. Times never decrease.
     fn take_timed(&mut self) -> Option<ScheduledRequest>;
+
+    /// Reports that the client refused `request`, which is the latest one taken.
+    fn handle_refusal(&mut self, _request: &ScheduledRequest) {}
 }

@@ -1,8 +1,13 @@
 use std::collections::{HashMap, HashSet};
 
-use kestrel_book::{BookConfiguration, ClientOrderId, EventKind, Price, TimeInForce};
+use kestrel_book::{
+    BookConfiguration, ClientOrderId, DEPTH_PAGE_LEVELS, EventKind, MASS_CANCEL_ORDERS_MAX,
+    ORDER_PAGE_SIZE, OperationResult, Price, TimeInForce,
+};
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{Authority, Context};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::reference_book::ReferenceBook;
@@ -35,11 +40,12 @@ fn generate_requests(
     )
 }
 
-fn get_share(
-    requests: &[ScheduledRequest],
-    mut predicate: impl FnMut(&ScheduledRequest) -> bool,
-) -> f64 {
-    requests.iter().filter(|request| predicate(request)).count() as f64 / requests.len() as f64
+fn get_share<T>(items: &[T], mut predicate: impl FnMut(&T) -> bool) -> f64 {
+    items.iter().filter(|item| predicate(item)).count() as f64 / items.len() as f64
+}
+
+fn is_resting(request: &ScheduledRequest) -> bool {
+    matches!(request.operation, Operation::New(order) if order.price.is_some() && order.time_in_force == TimeInForce::Gtc)
 }
 
 #[track_caller]
@@ -55,7 +61,6 @@ fn reference_flow_has_the_documented_mix() {
     let (_, timed) = generate_requests(Workload::Reference, 1, 20);
     assert_near(timed.len() as f64, 20.0 * 9375.0, 2000.0);
     assert!(timed.is_sorted_by_key(|request| request.time_ns));
-    let is_resting = |it: &ScheduledRequest| matches!(it.operation, Operation::New(new) if new.time_in_force == TimeInForce::Gtc);
     assert_near(get_share(&timed, is_resting), 0.45, 0.01);
     assert_near(
         get_share(&timed, |it| {
@@ -70,67 +75,230 @@ fn reference_flow_has_the_documented_mix() {
         0.01,
     );
     assert_near(get_share(&timed, |it| it.session < 2), 0.6, 0.01);
-    let times: HashMap<_, _> = timed
-        .iter()
-        .map(|it| (it.operation.get_client_order_id(), it.time_ns))
-        .collect();
-    let quick_cancel_share = get_share(&timed, |it| match it.operation {
-        Operation::Cancel {
-            original_client_order_id: id,
-            ..
-        } => times
-            .get(&Some(id))
-            .is_some_and(|time_ns| it.time_ns - time_ns < 1_000_000),
-        _ => false,
-    });
+    let ages_ns = list_cancel_ages_ns(&timed).into_iter().flatten();
+    let quick_cancel_share =
+        ages_ns.filter(|age_ns| *age_ns < 1_000_000).count() as f64 / timed.len() as f64;
     assert_near(quick_cancel_share, 0.19, 0.03);
+}
+
+/// Executes the requests of one key.
+struct Replay {
+    book: ReferenceBook,
+    rejected_count: usize,
+    fill_count_max: u32,
+}
+
+impl Replay {
+    fn new() -> Self {
+        Self {
+            book: ReferenceBook::new(BookConfiguration::default()),
+            rejected_count: 0,
+            fill_count_max: 0,
+        }
+    }
+
+    fn execute_request(&mut self, request: &ScheduledRequest) -> OperationResult {
+        let context = Context {
+            firm: ReplicaId(0),
+            rules_version: RulesVersion::CURRENT,
+            client: ClientId(0),
+            session: SessionId(request.session),
+            authority: Authority::Client,
+            position: Position(0),
+            timestamp: Timestamp(0),
+        };
+        let mut fill_count = 0;
+        let mut count_fill =
+            |_, event| fill_count += u32::from(matches!(event, EventKind::Trade(_)));
+        let result = self
+            .book
+            .execute(&context, &request.operation, &mut count_fill);
+        self.rejected_count += usize::from(!result.is_accepted());
+        self.fill_count_max = self.fill_count_max.max(fill_count);
+        result
+    }
 }
 
 #[test]
 fn book_stays_near_its_preloaded_size_and_sweeps_fill_thousands() {
-    for workload in [Workload::Reference, Workload::Sweeps] {
+    let cases = [
+        (Workload::Reference, 0.03),
+        (Workload::Sweeps, 0.2),
+        (Workload::OldCancels, 0.03),
+        (Workload::HotSymbol, 0.03),
+        (Workload::CancelBursts, 0.03),
+        (Workload::LongLived, 0.03),
+    ];
+    for (workload, tolerance) in cases {
         let (preload, timed) = generate_requests(workload, 1, 60);
-        let mut book = ReferenceBook::new(BookConfiguration::default());
-        let (mut rejected_count, mut fill_count_max) = (0, 0);
+        let mut replay = Replay::new();
         for request in preload.iter().chain(&timed) {
-            let context = Context {
-                firm: ReplicaId(0),
-                rules_version: RulesVersion::CURRENT,
-                client: ClientId(0),
-                session: SessionId(request.session),
-                authority: Authority::Client,
-                position: Position(0),
-                timestamp: Timestamp(0),
-            };
-            let mut fill_count = 0;
-            let mut count_fill =
-                |_, event| fill_count += u32::from(matches!(event, EventKind::Trade(_)));
-            rejected_count += usize::from(
-                !book
-                    .execute(&context, &request.operation, &mut count_fill)
-                    .is_accepted(),
-            );
-            fill_count_max = fill_count_max.max(fill_count);
+            replay.execute_request(request);
         }
-        let tolerance = if workload == Workload::Sweeps {
-            0.2
+        let size_ratio = f64::from(replay.book.get_order_count()) / RESTING_ORDER_COUNT as f64;
+        assert_near(size_ratio, 1.0, tolerance);
+        // In a hot symbol, the first sweeps spend their quantity on the larger orders that were preloaded at the best price.
+        let expected_fill_count = if workload == Workload::HotSymbol {
+            500
         } else {
-            0.03
+            1000
         };
-        assert_near(
-            f64::from(book.get_order_count()) / RESTING_ORDER_COUNT as f64,
-            1.0,
-            tolerance,
+        assert!(
+            replay.fill_count_max >= expected_fill_count,
+            "{workload:?}: {}",
+            replay.fill_count_max
         );
         assert!(
-            fill_count_max >= 1000,
-            "the largest sweep has {fill_count_max} fills"
-        );
-        assert!(
-            rejected_count < timed.len() / 100,
-            "{rejected_count} requests were rejected"
+            replay.rejected_count < timed.len() / 100,
+            "{workload:?}: {}",
+            replay.rejected_count
         );
     }
+}
+
+/// Returns the age of the target of each cancel, or `None` for a preloaded one.
+fn list_cancel_ages_ns(timed: &[ScheduledRequest]) -> Vec<Option<u64>> {
+    let times_ns: HashMap<_, _> = timed
+        .iter()
+        .map(|request| (request.operation.get_client_order_id(), request.time_ns))
+        .collect();
+    let get_age_ns = |request: &ScheduledRequest| {
+        Some(request.time_ns - times_ns.get(&request.operation.get_target_id())?)
+    };
+    timed
+        .iter()
+        .filter(|request| is_cancel(request))
+        .map(get_age_ns)
+        .collect()
+}
+
+fn is_cancel(request: &ScheduledRequest) -> bool {
+    matches!(request.operation, Operation::Cancel { .. })
+}
+
+#[test]
+fn old_cancels_name_orders_of_the_whole_book() {
+    let (preload, timed) = generate_requests(Workload::OldCancels, 1, 2);
+    let ages_ns = list_cancel_ages_ns(&timed);
+    assert!(get_share(&ages_ns, Option::is_none) > 0.95);
+
+    let middle_id = preload[preload.len() / 2].operation.get_client_order_id();
+    let targets = Vec::from_iter(
+        timed
+            .iter()
+            .filter_map(|request| request.operation.get_target_id()),
+    );
+    assert_near(get_share(&targets, |id| Some(*id) < middle_id), 0.5, 0.03);
+}
+
+#[test]
+fn hot_symbol_has_sixty_percent_of_the_requests() {
+    let (preload, timed) = generate_requests(Workload::HotSymbol, 1, 5);
+    let mut symbols = HashMap::new();
+    let mut find_symbol = |request: &ScheduledRequest| {
+        let symbol = match request.operation {
+            Operation::New(order) => order.symbol,
+            operation => symbols[&operation.get_target_id()],
+        };
+        symbols.insert(request.operation.get_client_order_id(), symbol);
+        symbol
+    };
+    let all = Vec::from_iter(preload.iter().chain(&timed).map(&mut find_symbol));
+    let hot_symbol = "S0000".parse().unwrap();
+    assert_near(
+        get_share(&all[preload.len()..], |symbol| *symbol == hot_symbol),
+        0.6,
+        0.015,
+    );
+}
+
+#[test]
+fn cancel_bursts_hold_only_cancels_and_keep_the_mean_rate() {
+    let (_, timed) = generate_requests(Workload::CancelBursts, 1, 10);
+    assert_near(timed.len() as f64, 10.0 * 9375.0, 1500.0);
+    let is_in_burst = |request: &ScheduledRequest| request.time_ns % 250_000_000 > 230_000_000;
+    assert_near(get_share(&timed, is_in_burst), 60.0 / 290.0, 0.01);
+    assert!(
+        timed
+            .iter()
+            .filter(|request| is_in_burst(request))
+            .all(is_cancel)
+    );
+}
+
+#[test]
+fn over_a_third_of_the_long_lived_flow_rests_for_seconds() {
+    let (preload, timed) = generate_requests(Workload::LongLived, 1, 90);
+    let get_symbol = |request: &ScheduledRequest| match request.operation {
+        Operation::New(order) => Some(order.symbol),
+        _ => None,
+    };
+    let symbols: HashSet<_> = preload
+        .iter()
+        .chain(&timed)
+        .filter_map(get_symbol)
+        .collect();
+    assert_near(symbols.len() as f64, 8000.0, 10.0);
+
+    let order_count = timed.iter().filter_map(get_symbol).count();
+    let ages_ns = list_cancel_ages_ns(&timed).into_iter().flatten();
+    let count = ages_ns
+        .filter(|age_ns| (1_000_000_000..5_100_000_000).contains(age_ns))
+        .count();
+    assert!(3 * count > order_count, "{count} of {order_count}");
+}
+
+#[test]
+fn costly_floods_do_their_full_work_and_leave_the_book_unchanged() {
+    for workload in [
+        Workload::FloodMassCancels,
+        Workload::FloodFok,
+        Workload::FloodQueries,
+    ] {
+        let (_, timed) = generate_requests(workload, 1, 1);
+        let (earlier, later) = timed.split_at(8300);
+        let mut replay = Replay::new();
+        for request in earlier.iter().take_while(|request| is_resting(request)) {
+            replay.execute_request(request);
+        }
+        let order_count = replay.book.get_order_count();
+        for request in &later[..32] {
+            let is_costly = match replay.execute_request(request) {
+                OperationResult::Accepted(result) => {
+                    result.canceled_quantity.0 == u64::from(order_count)
+                }
+                OperationResult::MassCanceled { canceled_count, .. } => {
+                    canceled_count == 0 && order_count as usize == 8 * MASS_CANCEL_ORDERS_MAX
+                }
+                OperationResult::Orders { orders, .. } => orders.len() == ORDER_PAGE_SIZE,
+                OperationResult::Depth(depth) => {
+                    depth.bids.len() + depth.asks.len() == 2 * DEPTH_PAGE_LEVELS
+                }
+                _ => false,
+            };
+            assert!(is_costly, "{request:?}");
+        }
+        assert_eq!(replay.book.get_order_count(), order_count);
+    }
+}
+
+#[test]
+fn each_sweep_of_a_flood_fills_a_whole_queue_despite_refusals() {
+    let options = GeneratorOptions::new(Workload::FloodSweeps, 7, (1, 100), 0, 10_000_000_000, &[]);
+    let mut generator = Generator::new(&options, 0, 400.0);
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut replay = Replay::new();
+    let mut filled_quantities = Vec::new();
+    while let Some(request) = generator.take_timed() {
+        if random.gen_bool(0.7) {
+            generator.handle_refusal(&request);
+            continue;
+        }
+        let result = replay.execute_request(&request);
+        filled_quantities
+            .extend((!is_resting(&request)).then(|| result.get_quantities().filled_quantity.0));
+    }
+    assert_eq!(filled_quantities[..10], [100; 10]);
 }
 
 #[test]
