@@ -51,6 +51,6 @@ pub use options::StorageOptions;
 pub use prune::PruneReport;
 pub use reader::{EncodedRun, FinalReader};
 pub use real_disk::RealDisk;
-pub use record_log::{Compactor, OpenedRecordLog, RecordLog};
+pub use record_log::{Compactor, OpenedRecordLog, RecordLog, SyncReceipt, SyncTask};
 pub use salvage::{PossibleLoss, RecoveryAction, RecoveryOptions, RecoveryPlan, SalvageReport};
 pub use store::Store;

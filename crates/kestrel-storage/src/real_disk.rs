@@ -27,12 +27,25 @@ const VOLATILE_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     root: PathBuf,
+    has_direct_writes: bool,
 }
 
 impl RealDisk {
     /// Names the data directory `root`, without accessing it.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into() }
+        Self {
+            root: root.into(),
+            has_direct_writes: true,
+        }
+    }
+
+    /// Makes every write go to the page cache. A write then does not wait for the disk, and a sync takes longer.
+    #[must_use]
+    pub fn with_page_cache(self) -> Self {
+        Self {
+            has_direct_writes: false,
+            ..self
+        }
     }
 }
 
@@ -93,7 +106,7 @@ impl Disk for RealDisk {
             .create(is_new)
             .truncate(is_new)
             .open(&path)?;
-        let direct = match is_writable.then(|| {
+        let direct = match (is_writable && self.has_direct_writes).then(|| {
             OpenOptions::new()
                 .write(true)
                 .custom_flags(libc::O_DIRECT)

@@ -1,5 +1,6 @@
 //! Appends frames to the segments of a log. The only I/O is the write and the sync of a frame.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_protocol::ids::Sequence;
@@ -184,16 +185,36 @@ impl FrameAppender {
             }
         }
         self.segment.file.sync()?;
-        self.synced_offset = self.end.offset;
+        self.set_synced_offset(self.end.offset);
+        Ok(())
+    }
 
-        for (segment, end) in self.closing.drain(..) {
+    /// Returns the segments that another handle must sync, and the offset through which the log is then durable.
+    pub fn describe_unsynced(&self) -> (RangeInclusive<u64>, u64) {
+        let mut closing = self.closing.iter();
+        let first_unsynced = closing.find(|(_, end)| end.offset > self.synced_offset);
+        let first_segment = first_unsynced.map_or(&self.segment, |(segment, _)| segment);
+        (
+            first_segment.header.number..=self.segment.header.number,
+            self.end.offset,
+        )
+    }
+
+    /// Takes the outcome of a sync by another handle: the offset from [`Self::describe_unsynced`], or the failure.
+    pub fn finish_sync(&mut self, result: Result<u64>) -> Result<()> {
+        self.run_unless_failed(|appender| result.map(|offset| appender.set_synced_offset(offset)))
+    }
+
+    fn set_synced_offset(&mut self, offset: u64) {
+        self.synced_offset = self.synced_offset.max(offset);
+        let is_closed = |(_, end): &mut (Segment, ChainEnd)| end.offset < self.synced_offset;
+        for (segment, end) in self.closing.extract_if(.., is_closed) {
             self.queues.push_closed(ClosedSegment {
                 number: segment.header.number,
                 length: segment.length,
                 sequence_max: end.sequence_max,
             });
         }
-        Ok(())
     }
 
     /// Syncs, and then writes and syncs one more frame unless the log ends with such a mark. Damage to the last payload

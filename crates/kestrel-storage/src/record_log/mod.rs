@@ -1,6 +1,7 @@
 //! A write-ahead log of arbitrary records, with snapshots, in the format of the replica's log.
 
 mod compactor;
+mod sync_task;
 
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use kestrel_protocol::ids::{ReplicaId, Sequence};
 
 pub use self::compactor::Compactor;
 use self::compactor::read_newest_snapshot;
+pub use self::sync_task::{SyncReceipt, SyncTask};
 use crate::directory::{DAMAGED_INFIX, DataDirectory, LOG_DIRECTORY};
 use crate::disk::Disk;
 use crate::error::Result;
@@ -53,6 +55,7 @@ const CREATION_MARKER: &str = "creating";
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub struct RecordLog {
+    directory: DataDirectory,
     appender: FrameAppender,
     record_count: u64,
 }
@@ -123,6 +126,22 @@ impl RecordLog {
         self.appender.sync()
     }
 
+    /// Writes the appended records, and returns the task that syncs them. The log may be written while it runs.
+    pub fn begin_sync(&mut self) -> Result<SyncTask> {
+        self.appender.write()?;
+        let (segment_numbers, end_offset) = self.appender.describe_unsynced();
+        Ok(SyncTask {
+            directory: self.directory.clone(),
+            segment_numbers,
+            end_offset,
+        })
+    }
+
+    /// The records before the task's [`Self::begin_sync`] are durable unless this fails. A failure is permanent.
+    pub fn finish_sync(&mut self, receipt: SyncReceipt) -> Result<()> {
+        self.appender.finish_sync(receipt.result)
+    }
+
     /// Syncs, then appends a frame without records, unless the log ends with one. Damage to the last frame of records
     /// can be told from a torn write only after this. Call it when the log becomes idle, and at shutdown.
     pub fn mark_synced(&mut self) -> Result<()> {
@@ -158,6 +177,7 @@ fn create_log(directory: &DataDirectory, queues: &Arc<SegmentQueues>) -> Result<
 
     let (appender, pool) = FrameAppender::create(directory, queues)?;
     let mut log = RecordLog {
+        directory: directory.clone(),
         appender,
         record_count: 0,
     };
@@ -187,6 +207,7 @@ fn recover_log(directory: &DataDirectory, queues: &Arc<SegmentQueues>) -> Result
     // A snapshot may cover records that a power loss has taken from the log.
     let record_count = appender.get_sequence_max().0.max(covered_count);
     let mut log = RecordLog {
+        directory: directory.clone(),
         appender,
         record_count,
     };
