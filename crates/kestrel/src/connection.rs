@@ -40,9 +40,9 @@ pub struct ClientArguments {
     /// The client whose key is D/clients/client-ID.key
     #[arg(long, value_name = "ID", env = "KESTREL_CLIENT", default_value_t = 0)]
     client: u32,
-    /// The session to resume, which shuts out any other process that uses it [default: 1000000000 + client]
+    /// The session. A command that trades in it shuts out any other process that uses it [default: 1000000000 + client]
     #[arg(long, value_name = "ID")]
-    session: Option<u32>,
+    pub session: Option<u32>,
 }
 
 /// Selects a firm's administrative session.
@@ -172,7 +172,7 @@ impl Connection {
         let mut pending = self.session.submit_with(operation, options)?;
         self.runtime.block_on(pending.wait(self.timeout)).map_err(|error| match error {
             Error::OutcomeUnknown { .. } => anyhow::Error::new(error)
-                .context("do not resend the request before the session's next command has shown whether it executed"),
+                .context("do not resend the request before `kestrel order resume` or the session's next command has shown whether it executed"),
             _ => error.into(),
         })
     }

@@ -3,7 +3,7 @@
 use anyhow::bail;
 use kestrel_book::{Depth, DepthLevel, Operation, OperationResult, Symbol};
 
-use super::order::resume_session;
+use super::order_list::connect_reader;
 use crate::connection::{ClientArguments, Connection};
 use crate::describe::describe_result;
 use crate::output::Alignment::Right;
@@ -25,11 +25,13 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let symbol = arguments.symbol;
-    let depth = read_depth(
-        &resume_session(&arguments.client)?,
-        symbol,
-        arguments.levels as usize,
-    )?;
+    let (connection, _) = connect_reader(arguments.client)?;
+    let result = read_depth(&connection, symbol, arguments.levels as usize);
+    if !result.as_ref().is_ok_and(has_levels) {
+        suggest_upper_case(&connection, symbol);
+    }
+
+    let depth = result?;
     if arguments.json {
         return print_line!("{}", serde_json::to_string(&depth)?);
     }
@@ -69,6 +71,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         print_line!("There are more levels; raise --levels to see them.")?;
     }
     Ok(())
+}
+
+fn has_levels(depth: &Depth) -> bool {
+    !depth.bids.is_empty() || !depth.asks.is_empty()
+}
+
+/// Names the upper-case form of `symbol`, which has no orders, if that has some.
+fn suggest_upper_case(connection: &Connection, symbol: Symbol) {
+    if let Ok(other) = symbol.as_str().trim().to_ascii_uppercase().parse()
+        && other != symbol
+        && read_depth(connection, other, 1).is_ok_and(|depth| has_levels(&depth))
+    {
+        print_notice!("warning: did you mean {other}? Letter case is significant");
+    }
 }
 
 /// Reads up to `level_count` levels per side. Pages after the first are read at later positions.

@@ -16,6 +16,7 @@ mod firm;
 mod gateway;
 mod keys;
 mod order;
+mod order_list;
 mod relay;
 mod replica;
 mod session;

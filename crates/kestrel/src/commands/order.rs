@@ -5,16 +5,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use kestrel_book::{
-    ClientOrderId, NewOrder, Operation, OperationResult, Price, Quantity, Replacement,
-    SelfTradePrevention, Side, Symbol, TimeInForce,
+    ClientOrderId, NewOrder, Operation, OperationResult, Price, Quantity, RejectReason,
+    Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
 };
 use kestrel_client::{Path, RequestOptions, Response};
 use serde_json::json;
 
+use super::order_list::{list_orders, print_order, read_orders};
 use crate::connection::{ClientArguments, Connection};
 use crate::describe::{describe_operation, describe_result};
-use crate::output::Alignment::{Left, Right};
-use crate::output::{format_count, format_table};
+use crate::output::format_count;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -52,8 +52,17 @@ pub enum Command {
         #[command(flatten)]
         session: SessionArguments,
     },
-    /// List the session's resting orders, oldest first
+    /// List the session's resting orders, oldest first. A process that uses the session is not disturbed
     List(SessionArguments),
+    /// Show one resting order. A process that uses the session is not disturbed
+    Get {
+        /// The id of the resting order
+        order_id: ClientOrderId,
+        #[command(flatten)]
+        session: SessionArguments,
+    },
+    /// Take the session over, and show the result of a request whose outcome was unknown
+    Resume(ClientArguments),
 }
 
 #[derive(clap::Args)]
@@ -138,7 +147,12 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             side,
             session,
         } => cancel_orders(symbol, side, &session),
-        Command::List(session) => list_orders(&session),
+        Command::List(session) => list_orders(session.client, session.json),
+        Command::Get { order_id, session } => print_order(session.client, order_id, session.json),
+        Command::Resume(client) => {
+            let session = resume_session(&client)?.session.get_id();
+            print_line!("resumed session {session}; no earlier request of it can still execute")
+        }
     }
 }
 
@@ -274,10 +288,45 @@ fn cancel_orders(
             start,
         })
     })?;
+    if let Some(symbol) = symbol.filter(|_| total == 0) {
+        check_filter(&connection, symbol)?;
+    }
+
     if arguments.json {
         return print_line!("{}", json!({ "canceled_count": total }));
     }
     print_line!("canceled {}", format_count(total, "order"))
+}
+
+/// Fails if `symbol`, which has matched no order, is not listed or is a misspelling of one that the session has.
+fn check_filter(connection: &Connection, symbol: Symbol) -> anyhow::Result<()> {
+    let orders = read_orders(connection, connection.session.get_id())?;
+    let is_similar = |other: &Symbol| {
+        *other != symbol
+            && other
+                .as_str()
+                .trim()
+                .eq_ignore_ascii_case(symbol.as_str().trim())
+    };
+    if let Some(other) = orders
+        .iter()
+        .map(|order| order.state.symbol)
+        .find(is_similar)
+    {
+        bail!(
+            "canceled nothing: the session has orders of {other:?}, not of {symbol:?}; letter case is significant"
+        );
+    }
+
+    let read = Operation::GetDepth {
+        symbol,
+        bids_below: None,
+        asks_above: None,
+    };
+    if connection.query_book(&read)? == OperationResult::Rejected(RejectReason::UnknownSymbol) {
+        bail!("canceled nothing: {symbol:?} is not listed");
+    }
+    Ok(())
 }
 
 /// Repeats a mass cancel from where the previous one stopped, and returns the number of canceled orders.
@@ -299,63 +348,10 @@ pub fn cancel_in_pages(
                 }
             }
             // The first order of the page was filled meanwhile.
-            OperationResult::Rejected(kestrel_book::RejectReason::UnknownOrder)
-                if start.is_some() =>
-            {
+            OperationResult::Rejected(RejectReason::UnknownOrder) if start.is_some() => {
                 start = None
             }
             result => bail!("mass cancel {}", describe_result(&result)),
         }
     }
-}
-
-fn list_orders(arguments: &SessionArguments) -> anyhow::Result<()> {
-    let connection = resume_session(&arguments.client)?;
-    let mut orders: Vec<kestrel_book::RestingOrder> = Vec::new();
-    let mut start = None;
-    loop {
-        match connection.query_book(&Operation::ListOrders { start })? {
-            OperationResult::Orders { orders: page, next } => {
-                orders.extend(page);
-                let Some(next) = next else { break };
-                start = Some(next);
-            }
-            // The first order of the page was filled meanwhile, so the listing resumes at the one before it.
-            OperationResult::Rejected(kestrel_book::RejectReason::UnknownOrder)
-                if start.is_some() =>
-            {
-                start = orders.pop().map(|order| order.client_order_id);
-            }
-            result => bail!("listing {}", describe_result(&result)),
-        }
-    }
-    if arguments.json {
-        return print_line!("{}", serde_json::to_string(&orders)?);
-    }
-    if orders.is_empty() {
-        return print_line!("The session has no resting orders.");
-    }
-    let to_row = |order: &kestrel_book::RestingOrder| {
-        let cells: [&dyn ToString; 6] = [
-            &order.client_order_id,
-            &order.symbol,
-            &order.side,
-            &order.price,
-            &order.open_quantity,
-            &order.cumulative_quantity,
-        ];
-        cells.map(ToString::to_string).to_vec()
-    };
-    let columns = [
-        ("ORDER", Right),
-        ("SYMBOL", Left),
-        ("SIDE", Left),
-        ("PRICE", Right),
-        ("OPEN", Right),
-        ("FILLED", Right),
-    ];
-    print_line!(
-        "{}",
-        format_table(&columns, &orders.iter().map(to_row).collect::<Vec<_>>())
-    )
 }

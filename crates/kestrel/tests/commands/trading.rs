@@ -2,6 +2,8 @@
 
 use std::thread;
 
+use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
+use kestrel_client::{Acknowledgement, ClientId, SessionId};
 use serde_json::json;
 
 use crate::fixture::{Fixture, assert_contains};
@@ -62,10 +64,10 @@ fn orders_trade_and_are_exported_in_order() {
         "1000000000,new,9,ACME,buy,11.0000,1,gtc,,3,rejected,post-only",
         "1000000000,new,10,ACME,buy,11.0000,5,gtc,,4,accepted,cancel-incoming",
         "1000000000,new,11,ACME,buy,11.0000,51,fok,,5,accepted,",
-        "1000000000,cancel,12,ACME,sell,,,,8,8,accepted,",
-        "1000000000,cancel,13,,,,,,8,9,rejected,",
-        "1000000000,new,14,'=A1,\"B\",buy,0.0001,1,gtc,,10,accepted,",
-        "1000000000,mass_cancel,,,buy,,,,,11,accepted,",
+        "1000000000,cancel,12,ACME,sell,,,,8,9,accepted,",
+        "1000000000,cancel,13,,,,,,8,10,rejected,",
+        "1000000000,new,14,'=A1,\"B\",buy,0.0001,1,gtc,,11,accepted,",
+        "1000000000,mass_cancel,,,buy,,,,,12,accepted,",
     ];
     assert_eq!(fixture.read_columns("orders.csv", columns), expected);
     let columns = "symbol,price,quantity,taker_side,taker_session,taker_id,maker_session,maker_id";
@@ -102,6 +104,67 @@ fn concurrent_commands_share_the_session_and_reads_span_pages() {
     );
     assert_eq!(fixture.read_json("order mass-cancel")["canceled_count"], 25);
     assert_contains(&fixture.run("book ACME"), "No resting orders");
+}
+
+#[test]
+fn reads_leave_a_session_to_its_process() {
+    const ORDER_COUNT: u64 = 3000;
+    let fixture = Fixture::create_cluster(4).start();
+    let client = fixture.connect_client(ClientId(0));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let session = runtime
+        .block_on(client.open_session(SessionId(5), Acknowledgement::OnDelivery))
+        .unwrap();
+    let create_order = |id| {
+        let symbol = "ACME".parse().unwrap();
+        Operation::New(NewOrder::new(
+            ClientOrderId(id),
+            symbol,
+            Side::Buy,
+            Some(Price(1)),
+            Quantity(1),
+        ))
+    };
+    for id in 1..ORDER_COUNT {
+        session.submit(&create_order(id)).unwrap().discard();
+    }
+    runtime
+        .block_on(session.execute(&create_order(ORDER_COUNT)))
+        .unwrap();
+
+    let orders = fixture.read_json("order list --session 5");
+    let ids = orders
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|order| order["client_order_id"].as_u64().unwrap());
+    assert!(ids.eq(1..=ORDER_COUNT));
+    assert_eq!(fixture.read_json("order get 7 --session 5"), orders[6]);
+    fixture.expect_failure(
+        "order get 0 --session 5",
+        "no order with this client order id",
+    );
+    fixture.run("book ACME --session 5");
+    runtime.block_on(session.execute(&create_order(0))).unwrap();
+
+    fixture.run("order resume --session 5");
+    assert!(runtime.block_on(session.execute(&create_order(0))).is_err());
+}
+
+#[test]
+fn misspelled_symbol_is_pointed_out() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("order buy ACME 1 --price 1");
+    fixture.expect_failure("order mass-cancel --symbol acme", "has orders of \"ACME\"");
+    assert_contains(&fixture.run("book acme"), "did you mean ACME?");
+    assert_contains(
+        &fixture.run("order mass-cancel --symbol OTHER"),
+        "canceled 0 orders",
+    );
+    assert_contains(
+        &fixture.run("order mass-cancel --symbol ACME"),
+        "canceled 1 order",
+    );
 }
 
 #[test]

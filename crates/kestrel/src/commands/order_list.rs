@@ -1,0 +1,174 @@
+//! `kestrel order list` and `kestrel order get`: reads of any session of the client, which do not open that session.
+
+use anyhow::{Context, bail};
+use kestrel_book::{
+    ClientOrderId, ExtendedOperation, ListedOrder, OperationResult, OrderLister, Price, Quantity,
+    Side, Symbol,
+};
+use kestrel_client::{RawOperation, SessionId};
+use kestrel_gateway::FixTag;
+use serde::Serialize;
+
+use super::order::resume_session;
+use crate::connection::{ClientArguments, Connection};
+use crate::describe::describe_result;
+use crate::output::Alignment::{Left, Right};
+use crate::output::format_table;
+
+/// Opens only the commands' default session, and returns it with the session that `--session` names.
+pub fn connect_reader(mut arguments: ClientArguments) -> anyhow::Result<(Connection, SessionId)> {
+    let named_session = arguments.session.take().map(SessionId);
+    let connection = resume_session(&arguments)?;
+    let session = named_session.unwrap_or(connection.session.get_id());
+    Ok((connection, session))
+}
+
+/// Sends `operations` together, and returns their results in order.
+fn execute_reads(
+    connection: &Connection,
+    operations: &[ExtendedOperation],
+) -> anyhow::Result<Vec<OperationResult>> {
+    let encoded: Vec<_> = operations.iter().map(ExtendedOperation::encode).collect();
+    let (last, earlier) = encoded.split_last().expect("there is an operation");
+    for operation in earlier {
+        // Its result waits among the unclaimed ones. A session's requests complete in order.
+        drop(connection.session.submit(&RawOperation(operation))?);
+    }
+
+    let last_response = connection.execute(&RawOperation(last), Default::default())?;
+    let mut responses = connection.session.take_unclaimed();
+    responses.push(last_response);
+    Ok(responses
+        .iter()
+        .map(|response| response.decode())
+        .collect::<Result<_, _>>()?)
+}
+
+/// Returns the resting orders of `session`, oldest first.
+pub fn read_orders(
+    connection: &Connection,
+    session: SessionId,
+) -> anyhow::Result<Vec<ListedOrder>> {
+    let mut lister = OrderLister::new(session);
+    loop {
+        let results = execute_reads(connection, &lister.list_operations())?;
+        if let Some(orders) = lister.handle_results(results)? {
+            return Ok(orders);
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct OrderRow {
+    client_order_id: ClientOrderId,
+    symbol: Symbol,
+    side: Side,
+    price: Price,
+    open_quantity: Quantity,
+    cumulative_quantity: Quantity,
+    #[serde(flatten)]
+    fix_fields: Option<FixFields>,
+}
+
+/// The names of an order that a FIX gateway has entered.
+#[derive(Serialize)]
+struct FixFields {
+    order_id: u64,
+    cl_ord_id: String,
+    account: String,
+}
+
+impl OrderRow {
+    fn from_order(ListedOrder { state, annotation }: &ListedOrder) -> Self {
+        let fix_fields = annotation.as_ref().and_then(|annotation| {
+            let tag = FixTag::parse(&annotation.tag)?;
+            Some(FixFields {
+                order_id: annotation.order_id,
+                cl_ord_id: String::from_utf8_lossy(tag.get_name()).into_owned(),
+                account: String::from_utf8_lossy(tag.get_account()).into_owned(),
+            })
+        });
+        Self {
+            client_order_id: state.client_order_id,
+            symbol: state.symbol,
+            side: state.side,
+            price: state.price.unwrap_or_default(),
+            open_quantity: state.open_quantity,
+            cumulative_quantity: state.cumulative_quantity,
+            fix_fields,
+        }
+    }
+
+    fn format_cells(&self) -> Vec<String> {
+        let mut cells = vec![
+            self.client_order_id.to_string(),
+            self.symbol.to_string(),
+            self.side.to_string(),
+            self.price.to_string(),
+            self.open_quantity.to_string(),
+            self.cumulative_quantity.to_string(),
+        ];
+        // A trader's text must not control the terminal.
+        if let Some(fields) = &self.fix_fields {
+            cells.push(fields.cl_ord_id.escape_debug().to_string());
+            cells.push(fields.account.escape_debug().to_string());
+        }
+        cells
+    }
+}
+
+fn print_table(rows: &[OrderRow]) -> anyhow::Result<()> {
+    let mut columns = vec![
+        ("ORDER", Right),
+        ("SYMBOL", Left),
+        ("SIDE", Left),
+        ("PRICE", Right),
+        ("OPEN", Right),
+        ("FILLED", Right),
+    ];
+    if rows.iter().any(|row| row.fix_fields.is_some()) {
+        columns.extend([("CLORDID", Left), ("ACCOUNT", Left)]);
+    }
+
+    let cells: Vec<_> = rows.iter().map(OrderRow::format_cells).collect();
+    print_line!("{}", format_table(&columns, &cells))
+}
+
+pub fn list_orders(arguments: ClientArguments, is_json: bool) -> anyhow::Result<()> {
+    let (connection, session) = connect_reader(arguments)?;
+    let orders = read_orders(&connection, session).context("cannot list the orders")?;
+    let rows: Vec<_> = orders.iter().map(OrderRow::from_order).collect();
+    if is_json {
+        print_line!("{}", serde_json::to_string(&rows)?)
+    } else if rows.is_empty() {
+        print_line!("The session has no resting orders.")
+    } else {
+        print_table(&rows)
+    }
+}
+
+pub fn print_order(
+    arguments: ClientArguments,
+    id: ClientOrderId,
+    is_json: bool,
+) -> anyhow::Result<()> {
+    let (connection, session) = connect_reader(arguments)?;
+    let start = Some(id);
+    let results = execute_reads(
+        &connection,
+        &[ExtendedOperation::ListPage { session, start }],
+    )?;
+    let OperationResult::Page { orders, .. } = &results[0] else {
+        bail!(
+            "the read of order {id} was {}",
+            describe_result(&results[0])
+        );
+    };
+
+    let row = OrderRow::from_order(orders.first().context("the page is empty")?);
+    if is_json {
+        print_line!("{}", serde_json::to_string(&row)?)
+    } else {
+        print_table(&[row])
+    }
+}
