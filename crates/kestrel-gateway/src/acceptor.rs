@@ -1,75 +1,190 @@
-//! Connections without I/O: framing, logon authentication, and the session of each.
+//! Connections without I/O: framing, and the session of each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kestrel_client::SessionId;
 use kestrel_protocol::ids::Now;
 
-use crate::message::{BEGIN_STRING, Frame, Message, find_frame};
-use crate::session::{ActiveSession, Session, is_sending_time_accurate};
-use crate::validation::validate_message;
-use crate::{Application, GatewayConfig, SessionConfig, Store, tag};
+use crate::application::Readiness;
+use crate::authentication::{Authenticator, LogonRefusal};
+use crate::message::{Frame, Message, find_frame};
+use crate::session::{Output, Session, SessionCall, is_session_message};
+use crate::{Application, GatewayConfig, Store};
 
-/// A connection that has not logged on by then is closed.
+/// A connection that has sent no valid Logon by then is closed.
 pub const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a valid Logon waits for the application to get the session's state.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long it waits for the verification of a stored state. Then it is answered, so that a trader can log on while the
+/// cluster has no quorum.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The resolution of the session timers, whose unit is a second.
+pub const TIMER_INTERVAL: Duration = Duration::from_millis(50);
 /// Queued messages that one session sends per round, so that a trader's return does not delay the others.
-const MESSAGES_PER_ROUND_MAX: usize = 4096;
+const MESSAGES_PER_ROUND_MAX: u64 = 1024;
 
 /// Names one connection for the lifetime of the process.
 pub type ConnectionId = u64;
 
+enum ConnectionState {
+    Anonymous,
+    /// The valid Logon is still at the front of the input.
+    Authenticated(Box<Session>),
+    Started(Box<Session>),
+    Refused,
+}
+
 struct Connection {
     input: Vec<u8>,
-    logon_deadline: Duration,
-    is_refused: bool,
-    session: Option<ActiveSession>,
+    /// The input begins with a message that waits for the application.
+    is_deferred: bool,
+    start_time: Duration,
+    state: ConnectionState,
 }
 
 impl Connection {
+    fn get_session(&self) -> Option<&Session> {
+        match &self.state {
+            ConnectionState::Authenticated(session) | ConnectionState::Started(session) => {
+                Some(session)
+            }
+            ConnectionState::Anonymous | ConnectionState::Refused => None,
+        }
+    }
+
     fn is_closed(&self) -> bool {
-        self.is_refused
-            || self
-                .session
-                .as_ref()
-                .is_some_and(|session| session.is_closed)
+        matches!(self.state, ConnectionState::Refused)
+            || self.get_session().is_some_and(Session::is_closed)
+    }
+
+    fn close_connection(&mut self) {
+        match &mut self.state {
+            ConnectionState::Authenticated(session) | ConnectionState::Started(session) => {
+                session.close_connection();
+            }
+            state => *state = ConnectionState::Refused,
+        }
+    }
+
+    fn start_session(&mut self) {
+        self.state = match std::mem::replace(&mut self.state, ConnectionState::Refused) {
+            ConnectionState::Authenticated(session) => {
+                tracing::info!(session = session.config.comp_id, "accepted a logon");
+                ConnectionState::Started(session)
+            }
+            state => state,
+        };
+    }
+
+    /// Returns `None` unless the session has started and is not closed.
+    fn call_session<'a>(&'a mut self, store: &'a mut Store, now: Now) -> Option<SessionCall<'a>> {
+        match &mut self.state {
+            ConnectionState::Started(session) if !session.is_closed() => Some(SessionCall {
+                store: store.change_session(session.config.id),
+                session,
+                now,
+            }),
+            _ => None,
+        }
     }
 }
 
+/// What one round has done to a connection.
+pub struct ConnectionUpdate {
+    pub connection: ConnectionId,
+    /// Set once the connection is authenticated.
+    pub session: Option<SessionId>,
+    pub output: Output,
+    /// The connection ends after `output`.
+    pub is_closed: bool,
+}
+
 pub struct Acceptor {
-    config: GatewayConfig,
+    authenticator: Authenticator,
     connections: BTreeMap<ConnectionId, Connection>,
+    /// The latest authenticated connection of each session.
+    session_connections: BTreeMap<SessionId, ConnectionId>,
+    /// The connections that the next [`Self::poll`] and [`Self::take_updates`] visit. The timers visit all.
+    active_connections: BTreeSet<ConnectionId>,
+    /// The connections with queued messages that can be sent at once.
+    backlogged_connections: BTreeSet<ConnectionId>,
+    next_timer_time: Duration,
+    is_stopping: bool,
 }
 
 impl Acceptor {
     pub fn new(config: GatewayConfig) -> Self {
         Self {
-            config,
+            authenticator: Authenticator::new(config),
             connections: BTreeMap::new(),
+            session_connections: BTreeMap::new(),
+            active_connections: BTreeSet::new(),
+            backlogged_connections: BTreeSet::new(),
+            next_timer_time: Duration::ZERO,
+            is_stopping: false,
         }
     }
 
     pub fn add_connection(&mut self, id: ConnectionId, now: Now) {
-        let logon_deadline = now.monotonic + LOGON_TIMEOUT;
-        self.connections.insert(
-            id,
-            Connection {
-                input: Vec::new(),
-                logon_deadline,
-                is_refused: false,
-                session: None,
-            },
-        );
+        let connection = Connection {
+            input: Vec::new(),
+            is_deferred: false,
+            start_time: now.monotonic,
+            state: ConnectionState::Anonymous,
+        };
+        self.connections.insert(id, connection);
+        if self.is_stopping {
+            self.close_connection(id);
+        }
     }
 
-    /// Ends a connection. The next [`Self::take_output`] reports it, with its last output.
+    /// Ends a connection. The next [`Self::take_updates`] reports it, with its last output.
     pub fn close_connection(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.get_mut(&id) {
-            connection.is_refused = true;
-            connection
-                .session
-                .iter_mut()
-                .for_each(|session| session.is_closed = true);
+            connection.close_connection();
+            self.active_connections.insert(id);
         }
+    }
+
+    /// Returns whether the connection's input waits for the application. The caller should then stop reading it.
+    pub fn is_deferred(&self, id: ConnectionId) -> bool {
+        let connection = self.connections.get(&id);
+        connection.is_some_and(|connection| connection.is_deferred)
+    }
+
+    /// Logs every trader out and closes its connection, without waiting for an answer.
+    pub(crate) fn close_sessions(&mut self, text: &str, now: Now, store: &mut Store) {
+        for (&id, connection) in &mut self.connections {
+            if let Some(mut call) = connection.call_session(store, now) {
+                call.close_with_logout(text);
+                self.active_connections.insert(id);
+            }
+        }
+    }
+
+    /// Asks every trader to log out, and refuses further connections.
+    pub(crate) fn begin_stop(&mut self, text: &str, now: Now, store: &mut Store) {
+        self.is_stopping = true;
+        for (&id, connection) in &mut self.connections {
+            match connection.call_session(store, now) {
+                Some(mut call) => call.request_logout(text),
+                None => connection.close_connection(),
+            }
+            self.active_connections.insert(id);
+        }
+    }
+
+    pub(crate) fn has_connections(&self) -> bool {
+        !self.connections.is_empty()
+    }
+
+    pub(crate) fn is_logged_on(&self, session: SessionId) -> bool {
+        let id = self.session_connections.get(&session);
+        let connection = id.and_then(|id| self.connections.get(id));
+        connection
+            .and_then(Connection::get_session)
+            .is_some_and(Session::is_logged_on)
     }
 
     pub fn handle_input(
@@ -85,8 +200,10 @@ impl Acceptor {
         };
         let mut input = std::mem::take(&mut connection.input);
         input.extend_from_slice(bytes);
+
         let mut offset = 0;
-        while !connection.is_closed() {
+        connection.is_deferred = false;
+        while !connection.is_closed() && !connection.is_deferred {
             let (length, message) = match find_frame(&input[offset..]) {
                 Frame::Incomplete => break,
                 Frame::Garbled(length) => (length, None),
@@ -94,136 +211,192 @@ impl Acceptor {
                     (length, Message::parse(&input[offset..offset + length]))
                 }
             };
-            offset += length;
-            if connection.session.is_none() {
-                let logon = message.as_ref().ok_or("the first message is garbled");
-                let session = logon.and_then(|logon| self.authenticate_logon(logon, now));
-                let session = session.inspect_err(|reason| {
-                    tracing::warn!(connection = id, reason, "refused a logon")
-                });
-                connection.session = session
-                    .ok()
-                    .map(|config| self.start_session(config, now, store));
-                connection.is_refused = connection.session.is_none();
-            }
-            // A garbled message is ignored. The gap that it leaves makes the trader send it again.
-            if let (Some(state), Some(message)) = (&mut connection.session, message) {
-                Session { state, store, now }.handle_message(&message, application);
-            }
-        }
-        if !connection.is_closed() {
-            input.drain(..offset);
-            connection.input = input;
-        }
-        self.connections.insert(id, connection);
-    }
 
-    /// A refusal sends nothing, because a Logout would consume a sequence number of the real trader.
-    fn authenticate_logon(
-        &self,
-        message: &Message<'_>,
-        now: Now,
-    ) -> Result<&SessionConfig, &'static str> {
-        if message.get_type() != b"A" || message.get_value(tag::BEGIN_STRING) != Some(BEGIN_STRING)
-        {
-            return Err("the first message is not a FIX.4.4 Logon");
-        } else if message.get_value(tag::TARGET_COMP_ID) != Some(self.config.comp_id.as_bytes()) {
-            return Err("TargetCompID is not the gateway's comp_id");
-        } else if !is_sending_time_accurate(message, now) {
-            return Err("SendingTime is more than 120 s from the gateway's clock");
-        }
-        let sender = message.get_value(tag::SENDER_COMP_ID);
-        let config = self
-            .config
-            .sessions
-            .iter()
-            .find(|session| Some(session.comp_id.as_bytes()) == sender);
-        let config = config.ok_or("SenderCompID is not the comp_id of a session")?;
-        let is_valid = validate_message(message, config.ignore_unknown_tags).is_ok();
-        if !is_valid || message.get_number(tag::ENCRYPT_METHOD) != Some(0) {
-            return Err("the Logon is invalid, or its EncryptMethod is not 0");
-        }
-        // The comparison of two hashes takes constant time.
-        let received_hash = blake3::hash(message.get_value(tag::PASSWORD).unwrap_or_default());
-        if config
-            .password
-            .as_ref()
-            .is_some_and(|password| blake3::hash(password.as_bytes()) != received_hash)
-        {
-            return Err("the Password is wrong");
-        }
-        let mut sessions = self
-            .connections
-            .values()
-            .filter_map(|connection| connection.session.as_ref());
-        if sessions.any(|session| !session.is_closed && session.remote_comp_id == config.comp_id) {
-            return Err("the session is logged on over another connection");
-        }
-        Ok(config)
-    }
-
-    fn start_session(&self, config: &SessionConfig, now: Now, store: &mut Store) -> ActiveSession {
-        tracing::info!(session = config.comp_id, "accepted a logon");
-        let mut state = ActiveSession {
-            index: store.find_or_add_session(config.id),
-            local_comp_id: self.config.comp_id.clone(),
-            remote_comp_id: config.comp_id.clone(),
-            ignores_unknown_tags: config.ignore_unknown_tags,
-            unsent_reports_max: config.unsent_reports_max.get(),
-            ..Default::default()
-        };
-        if config.reset_on_logon {
-            Session {
-                state: &mut state,
-                store,
+            let result = self.admit_message(
+                id,
+                &mut connection,
+                message.as_ref(),
                 now,
+                store,
+                application,
+            );
+            if let Err(refusal) = result {
+                tracing::warn!(connection = id, reason = %refusal, "refused a logon");
+                connection.close_connection();
+            } else if !connection.is_deferred {
+                offset += length;
+                // A garbled message is ignored. The gap that it leaves makes the trader send it again.
+                if let Some((mut call, message)) = connection.call_session(store, now).zip(message)
+                {
+                    call.handle_message(&message, application);
+                }
             }
-            .reset_sequences();
         }
-        state
+
+        input.drain(..offset);
+        connection.input = input;
+        self.connections.insert(id, connection);
+        self.active_connections.insert(id);
     }
 
-    /// Runs the timers, and sends queued messages on each connection that `is_writable`. It returns whether messages
-    /// remain that could be sent at once.
+    /// Starts the connection's session if `message` is its Logon, and sets `is_deferred` if `message` must wait.
+    ///
+    /// A refusal sends nothing, because a Logout would consume a sequence number of the real trader.
+    fn admit_message<A: Application>(
+        &mut self,
+        id: ConnectionId,
+        connection: &mut Connection,
+        message: Option<&Message<'_>>,
+        now: Now,
+        store: &mut Store,
+        application: &A,
+    ) -> Result<(), LogonRefusal> {
+        if matches!(connection.state, ConnectionState::Anonymous) {
+            let logon = message.ok_or(LogonRefusal::Garbled)?;
+            let config = self.authenticator.authenticate_logon(logon, now)?.clone();
+            self.claim_session(config.id, id, now, store)?;
+            let comp_id = self.authenticator.get_comp_id().to_owned();
+            let session = Session::new(config, comp_id, A::TRACKS_DELIVERY);
+            connection.state = ConnectionState::Authenticated(session.into());
+        }
+
+        let session = connection.get_session().expect("it is authenticated");
+        let readiness = application.get_readiness(store, session.config.id);
+        if matches!(connection.state, ConnectionState::Started(_)) {
+            connection.is_deferred = readiness != Readiness::Ready
+                && message.is_some_and(|message| !is_session_message(message.get_type()));
+            return Ok(());
+        }
+
+        let waiting_time = now.monotonic - connection.start_time;
+        let is_deferred = match readiness {
+            Readiness::Ready => false,
+            Readiness::Unverified => waiting_time < VERIFICATION_TIMEOUT,
+            Readiness::Unknown if waiting_time < RECOVERY_TIMEOUT => true,
+            Readiness::Unknown => return Err(LogonRefusal::NotRecovered),
+            Readiness::Standby => return Err(LogonRefusal::Standby),
+        };
+        connection.is_deferred = is_deferred;
+        if !is_deferred {
+            connection.start_session();
+        }
+        Ok(())
+    }
+
+    /// Makes connection `id` that of `session`, unless another one is logged on.
+    fn claim_session(
+        &mut self,
+        session: SessionId,
+        id: ConnectionId,
+        now: Now,
+        store: &mut Store,
+    ) -> Result<(), LogonRefusal> {
+        if let Some(&other_id) = self.session_connections.get(&session)
+            && let Some(other) = self.connections.get_mut(&other_id)
+        {
+            self.active_connections.insert(other_id);
+            match other.call_session(store, now) {
+                Some(mut call) if !call.session.has_ended() => {
+                    call.challenge_connection();
+                    return Err(LogonRefusal::AlreadyLoggedOn);
+                }
+                _ => other.close_connection(),
+            }
+        }
+
+        self.session_connections.insert(session, id);
+        Ok(())
+    }
+
+    /// Runs the timers, resumes deferred input, and sends queued messages on each connection that `is_writable`. It
+    /// returns whether messages remain that could be sent at once.
     pub fn poll(
         &mut self,
         now: Now,
         store: &mut Store,
+        application: &mut impl Application,
         is_writable: impl Fn(ConnectionId) -> bool,
     ) -> bool {
-        let mut has_backlog = false;
-        for (&id, connection) in &mut self.connections {
-            let Some(state) = &mut connection.session else {
-                connection.is_refused |= now.monotonic >= connection.logon_deadline;
-                continue;
-            };
-            let mut session = Session { state, store, now };
-            if is_writable(id) && session.state.logout_deadline.is_none() {
-                session.send_queued_messages(MESSAGES_PER_ROUND_MAX);
-                has_backlog |= !session
-                    .store
-                    .get_session(session.state.index)
-                    .unsent
-                    .is_empty();
-            }
-            session.handle_timeouts();
+        if now.monotonic >= self.next_timer_time {
+            self.next_timer_time = now.monotonic + TIMER_INTERVAL;
+            self.active_connections.extend(self.connections.keys());
         }
-        has_backlog
+        for session in store.list_changed_sessions() {
+            self.active_connections
+                .extend(self.session_connections.get(&session));
+        }
+        self.active_connections
+            .append(&mut self.backlogged_connections);
+
+        for id in self.active_connections.clone() {
+            if self.is_deferred(id) {
+                self.handle_input(id, &[], now, store, application);
+            }
+            if self.poll_connection(id, now, store, application, is_writable(id)) {
+                self.backlogged_connections.insert(id);
+            }
+        }
+        !self.backlogged_connections.is_empty()
     }
 
-    /// Passes each connection's output to `send`, with whether the connection ends after it. The caller must first make
-    /// the store's records durable.
-    pub fn take_output(&mut self, mut send: impl FnMut(ConnectionId, Vec<u8>, bool)) {
-        self.connections.retain(|&id, connection| {
-            let output = connection
-                .session
-                .as_mut()
-                .map(|it| std::mem::take(&mut it.output))
-                .unwrap_or_default();
-            if !output.is_empty() || connection.is_closed() {
-                send(id, output, connection.is_closed());
+    /// Returns whether the connection has a backlog.
+    fn poll_connection(
+        &mut self,
+        id: ConnectionId,
+        now: Now,
+        store: &mut Store,
+        application: &impl Application,
+        is_writable: bool,
+    ) -> bool {
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return false;
+        };
+        let Some(session) = connection.get_session() else {
+            if now.monotonic >= connection.start_time + LOGON_TIMEOUT {
+                connection.close_connection();
             }
-            !connection.is_closed()
-        });
+            return false;
+        };
+
+        let is_ready = application.get_readiness(store, session.config.id) == Readiness::Ready;
+        let is_deferred = connection.is_deferred;
+        let Some(mut call) = connection.call_session(store, now) else {
+            return false;
+        };
+        let may_send = is_ready && is_writable && call.session.is_logged_on();
+        if may_send {
+            call.send_queued_messages(MESSAGES_PER_ROUND_MAX);
+        }
+        if is_deferred {
+            call.suspend_timeouts();
+        }
+        call.handle_timeouts();
+        may_send && call.store.count_unsent_messages() > 0
+    }
+
+    /// Returns an update of each connection that has been active since the previous call.
+    pub fn take_updates(&mut self) -> Vec<ConnectionUpdate> {
+        let mut updates = Vec::new();
+        for id in std::mem::take(&mut self.active_connections) {
+            let Some(connection) = self.connections.get_mut(&id) else {
+                continue;
+            };
+            let output = match &mut connection.state {
+                ConnectionState::Started(session) => std::mem::take(&mut session.output),
+                _ => Output::default(),
+            };
+
+            let update = ConnectionUpdate {
+                connection: id,
+                session: connection.get_session().map(|session| session.config.id),
+                output,
+                is_closed: connection.is_closed(),
+            };
+            if update.is_closed {
+                self.connections.remove(&id);
+            }
+            updates.push(update);
+        }
+        updates
     }
 }

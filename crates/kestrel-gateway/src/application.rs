@@ -3,27 +3,48 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kestrel_client::SessionId;
 use kestrel_protocol::ids::Timestamp;
 
 use crate::dictionary::{Section, get_section};
 use crate::message::{Fields, Message};
 use crate::session::begin_rejection;
-use crate::store::SessionIndex;
+use crate::store::{Header, SessionStore, Table};
 use crate::{GatewayError, Store, tag};
+
+const BUSINESS_MESSAGE_REJECT: u8 = b'j';
+
+/// Whether the application can serve a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Readiness {
+    Ready,
+    /// The stored state has not been compared with the cluster yet. Application messages wait in both directions.
+    Unverified,
+    /// There is no stored state yet. The Logon waits too.
+    Unknown,
+    /// Another gateway serves the session, so the Logon is refused.
+    Standby,
+}
 
 /// Receives the application messages of all sessions, each once and in order, and queues answers in the store.
 pub trait Application {
-    fn handle_message(
-        &mut self,
-        store: &mut Store,
-        session: SessionIndex,
-        message: &Message<'_>,
-        now: Timestamp,
-    );
+    /// Whether the trader is asked to confirm the application's messages, so that a sequence reset loses none.
+    const TRACKS_DELIVERY: bool = false;
 
-    /// Waits up to `timeout`, or for the waker, and handles the application's own input. When it is called, everything
-    /// in `store` is durable, so this is where effects may leave the process.
-    fn poll(&mut self, _store: &mut Store, timeout: Duration) -> Result<(), GatewayError> {
+    fn handle_message(&mut self, session: &mut SessionStore, message: &Message<'_>, now: Timestamp);
+
+    fn get_readiness(&self, _store: &Store, _session: SessionId) -> Readiness {
+        Readiness::Ready
+    }
+
+    /// Waits up to `timeout`, or for the waker, and handles the application's own input. `durable_header` is the latest
+    /// header of `store` that a power loss keeps. After [`GatewayError::StaleState`] the store must be cleared.
+    fn poll(
+        &mut self,
+        _store: &mut Store,
+        _durable_header: &Header,
+        timeout: Duration,
+    ) -> Result<(), GatewayError> {
         std::thread::park_timeout(timeout);
         Ok(())
     }
@@ -35,36 +56,77 @@ pub trait Application {
     }
 }
 
-/// A BusinessRejectReason.
 #[derive(Clone, Copy, thiserror::Error, Debug)]
 pub enum BusinessRejection {
     #[error("Unsupported Message Type")]
-    UnsupportedType = 3,
+    UnsupportedType,
     #[error("Too many requests or reports are waiting; this request was not sent")]
-    NotAvailable = 4,
+    NotAvailable,
+    #[error(
+        "This resend was not sent, because the gateway cannot tell whether its original has executed"
+    )]
+    UnprovenResend,
+    #[error("A mass cancel with this ClOrdID has been received before; this one was not sent")]
+    RepeatedMassCancel,
+    #[error(
+        "The outcome of this request is unknown, because the cluster no longer serves its events; it is not sent again"
+    )]
+    UnknownOutcome,
 }
 
-pub fn queue_business_reject(
-    store: &mut Store,
-    session: SessionIndex,
-    message: &Message<'_>,
-    reason: BusinessRejection,
-) {
-    let reference = message
-        .get_value(tag::CL_ORD_ID)
-        .filter(|_| matches!(reason, BusinessRejection::NotAvailable));
-    let fields = begin_rejection(message)
-        .add_value(tag::TEXT, reason)
-        .add_bytes(tag::REF_MSG_TYPE, message.get_type())
-        .add_bytes(tag::BUSINESS_REJECT_REF_ID, reference.unwrap_or_default())
-        .add_value(tag::BUSINESS_REJECT_REASON, reason as u8);
-    store.queue_message(session, b'j', fields);
+impl BusinessRejection {
+    /// Returns the BusinessRejectReason.
+    fn get_code(self) -> u64 {
+        match self {
+            Self::UnsupportedType => 3,
+            Self::NotAvailable => 4,
+            Self::UnprovenResend | Self::RepeatedMassCancel | Self::UnknownOutcome => 0,
+        }
+    }
+
+    /// Queues the BusinessMessageReject. `fields` holds its routing fields and its RefSeqNum, if they are known.
+    pub fn queue_reject(
+        self,
+        session: &mut SessionStore,
+        fields: Fields,
+        message_type: &[u8],
+        reference_id: &[u8],
+    ) {
+        let fields = fields
+            .add_value(tag::TEXT, self)
+            .add_bytes(tag::REF_MSG_TYPE, message_type)
+            .add_bytes(tag::BUSINESS_REJECT_REF_ID, reference_id)
+            .add_number(tag::BUSINESS_REJECT_REASON, self.get_code());
+        session.queue_fields(BUSINESS_MESSAGE_REJECT, fields);
+    }
+
+    /// Refuses `message`, unless it is a BusinessMessageReject itself: two engines would exchange those for ever.
+    pub fn reject_message(self, session: &mut SessionStore, message: &Message<'_>) {
+        if message.get_type() == [BUSINESS_MESSAGE_REJECT] {
+            let text = message.get_value(tag::TEXT).unwrap_or_default();
+            let number = message.get_number(tag::REF_SEQ_NUM);
+            tracing::warn!(session = %session.id, number, text = %text.escape_ascii(), "the trader rejected a message");
+            return;
+        }
+
+        let reference_id = match self {
+            Self::UnsupportedType => None,
+            _ => message.get_value(tag::CL_ORD_ID),
+        };
+        let reference_id = reference_id.unwrap_or_default();
+        self.queue_reject(
+            session,
+            begin_rejection(message),
+            message.get_type(),
+            reference_id,
+        );
+    }
 }
 
 /// Sends each NewOrderSingle and SecurityDefinition back, as the QuickFIX acceptance scripts expect.
 #[derive(Default)]
 pub struct Echo {
-    seen_ids: BTreeSet<(SessionIndex, Vec<u8>)>,
+    seen_ids: BTreeSet<(SessionId, Vec<u8>)>,
 }
 
 impl Echo {
@@ -73,44 +135,28 @@ impl Echo {
 }
 
 impl Application for Echo {
-    fn handle_message(
-        &mut self,
-        store: &mut Store,
-        session: SessionIndex,
-        message: &Message<'_>,
-        _: Timestamp,
-    ) {
+    fn handle_message(&mut self, session: &mut SessionStore, message: &Message<'_>, _: Timestamp) {
         let &[message_type @ (b'D' | b'd')] = message.get_type() else {
-            return queue_business_reject(
-                store,
-                session,
-                message,
-                BusinessRejection::UnsupportedType,
-            );
+            return BusinessRejection::UnsupportedType.reject_message(session, message);
         };
-        if store.get_session(session).sent.is_empty() || self.seen_ids.len() == Self::SEEN_IDS_MAX {
+        if session.count_rows(Table::SentRuns) == 0 || self.seen_ids.len() == Self::SEEN_IDS_MAX {
             self.seen_ids.clear();
         }
-        let is_new = self.seen_ids.insert((
-            session,
-            message
-                .get_value(tag::CL_ORD_ID)
-                .unwrap_or_default()
-                .to_vec(),
-        ));
+
+        let id = message.get_value(tag::CL_ORD_ID).unwrap_or_default();
+        let is_new = self.seen_ids.insert((session.id, id.to_vec()));
         let is_resent = message.is_flag_set(tag::POSS_RESEND);
-        if is_new || !is_resent {
-            let mut body: Vec<_> = message
-                .fields
-                .iter()
-                .filter(|field| get_section(field.0) == Section::Body)
-                .collect();
-            body.sort_by_key(|field| field.0);
-            let header = Fields::default().add_optional(tag::POSS_RESEND, is_resent.then_some('Y'));
-            let fields = body
-                .iter()
-                .fold(header, |fields, (tag, value)| fields.add_bytes(*tag, value));
-            store.queue_message(session, message_type, fields);
+        if is_resent && !is_new {
+            return;
         }
+
+        let mut body = message.fields.clone();
+        body.retain(|(tag, _)| get_section(*tag) == Section::Body);
+        body.sort_by_key(|(tag, _)| *tag);
+        let mut fields = Fields::default().add_optional(tag::POSS_RESEND, is_resent.then_some('Y'));
+        for (tag, value) in body {
+            fields = fields.add_bytes(tag, value);
+        }
+        session.queue_fields(message_type, fields);
     }
 }

@@ -1,7 +1,9 @@
 //! `gateway.toml`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use kestrel_book::SelfTradePrevention;
@@ -9,6 +11,13 @@ use kestrel_client::{ClientId, SessionId};
 use serde::Deserialize;
 
 use crate::GatewayError;
+use crate::trading::RESERVED_SESSIONS;
+
+/// The holder of the lease renews it every second, and may be late.
+const TAKEOVER_SECONDS_MIN: u32 = 3;
+const GROUP_AND_OTHER_BITS: u32 = 0o077;
+/// Debian gives a group access to TLS keys.
+const OTHER_BITS: u32 = 0o007;
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -19,9 +28,12 @@ pub struct GatewayConfig {
     /// The client whose key signs the orders.
     pub client: ClientId,
     pub state_directory: PathBuf,
-    /// Without it the journal survives the end of the process, but not a power loss. Turning it off removes two disk
-    /// flushes from each order's latency (journal/fix-gateway.md); do so only where the host cannot lose power or crash.
+    /// Makes every report wait for the sync of its record, so that no power loss repeats one with PossResend. It is off
+    /// because it adds a sync to each order's latency (journal/fix-gateway.md). Turn it on for traders whose engines
+    /// cannot discard a repeated ExecID.
     pub sync_journal: bool,
+    /// How long another state directory's gateway must be silent before this one takes over its key.
+    pub takeover_seconds: u32,
     pub tls: Option<TlsConfig>,
     /// Permits a `listen_address` other than loopback without `tls`.
     pub allow_plaintext: bool,
@@ -36,7 +48,8 @@ impl Default for GatewayConfig {
             comp_id: "KESTREL".into(),
             client: ClientId(0),
             state_directory: "gateway-state".into(),
-            sync_journal: true,
+            sync_journal: false,
+            takeover_seconds: 5,
             tls: None,
             allow_plaintext: false,
             sessions: Vec::new(),
@@ -58,7 +71,7 @@ pub struct TlsConfig {
 pub struct SessionConfig {
     /// The trader's SenderCompID.
     pub comp_id: String,
-    /// The cluster session that owns the trader's orders. Nothing else may use it.
+    /// The cluster session that owns the trader's orders.
     pub id: SessionId,
     pub password: Option<String>,
     /// Permits the absence of `password`.
@@ -76,9 +89,58 @@ pub struct SessionConfig {
     pub unsent_reports_max: NonZeroUsize,
 }
 
-/// About 250 MB of memory.
+impl SessionConfig {
+    /// About 150 MB of memory.
+    pub const DEFAULT_UNSENT_REPORTS_MAX: NonZeroUsize = NonZeroUsize::new(1_000_000).unwrap();
+
+    fn validate(&self) -> Result<(), String> {
+        let comp_id = &self.comp_id;
+        check_comp_id(comp_id)?;
+        if RESERVED_SESSIONS.contains(&self.id.0) {
+            return Err(format!(
+                "session {comp_id} has one of the gateway's own ids, {} to {}",
+                RESERVED_SESSIONS.start(),
+                RESERVED_SESSIONS.end()
+            ));
+        }
+
+        match &self.password {
+            Some(password) if !password.is_empty() => Ok(()),
+            None if self.allow_unauthenticated => Ok(()),
+            _ => Err(format!(
+                "session {comp_id} needs a password, or allow_unauthenticated = true"
+            )),
+        }
+    }
+}
+
 fn get_default_unsent_reports_max() -> NonZeroUsize {
-    NonZeroUsize::new(1_000_000).expect("the literal is not 0")
+    SessionConfig::DEFAULT_UNSENT_REPORTS_MAX
+}
+
+fn check_comp_id(comp_id: &str) -> Result<(), String> {
+    if comp_id.is_empty() || !comp_id.bytes().all(|byte| byte.is_ascii_graphic()) {
+        return Err(format!(
+            "comp_id {comp_id:?} is not printable ASCII without spaces"
+        ));
+    }
+    Ok(())
+}
+
+/// Refuses a file with `secret` whose mode has any of `forbidden_bits`.
+fn check_permissions(path: &Path, secret: &str, forbidden_bits: u32) -> Result<(), GatewayError> {
+    let metadata = path.metadata().map_err(GatewayError::from_action(format!(
+        "read {}",
+        path.display()
+    )))?;
+    let mode = metadata.permissions().mode() & 0o777;
+    if mode & forbidden_bits != 0 {
+        let problem = format!(
+            "it holds {secret}, and its mode {mode:04o} lets other users access it; run `chmod 600` on it"
+        );
+        return Err(GatewayError::from_problem(path, problem));
+    }
+    Ok(())
 }
 
 impl GatewayConfig {
@@ -95,6 +157,17 @@ impl GatewayConfig {
         for relative_path in tls_paths.chain([&mut config.state_directory]) {
             *relative_path = path.parent().unwrap_or(path).join(&relative_path);
         }
+
+        if config
+            .sessions
+            .iter()
+            .any(|session| session.password.is_some())
+        {
+            check_permissions(path, "passwords", GROUP_AND_OTHER_BITS)?;
+        }
+        if let Some(tls) = &config.tls {
+            check_permissions(&tls.private_key, "a private key", OTHER_BITS)?;
+        }
         Ok(config)
     }
 
@@ -108,41 +181,24 @@ impl GatewayConfig {
                 self.listen_address
             ));
         }
-        for comp_id in self
-            .sessions
-            .iter()
-            .map(|session| &session.comp_id)
-            .chain([&self.comp_id])
-        {
-            if comp_id.is_empty() || !comp_id.bytes().all(|byte| byte.is_ascii_graphic()) {
-                return Err(format!(
-                    "comp_id {comp_id:?} is not printable ASCII without spaces"
-                ));
-            }
+        if self.takeover_seconds < TAKEOVER_SECONDS_MIN {
+            return Err(format!(
+                "takeover_seconds is {}; expected at least {TAKEOVER_SECONDS_MIN}",
+                self.takeover_seconds
+            ));
         }
-        for (index, session) in self.sessions.iter().enumerate() {
-            let SessionConfig {
-                comp_id,
-                id,
-                password,
-                ..
-            } = session;
-            if self.sessions[..index]
-                .iter()
-                .any(|other| other.comp_id == *comp_id || other.id == *id)
-            {
+        check_comp_id(&self.comp_id)?;
+
+        let mut comp_ids = BTreeSet::new();
+        let mut ids = BTreeSet::new();
+        for session in &self.sessions {
+            if !comp_ids.insert(&session.comp_id) || !ids.insert(session.id) {
                 return Err(format!(
-                    "session {comp_id} repeats the comp_id or id of an earlier session"
+                    "session {} repeats the comp_id or id of an earlier session",
+                    session.comp_id
                 ));
             }
-            if password
-                .as_ref()
-                .map_or(!session.allow_unauthenticated, String::is_empty)
-            {
-                return Err(format!(
-                    "session {comp_id} needs a password, or allow_unauthenticated = true"
-                ));
-            }
+            session.validate()?;
         }
         Ok(())
     }

@@ -76,6 +76,8 @@ const MESSAGES: [(u8, &[Tag], &[&str]); 12] = [
     ),
 ];
 
+/// An allocation has parties, which have sub-ids.
+const GROUP_DEPTH_MAX: usize = 3;
 /// Each repeating group's counter and members. The first member begins an entry.
 const GROUPS: [(Tag, &str); 14] = [
     (78, "79 80 467 539 661 736"),
@@ -203,6 +205,8 @@ pub struct FieldDefinition {
     pub group_members: Vec<Tag>,
     /// One bit for each [`MessageDefinition`] whose body may hold the field outside a repeating group.
     message_mask: u16,
+    /// The same for the fields of its repeating groups.
+    group_mask: u16,
 }
 
 #[derive(Clone, Copy)]
@@ -231,6 +235,15 @@ static FIELDS: LazyLock<Vec<Option<FieldDefinition>>> = LazyLock::new(|| {
             .flat_map(|list| iter_numbers(list))
             .for_each(|tag| fields[tag as usize].message_mask |= 1 << index);
     }
+    // Each pass reaches one level further into nested groups.
+    for _ in 0..GROUP_DEPTH_MAX {
+        for (counter, members) in GROUPS {
+            let counter = &fields[counter as usize];
+            let mask = counter.message_mask | counter.group_mask;
+            iter_numbers(members).for_each(|tag| fields[tag as usize].group_mask |= mask);
+        }
+    }
+
     let mut fields: Vec<_> = fields.into_iter().map(Some).collect();
     iter_numbers(UNDEFINED_TAGS)
         .chain([0])
@@ -251,6 +264,16 @@ pub fn find_message(message_type: &[u8]) -> Option<MessageDefinition> {
     Some(MessageDefinition {
         required_tags: MESSAGES[index].1,
         index,
+    })
+}
+
+/// Returns whether FIX 4.4 defines `tag` anywhere in a message of `message_type`. A message that the gateway does not serve
+/// counts as having all defined tags.
+pub fn is_tag_known(tag: Tag, message_type: &[u8]) -> bool {
+    find_field(tag).is_some_and(|field| {
+        let mask = field.message_mask | field.group_mask;
+        get_section(tag) != Section::Body
+            || find_message(message_type).is_none_or(|message| mask & (1 << message.index) != 0)
     })
 }
 

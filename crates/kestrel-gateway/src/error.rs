@@ -3,9 +3,10 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use kestrel_client::{SessionId, StreamError};
+use kestrel_client::{ClientId, SessionId, StreamError};
 use kestrel_config::ConfigError;
 use kestrel_protocol::request::SessionError;
+use kestrel_storage::StorageError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
@@ -20,15 +21,36 @@ pub enum GatewayError {
         session: SessionId,
         error: SessionError,
     },
+    #[error("the cluster refuses the gateway's key: {0}")]
+    Key(SessionError),
     #[error(
-        "cluster session {0} has requests that state_directory does not know: it is old, or the session is shared"
+        "state_directory belongs to client {client}, whose key is needed to cancel and report its orders: {error}"
     )]
-    ForeignRequests(SessionId),
+    OldKey { client: ClientId, error: Box<Self> },
+    #[error(
+        "the configuration has {session_count} sessions, and at most {sessions_max} can be logged on; the limit follows the descriptor limit, up to 8192"
+    )]
+    TooManySessions {
+        session_count: usize,
+        sessions_max: usize,
+    },
+    /// It does not stop the gateway, which discards its state and becomes a standby.
+    #[error("another gateway has acquired the key's lease")]
+    StaleState,
+    #[error(transparent)]
+    Storage(#[from] StorageError),
     #[error("the execution stream failed: {0}")]
     Stream(#[from] StreamError),
 }
 
 impl GatewayError {
+    /// Fails if a session's `error` concerns the key, and so every session.
+    pub(crate) fn check_key(error: SessionError) -> Result<(), Self> {
+        match error {
+            SessionError::Revoked | SessionError::UnknownClient => Err(Self::Key(error)),
+            _ => Ok(()),
+        }
+    }
     pub(crate) fn from_problem(path: &Path, problem: impl ToString) -> Self {
         Self::Invalid {
             path: path.to_owned(),

@@ -1,29 +1,49 @@
 //! A FIX 4.4 acceptor in front of the client library. `docs/fix-gateway.md` is its manual.
 //!
-//! [`Acceptor`] holds the session rules and does no I/O. An [`Application`] turns orders into reports. Both change
-//! durable state only through a [`Store`], and [`Server`] writes each round's changes to the journal before any of
-//! that round's messages or requests leave.
+//! | Part | Job |
+//! |---|---|
+//! | [`Acceptor`] | The FIX session rules |
+//! | [`Trading`] | The [`Application`] that turns messages into the book's operations, and its updates into reports |
+//! | [`Store`], [`Journal`] | The state that both change, and its log |
+//! | [`Gateway`] | One round of all these, and the decision when output may leave |
+//! | [`Server`] | Sockets, threads and clocks |
+//!
+//! Only [`Server`] and [`DriverLink`] do I/O by themselves, so the tests run the rest on a simulated disk and cluster.
+
+#![forbid(unsafe_code)]
 
 mod acceptor;
 mod application;
+mod authentication;
+mod blocking;
 mod config;
 mod dictionary;
+mod disk_threads;
 mod error;
-mod journal;
+mod gate;
+mod gateway;
+mod handover;
+mod link;
 pub mod message;
 mod network;
 mod server;
 mod session;
+mod startup;
 mod store;
 pub mod tag;
 mod trading;
+mod upgrade;
 mod validation;
 
 pub use acceptor::{Acceptor, ConnectionId};
-pub use application::{Application, Echo};
+pub use application::{Application, Echo, Readiness};
 pub use config::{GatewayConfig, SessionConfig, TlsConfig};
 pub use error::GatewayError;
+pub use gate::Release;
+pub use gateway::{Gateway, RoundOutput};
+pub use link::{Answer, ClusterLink, DriverLink, LinkEvent};
 pub use server::Server;
-pub use store::Store;
-pub use trading::Trading;
+pub use startup::{convert_state, open_state};
+pub use store::{Header, Journal, JournalOptions, OpenedJournal, SessionStore, Store};
+pub use trading::{FixTag, Trading};
 pub use validation::{Violation, validate_message};

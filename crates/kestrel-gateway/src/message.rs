@@ -12,8 +12,15 @@ use crate::tag::{self, Tag};
 pub const BEGIN_STRING: &[u8] = b"FIX.4.4";
 /// Longer input without a complete message is garbled.
 pub const MESSAGE_BYTES_MAX: usize = 16 << 10;
-const DELIMITER: u8 = 1;
+pub(crate) const DELIMITER: u8 = 1;
 const FRAME_START: &[u8] = b"8=FIX";
+
+/// The sender's SubID and LocationID, each with the target's.
+const PARTY_TAG_PAIRS: [(Tag, Tag); 2] = [(50, 57), (142, 143)];
+/// Each OnBehalfOf tag with its DeliverTo tag.
+const THIRD_PARTY_TAG_PAIRS: [(Tag, Tag); 3] = [(115, 128), (116, 129), (144, 145)];
+/// The header fields that an answer mirrors.
+pub(crate) const ROUTE_TAGS: [Tag; 10] = [50, 57, 115, 116, 128, 129, 142, 143, 144, 145];
 
 /// Returns whether `tag` may contain the delimiter, and `length_tag` gives its length.
 fn is_data_field(length_tag: Tag, tag: Tag) -> bool {
@@ -187,6 +194,37 @@ impl Fields {
             .fold(self, |fields, value| fields.add_value(tag, value))
     }
 
+    #[must_use]
+    pub fn add_fields(mut self, fields: &Self) -> Self {
+        self.0.extend_from_slice(&fields.0);
+        self
+    }
+
+    /// Adds the header fields that address the sender of the message whose fields `get_value` reads.
+    #[must_use]
+    pub(crate) fn add_party_route<'a>(self, get_value: impl Fn(Tag) -> Option<&'a [u8]>) -> Self {
+        self.add_mirrored_fields(&PARTY_TAG_PAIRS, get_value)
+    }
+
+    /// Like [`Self::add_party_route`], and also addresses the third party that the sender has forwarded for.
+    #[must_use]
+    pub(crate) fn add_reverse_route<'a>(self, get_value: impl Fn(Tag) -> Option<&'a [u8]>) -> Self {
+        self.add_party_route(&get_value)
+            .add_mirrored_fields(&THIRD_PARTY_TAG_PAIRS, get_value)
+    }
+
+    fn add_mirrored_fields<'a>(
+        self,
+        pairs: &[(Tag, Tag)],
+        get_value: impl Fn(Tag) -> Option<&'a [u8]>,
+    ) -> Self {
+        let reversed_pairs = pairs.iter().map(|&(left, right)| (right, left));
+        let routes = pairs.iter().copied().chain(reversed_pairs);
+        routes.fold(self, |fields, (tag, source_tag)| {
+            fields.add_bytes(tag, get_value(source_tag).unwrap_or_default())
+        })
+    }
+
     /// Omits an empty value, which FIX does not allow.
     #[must_use]
     pub fn add_bytes(mut self, tag: Tag, value: &[u8]) -> Self {
@@ -256,7 +294,7 @@ impl Display for FixTime {
     }
 }
 
-/// Parses `YYYYMMDD-HH:MM:SS` with up to nine fractional digits, which it drops.
+/// Parses `YYYYMMDD-HH:MM:SS` with up to nine fractional digits, of which it keeps six.
 pub fn parse_time(text: &[u8]) -> Option<Timestamp> {
     let (time, fraction) = text.split_at_checked(17)?;
     let is_fraction = |digits: &[u8]| digits.len() <= 9 && parse_number(digits).is_some();
@@ -276,5 +314,11 @@ pub fn parse_time(text: &[u8]) -> Option<Timestamp> {
         .ok()?
         .assume_utc()
         .unix_timestamp();
-    Some(Timestamp(seconds.max(0) as u64 * 1_000_000))
+    let digits = fraction
+        .iter()
+        .skip(1)
+        .chain(std::iter::repeat(&b'0'))
+        .take(6);
+    let microseconds = digits.fold(0, |value, digit| value * 10 + u64::from(digit - b'0'));
+    Some(Timestamp(seconds.max(0) as u64 * 1_000_000 + microseconds))
 }

@@ -5,9 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use kestrel_client::SessionId;
+use kestrel_transport::{
+    AcceptedConnection, AsyncAcceptor, ConnectionLimits, ConnectionOwner, ConnectionSlot,
+};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
@@ -18,17 +23,25 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use crate::acceptor::LOGON_TIMEOUT;
 use crate::{ConnectionId, GatewayError, TlsConfig};
 
-/// Further connections are closed at once.
-const CONNECTIONS_MAX: usize = 1024;
 /// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds a round. Further input waits in the sockets.
 const READ_BYTES: usize = 16 << 10;
 pub const INPUTS_MAX: usize = 64;
+/// Reads of one connection that the gateway has not consumed. It leaves room in a round for the other connections.
+const READS_PER_CONNECTION_MAX: usize = 16;
 /// How long the last output of an ended connection may take to leave.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The kernel closes a connection about 25 s after its host has vanished, also without FIX heartbeats.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(10);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const KEEPALIVE_PROBE_COUNT: u32 = 3;
 
 pub enum Input {
     Connected(Writer),
-    Received(Vec<u8>),
+    /// The connection is read further once the permit is dropped.
+    Received(Vec<u8>, OwnedSemaphorePermit),
+    /// The trader sends nothing more. Output can still leave.
+    Ended,
+    /// The socket is closed.
     Disconnected,
 }
 
@@ -36,6 +49,8 @@ pub enum Input {
 pub struct Writer {
     chunks: mpsc::UnboundedSender<Vec<u8>>,
     unsent_bytes: Arc<AtomicUsize>,
+    /// Taken when the connection is authenticated.
+    slot: Option<Arc<ConnectionSlot>>,
     _is_open: oneshot::Sender<()>,
 }
 
@@ -47,6 +62,13 @@ impl Writer {
     pub fn queue_output(&self, bytes: Vec<u8>) {
         self.unsent_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
         _ = self.chunks.send(bytes);
+    }
+
+    /// Protects the connection from eviction by connections that have not logged on.
+    pub fn mark_authenticated(&mut self, session: SessionId) {
+        if let Some(slot) = self.slot.take() {
+            slot.mark_authenticated(ConnectionOwner::Other(session.0.into()));
+        }
     }
 }
 
@@ -65,57 +87,60 @@ pub fn load_tls(config: &TlsConfig) -> Result<TlsAcceptor, GatewayError> {
     let chain = chain.map_err(|error| GatewayError::from_problem(certificate, error))?;
     let key = PrivateKeyDer::from_pem_file(private_key)
         .map_err(|error| GatewayError::from_problem(private_key, error))?;
-    let builder = ServerConfig::builder_with_provider(default_provider().into())
-        .with_safe_default_protocol_versions();
-    let server =
-        builder.and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key));
-    Ok(Arc::new(server.map_err(|error| GatewayError::from_problem(certificate, error))?).into())
+
+    let server_config = ServerConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(|error| GatewayError::from_problem(certificate, error))?;
+    Ok(Arc::new(server_config).into())
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEPALIVE_TIME)
+        .with_interval(KEEPALIVE_INTERVAL)
+        .with_retries(KEEPALIVE_PROBE_COUNT);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
 
 impl Network {
-    pub fn spawn_thread(self, listener: std::net::TcpListener) -> io::Result<()> {
+    pub fn spawn_thread(
+        self,
+        listener: std::net::TcpListener,
+        limits: ConnectionLimits,
+    ) -> io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        listener.set_nonblocking(true)?;
-        let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
-        let run = move || runtime.block_on(Arc::new(self).accept_connections(listener));
+        let acceptor = runtime.block_on(async { AsyncAcceptor::new(listener, limits) })?;
         std::thread::Builder::new()
             .name("gateway-network".into())
-            .spawn(run)
+            .spawn(move || runtime.block_on(Arc::new(self).accept_connections(acceptor)))
             .map(drop)
     }
 
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
-        let permits = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    async fn accept_connections(self: Arc<Self>, mut acceptor: AsyncAcceptor) {
         for id in 0.. {
-            let accepted = tokio::select! {
-                accepted = listener.accept() => accepted,
+            let connection = tokio::select! {
+                connection = acceptor.accept_connection() => connection,
                 () = self.inputs.closed() => return,
             };
-            match (accepted, permits.clone().try_acquire_owned()) {
-                (Ok((socket, address)), Ok(permit)) => {
-                    let network = self.clone();
-                    tokio::spawn(async move {
-                        let error = network
-                            .serve_socket(id, socket)
-                            .await
-                            .err()
-                            .map(tracing::field::display);
-                        tracing::info!(connection = id, %address, error, "a connection ended");
-                        network.send_input(id, Input::Disconnected).await;
-                        drop(permit);
-                    });
-                }
-                (Ok((_, address)), Err(_)) => {
-                    tracing::warn!(%address, CONNECTIONS_MAX, "refused a connection")
-                }
-                (Err(error), _) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    sleep(Duration::from_millis(100)).await;
-                }
-            }
+            tokio::spawn(self.clone().serve_connection(id, connection));
         }
+    }
+
+    async fn serve_connection(self: Arc<Self>, id: ConnectionId, connection: AcceptedConnection) {
+        let slot = Arc::new(connection.slot);
+        let address = connection.address;
+        tokio::select! {
+            result = self.serve_socket(id, connection.stream, slot) => {
+                let error = result.err().map(tracing::field::display);
+                tracing::info!(connection = id, %address, error, "a connection ended");
+            }
+            _ = connection.eviction => {}
+        }
+        self.send_input(id, Input::Disconnected).await;
     }
 
     async fn send_input(&self, id: ConnectionId, input: Input) {
@@ -123,14 +148,19 @@ impl Network {
         (self.wake)();
     }
 
-    async fn serve_socket(&self, id: ConnectionId, socket: TcpStream) -> io::Result<()> {
-        socket.set_nodelay(true)?;
+    async fn serve_socket(
+        &self,
+        id: ConnectionId,
+        socket: TcpStream,
+        slot: Arc<ConnectionSlot>,
+    ) -> io::Result<()> {
+        configure_socket(&socket)?;
         match &self.tls {
             Some(tls) => {
-                self.serve_stream(id, timeout(LOGON_TIMEOUT, tls.accept(socket)).await??)
-                    .await
+                let stream = timeout(LOGON_TIMEOUT, tls.accept(socket)).await??;
+                self.serve_stream(id, stream, slot).await
             }
-            None => self.serve_stream(id, socket).await,
+            None => self.serve_stream(id, socket, slot).await,
         }
     }
 
@@ -138,30 +168,20 @@ impl Network {
         &self,
         id: ConnectionId,
         stream: impl AsyncRead + AsyncWrite,
+        slot: Arc<ConnectionSlot>,
     ) -> io::Result<()> {
-        let (mut reader, mut writer) = tokio::io::split(stream);
-        let ((chunks, mut queued_chunks), (_is_open, closed)) =
-            (mpsc::unbounded_channel(), oneshot::channel());
+        let (reader, mut writer) = tokio::io::split(stream);
+        let (chunks, mut queued_chunks) = mpsc::unbounded_channel();
+        let (_is_open, closed) = oneshot::channel();
         let unsent_bytes = Arc::new(AtomicUsize::new(0));
-        self.send_input(
-            id,
-            Input::Connected(Writer {
-                chunks,
-                unsent_bytes: unsent_bytes.clone(),
-                _is_open,
-            }),
-        )
-        .await;
-        let read_input = async {
-            let mut buffer = vec![0; READ_BYTES];
-            while let length @ 1.. = reader.read(&mut buffer).await? {
-                self.send_input(id, Input::Received(buffer[..length].to_vec()))
-                    .await;
-            }
-            // The answers to the last input, such as a Logout, still leave.
-            self.send_input(id, Input::Disconnected).await;
-            std::future::pending().await
+        let handle = Writer {
+            chunks,
+            unsent_bytes: unsent_bytes.clone(),
+            slot: Some(slot.clone()),
+            _is_open,
         };
+        self.send_input(id, Input::Connected(handle)).await;
+
         let write_output = async {
             while let Some(chunk) = queued_chunks.recv().await {
                 writer.write_all(&chunk).await?;
@@ -171,9 +191,33 @@ impl Network {
             writer.shutdown().await
         };
         tokio::select! {
-            result = read_input => result,
+            result = self.read_input(id, reader) => result,
             result = write_output => result,
             () = async { _ = closed.await; sleep(CLOSE_TIMEOUT).await } => Ok(()),
         }
+    }
+
+    /// Returns only after an error, so that the answers to the last input, such as a Logout, still leave.
+    async fn read_input(
+        &self,
+        id: ConnectionId,
+        mut reader: impl AsyncRead + Unpin,
+    ) -> io::Result<()> {
+        let permits = Arc::new(Semaphore::new(READS_PER_CONNECTION_MAX));
+        let mut buffer = vec![0; READ_BYTES];
+        loop {
+            let permit = permits.clone().acquire_owned().await;
+            let permit = permit.expect("the semaphore is never closed");
+            match reader.read(&mut buffer).await? {
+                0 => break,
+                length => {
+                    let input = Input::Received(buffer[..length].to_vec(), permit);
+                    self.send_input(id, input).await;
+                }
+            }
+        }
+
+        self.send_input(id, Input::Ended).await;
+        std::future::pending().await
     }
 }

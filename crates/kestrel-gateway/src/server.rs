@@ -1,155 +1,316 @@
-//! The gateway's main loop. A round handles all waiting input, writes one journal frame, and then releases the output.
+//! Runs a [`Gateway`] on real sockets, threads and clocks.
 
 use std::collections::BTreeMap;
+use std::fs::DirBuilder;
 use std::net::TcpListener;
+use std::os::unix::fs::DirBuilderExt;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use kestrel_client::ClientId;
-use kestrel_protocol::crypto::Digest;
+use kestrel_client::{ClientId, Endpoints};
+use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::ids::{Now, Timestamp};
-use tokio::sync::mpsc;
+use kestrel_storage::{Compactor, Disk, RealDisk};
+use kestrel_transport::{ConnectionLimits, bind_socket, raise_descriptor_limit};
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_rustls::TlsAcceptor;
 
-use crate::journal::Journal;
-use crate::network::{INPUTS_MAX, Input, Network, Writer, load_tls};
+use crate::acceptor::TIMER_INTERVAL;
+use crate::disk_threads::DiskThreads;
+use crate::gateway::RoundOutput;
+use crate::link::DriverLink;
+use crate::network::{CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, Writer, load_tls};
 use crate::session::OUTPUT_BYTES_MAX;
-use crate::store::Record;
-use crate::{Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, Store};
+use crate::startup::{convert_state, open_state};
+use crate::{
+    Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, JournalOptions, Store,
+    Trading,
+};
 
-/// The resolution of the session timers, whose unit is a second.
-const TIMER_INTERVAL: Duration = Duration::from_millis(50);
-/// While a socket has this much unsent output, new reports wait in the store.
-const WRITABLE_BYTES_MAX: usize = 4 << 20;
+/// The state directory holds the traders' orders.
+const DIRECTORY_MODE: u32 = 0o700;
 
 pub(crate) fn read_wall_clock() -> Timestamp {
-    Timestamp(
-        SystemTime::UNIX_EPOCH
-            .elapsed()
-            .unwrap_or_default()
-            .as_micros() as u64,
-    )
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Timestamp(time.as_micros() as u64)
 }
 
-pub struct Server {
-    pub(crate) config: GatewayConfig,
-    pub(crate) store: Store,
-    journal: Option<Journal>,
+/// The gateway's listening socket.
+struct Port {
     listener: TcpListener,
+    limits: ConnectionLimits,
+    tls: Option<TlsAcceptor>,
 }
 
-impl Server {
-    /// Recovers the state of `identity`, which is a cluster id and a client. Without one, nothing is stored.
-    pub fn bind(
-        config: GatewayConfig,
-        identity: Option<(Digest, ClientId)>,
-    ) -> Result<Self, GatewayError> {
-        let (mut store, mut journal) = (Store::default(), None);
-        if let Some((cluster, client)) = identity {
-            let directory = &config.state_directory;
-            let (opened, state) = Journal::open(directory, config.sync_journal).map_err(
-                GatewayError::from_action(format!("open state_directory {}", directory.display())),
-            )?;
-            if state
-                .identity
-                .is_some_and(|stored| stored != (cluster, client))
-            {
-                return Err(GatewayError::from_problem(
-                    directory,
-                    "it belongs to another cluster or client",
-                ));
-            }
-            (store, journal) = (Store::from_state(state), Some(opened));
-            store.add_record(Record::SetIdentity(cluster, client));
+impl Port {
+    fn bind(config: &GatewayConfig) -> Result<Self, GatewayError> {
+        raise_descriptor_limit()
+            .map_err(GatewayError::from_action("raise the descriptor limit"))?;
+        let limits = ConnectionLimits::detect();
+        if config.sessions.len() > limits.authenticated_max {
+            return Err(GatewayError::TooManySessions {
+                session_count: config.sessions.len(),
+                sessions_max: limits.authenticated_max,
+            });
         }
+
+        let tls = config.tls.as_ref().map(load_tls).transpose()?;
         let address = config.listen_address;
-        let listener = TcpListener::bind(address)
+        let listener = bind_socket(address)
             .map_err(GatewayError::from_action(format!("listen on {address}")))?;
         Ok(Self {
-            config,
-            store,
-            journal,
             listener,
+            limits,
+            tls,
         })
     }
+}
 
-    /// Serves until a failure.
-    pub fn run(self, mut application: impl Application) -> Result<(), GatewayError> {
-        let Self {
-            config,
-            mut store,
-            mut journal,
+pub struct Server<A> {
+    gateway: Gateway<A>,
+    port: Port,
+    compactor: Option<Compactor>,
+}
+
+impl Server<Echo> {
+    /// Binds a gateway that sends orders back, and stores nothing.
+    pub fn bind_echo(config: GatewayConfig) -> Result<Self, GatewayError> {
+        Ok(Self {
+            port: Port::bind(&config)?,
+            gateway: Gateway::new(config, Echo::default(), Store::default(), None),
+            compactor: None,
+        })
+    }
+}
+
+impl Server<Trading<DriverLink>> {
+    /// Recovers the state and binds the port. An upgrade or a change of key blocks until the cluster answers.
+    pub fn bind(
+        config: GatewayConfig,
+        directory: &ClusterDirectory,
+        cluster_config: &ClusterConfig,
+    ) -> Result<Self, GatewayError> {
+        let connect = |client: ClientId| {
+            let key = Arc::new(directory.load_client_key(cluster_config, client)?);
+            DriverLink::connect(Endpoints::from_config(cluster_config), client, key)
+        };
+        let link = connect(config.client)?;
+
+        let path = &config.state_directory;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(DIRECTORY_MODE)
+            .create(path)
+            .map_err(GatewayError::from_action(format!(
+                "create {}",
+                path.display()
+            )))?;
+        let disk: Arc<dyn Disk> = Arc::new(RealDisk::new(path).with_page_cache());
+        let cluster_id = cluster_config.cluster.id;
+        let mut opened = open_state(&disk, cluster_id, JournalOptions::default())?;
+
+        let port = Port::bind(&config)?;
+        convert_state(&mut opened, &*disk, (cluster_id, config.client), connect)?;
+
+        let trading = Trading::new(&config, link, rand::random());
+        Ok(Self {
+            gateway: Gateway::new(config, trading, opened.store, Some(opened.journal)),
+            port,
+            compactor: Some(opened.compactor),
+        })
+    }
+}
+
+impl<A: Application> Server<A> {
+    /// Serves until `is_stop_requested` returns true or something fails. It logs the traders out first, unless the
+    /// failure is the disk's.
+    pub fn run(self, is_stop_requested: impl Fn() -> bool) -> Result<(), GatewayError> {
+        let mut event_loop = self.start_threads()?;
+        let mut result = Ok(());
+        while result.is_ok() && !is_stop_requested() {
+            result = event_loop.poll_application();
+            event_loop.finish_round()?;
+        }
+
+        let text = match &result {
+            Ok(()) => "The gateway is stopping",
+            Err(_) => "The gateway has lost its access to the cluster",
+        };
+        tracing::info!("stopping");
+        let now = event_loop.read_clocks();
+        event_loop.gateway.begin_stop(text, now);
+        event_loop.drain_connections()?;
+        event_loop.gateway.finish_stop()?;
+        tracing::info!("stopped");
+        result
+    }
+
+    fn start_threads(self) -> Result<EventLoop<A>, GatewayError> {
+        let Port {
             listener,
-        } = self;
-        let (inputs, mut received_inputs) = mpsc::channel(INPUTS_MAX);
-        let tls = config.tls.as_ref().map(load_tls).transpose()?;
-        let address = listener.local_addr().unwrap_or(config.listen_address);
-        tracing::info!(%address, has_tls = tls.is_some(), "accepting FIX connections");
+            limits,
+            tls,
+        } = self.port;
+        let application = self.gateway.get_application();
+        let disk_threads = self
+            .compactor
+            .map(|compactor| DiskThreads::spawn(compactor, application.get_waker()))
+            .transpose()
+            .map_err(GatewayError::from_action("start the disk threads"))?;
+
+        let address = listener.local_addr().ok().map(tracing::field::display);
+        tracing::info!(
+            address,
+            has_tls = tls.is_some(),
+            "accepting FIX connections"
+        );
+        let (sender, inputs) = mpsc::channel(INPUTS_MAX);
         let network = Network {
             tls,
-            inputs,
+            inputs: sender,
             wake: application.get_waker(),
         };
         network
-            .spawn_thread(listener)
+            .spawn_thread(listener, limits)
             .map_err(GatewayError::from_action("start the network thread"))?;
-        let write_action = format!(
-            "write to state_directory {}",
-            config.state_directory.display()
-        );
-        let (mut acceptor, start_time) = (Acceptor::new(config), Instant::now());
-        let mut writers = BTreeMap::<ConnectionId, Writer>::new();
-        loop {
-            let now = Now {
-                monotonic: start_time.elapsed(),
-                wall: read_wall_clock(),
+
+        Ok(EventLoop {
+            gateway: self.gateway,
+            disk_threads,
+            inputs,
+            connections: BTreeMap::new(),
+            held_permits: BTreeMap::new(),
+            start_time: Instant::now(),
+            timeout: Duration::ZERO,
+        })
+    }
+}
+
+struct EventLoop<A> {
+    gateway: Gateway<A>,
+    disk_threads: Option<DiskThreads>,
+    inputs: mpsc::Receiver<(ConnectionId, Input)>,
+    /// Each open socket, with its writer until the gateway has ended the connection.
+    connections: BTreeMap<ConnectionId, Option<Writer>>,
+    /// The reads of deferred connections, which stop the network thread from reading more.
+    held_permits: BTreeMap<ConnectionId, Vec<OwnedSemaphorePermit>>,
+    start_time: Instant,
+    /// How long the next round may wait.
+    timeout: Duration,
+}
+
+impl<A: Application> EventLoop<A> {
+    fn read_clocks(&self) -> Now {
+        Now {
+            monotonic: self.start_time.elapsed(),
+            wall: read_wall_clock(),
+        }
+    }
+
+    fn poll_application(&mut self) -> Result<(), GatewayError> {
+        self.gateway
+            .poll_application(self.timeout, self.read_clocks())
+    }
+
+    /// Runs rounds until every connection has ended and its last output has left. The Logouts time out by themselves.
+    fn drain_connections(&mut self) -> Result<(), GatewayError> {
+        let mut deadline = None;
+        while !self.gateway.is_idle()
+            || !self.connections.is_empty()
+                && Instant::now() < *deadline.get_or_insert(Instant::now() + CLOSE_TIMEOUT)
+        {
+            self.finish_round()?;
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
+    fn finish_round(&mut self) -> Result<(), GatewayError> {
+        if let Some(disk_threads) = &self.disk_threads
+            && let Some(receipt) = disk_threads.take_receipt()?
+        {
+            self.gateway.finish_sync(receipt)?;
+        }
+
+        let now = self.read_clocks();
+        for _ in 0..INPUTS_MAX {
+            let Ok((id, input)) = self.inputs.try_recv() else {
+                break;
             };
-            for (id, input) in
-                std::iter::from_fn(|| received_inputs.try_recv().ok()).take(INPUTS_MAX)
-            {
-                match input {
-                    Input::Connected(writer) => {
-                        writers.insert(id, writer);
-                        acceptor.add_connection(id, now);
-                    }
-                    Input::Received(bytes) => {
-                        acceptor.handle_input(id, &bytes, now, &mut store, &mut application)
-                    }
-                    Input::Disconnected => acceptor.close_connection(id),
+            self.handle_input(id, input, now);
+        }
+
+        let get_unsent_bytes = |id| match self.connections.get(&id) {
+            Some(Some(writer)) => writer.get_unsent_bytes(),
+            _ => 0,
+        };
+        let output = self.gateway.finish_round(now, get_unsent_bytes)?;
+        self.held_permits
+            .retain(|&id, _| self.gateway.is_deferred(id));
+        self.timeout = match output.timeout {
+            _ if !self.inputs.is_empty() => Duration::ZERO,
+            timeout => timeout.unwrap_or(TIMER_INTERVAL),
+        };
+        self.handle_output(output);
+        Ok(())
+    }
+
+    fn handle_input(&mut self, id: ConnectionId, input: Input, now: Now) {
+        match input {
+            Input::Connected(writer) => {
+                self.connections.insert(id, Some(writer));
+                self.gateway.add_connection(id, now);
+            }
+            Input::Received(bytes, permit) => {
+                self.gateway.handle_input(id, &bytes, now);
+                if self.gateway.is_deferred(id) {
+                    self.held_permits.entry(id).or_default().push(permit);
                 }
             }
-            let has_backlog = acceptor.poll(now, &mut store, |id| {
-                writers[&id].get_unsent_bytes() < WRITABLE_BYTES_MAX
-            });
-            let records = store.take_records();
-            if let Some(journal) = &mut journal {
-                journal
-                    .append_records(&records)
-                    .map_err(GatewayError::from_action(&write_action))?;
+            Input::Ended => self.gateway.close_connection(id),
+            Input::Disconnected => {
+                self.connections.remove(&id);
+                self.gateway.close_connection(id);
             }
-            acceptor.take_output(|id, output, is_closed| {
-                writers[&id].queue_output(output);
-                if is_closed {
-                    writers.remove(&id);
-                }
-            });
-            for (&id, _) in writers
-                .iter()
-                .filter(|(_, writer)| writer.get_unsent_bytes() > OUTPUT_BYTES_MAX)
-            {
+        }
+    }
+
+    fn handle_output(&mut self, output: RoundOutput) {
+        for (id, session) in output.authenticated {
+            if let Some(Some(writer)) = self.connections.get_mut(&id) {
+                writer.mark_authenticated(session);
+            }
+        }
+
+        for release in output.releases {
+            let id = release.connection;
+            let Some(entry @ Some(_)) = self.connections.get_mut(&id) else {
+                continue;
+            };
+            let writer = entry.as_ref().expect("the pattern has matched");
+            if writer.get_unsent_bytes() > OUTPUT_BYTES_MAX {
                 tracing::warn!(
                     connection = id,
                     "closing a connection that does not read its output"
                 );
-                acceptor.close_connection(id);
+                self.gateway.close_connection(id);
+                *entry = None;
+                continue;
             }
-            let is_busy = has_backlog || !received_inputs.is_empty();
-            application.poll(
-                &mut store,
-                if is_busy {
-                    Duration::ZERO
-                } else {
-                    TIMER_INTERVAL
-                },
-            )?;
+
+            writer.queue_output(release.bytes);
+            if release.is_last {
+                *entry = None;
+            }
+        }
+
+        if let Some(disk_threads) = &self.disk_threads {
+            if let Some(task) = output.sync_task {
+                disk_threads.start_sync(task);
+            }
+            if let Some(record_count) = output.released_record_count {
+                disk_threads.release_records(record_count);
+            }
         }
     }
 }

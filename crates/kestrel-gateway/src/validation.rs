@@ -2,7 +2,7 @@
 //! undefined tags and empty values.
 
 use crate::dictionary::{
-    FieldDefinition, Format, Section, TAG_MAX, find_field, find_message, get_section,
+    FieldDefinition, Format, Section, TAG_MAX, find_field, find_message, get_section, is_tag_known,
     is_type_defined, iter_numbers,
 };
 use crate::message::{Message, parse_number, parse_time};
@@ -13,6 +13,21 @@ const REQUIRED_HEADER_TAGS: [Tag; 4] = [
     tag::SENDER_COMP_ID,
     tag::SENDING_TIME,
     tag::TARGET_COMP_ID,
+];
+
+/// The enumerated fields that the gateway reads. No setting lets them have a value outside FIX 4.4.
+const STRICT_TAGS: [Tag; 11] = [
+    tag::ENCRYPT_METHOD,
+    tag::EXEC_INST,
+    tag::GAP_FILL_FLAG,
+    tag::MASS_CANCEL_REQUEST_TYPE,
+    tag::ORD_TYPE,
+    tag::POSS_DUP_FLAG,
+    tag::POSS_RESEND,
+    tag::RESET_SEQ_NUM_FLAG,
+    tag::SIDE,
+    tag::TEST_MESSAGE_INDICATOR,
+    tag::TIME_IN_FORCE,
 ];
 
 /// A SessionRejectReason.
@@ -49,9 +64,16 @@ pub enum Violation {
 /// The first violation, with the tag that it concerns.
 type Outcome = Result<(), (Violation, Option<Tag>)>;
 
-/// With `ignores_unknown_tags`, it skips the tags that FIX 4.4 does not define, or not for this message type.
+/// With `ignores_unknown_tags`, it skips the tags that FIX 4.4 does not define, or not for this message type,
+/// wherever they are. It then also accepts the values that later versions have added to fields that it does not read.
 pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Outcome {
+    let mut known_fields;
     let mut fields = &message.fields[..];
+    if ignores_unknown_tags {
+        known_fields = message.fields.clone();
+        known_fields.retain(|(tag, _)| is_tag_known(*tag, message.get_type()));
+        fields = &known_fields;
+    }
     if let Some(pair) = fields
         .windows(2)
         .find(|pair| get_section(pair[1].0) < get_section(pair[0].0))
@@ -82,7 +104,7 @@ pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Ou
                 return Err((Violation::RepeatedTag, Some(tag)));
             }
             Some(field) => {
-                check_field(tag, field, value, &mut fields)?;
+                check_field((tag, value), field, &mut fields, ignores_unknown_tags)?;
                 continue;
             }
         };
@@ -95,12 +117,18 @@ pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Ou
 
 /// Checks one value. If it is a group's counter, this also checks the group's entries, and removes them from `fields`.
 fn check_field(
-    tag: Tag,
+    (tag, value): (Tag, &[u8]),
     field: &FieldDefinition,
-    value: &[u8],
     fields: &mut &[(Tag, &[u8])],
+    accepts_later_values: bool,
 ) -> Outcome {
-    check_format(field.format, value).map_err(|violation| (violation, Some(tag)))?;
+    match check_format(field.format, value) {
+        Err(Violation::IncorrectValue)
+            if accepts_later_values
+                && !matches!(field.format, Format::Count)
+                && !STRICT_TAGS.contains(&tag) => {}
+        result => result.map_err(|violation| (violation, Some(tag)))?,
+    }
     let Some(&delimiter) = field.group_members.first() else {
         return Ok(());
     };
@@ -115,12 +143,8 @@ fn check_field(
         }
         seen_mask |= 1 << index;
         *fields = &fields[1..];
-        check_field(
-            member,
-            find_field(member).expect("a group's members are defined"),
-            value,
-            fields,
-        )?;
+        let definition = find_field(member).expect("a group's members are defined");
+        check_field((member, value), definition, fields, accepts_later_values)?;
     }
     if parse_number(value) == Some(entry_count) {
         Ok(())

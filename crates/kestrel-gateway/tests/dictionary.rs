@@ -146,10 +146,9 @@ fn validate_fields(definition: Node<'_, '_>, fields: Fields) -> Option<Violation
 }
 
 #[test]
+#[ignore = "needs QuickFIX's dictionary in KESTREL_FIX44_DIRECTORY"]
 fn validation_agrees_with_the_dictionary() {
-    let Some(path) = quickfix_data::find_quickfix_file("FIX44.xml") else {
-        return;
-    };
+    let path = quickfix_data::get_quickfix_path("FIX44.xml");
     let text = std::fs::read_to_string(path).unwrap();
     let document = Document::parse(&text).unwrap();
     let dictionary = Dictionary {

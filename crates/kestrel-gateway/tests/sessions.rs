@@ -62,11 +62,13 @@ impl Runner {
     }
 
     fn collect_output(&mut self) {
-        self.acceptor.poll(self.now, &mut self.store, |_| true);
-        self.acceptor.take_output(|id, bytes, is_closed| {
-            let output = self.outputs.entry(id).or_default();
-            *output = ([&output.0[..], &bytes].concat(), is_closed);
-        });
+        self.acceptor
+            .poll(self.now, &mut self.store, &mut self.echo, |_| true);
+        for update in self.acceptor.take_updates() {
+            let (bytes, is_closed) = self.outputs.entry(update.connection).or_default();
+            bytes.extend(update.output.bytes);
+            *is_closed = update.is_closed;
+        }
     }
 
     /// Advances the clock until the connection has a message, which it returns, or has ended.
@@ -212,10 +214,9 @@ fn run_directory(directory: &Path) {
 }
 
 #[test]
+#[ignore = "needs QuickFIX's scripts in KESTREL_FIX44_DIRECTORY"]
 fn quickfix_scripts_pass() {
-    if let Some(directory) = quickfix_data::find_quickfix_file("sessions") {
-        run_directory(&directory);
-    }
+    run_directory(&quickfix_data::get_quickfix_path("sessions"));
 }
 
 #[test]

@@ -1,317 +1,412 @@
-//! Turns the traders' messages into pending operations of the book, or refuses them.
+//! Turns a trader's message into a pending request, or answers it at once.
 
-use std::str::FromStr;
-
-use bytes::Bytes;
 use kestrel_book::{
-    ClientOrderId, NewOrder, Operation, ParseError, RejectReason, Replacement, SelfTradePrevention,
-    Side, TimeInForce,
+    ClientOrderId, ClientTag, NewOrder, Operation, RejectReason, Replacement, SelfTradePrevention,
+    TimeInForce,
 };
+use kestrel_protocol::ids::Timestamp;
 
-use super::order::{Desk, ExecutionType, Order, Refusal, Status};
+use super::FixTag;
+use super::fix_tag::{build_plain_tag, build_request_tag};
+use super::orders::{NameHash, NameUse, OrderEntry, PendingRequest, Retirement, SessionOrders};
+use super::reports::{
+    CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, MASS_CANCEL_REPORT,
+    NO_ORDER_ID, ORDER_CANCEL_REJECT, OrderRejectCode, Refusal, code,
+};
+use super::terms::{parse_mass_cancel, parse_order, parse_side, refuse_unsupported};
+use super::updates::describe_new_order;
 use crate::SessionConfig;
-use crate::application::{BusinessRejection, queue_business_reject};
-use crate::message::Message;
+use crate::application::BusinessRejection;
+use crate::message::{Fields, FixTime, Message};
+use crate::store::Table;
 use crate::tag::{self, Tag};
+
+pub const NEW_ORDER: u8 = b'D';
+pub const CANCEL: u8 = b'F';
+pub const REPLACE: u8 = b'G';
+pub const MASS_CANCEL: u8 = b'q';
+const STATUS_REQUEST: u8 = b'H';
 
 /// Requests per session that may wait for the cluster: two seconds at 50,000 a second.
 const PENDING_REQUESTS_MAX: usize = 100_000;
 /// The longest ClOrdID and Account.
 const IDENTIFIER_BYTES_MAX: usize = 64;
-/// Instructions that the book cannot follow. Ignoring one would trade against the trader's intent.
-const UNSUPPORTED_TAGS: [Tag; 5] = [
-    tag::STOP_PX,
-    tag::MIN_QTY,
-    tag::MAX_FLOOR,
-    tag::EXPIRE_TIME,
-    tag::EFFECTIVE_TIME,
-];
+/// The longest TotalAffectedOrders field, which the continuation of a mass cancel adds to its tag.
+const CANCELED_COUNT_BYTES: usize = "533=18446744073709551615|".len();
 
-fn refuse_unsupported(text: impl ToString) -> Refusal {
-    Refusal::new(text, 11, 99)
+/// One application message with its circumstances.
+pub struct Request<'a> {
+    pub message: &'a Message<'a>,
+    pub config: &'a SessionConfig,
+    pub term: u64,
+    pub now: Timestamp,
 }
 
-/// `order_code` is the OrdRejReason of a missing or invalid value.
-fn parse_field<T: FromStr<Err = ParseError>>(
-    message: &Message<'_>,
-    tag: Tag,
-    order_code: u8,
-) -> Result<T, Refusal> {
-    let value = message
-        .get_value(tag)
-        .ok_or_else(|| Refusal::new(format!("tag {tag} is missing"), order_code, 99))?;
-    String::from_utf8_lossy(value)
-        .parse()
-        .map_err(|error| Refusal::new(format!("tag {tag}: {error}"), order_code, 99))
-}
-
-fn parse_side(code: u8) -> Result<Side, Refusal> {
-    match code {
-        b'1' => Ok(Side::Buy),
-        b'2' => Ok(Side::Sell),
-        _ => Err(refuse_unsupported("Side must be 1 or 2")),
+impl<'a> Request<'a> {
+    fn get_type(&self) -> u8 {
+        self.message.get_type()[0]
     }
-}
 
-/// Reads the terms of a new order or replace, and stores the price and quantity in `order`.
-fn parse_terms(
-    message: &Message<'_>,
-    order: &mut Order,
-    client_order_id: ClientOrderId,
-) -> Result<NewOrder, Refusal> {
-    order.quantity = parse_field(message, tag::ORDER_QTY, 13)?;
-    order.price = match message.get_value(tag::ORD_TYPE) {
-        Some(b"1") => None,
-        Some(b"2") => Some(parse_field(message, tag::PRICE, 99)?),
-        _ => return Err(refuse_unsupported("OrdType must be 1 or 2")),
-    };
-    let time_in_force = match message.get_value(tag::TIME_IN_FORCE) {
-        None | Some(b"0" | b"1") => TimeInForce::Gtc,
-        Some(b"3") => TimeInForce::Ioc,
-        Some(b"4") => TimeInForce::Fok,
-        _ => return Err(refuse_unsupported("TimeInForce must be 0, 1, 3 or 4")),
-    };
-    let instruction = message.get_value(tag::EXEC_INST);
-    if instruction.is_some_and(|value| value != b"6") {
-        return Err(refuse_unsupported("ExecInst must be 6 or absent"));
-    } else if let Some(tag) = UNSUPPORTED_TAGS
-        .iter()
-        .find(|&&tag| message.get_value(tag).is_some())
-    {
-        return Err(refuse_unsupported(format!("tag {tag} is not supported")));
+    /// Returns an empty value for an absent field.
+    fn get_value(&self, tag: Tag) -> &'a [u8] {
+        self.message.get_value(tag).unwrap_or_default()
     }
-    let (symbol, side) = (
-        parse_field(message, tag::SYMBOL, 1)?,
-        parse_side(order.side)?,
-    );
-    let terms = NewOrder::new(client_order_id, symbol, side, order.price, order.quantity);
-    Ok(NewOrder {
-        time_in_force,
-        is_post_only: instruction.is_some(),
-        ..terms
-    })
-}
 
-fn parse_mass_cancel(message: &Message<'_>, request: &Order) -> Result<Operation, Refusal> {
-    let symbol = match message.get_value(tag::MASS_CANCEL_REQUEST_TYPE) {
-        Some(b"1") => Some(parse_field(message, tag::SYMBOL, 1)?),
-        Some(b"7") => None,
-        _ => return Err(refuse_unsupported("MassCancelRequestType must be 1 or 7")),
-    };
-    let side = (request.side != 0)
-        .then(|| parse_side(request.side))
-        .transpose()?;
-    Ok(Operation::MassCancel {
-        symbol,
-        side,
-        start: None,
-    })
-}
+    fn format_route(&self) -> Fields {
+        Fields::default().add_reverse_route(|tag| self.message.get_value(tag))
+    }
 
-impl Desk<'_> {
-    pub fn handle_request(&mut self, message: &Message<'_>, config: &SessionConfig) {
-        let self_trade_prevention = config
-            .self_trade_prevention
-            .unwrap_or(SelfTradePrevention::Off);
-        let &[message_type @ (b'D' | b'F' | b'G' | b'H' | b'q')] = message.get_type() else {
-            return queue_business_reject(
-                self.store,
-                self.index,
-                message,
-                BusinessRejection::UnsupportedType,
-            );
-        };
-        let copy_value = |tag| Bytes::copy_from_slice(message.get_value(tag).unwrap_or_default());
-        let get_character = |tag| message.get_value(tag).map_or(0, |value| value[0]);
-        let mut request = Order {
-            name: copy_value(tag::CL_ORD_ID),
-            original_name: if b"FG".contains(&message_type) {
-                copy_value(tag::ORIG_CL_ORD_ID)
-            } else {
-                Bytes::new()
-            },
-            account: copy_value(tag::ACCOUNT),
-            symbol: copy_value(tag::SYMBOL),
-            side: get_character(tag::SIDE),
-            ..Order::default()
-        };
-        let session = self.store.get_session(self.index);
-        let [known_id, target_id] =
-            [&request.name, &request.original_name].map(|it| session.find_order_id(it));
-        if message_type == b'H' {
-            return self.report_status(message, &request, known_id);
-        } else if known_id.is_some()
-            && (message.is_flag_set(tag::POSS_RESEND) || message.is_flag_set(tag::POSS_DUP_FLAG))
-        {
-            return;
-        } else if session.pending_ids.len() >= PENDING_REQUESTS_MAX
-            || session.unsent.len() >= config.unsent_reports_max.get()
-        {
-            return queue_business_reject(
-                self.store,
-                self.index,
-                message,
-                BusinessRejection::NotAvailable,
-            );
+    fn build_tag(&self, account: &[u8], spare_bytes: usize) -> Result<ClientTag, Refusal> {
+        if self.get_value(tag::CL_ORD_ID).len().max(account.len()) > IDENTIFIER_BYTES_MAX {
+            return Err(refuse_unsupported(format!(
+                "tags 11 (ClOrdID) and 1 (Account) may have {IDENTIFIER_BYTES_MAX} bytes"
+            )));
         }
-        let id = ClientOrderId(self.allocate_id());
-        let operation = match message_type {
-            _ if known_id.is_some() => Err(Refusal::new("the ClOrdID has been used", 6, 6)),
-            _ if request.name.len().max(request.account.len()) > IDENTIFIER_BYTES_MAX => {
-                Err(refuse_unsupported(format!(
-                    "ClOrdID and Account may have {IDENTIFIER_BYTES_MAX} bytes"
-                )))
+        build_request_tag(self.message, account, spare_bytes).map_err(|_| {
+            refuse_unsupported(format!(
+                "tags 11 and 1 and the header's routing fields may have {} bytes together",
+                ClientTag::BYTES_MAX - spare_bytes
+            ))
+        })
+    }
+}
+
+/// The order that a ClOrdID names.
+struct Target {
+    entry: OrderEntry,
+    /// The order's own entry has not been answered.
+    is_pending: bool,
+}
+
+impl SessionOrders<'_> {
+    pub fn handle_request(&mut self, request: &Request<'_>) {
+        let message = request.message;
+        let [NEW_ORDER | CANCEL | REPLACE | MASS_CANCEL | STATUS_REQUEST] = message.get_type()
+        else {
+            return BusinessRejection::UnsupportedType.reject_message(self.store, message);
+        };
+        let earlier_use = self
+            .find_name(request.get_value(tag::CL_ORD_ID))
+            .filter(|name_use| !name_use.is_retired_as(Retirement::Refused));
+        if request.get_type() == STATUS_REQUEST {
+            return self.report_status(request, earlier_use.as_ref());
+        }
+
+        let is_resend = message.is_flag_set(tag::POSS_RESEND);
+        let is_duplicate = message.is_flag_set(tag::POSS_DUP_FLAG);
+        let rejection = match &earlier_use {
+            Some(_) if is_resend && request.get_type() == MASS_CANCEL => {
+                BusinessRejection::RepeatedMassCancel
             }
-            b'D' => parse_terms(message, &mut request, id).map(|it| {
-                Operation::New(NewOrder {
-                    self_trade_prevention,
-                    ..it
+            Some(name_use) if is_resend => return self.report_status(request, Some(name_use)),
+            // The original's reports are on their way, or are repeated with the sequence.
+            Some(_) if is_duplicate => return,
+            None if (is_resend || is_duplicate) && !self.is_provably_new(message) => {
+                BusinessRejection::UnprovenResend
+            }
+            _ if !self.has_capacity(request.config) => BusinessRejection::NotAvailable,
+            _ => return self.admit_request(request, earlier_use.as_ref()),
+        };
+        rejection.reject_message(self.store, message);
+    }
+
+    /// Returns whether the original of a resend with an unknown ClOrdID cannot have executed.
+    fn is_provably_new(&self, message: &Message<'_>) -> bool {
+        let counters = &self.store.counters;
+        if !counters.has_incomplete_history {
+            return true;
+        }
+
+        // A retransmission within the current sequence is delivered only if its original was not.
+        let original_time = message.get_time(tag::ORIG_SENDING_TIME);
+        !message.is_flag_set(tag::POSS_RESEND)
+            && counters.sequence_start_time.is_some()
+            && original_time >= counters.sequence_start_time
+    }
+
+    fn has_capacity(&self, config: &SessionConfig) -> bool {
+        self.store.count_rows(Table::Requests) < PENDING_REQUESTS_MAX
+            && self.store.count_new_messages() < config.unsent_reports_max.get() as u64
+    }
+
+    fn admit_request(&mut self, request: &Request<'_>, earlier_use: Option<&NameUse>) {
+        let id = ClientOrderId(self.allocate_id());
+        let result = match request.get_type() {
+            _ if earlier_use.is_some() => Err(Refusal::new(
+                OrderRejectCode::Duplicate,
+                "the ClOrdID has been used",
+            )),
+            NEW_ORDER => parse_new_order(request, id),
+            MASS_CANCEL => parse_mass_cancel(request.message).and_then(|operation| {
+                Ok(PendingRequest {
+                    operation,
+                    replaces_as_post_only: false,
+                    tag: request.build_tag(b"", CANCELED_COUNT_BYTES)?,
                 })
             }),
-            b'q' => parse_mass_cancel(message, &request),
-            _ => self.parse_amendment(message, &mut request, id, target_id),
+            _ => self.parse_amendment(request, id),
         };
-        match (operation, message_type) {
-            (Ok(operation), _) => {
-                let order_id = if message_type == b'D' {
-                    id.0
-                } else {
-                    request.order_id
-                };
-                let is_post_only =
-                    request.is_post_only || message.get_value(tag::EXEC_INST).is_some();
-                self.put_order(
-                    id.0,
-                    Order {
-                        status: Status::Pending(operation),
-                        order_id,
-                        is_post_only,
-                        ..request
-                    },
-                );
-            }
-            // The rejection of a duplicate shows the state of the existing order, so that the trader keeps it.
-            (Err(refusal), b'D') => {
-                let existing = known_id
-                    .and_then(|id| self.find_current_order(id))
-                    .filter(|order| order.order_id != 0);
-                let order = Order {
-                    name: request.name.clone(),
-                    ..existing.cloned().unwrap_or(request)
-                };
-                self.queue_order_rejection(&order, &refusal);
-            }
-            (Err(refusal), b'q') => {
-                self.queue_mass_cancel_report(
-                    &request,
-                    get_character(tag::MASS_CANCEL_REQUEST_TYPE),
-                    Some(&refusal),
-                );
-            }
-            (Err(refusal), _) => {
-                self.queue_cancel_rejection(
-                    &request,
-                    target_id.unwrap_or(0),
-                    message_type == b'G',
-                    &refusal,
-                );
-            }
+
+        match (result, request.get_type()) {
+            (Ok(pending), _) => self.put_request(id.0, &pending),
+            (Err(refusal), NEW_ORDER) => self.refuse_order(request, id, &refusal, earlier_use),
+            (Err(refusal), MASS_CANCEL) => self.refuse_mass_cancel(request, &refusal),
+            (Err(refusal), _) => self.refuse_amendment(request, refusal, earlier_use.is_none()),
         }
     }
 
-    /// Cancels all orders of the session, as if the trader had asked for it.
-    pub fn cancel_all_orders(&mut self) {
-        let (id, operation) = (
-            self.allocate_id(),
-            Operation::MassCancel {
+    fn find_target(&self, name_use: &NameUse) -> Option<Target> {
+        let id = name_use.get_order_id()?;
+        if let Some(entry) = self.find_order(id) {
+            let is_pending = false;
+            return Some(Target { entry, is_pending });
+        }
+
+        let request = self.store.find_row::<PendingRequest>(id.0)?;
+        let Operation::New(order) = request.operation else {
+            return None;
+        };
+        Some(Target {
+            entry: OrderEntry::from_order(describe_new_order(&order, &request.tag, 0)),
+            is_pending: true,
+        })
+    }
+
+    /// Reads a cancel or replace. The book decides whether the target still rests, so it may be pending or closed here.
+    fn parse_amendment(
+        &self,
+        request: &Request<'_>,
+        id: ClientOrderId,
+    ) -> Result<PendingRequest, Refusal> {
+        let refuse_unknown = || Refusal::new(OrderRejectCode::UnknownOrder, "unknown OrigClOrdID");
+        let original_use = self.find_name(request.get_value(tag::ORIG_CL_ORD_ID));
+        let original_use = original_use.ok_or_else(refuse_unknown)?;
+        let target = self.find_target(&original_use).ok_or_else(refuse_unknown)?;
+        check_target(request, &original_use, &target)?;
+
+        let target_id = target.entry.order.state.client_order_id;
+        if request.get_type() == CANCEL {
+            return Ok(PendingRequest {
+                operation: Operation::Cancel {
+                    client_order_id: id,
+                    original_client_order_id: target_id,
+                },
+                replaces_as_post_only: false,
+                tag: request.build_tag(b"", 0)?,
+            });
+        }
+
+        let terms = parse_order(request.message, target_id)?;
+        let price = terms
+            .price
+            .filter(|_| terms.time_in_force == TimeInForce::Gtc);
+        let price = price.ok_or_else(|| {
+            refuse_unsupported("tags 40 and 59 of a replace must describe a resting limit order")
+        })?;
+
+        // Without an Account, the order keeps the one that the named request gives it.
+        let original_tag = match &original_use {
+            NameUse::Pending(original)
+                if !matches!(original.operation, Operation::Cancel { .. }) =>
+            {
+                &original.tag
+            }
+            _ => &target.entry.order.annotation.tag,
+        };
+        let account = request.message.get_value(tag::ACCOUNT);
+        let account = account.unwrap_or(FixTag::from_tag(original_tag).get_account());
+
+        Ok(PendingRequest {
+            operation: Operation::Replace(Replacement {
+                client_order_id: target_id,
+                original_client_order_id: target_id,
+                price,
+                quantity: terms.quantity,
+                includes_fills: true,
+            }),
+            replaces_as_post_only: terms.is_post_only,
+            tag: request.build_tag(account, 0)?,
+        })
+    }
+
+    /// The rejection of a duplicate shows the state of the existing order, so that the trader keeps it.
+    fn refuse_order(
+        &mut self,
+        request: &Request<'_>,
+        id: ClientOrderId,
+        refusal: &Refusal,
+        earlier_use: Option<&NameUse>,
+    ) {
+        let execution_id = ExecutionId::Local {
+            term: request.term,
+            session: self.store.id.0,
+            number: id.0,
+        };
+        let fields = match earlier_use.and_then(|name_use| self.find_target(name_use)) {
+            Some(Target { entry, is_pending }) => {
+                let report = ExecutionReport {
+                    pending_code: is_pending.then_some(code::PENDING_NEW),
+                    execution_type: code::REJECTED,
+                    execution_id,
+                    name: request.get_value(tag::CL_ORD_ID),
+                    ..ExecutionReport::from_order(&entry.order, entry.status, request.now)
+                };
+                report.format_fields(request.format_route())
+            }
+            None => format_absent_order(request, code::REJECTED, execution_id),
+        };
+        self.store
+            .queue_fields(EXECUTION_REPORT, refusal.add_fields(fields));
+    }
+
+    fn refuse_amendment(&mut self, request: &Request<'_>, refusal: Refusal, is_name_unused: bool) {
+        let name = request.get_value(tag::CL_ORD_ID);
+        let original_name = request.get_value(tag::ORIG_CL_ORD_ID);
+        let original_use = self.find_name(original_name);
+        let target = original_use.and_then(|name_use| self.find_target(&name_use));
+
+        // A request that was sent before this answer may name the refused one.
+        if is_name_unused && let Some(target) = &target {
+            let target_id = Some(target.entry.order.state.client_order_id);
+            self.retire_name(NameHash::from_name(name), Retirement::Refused, target_id);
+        }
+
+        let rejection = CancelRejection {
+            route: request.format_route(),
+            name,
+            original_name,
+            is_replace: request.get_type() == REPLACE,
+            refusal,
+            is_target_pending: target.as_ref().is_some_and(|target| target.is_pending),
+            target: target.map(|target| target.entry),
+        };
+        let fields = rejection.format_fields(request.now);
+        self.store.queue_fields(ORDER_CANCEL_REJECT, fields);
+    }
+
+    fn refuse_mass_cancel(&mut self, request: &Request<'_>, refusal: &Refusal) {
+        let reason = match refusal.code {
+            OrderRejectCode::UnknownSymbol => b"1",
+            _ => b"0",
+        };
+        let request_type = request.get_value(tag::MASS_CANCEL_REQUEST_TYPE);
+        let fields = request
+            .format_route()
+            .add_bytes(tag::CL_ORD_ID, request.get_value(tag::CL_ORD_ID))
+            .add_value(tag::ORDER_ID, NO_ORDER_ID)
+            .add_bytes(tag::MASS_CANCEL_REQUEST_TYPE, request_type)
+            .add_bytes(tag::MASS_CANCEL_RESPONSE, b"0")
+            .add_bytes(tag::MASS_CANCEL_REJECT_REASON, reason)
+            .add_number(tag::TOTAL_AFFECTED_ORDERS, 0)
+            .add_bytes(tag::SYMBOL, request.get_value(tag::SYMBOL))
+            .add_value(tag::TEXT, &refusal.text);
+        self.store.queue_fields(MASS_CANCEL_REPORT, fields);
+    }
+
+    /// Reports the order that `name_use` names, in the state that has been reported so far.
+    fn report_status(&mut self, request: &Request<'_>, name_use: Option<&NameUse>) {
+        let fields = match name_use.and_then(|name_use| self.find_target(name_use)) {
+            Some(Target { entry, is_pending }) => {
+                let mut report =
+                    ExecutionReport::from_order(&entry.order, entry.status, request.now);
+                if is_pending {
+                    report.pending_code = Some(code::PENDING_NEW);
+                } else if let Some(NameUse::Pending(pending)) = name_use.filter(|_| entry.is_open())
+                {
+                    report.original_name = report.name;
+                    report.name = request.get_value(tag::CL_ORD_ID);
+                    report.pending_code = Some(match pending.operation {
+                        Operation::Cancel { .. } => code::PENDING_CANCEL,
+                        _ => code::PENDING_REPLACE,
+                    });
+                }
+                report.format_fields(request.format_route())
+            }
+            None => {
+                let fields = format_absent_order(request, code::ORDER_STATUS, ExecutionId::Status);
+                Refusal::from(RejectReason::UnknownOrder).add_fields(fields)
+            }
+        };
+
+        let request_id = request.get_value(tag::ORD_STATUS_REQ_ID);
+        let fields = fields.add_bytes(tag::ORD_STATUS_REQ_ID, request_id);
+        self.store.queue_fields(EXECUTION_REPORT, fields);
+    }
+
+    /// Cancels all orders of the session, as if the trader had asked for it under a ClOrdID with `name_prefix`.
+    pub fn cancel_all_orders(&mut self, name_prefix: &str) {
+        let id = self.allocate_id();
+        let request = PendingRequest {
+            operation: Operation::MassCancel {
                 symbol: None,
                 side: None,
                 start: None,
             },
-        );
-        let name = format!("UNREAD-REPORTS-{id}").into();
-        self.put_order(
-            id,
-            Order {
-                status: Status::Pending(operation),
-                name,
-                ..Order::default()
-            },
-        );
-    }
-
-    /// Reads a cancel or replace. The book decides whether the target still rests, so it may be pending here.
-    fn parse_amendment(
-        &self,
-        message: &Message<'_>,
-        request: &mut Order,
-        client_order_id: ClientOrderId,
-        target_id: Option<u64>,
-    ) -> Result<Operation, Refusal> {
-        let target = target_id.and_then(|id| Some((ClientOrderId(id), self.get_order(id)?)));
-        let (original_client_order_id, target) =
-            target.ok_or_else(|| Refusal::new("unknown OrigClOrdID", 5, 1))?;
-        if request.side != target.side
-            || !request.symbol.is_empty() && request.symbol != target.symbol
-        {
-            return Err(refuse_unsupported(
-                "Side and Symbol must be those of the order",
-            ));
-        }
-        *request = Order {
-            name: request.name.clone(),
-            original_name: request.original_name.clone(),
-            ..target.clone()
+            replaces_as_post_only: false,
+            tag: build_plain_tag(format!("{name_prefix}-{id}").as_bytes(), b""),
         };
-        if message.get_type() == b"F" {
-            return Ok(Operation::Cancel {
-                client_order_id,
-                original_client_order_id,
-            });
-        }
-        let NewOrder {
-            price,
-            quantity,
-            time_in_force,
-            is_post_only,
-            ..
-        } = parse_terms(message, request, client_order_id)?;
-        let price = price.filter(|_| {
-            time_in_force == TimeInForce::Gtc && (target.is_post_only || !is_post_only)
-        });
-        let price = price
-            .ok_or_else(|| refuse_unsupported("a replace can change only Price and OrderQty"))?;
-        let replacement = Replacement {
-            client_order_id,
-            original_client_order_id,
-            price,
-            quantity,
-            includes_fills: true,
-        };
-        Ok(Operation::Replace(replacement))
+        self.put_request(id, &request);
     }
+}
 
-    fn report_status(&mut self, message: &Message<'_>, request: &Order, id: Option<u64>) {
-        let order = id
-            .and_then(|id| self.find_current_order(id))
-            .filter(|order| order.order_id != 0)
-            .cloned();
-        let request_id = message
-            .get_value(tag::ORD_STATUS_REQ_ID)
-            .unwrap_or_default();
-        self.queue_report(
-            order.as_ref().unwrap_or(request),
-            ExecutionType::Status,
-            |fields| {
-                let refusal = order
-                    .is_none()
-                    .then(|| Refusal::from(RejectReason::UnknownOrder));
-                let fields = fields.add_optional(
-                    tag::ORD_REJ_REASON,
-                    refusal.map(|refusal| refusal.order_code),
-                );
-                fields.add_bytes(tag::ORD_STATUS_REQ_ID, request_id)
-            },
-        );
+fn parse_new_order(request: &Request<'_>, id: ClientOrderId) -> Result<PendingRequest, Refusal> {
+    let prevention = request.config.self_trade_prevention;
+    let order = NewOrder {
+        self_trade_prevention: prevention.unwrap_or(SelfTradePrevention::Off),
+        ..parse_order(request.message, id)?
+    };
+    Ok(PendingRequest {
+        operation: Operation::New(order),
+        replaces_as_post_only: false,
+        tag: request.build_tag(request.get_value(tag::ACCOUNT), 0)?,
+    })
+}
+
+/// Refuses a cancel or replace whose fields describe another order than `target`.
+fn check_target(
+    request: &Request<'_>,
+    original_use: &NameUse,
+    target: &Target,
+) -> Result<(), Refusal> {
+    let order = &target.entry.order;
+    let symbol = request.message.get_value(tag::SYMBOL);
+    let order_id = request.message.get_number(tag::ORDER_ID);
+    if parse_side(request.message)? != order.state.side
+        || symbol.is_some_and(|symbol| symbol != order.state.symbol.as_str().as_bytes())
+    {
+        Err(refuse_unsupported(
+            "tags 54 (Side) and 55 (Symbol) must be those of the order",
+        ))
+    } else if !target.is_pending && order_id.is_some_and(|id| id != order.annotation.order_id) {
+        Err(refuse_unsupported(
+            "tag 37 (OrderID) must be that of the order",
+        ))
+    } else if target.entry.is_open() && original_use.is_retired_as(Retirement::Superseded) {
+        Err(refuse_unsupported("tag 41 (OrigClOrdID) has been replaced"))
+    } else {
+        Ok(())
     }
+}
+
+/// Returns an ExecutionReport with OrdStatus Rejected that repeats the terms of `request` as they were received.
+fn format_absent_order(request: &Request<'_>, execution_type: u8, id: ExecutionId) -> Fields {
+    let symbol = request.message.get_value(tag::SYMBOL).unwrap_or(b"[N/A]");
+    let quantity = request.message.get_value(tag::ORDER_QTY).unwrap_or(b"0");
+    request
+        .format_route()
+        .add_value(tag::ORDER_ID, NO_ORDER_ID)
+        .add_bytes(tag::CL_ORD_ID, request.get_value(tag::CL_ORD_ID))
+        .add_bytes(tag::ORD_STATUS, &[code::REJECTED])
+        .add_bytes(tag::ACCOUNT, request.get_value(tag::ACCOUNT))
+        .add_value(tag::EXEC_ID, id)
+        .add_bytes(tag::EXEC_TYPE, &[execution_type])
+        .add_bytes(tag::SYMBOL, symbol)
+        .add_bytes(tag::SIDE, request.get_value(tag::SIDE))
+        .add_bytes(tag::ORDER_QTY, quantity)
+        .add_bytes(tag::PRICE, request.get_value(tag::PRICE))
+        .add_number(tag::LEAVES_QTY, 0)
+        .add_number(tag::CUM_QTY, 0)
+        .add_number(tag::AVG_PX, 0)
+        .add_value(tag::TRANSACT_TIME, FixTime(request.now))
+        .add_bytes(tag::ORD_TYPE, request.get_value(tag::ORD_TYPE))
 }

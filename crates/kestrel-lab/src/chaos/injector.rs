@@ -86,7 +86,7 @@ impl Injector<'_> {
         let is_gateway_killed = round
             .steps
             .iter()
-            .any(|step| step.fault == Fault::KillGateway);
+            .any(|step| matches!(step.fault, Fault::KillGateway | Fault::WipeGateway));
         for step in round.steps {
             impaired.extend(self.apply_step(step)?);
         }
@@ -262,6 +262,10 @@ impl Injector<'_> {
                 .as_mut()
                 .expect("the plan has a gateway")
                 .kill_process()?,
+            Fault::WipeGateway => {
+                let gateway = self.gateway.as_mut().expect("the plan has a gateway");
+                super::fix::wipe_gateway(gateway, self.cluster.get_path())?;
+            }
         }
         sleep(step.duration);
         Ok(victims)

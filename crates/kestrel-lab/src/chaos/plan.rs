@@ -36,6 +36,8 @@ pub enum Fault {
     Restore,
     KillRelay,
     KillGateway,
+    /// Kills the gateway and removes its state directory.
+    WipeGateway,
 }
 
 #[derive(Debug)]
@@ -92,7 +94,7 @@ impl Planner {
         };
         let has_target = |fault: &Fault| match fault {
             Fault::KillRelay => arguments.relay,
-            Fault::KillGateway => arguments.fix_rate > 0,
+            Fault::KillGateway | Fault::WipeGateway => arguments.fix_rate > 0,
             _ => true,
         };
         let faults = faults.iter().copied().filter(has_target).collect();
@@ -173,7 +175,7 @@ impl Planner {
             Fault::Partition | Fault::OneWayPartition => random.gen_range(1..=fault_limit + 1),
             Fault::Kill | Fault::Pause | Fault::Delay => random.gen_range(1..=fault_limit),
             Fault::WipeDisk | Fault::RollBackDisk => 1,
-            Fault::Restore | Fault::KillRelay | Fault::KillGateway => 0,
+            Fault::Restore | Fault::KillRelay | Fault::KillGateway | Fault::WipeGateway => 0,
         });
         // A step in the first 50 ms after another hits its view change.
         let duration_max_ms = if random.gen_ratio(1, 3) { 50 } else { 1500 };

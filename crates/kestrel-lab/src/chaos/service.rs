@@ -4,14 +4,14 @@ use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command, Stdio};
-use std::sync::Arc;
+
 use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Context, ensure};
-use kestrel_client::Endpoints;
+
 use kestrel_config::{ClusterConfig, ClusterDirectory};
-use kestrel_gateway::{GatewayConfig, Server, Trading};
+use kestrel_gateway::{GatewayConfig, Server};
 use kestrel_relay::{Relay, RelayOptions};
 
 pub(super) const GATEWAY_CONFIG_NAME: &str = "gateway.toml";
@@ -66,11 +66,7 @@ pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
     let (directory, config) = prepare_process(arguments)?;
     let mut gateway_config = GatewayConfig::load(&arguments.directory.join(GATEWAY_CONFIG_NAME))?;
     gateway_config.listen_address = arguments.listen_address;
-    let client = gateway_config.client;
-    let key = Arc::new(directory.load_client_key(&config, client)?);
-    let mut server = Server::bind(gateway_config, Some((config.cluster.id, client)))?;
-    let trading = Trading::connect(&mut server, Endpoints::from_config(&config), key)?;
-    Ok(server.run(trading)?)
+    Ok(Server::bind(gateway_config, &directory, &config)?.run(|| false)?)
 }
 
 /// A relay or gateway process. Dropping it kills the process.

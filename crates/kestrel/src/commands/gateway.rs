@@ -1,13 +1,12 @@
 //! `kestrel gateway`: FIX 4.4 in front of the client library.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use kestrel_client::Endpoints;
-use kestrel_gateway::{Echo, GatewayConfig, Server, Trading};
+use kestrel_gateway::{Application, GatewayConfig, Server};
 
 use crate::arguments::DirectoryArgument;
 use crate::logging::LogArguments;
+use crate::processes::StopSignal;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,7 +22,6 @@ pub struct Arguments {
     log: LogArguments,
 }
 
-/// Nothing leaves the gateway before its journal holds the cause, so a signal may end it at any time.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.log.install_subscriber();
     let default_path = arguments
@@ -33,12 +31,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .join("gateway.toml");
     let gateway_config = GatewayConfig::load(&arguments.config.unwrap_or(default_path))?;
     if arguments.echo {
-        return Ok(Server::bind(gateway_config, None)?.run(Echo::default())?);
+        return run_server(Server::bind_echo(gateway_config)?);
     }
+
     let (directory, config) = arguments.directory.load()?;
-    let client = gateway_config.client;
-    let key = Arc::new(directory.load_client_key(&config, client)?);
-    let mut server = Server::bind(gateway_config, Some((config.cluster.id, client)))?;
-    let trading = Trading::connect(&mut server, Endpoints::from_config(&config), key)?;
-    Ok(server.run(trading)?)
+    run_server(Server::bind(gateway_config, &directory, &config)?)
+}
+
+/// Until here a signal ends the process at once, which is safe: no trader is logged on, and the start can be repeated.
+fn run_server(server: Server<impl Application>) -> anyhow::Result<()> {
+    let signal = StopSignal::register()?;
+    Ok(server.run(|| signal.is_received())?)
 }

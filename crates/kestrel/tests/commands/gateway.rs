@@ -1,30 +1,47 @@
-//! `kestrel gateway` with a real QuickFIX client, which validates every message against the FIX 4.4 dictionary.
+//! `kestrel gateway` on real processes.
 
-use std::collections::BTreeSet;
-use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
+mod quickfix;
+mod socket_trader;
+mod upgrade;
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
-use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use kestrel_config::find_free_ports;
 use kestrel_gateway::message::{Fields, Header};
 use kestrel_protocol::ids::Timestamp;
 
-use crate::fixture::{Fixture, Process, TIMEOUT, assert_contains, join_output, wait_until};
-use crate::quickfix_data::find_quickfix_file;
+use self::socket_trader::SocketTrader;
+use crate::fixture::{Fixture, PROGRAM, Process, assert_contains, join_output, wait_until};
+
+const COMP_IDS: [&str; 2] = ["ALPHA", "BETA"];
+
+fn write_private_file(fixture: &Fixture, name: &str, content: &str) {
+    fs::write(fixture.get_path(name), content).unwrap();
+    fs::set_permissions(fixture.get_path(name), Permissions::from_mode(0o600)).unwrap();
+}
+
+/// Writes the configuration `name` with some of [`COMP_IDS`], whose ids count from 1. Returns its port.
+fn write_sessions(fixture: &Fixture, name: &str, settings: &str, comp_ids: &[&str]) -> u16 {
+    let port = find_free_ports(1).unwrap();
+    let mut config = format!("listen_address = '127.0.0.1:{port}'\n{settings}\n");
+    for (id, comp_id) in (1..)
+        .zip(COMP_IDS)
+        .filter(|(_, comp_id)| comp_ids.contains(comp_id))
+    {
+        config += &format!("[[session]]\ncomp_id = '{comp_id}'\nid = {id}\npassword = 'secret'\n");
+    }
+    write_private_file(fixture, name, &config);
+    port
+}
 
 /// Writes a `gateway.toml` with the sessions `ALPHA` and `BETA`, and returns its port.
 pub fn write_config(fixture: &Fixture, settings: &str) -> u16 {
-    let port = find_free_ports(1).unwrap();
-    let format_session =
-        |name, id| format!("[[session]]\ncomp_id = '{name}'\nid = {id}\npassword = 'secret'\n");
-    let sessions = format_session("ALPHA", 1) + &format_session("BETA", 2);
-    let config = format!("listen_address = '127.0.0.1:{port}'\n{settings}\n{sessions}");
-    fs::write(fixture.get_path("gateway.toml"), config).unwrap();
-    port
+    write_sessions(fixture, "gateway.toml", settings, &COMP_IDS)
 }
 
 pub fn start_gateway(fixture: &Fixture, arguments: &str, port: u16) -> Process {
@@ -40,290 +57,129 @@ pub fn start_gateway(fixture: &Fixture, arguments: &str, port: u16) -> Process {
     gateway
 }
 
-/// CI installs the tools, so a missing one fails the test there.
-fn report_missing_tool(package: &str) {
-    assert!(
-        std::env::var_os("CI").is_none(),
-        "{package} is not installed"
-    );
-    _ = writeln!(
-        std::io::stderr(),
-        "SKIPPED a gateway test: {package} is not installed"
-    );
-}
-
-/// Returns a running cluster whose directory has the QuickFIX client, or `None` if QuickFIX is not installed.
-fn start_cluster_with_trader() -> Option<(Fixture, u16)> {
-    if !Path::new("/usr/include/quickfix/Session.h").exists() {
-        report_missing_tool("libquickfix-dev");
-        return None;
-    }
-    let fixture = Fixture::create_cluster(4);
-    let mut compiler = Command::new("g++");
-    compiler.args([
-        "-std=c++14",
-        "-w",
-        "tests/commands/quickfix_trader.cpp",
-        "-lquickfix",
-        "-pthread",
-        "-o",
-    ]);
-    let output = compiler.arg(fixture.get_path("trader")).output().unwrap();
-    assert!(output.status.success(), "{}", join_output(&output));
+/// Returns a running cluster, and the port in its `gateway.toml`.
+fn start_cluster() -> (Fixture, u16) {
+    let fixture = Fixture::create_cluster(4).start();
     let port = write_config(&fixture, "");
-    Some((fixture.start(), port))
+    (fixture, port)
 }
 
-struct Trader {
-    process: Process,
-    lines: Receiver<String>,
-}
-
-impl Trader {
-    /// Starts or resumes the session `name`, and waits for its logon.
-    fn log_on(fixture: &Fixture, port: u16, name: &str, settings: &str) -> Self {
-        let dictionary = find_quickfix_file("FIX44.xml")
-            .map(|path| format!("DataDictionary={}", path.display()));
-        let dictionary = dictionary.unwrap_or("UseDataDictionary=N".into());
-        let settings = format!(
-            "[DEFAULT]\nConnectionType=initiator\nReconnectInterval=1\nHeartBtInt=30\nStartTime=00:00:00\n\
-             EndTime=00:00:00\nFileStorePath=store\nSocketConnectHost=127.0.0.1\nSocketConnectPort={port}\n\
-             {dictionary}\n{settings}\n[SESSION]\nBeginString=FIX.4.4\nSenderCompID={name}\nTargetCompID=KESTREL\n"
-        );
-        fs::write(fixture.get_path(name), settings).unwrap();
-        let mut command = Command::new(fixture.get_path("trader"));
-        command
-            .arg(name)
-            .current_dir(fixture.get_root())
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped());
-        let mut process = Process(command.spawn().unwrap());
-        let ((sender, lines), output) = (
-            mpsc::channel(),
-            BufReader::new(process.0.stdout.take().unwrap()),
-        );
-        std::thread::spawn(move || {
-            output
-                .lines()
-                .map_while(Result::ok)
-                .try_for_each(|line| sender.send(line))
-        });
-        assert_eq!(lines.recv_timeout(TIMEOUT).unwrap(), "logon");
-        Self { process, lines }
-    }
-
-    fn log_out(mut self) {
-        assert!(self.process.0.wait().unwrap().success());
-    }
-
-    fn send_message(&mut self, command: &str) -> &mut Self {
-        writeln!(self.process.0.stdin.as_ref().unwrap(), "{command}").unwrap();
-        self
-    }
-
-    /// Returns the next application message, which must have each of the `expected` fields.
-    #[track_caller]
-    fn expect_message(&self, expected: &str) -> String {
-        let mut lines = std::iter::from_fn(|| self.lines.recv_timeout(TIMEOUT).ok());
-        let message = lines
-            .find(|line| line != "logon")
-            .expect("a message arrives");
-        assert!(!message.starts_with("invalid"), "{message}");
-        expected
-            .split('|')
-            .for_each(|field| assert_contains(&message, &format!("|{field}|")));
-        message
-    }
-}
+const SELL: &str = "55=KES|54=2|40=2|44=5|38=10";
 
 #[test]
-fn quickfix_client_trades_and_receives_offline_fills() {
-    let Some((fixture, port)) = start_cluster_with_trader() else {
-        return;
-    };
-    let gateway = start_gateway(&fixture, "gateway", port);
-    let [mut alpha, mut beta] =
-        ["ALPHA", "BETA"].map(|name| Trader::log_on(&fixture, port, name, ""));
-    alpha
-        .send_message("D 11=a1|1=ACCT|55=KES|54=2|40=2|44=100.5|38=10")
-        .expect_message("150=0|39=0|11=a1|151=10|1=ACCT");
-    beta.send_message("D 11=b1|55=KES|54=1|40=2|44=101|38=4")
-        .expect_message("150=0|11=b1");
-    beta.expect_message("150=F|39=2|32=4|31=100.5000|14=4|151=0|6=100.5000|851=2");
-    // The replace may overtake the passive fill inside the gateway. Tag 38 includes that fill.
-    alpha
-        .send_message("G 11=a2|41=a1|55=KES|54=2|40=2|44=102|38=7")
-        .expect_message("150=F|39=1|11=a1|151=6|851=1");
-    alpha.expect_message("150=5|39=1|11=a2|41=a1|38=7|14=4|151=3|44=102.0000");
-    alpha
-        .send_message("G 11=a3|41=a2|55=KES|54=2|40=2|44=102|38=4")
-        .expect_message("35=9|434=2|39=1|11=a3|41=a2");
-    alpha
-        .send_message("H 11=a1|55=KES|54=2|790=q")
-        .expect_message("150=I|39=1|11=a2|151=3|790=q");
-    alpha
-        .send_message("H 11=none|54=2")
-        .expect_message("150=I|39=8|103=5");
-    alpha
-        .send_message("F 11=a4|41=none|55=KES|54=2")
-        .expect_message("35=9|434=1|102=1");
-    alpha
-        .send_message("D 11=a2|55=KES|54=2|40=2|44=1|38=1")
-        .expect_message("150=8|103=6|39=1");
-    alpha
-        .send_message("D 11=a5|55=KES|54=2|40=2|44=1.00001|38=1")
-        .expect_message("150=8|39=8");
-    alpha
-        .send_message("D 11=a6|55=KES|54=2|40=2|44=1|38=1|110=1")
-        .expect_message("150=8|103=11");
-    alpha.send_message("E 66=list").expect_message("35=j|380=3");
-    beta.send_message("D 11=b2|55=KES|54=1|40=2|44=102|38=1|18=6")
-        .expect_message("150=8|39=8|11=b2");
-    beta.send_message("D 11=b3|55=KES|54=1|40=2|44=102|38=9|59=4")
-        .expect_message("150=0|11=b3");
-    beta.expect_message("150=4|39=4|14=0|151=0");
-
-    alpha.log_out();
-    beta.send_message("D 11=b4|55=KES|54=1|40=1|38=1")
-        .expect_message("150=0|11=b4");
-    beta.expect_message("150=F|39=2");
-    drop(gateway);
-    fixture.run("order buy KES 5 --price 102 --client 1");
-    let _gateway = start_gateway(&fixture, "gateway", port);
-    let mut alpha = Trader::log_on(&fixture, port, "ALPHA", "ResetOnLogon=Y");
-    alpha.expect_message("150=F|39=1|11=a2|32=1|14=5|6=100.8000");
-    alpha.expect_message("150=F|39=2|11=a2|32=2|14=7|151=0|6=101.14285714");
-    alpha
-        .send_message("F 11=a7|41=a2|55=KES|54=2")
-        .expect_message("35=9|39=2|102=0");
-    alpha
-        .send_message("D 11=a8|55=KES|54=2|40=2|44=102|38=8|59=3")
-        .expect_message("150=0");
-    alpha.expect_message("150=F|39=1|32=3");
-    alpha.expect_message("150=4|39=4|14=3|151=0");
-    alpha
-        .send_message("D 11=a9|55=KES|54=1|40=2|44=9|38=8")
-        .send_message("F 11=a10|41=a9|55=KES|54=1");
-    alpha.expect_message("150=0|11=a9");
-    alpha.expect_message("150=4|39=4|11=a10|41=a9");
-    alpha
-        .send_message("q 11=a11|530=3")
-        .expect_message("35=r|531=0");
-    fixture.expect_failure("gateway", "another gateway is using it");
-}
-
-#[test]
-fn killed_gateway_neither_loses_nor_doubles_an_order() {
-    const ORDER_COUNT: usize = 3000;
-    let Some((mut fixture, port)) = start_cluster_with_trader() else {
-        return;
-    };
+fn termination_logs_the_traders_out_and_keeps_their_numbers() {
+    let (fixture, port) = start_cluster();
     let mut gateway = start_gateway(&fixture, "gateway", port);
-    let mut trader = Trader::log_on(&fixture, port, "ALPHA", "");
-    let mut report_count = 0;
-    for index in 0..ORDER_COUNT {
-        trader.send_message(&format!(
-            "D 11=o{index}|55=KES|54=1|40=2|44=10|38={}",
-            index + 1
-        ));
-        // Each kill comes right after a report, with later orders at every stage.
-        while index % 500 == 499 && report_count < index - 400 {
-            trader.expect_message(&format!("150=0|11=o{report_count}"));
-            report_count += 1;
-        }
-        if index % 500 == 499 {
-            drop(gateway);
-            gateway = start_gateway(&fixture, "gateway", port);
-        }
-    }
-    (report_count..ORDER_COUNT)
-        .for_each(|index| drop(trader.expect_message(&format!("150=0|11=o{index}"))));
-    let total_quantity = ORDER_COUNT * (ORDER_COUNT + 1) / 2;
-    assert_contains(
-        &fixture.run("book KES --client 1"),
-        &format!(" {total_quantity} "),
-    );
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A|34=1");
+    trader
+        .send_message(&format!("D 11=a|{SELL}"))
+        .expect_message("150=0|34=2");
 
-    // Without a quorum, a request stays pending and is not rejected, also across a restart.
-    (2..4).for_each(|id| fixture.stop_replica(id));
-    trader
-        .send_message("q 11=all|530=7")
-        .send_message("D 11=late|55=KES|54=1|40=2|44=10|38=1");
-    trader
-        .send_message("H 11=late|54=1")
-        .expect_message("150=I|39=A");
-    drop(gateway);
+    gateway.send_signal(libc::SIGTERM);
+    trader.expect_message("35=5|58=The gateway is stopping|34=4");
+    trader.send_message("5");
+    assert!(gateway.0.wait().unwrap().success());
+    assert_contains(&fixture.read_file("gateway.log"), "stopped");
+
     let _gateway = start_gateway(&fixture, "gateway", port);
-    assert!(
-        trader
-            .lines
-            .recv_timeout(TIMEOUT)
-            .is_ok_and(|line| line == "logon")
-    );
-    assert!(trader.lines.recv_timeout(Duration::from_secs(2)).is_err());
-    (2..4).for_each(|id| fixture.start_replica(id));
-    let messages: Vec<_> = (0..ORDER_COUNT + 2)
-        .map(|_| trader.expect_message("49=KESTREL"))
-        .collect();
-    let count_messages = |field: &str| {
-        messages
-            .iter()
-            .filter(|message| message.contains(field))
-            .count()
-    };
-    assert_eq!(
-        [&format!("|533={ORDER_COUNT}|"), "|150=0|", "|150=4|"].map(count_messages),
-        [1, 1, ORDER_COUNT]
-    );
-    let names: BTreeSet<_> = messages
-        .iter()
-        .filter_map(|it| it.split('|').find(|field| field.starts_with("11=")))
-        .collect();
-    assert_eq!(names.len(), messages.len());
-    trader
-        .send_message("F 11=last|41=late|55=KES|54=1")
-        .expect_message("150=4|11=last");
+    SocketTrader::log_on(port, "ALPHA", trader.get_next_number()).expect_message("35=A|34=5");
 }
 
 #[test]
-fn unread_reports_cancel_the_orders_of_an_offline_trader() {
-    let Some((fixture, port)) = start_cluster_with_trader() else {
-        return;
-    };
-    let config = fixture.read_file("gateway.toml").replacen(
-        "password",
-        "unsent_reports_max = 2\npassword",
-        1,
-    );
-    fs::write(fixture.get_path("gateway.toml"), config).unwrap();
-    let _gateway = start_gateway(&fixture, "gateway", port);
-    let mut trader = Trader::log_on(&fixture, port, "ALPHA", "");
+fn gateway_moves_to_a_replacement_key() {
+    let (fixture, port) = start_cluster();
+    let gateway = start_gateway(&fixture, "gateway", port);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A");
     trader
-        .send_message("D 11=a|55=KES|54=2|40=2|44=5|38=10")
+        .send_message(&format!("D 11=a|{SELL}"))
         .expect_message("150=0");
-    trader.log_out();
-    (0..2).for_each(|_| drop(fixture.run("order buy KES 1 --price 5 --client 1")));
-    wait_until("the order is canceled", || {
-        fixture
-            .run("book KES --client 1")
-            .contains("No resting orders")
-    });
-    let mut trader = Trader::log_on(&fixture, port, "ALPHA", "");
-    for expected in ["150=F|14=1", "150=F|14=2"] {
-        trader.expect_message(expected);
-    }
-    let messages = [(); 2]
-        .map(|()| trader.expect_message("49=KESTREL"))
-        .concat();
-    ["|533=1|", "|11=UNREAD-REPORTS-", "|150=4|"]
-        .iter()
-        .for_each(|field| assert_contains(&messages, field));
+    drop(gateway);
+    fixture.run("order buy KES 4 --price 5 --client 1");
+
+    let port = write_config(&fixture, "client = 2");
+    let mut gateway = start_gateway(&fixture, "gateway", port);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", trader.get_next_number());
+    trader.expect_message("35=A");
+    trader.expect_message("150=F|11=a|14=4");
+    trader.expect_message("150=4|11=a|14=4");
     trader
-        .send_message("D 11=b|55=KES|54=2|40=2|44=5|38=10")
-        .expect_message("150=0|11=b");
+        .send_message(&format!("D 11=b|{SELL}"))
+        .expect_message("150=0");
+    assert_eq!(
+        fixture.read_json("order list --client 2 --session 1")[0]["cl_ord_id"],
+        "b"
+    );
+
+    // A revoked key ends the gateway, and cannot read the cancellation of its orders.
+    fixture.run("firm revoke 2 --firm 2");
+    trader.expect_message("35=5");
+    assert!(!gateway.0.wait().unwrap().success());
+    let port = write_config(&fixture, "client = 1");
+    let _gateway = start_gateway(&fixture, "gateway", port);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", trader.get_next_number());
+    trader.expect_message("35=A");
+    trader.expect_message("35=B");
+    trader.expect_message("150=3|11=b|151=0");
 }
 
 #[test]
+fn idle_connections_shut_out_no_trader() {
+    const DESCRIPTOR_LIMIT: usize = 128;
+    let fixture = Fixture::create_empty();
+    let port = write_config(&fixture, "");
+    let script = format!(
+        "ulimit -n {DESCRIPTOR_LIMIT}; exec {PROGRAM} gateway --dir . --echo 2>gateway.log"
+    );
+    let mut command = Command::new("bash");
+    command
+        .args(["-c", &script])
+        .current_dir(fixture.get_root());
+    let gateway = Process(command.spawn().unwrap());
+    wait_until("the gateway listens", || {
+        TcpStream::connect(("127.0.0.1", port)).is_ok()
+    });
+
+    let mut alpha = SocketTrader::log_on(port, "ALPHA", 1);
+    alpha.expect_message("35=A");
+    let connect = |_| TcpStream::connect(("127.0.0.1", port)).unwrap();
+    let _idle_sockets: Vec<_> = (0..3 * DESCRIPTOR_LIMIT).map(connect).collect();
+    let mut beta = SocketTrader::log_on(port, "BETA", 1);
+    beta.expect_message("35=A");
+    alpha.send_message("1 112=T").expect_message("35=0|112=T");
+
+    assert!(
+        !fixture
+            .read_file("gateway.log")
+            .contains("Too many open files")
+    );
+    drop(gateway);
+
+    let format_session =
+        |id| format!("[[session]]\ncomp_id = 'T{id}'\nid = {id}\nallow_unauthenticated = true\n");
+    let sessions: String = (0..DESCRIPTOR_LIMIT).map(format_session).collect();
+    write_private_file(&fixture, "gateway.toml", &sessions);
+    assert!(!command.status().unwrap().success());
+    assert_contains(&fixture.read_file("gateway.log"), "has 128 sessions");
+}
+
+#[test]
+fn invalid_logon_is_logged_with_its_tag() {
+    let fixture = Fixture::create_empty();
+    let port = write_config(&fixture, "");
+    let _gateway = start_gateway(&fixture, "gateway --echo", port);
+    let mut trader = SocketTrader::connect(port, "ALPHA", 1);
+    trader.send_message("A 98=0|108=30|554=secret|5001=X");
+    wait_until("the refusal is logged", || {
+        fixture
+            .read_file("gateway.log")
+            .contains("tag 5001 of the Logon of ALPHA")
+    });
+}
+
+#[test]
+#[ignore = "needs openssl"]
 fn tls_logon_is_accepted_and_plaintext_is_not() {
     let fixture = Fixture::create_empty();
     let create_openssl = |arguments: &str| {
@@ -335,10 +191,7 @@ fn tls_logon_is_accepted_and_plaintext_is_not() {
         command
     };
     let request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout key.pem -out certificate.pem";
-    let Ok(status) = create_openssl(request).status() else {
-        return report_missing_tool("openssl");
-    };
-    assert!(status.success());
+    assert!(create_openssl(request).status().unwrap().success());
     let port = write_config(
         &fixture,
         "[tls]\ncertificate = 'certificate.pem'\nprivate_key = 'key.pem'",
@@ -402,8 +255,20 @@ fn unsafe_configuration_is_refused() {
             format!("{session}password = 'p'\n{session}"),
             "repeats the comp_id",
         ),
+        (
+            format!("takeover_seconds = 1\n{session}"),
+            "takeover_seconds is 1",
+        ),
     ] {
         fs::write(fixture.get_path("gateway.toml"), config).unwrap();
         fixture.expect_failure("gateway", expected);
     }
+
+    write_config(&fixture, "");
+    fs::set_permissions(
+        fixture.get_path("gateway.toml"),
+        Permissions::from_mode(0o644),
+    )
+    .unwrap();
+    fixture.expect_failure("gateway", "mode 0644");
 }

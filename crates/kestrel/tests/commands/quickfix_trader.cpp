@@ -1,7 +1,8 @@
 // A QuickFIX initiator that follows commands on standard input. Its one argument is a QuickFIX settings file.
 //
-// A command is "TYPE TAG=VALUE|TAG=VALUE...". It prints "logon", each application message that passes validation
-// against the data dictionary, and "invalid" with each session-level Reject that it sends or receives.
+// A command is "TYPE TAG=VALUE|TAG=VALUE...". It prints "logon", "logout" with a Logout that has a text, each
+// application message that passes validation against the data dictionary, and "invalid" with each session-level Reject
+// that it sends or receives.
 
 #include <algorithm>
 #include <iostream>
@@ -31,6 +32,7 @@ class Trader : public FIX::NullApplication {
 
   void fromAdmin(const FIX::Message& message, const FIX::SessionID&) noexcept override {
     if (hasType(message, "3")) printMessage("invalid ", message);
+    if (hasType(message, "5") && message.isSetField(58)) printMessage("logout ", message);
   }
 
   void fromApp(const FIX::Message& message, const FIX::SessionID&) noexcept override { printMessage("", message); }
@@ -48,7 +50,9 @@ int main(int, char** arguments) {
     if (type != "H") message.setField(FIX::TransactTime());
     std::istringstream stream(fields);
     for (std::string field; std::getline(stream, field, '|');) {
-      message.setField(std::stoi(field), field.substr(field.find('=') + 1));
+      int tag = std::stoi(field);
+      FIX::FieldMap& section = FIX::Message::isHeaderField(tag) ? static_cast<FIX::FieldMap&>(message.getHeader()) : message;
+      section.setField(tag, field.substr(field.find('=') + 1));
     }
     FIX::Session::sendToTarget(message, *settings.getSessions().begin());
   }

@@ -18,9 +18,22 @@ const TICK: u64 = 100;
 /// A cancel or replace names one of this many latest requests, so it often races with its target's result and fills.
 const TARGET_DISTANCE_MAX: usize = 8;
 
-/// Returns the request that follows `earlier`.
+/// Returns the latest ClOrdID in the chain of replaces that begins at `index`, which is what FIX has a request name.
+fn find_latest_name(earlier: &[Request], index: usize) -> usize {
+    (index + 1..earlier.len()).fold(index, |latest, next| match earlier[next].operation {
+        Operation::Replace(replacement)
+            if replacement.original_client_order_id.0 == latest as u64 =>
+        {
+            next
+        }
+        _ => latest,
+    })
+}
+
+/// Returns the request that follows `earlier`. It names no request before `first_target_index`.
 pub(super) fn generate_request(
     earlier: &[Request],
+    first_target_index: usize,
     random: &mut impl Rng,
     sent_ns: u64,
 ) -> Request {
@@ -29,8 +42,10 @@ pub(super) fn generate_request(
     let target = earlier
         .len()
         .checked_sub(random.gen_range(1..=TARGET_DISTANCE_MAX))
-        .filter(is_order);
-    let target = target.filter(|_| random.gen_bool(0.6));
+        .filter(|index| *index >= first_target_index && is_order(index));
+    let target = target
+        .filter(|_| random.gen_bool(0.6))
+        .map(|index| find_latest_name(earlier, index));
     let side = target.map_or(
         if random.r#gen() {
             Side::Buy
@@ -171,6 +186,8 @@ pub(super) fn decode_report(
     Ok(ReceivedReport {
         request_index: get_number(tag::CL_ORD_ID)? as usize,
         report,
+        execution_id: message.get_value(tag::EXEC_ID).unwrap_or_default().to_vec(),
+        is_resend: message.is_flag_set(tag::POSS_RESEND),
         received_ns,
     })
 }

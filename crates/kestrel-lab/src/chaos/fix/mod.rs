@@ -14,11 +14,12 @@ use kestrel_protocol::ids::{ClientId, SessionId};
 
 pub(super) use self::check::check_record;
 pub(super) use self::trader::Trader;
-use super::service::GATEWAY_CONFIG_NAME;
+use super::service::{GATEWAY_CONFIG_NAME, Service};
 
 /// Above the sessions of every generated load.
 const FIRST_SESSION: u32 = 1_000_000_000;
 const SESSION_COUNT: u32 = 4;
+const STATE_DIRECTORY: &str = "gateway-state";
 
 /// One order, cancel or replace. The ids in `operation` are ClOrdIDs, which are indexes into [`Record::requests`].
 #[derive(Clone, Debug)]
@@ -57,6 +58,10 @@ struct ReceivedReport {
     /// The ClOrdID.
     request_index: usize,
     report: Report,
+    /// Empty for an OrderCancelReject.
+    execution_id: Vec<u8>,
+    /// PossResend.
+    is_resend: bool,
     received_ns: u64,
 }
 
@@ -66,9 +71,19 @@ pub(super) struct Record {
     session: SessionId,
     requests: Vec<Request>,
     reports: Vec<ReceivedReport>,
+    /// The index of the first request after each sequence reset, which drops the requests that had not executed.
+    reset_indexes: Vec<usize>,
 }
 
 impl Record {
+    fn new(session: SessionId) -> Self {
+        Self {
+            session,
+            requests: Vec::new(),
+            reports: Vec::new(),
+            reset_indexes: Vec::new(),
+        }
+    }
     pub fn count_reports(&self) -> usize {
         self.reports.len()
     }
@@ -85,6 +100,17 @@ pub(super) fn write_gateway_config(directory: &Path, client: ClientId) -> std::i
     let sessions: String = iter_sessions().map(format_session).collect();
     fs::write(
         directory.join(GATEWAY_CONFIG_NAME),
-        format!("client = {client}\n{sessions}"),
+        format!(
+            "client = {client}\nstate_directory = '{STATE_DIRECTORY}'\ntakeover_seconds = 3\n{sessions}"
+        ),
     )
+}
+
+/// Kills the gateway of the cluster in `directory`, and removes its state.
+pub(super) fn wipe_gateway(gateway: &mut Service, directory: &Path) -> anyhow::Result<()> {
+    gateway.kill_process()?;
+    match fs::remove_dir_all(directory.join(STATE_DIRECTORY)) {
+        Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
 }

@@ -6,7 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
-use kestrel_book::{BookConfiguration, ClientOrderId, NewOrder, Quantity};
+use kestrel_book::{
+    BookConfiguration, ClientOrderId, ClientTag, ExtendedOperation, NewOrder, Quantity,
+    TaggedOperation,
+};
 use kestrel_gateway::message::Header;
 use kestrel_protocol::ids::{Epoch, Position, ReplicaId, RulesVersion, Timestamp};
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
@@ -17,6 +20,7 @@ use crate::reference_book::ReferenceBook;
 use crate::verify::{ClientLog, Execution};
 
 const PRICE: Price = Price(100);
+const FIRST_ID: u64 = 500;
 
 /// Sells 10, buys 4 and cancels the rest. The gateway's ids are the ClOrdIDs plus `first_id`.
 fn create_operations(first_id: u64) -> [Operation; 3] {
@@ -67,7 +71,14 @@ fn execute_operations(operations: &[Operation]) -> ClientLog {
             log.events
                 .extend((audience != Audience::Public).then_some(event))
         };
-        let result = book.execute(&context, operation, &mut log_event);
+        let name = operation.get_client_order_id().unwrap().0 - FIRST_ID;
+        let tagged = ExtendedOperation::Tagged(TaggedOperation {
+            term: 0,
+            operation: *operation,
+            replaces_as_post_only: false,
+            tag: ClientTag::new(format!("11={name}\x01").as_bytes()).unwrap(),
+        });
+        let result = book.execute_extended(&context, &tagged, &mut log_event);
         let operation = Some(*operation);
         log.executions.push(Execution {
             position,
@@ -121,15 +132,18 @@ fn create_record() -> Record {
             .map(|(request_index, report)| ReceivedReport {
                 request_index,
                 report,
+                execution_id: format!("{report:?}").into_bytes(),
+                is_resend: false,
                 received_ns: 2,
             })
             .into(),
+        reset_indexes: Vec::new(),
     }
 }
 
 #[track_caller]
 fn expect_error(alter: impl FnOnce(&mut Record, &mut Vec<Operation>), expected: &str) {
-    let (mut record, mut operations) = (create_record(), create_operations(500).to_vec());
+    let (mut record, mut operations) = (create_record(), create_operations(FIRST_ID).to_vec());
     alter(&mut record, &mut operations);
     let error = check_record(&record, &execute_operations(&operations))
         .unwrap_err()
@@ -141,7 +155,7 @@ fn expect_error(alter: impl FnOnce(&mut Record, &mut Vec<Operation>), expected: 
 fn correct_record_yields_one_row_per_request() {
     let rows = check_record(
         &create_record(),
-        &execute_operations(&create_operations(500)),
+        &execute_operations(&create_operations(FIRST_ID)),
     )
     .unwrap();
     assert_eq!(
@@ -158,7 +172,7 @@ fn lost_doubled_reordered_and_altered_requests_are_caught() {
     );
     expect_error(
         |_, operations| operations.push(operations[2]),
-        "4 requests executed; expected 3",
+        "position 3 executes ClOrdID 2; expected 3",
     );
     expect_error(
         |_, operations| operations.insert(1, operations[0]),
@@ -201,6 +215,45 @@ fn lost_doubled_reordered_and_wrong_reports_are_caught() {
     expect_error(
         |record, _| record.reports[4].request_index = 3,
         "ClOrdID 3 has a report and was never sent",
+    );
+}
+
+#[test]
+fn reset_may_repeat_flagged_reports_and_drop_only_the_last_requests() {
+    fn repeat_report(record: &mut Record) -> &mut ReceivedReport {
+        record.reset_indexes.push(3);
+        record.reports.push(ReceivedReport {
+            is_resend: true,
+            ..record.reports[2].clone()
+        });
+        record.reports.last_mut().unwrap()
+    }
+
+    let mut record = create_record();
+    record.reports.pop();
+    repeat_report(&mut record);
+    let log = execute_operations(&create_operations(FIRST_ID)[..2]);
+    assert_eq!(check_record(&record, &log).unwrap().len(), 2);
+
+    let problem = "ClOrdID 1 has the reports";
+    expect_error(|record, _| repeat_report(record).is_resend = false, problem);
+    expect_error(
+        |record, _| repeat_report(record).execution_id.clear(),
+        problem,
+    );
+    expect_error(
+        |record, _| {
+            repeat_report(record);
+            record.reset_indexes.clear();
+        },
+        problem,
+    );
+    expect_error(
+        |record, operations| {
+            repeat_report(record);
+            operations.remove(1);
+        },
+        "position 1 executes ClOrdID 2; expected 1",
     );
 }
 

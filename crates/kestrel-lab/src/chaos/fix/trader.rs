@@ -19,6 +19,8 @@ use super::flow::{decode_report, encode_request, generate_request};
 use crate::bench::Clock;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// Longer than any fault, so that no connection times out. With 0, the gateway would ask for confirmations less often.
+const HEARTBEAT_SECONDS: u64 = 3600;
 /// A connection that accepts no output for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -34,6 +36,7 @@ struct Connection {
     is_logged_on: bool,
     /// TCP loses nothing, so a connection has at most one gap, which precedes its Logon.
     has_requested_resend: bool,
+    is_logged_out: bool,
 }
 
 struct Session<'a> {
@@ -43,16 +46,14 @@ struct Session<'a> {
     /// By MsgSeqNum minus 1: the index of the request, or `None` for a session message.
     sent: Vec<Option<usize>>,
     expected_number: u64,
+    /// Within the current sequence. Until then the trader sends no request, because no gateway could prove it new.
+    has_logged_on: bool,
     output: Vec<u8>,
 }
 
 impl Trader {
     pub fn new(session: SessionId) -> Self {
-        let record = Mutex::new(Record {
-            session,
-            requests: Vec::new(),
-            reports: Vec::new(),
-        });
+        let record = Mutex::new(Record::new(session));
         Self {
             record,
             is_stopped: AtomicBool::new(false),
@@ -76,6 +77,7 @@ impl Trader {
             clock,
             sent: Vec::new(),
             expected_number: 1,
+            has_logged_on: false,
             output: Vec::new(),
         };
         let (mut random, mut schedule) = (
@@ -84,9 +86,10 @@ impl Trader {
         );
         let mut connection = None;
         while !self.is_stopped.load(Relaxed) {
-            while schedule
-                .next_if(|due_ns| *due_ns <= clock.get_unix_ns())
-                .is_some()
+            while session.has_logged_on
+                && schedule
+                    .next_if(|due_ns| *due_ns <= clock.get_unix_ns())
+                    .is_some()
             {
                 session.add_request(&mut random);
             }
@@ -135,8 +138,18 @@ impl Session<'_> {
 
     /// Without a connection the request only takes its number, and the gateway asks for it after the next Logon.
     fn add_request(&mut self, random: &mut SmallRng) {
-        let requests = &mut self.record.lock().expect("no thread panics").requests;
-        let request = generate_request(requests, random, self.clock.get_unix_ns());
+        let Record {
+            requests,
+            reset_indexes,
+            ..
+        } = &mut *self.record.lock().expect("no thread panics");
+        let first_target_index = reset_indexes.last().copied().unwrap_or(0);
+        let request = generate_request(
+            requests,
+            first_target_index,
+            random,
+            self.clock.get_unix_ns(),
+        );
         self.send_message(encode_request(&request), Some(requests.len()));
         requests.push(request);
     }
@@ -145,6 +158,9 @@ impl Session<'_> {
         self.output.clear();
         thread::sleep(10 * POLL_INTERVAL);
         let socket = TcpStream::connect(address).ok()?;
+        if !self.has_logged_on {
+            self.sent.clear();
+        }
         socket.set_nodelay(true).ok()?;
         socket
             .set_read_timeout(Some(POLL_INTERVAL))
@@ -152,13 +168,14 @@ impl Session<'_> {
             .ok()?;
         let logon = Fields::default()
             .add_value(tag::ENCRYPT_METHOD, 0)
-            .add_value(tag::HEART_BT_INT, 0);
+            .add_value(tag::HEART_BT_INT, HEARTBEAT_SECONDS);
         self.send_message((b'A', logon), None);
         Some(Connection {
             socket,
             input: Vec::new(),
             is_logged_on: false,
             has_requested_resend: false,
+            is_logged_out: false,
         })
     }
 
@@ -190,6 +207,9 @@ impl Session<'_> {
             let result = message.and_then(|message| self.handle_message(&message, &mut connection));
             result.with_context(|| format!("the gateway sent {}", bytes.escape_ascii()))?;
             offset += length;
+            if connection.is_logged_out {
+                return Ok(None);
+            }
         }
         connection.input = input.split_off(offset);
         Ok(Some(connection))
@@ -206,7 +226,15 @@ impl Session<'_> {
                 .with_context(|| format!("tag {tag} is missing"))
         };
         let (number, expected_number) = (get_number(tag::MSG_SEQ_NUM)?, self.expected_number);
+        let text = message.get_value(tag::TEXT).unwrap_or_default();
+        if message.get_type() == b"5" && text.ends_with(b"(141=Y)") {
+            connection.is_logged_out = true;
+            self.reset_sequences();
+            return Ok(());
+        }
+
         connection.is_logged_on |= message.get_type() == b"A";
+        self.has_logged_on |= connection.is_logged_on;
         ensure!(connection.is_logged_on, "the first message must be a Logon");
         match message.get_type() {
             b"2" => self.resend_messages(get_number(tag::BEGIN_SEQ_NO)? as usize)?,
@@ -227,6 +255,13 @@ impl Session<'_> {
             self.expected_number += 1;
             match message.get_type() {
                 b"A" | b"0" | b"2" => {}
+                b"1" => {
+                    let id = message.get_value(tag::TEST_REQ_ID).unwrap_or_default();
+                    self.send_message(
+                        (b'0', Fields::default().add_bytes(tag::TEST_REQ_ID, id)),
+                        None,
+                    );
+                }
                 b"4" => self.expected_number = get_number(tag::NEW_SEQ_NO)?,
                 _ => {
                     let report = decode_report(message, self.clock.get_unix_ns())?;
@@ -239,6 +274,15 @@ impl Session<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Starts both sequences at 1, as a gateway that has lost its state demands. The next message must be the Logon.
+    fn reset_sequences(&mut self) {
+        self.sent.clear();
+        self.expected_number = 1;
+        self.has_logged_on = false;
+        let record = &mut *self.record.lock().expect("no thread panics");
+        record.reset_indexes.push(record.requests.len());
     }
 
     /// Repeats every request from `first_number`, and sends a gap fill for each session message.

@@ -1,0 +1,229 @@
+//! The gateway without sockets, threads or clocks. The server and the simulated tests drive the same rounds.
+//!
+//! A round is [`Gateway::poll_application`], the waiting input, and [`Gateway::finish_round`].
+
+use std::time::Duration;
+
+use kestrel_client::SessionId;
+use kestrel_protocol::ids::Now;
+use kestrel_storage::{SyncReceipt, SyncTask};
+
+use crate::gate::{Gate, Release};
+use crate::store::{Header, Journal};
+use crate::{Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, Store};
+
+/// Records that no output waits for are synced this often. A longer interval makes each sync larger, which delays the
+/// replicas on a shared disk.
+pub const SYNC_INTERVAL: Duration = Duration::from_millis(10);
+/// While a connection has this much unsent output, new reports wait in the store.
+const WRITABLE_BYTES_MAX: usize = 4 << 20;
+
+/// What the caller must do after a round.
+#[derive(Default)]
+pub struct RoundOutput {
+    pub releases: Vec<Release>,
+    /// The connections that have been authenticated, each with its session. A connection can be listed again.
+    pub authenticated: Vec<(ConnectionId, SessionId)>,
+    /// Run it, and pass its receipt to [`Gateway::finish_sync`].
+    pub sync_task: Option<SyncTask>,
+    /// Pass it to the journal's compactor.
+    pub released_record_count: Option<u64>,
+    /// The next round is due after this time, even without input.
+    pub timeout: Option<Duration>,
+}
+
+pub struct Gateway<A> {
+    acceptor: Acceptor,
+    application: A,
+    store: Store,
+    /// Without one, nothing is stored and no output waits.
+    journal: Option<Journal>,
+    gate: Gate,
+    reserves_numbers: bool,
+    durable_header: Header,
+    /// The header that the running sync makes durable.
+    syncing_header: Option<Header>,
+    /// The records up to this one should be synced without waiting for [`SYNC_INTERVAL`].
+    urgent_record_count: u64,
+    last_sync_time: Duration,
+}
+
+impl<A: Application> Gateway<A> {
+    /// `store` must be what `journal` holds durably.
+    pub fn new(
+        config: GatewayConfig,
+        application: A,
+        mut store: Store,
+        journal: Option<Journal>,
+    ) -> Self {
+        for id in store.list_sessions() {
+            let counters = &mut store.change_session(id).counters;
+            // The reserved numbers may have been sent, with any report that is unsent or that the recovery finds.
+            if counters.reserved_outgoing > counters.last_outgoing {
+                counters.last_outgoing = counters.reserved_outgoing;
+                counters.resend_end_index = u64::MAX;
+            }
+        }
+
+        Self {
+            reserves_numbers: journal.is_some() && !config.sync_journal,
+            acceptor: Acceptor::new(config),
+            application,
+            durable_header: store.header,
+            store,
+            journal,
+            gate: Gate::default(),
+            syncing_header: None,
+            urgent_record_count: 0,
+            last_sync_time: Duration::ZERO,
+        }
+    }
+
+    pub fn get_application(&self) -> &A {
+        &self.application
+    }
+
+    pub fn add_connection(&mut self, id: ConnectionId, now: Now) {
+        self.acceptor.add_connection(id, now);
+    }
+
+    pub fn close_connection(&mut self, id: ConnectionId) {
+        self.acceptor.close_connection(id);
+    }
+
+    /// See [`Acceptor::is_deferred`].
+    pub fn is_deferred(&self, id: ConnectionId) -> bool {
+        self.acceptor.is_deferred(id)
+    }
+
+    pub fn handle_input(&mut self, id: ConnectionId, bytes: &[u8], now: Now) {
+        self.acceptor
+            .handle_input(id, bytes, now, &mut self.store, &mut self.application);
+    }
+
+    /// Lets the application submit requests, wait up to `timeout`, and handle the cluster's answers.
+    pub fn poll_application(&mut self, timeout: Duration, now: Now) -> Result<(), GatewayError> {
+        match self
+            .application
+            .poll(&mut self.store, &self.durable_header, timeout)
+        {
+            Err(GatewayError::StaleState) => {
+                tracing::warn!("another gateway has used the key; discarding the state");
+                let text = "Another gateway has taken over the session";
+                self.acceptor.close_sessions(text, now, &mut self.store);
+                self.store.clear_state();
+                self.gate.clear_reservations();
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Asks the traders to log out. Continue with rounds until [`Self::is_idle`].
+    pub fn begin_stop(&mut self, text: &str, now: Now) {
+        self.acceptor.begin_stop(text, now, &mut self.store);
+    }
+
+    /// Returns whether there is no connection, no held output and no running sync.
+    pub fn is_idle(&self) -> bool {
+        !self.acceptor.has_connections() && !self.gate.is_holding() && self.syncing_header.is_none()
+    }
+
+    /// Makes the state of an idle gateway durable.
+    pub fn finish_stop(mut self) -> Result<(), GatewayError> {
+        match &mut self.journal {
+            Some(journal) => Ok(journal.sync_records()?),
+            None => Ok(()),
+        }
+    }
+
+    pub fn finish_sync(&mut self, receipt: SyncReceipt) -> Result<(), GatewayError> {
+        let journal = self.journal.as_mut().expect("only a journal gives a task");
+        journal.finish_sync(receipt)?;
+        self.durable_header = self.syncing_header.take().expect("a sync was running");
+        Ok(())
+    }
+
+    /// Sends the queued messages, logs the round's changes, and releases the output that may leave.
+    pub fn finish_round(
+        &mut self,
+        now: Now,
+        get_unsent_bytes: impl Fn(ConnectionId) -> usize,
+    ) -> Result<RoundOutput, GatewayError> {
+        let gate = &self.gate;
+        let is_writable =
+            |id| get_unsent_bytes(id) + gate.count_held_bytes(id) < WRITABLE_BYTES_MAX;
+        let has_backlog =
+            self.acceptor
+                .poll(now, &mut self.store, &mut self.application, is_writable);
+
+        let record_count = self.append_record(now.monotonic);
+        let mut output = RoundOutput::default();
+        for update in self.acceptor.take_updates() {
+            let session = update.session.map(|session| (update.connection, session));
+            output.authenticated.extend(session);
+            self.gate.hold_output(update, record_count);
+        }
+
+        let synced_count = self.journal.as_ref().map_or(0, Journal::get_synced_count);
+        output.releases = self.gate.take_releases(synced_count);
+        self.schedule_io(now.monotonic, &mut output)?;
+        if has_backlog {
+            output.timeout = Some(Duration::ZERO);
+        }
+        Ok(output)
+    }
+
+    /// Returns the number of the record that covers the round.
+    fn append_record(&mut self, now: Duration) -> u64 {
+        let Some(journal) = &mut self.journal else {
+            self.store.take_record();
+            return 0;
+        };
+
+        let mut is_urgent = self.store.header.lineage != self.durable_header.lineage;
+        if self.reserves_numbers {
+            let record_number = journal.get_record_count() + 1;
+            for id in self.store.list_changed_sessions() {
+                let is_logged_on = self.acceptor.is_logged_on(id);
+                let session = self.store.change_session(id);
+                is_urgent |= self
+                    .gate
+                    .reserve_numbers(session, is_logged_on, record_number, now);
+            }
+        }
+
+        journal.append_changes(&mut self.store);
+        if is_urgent {
+            self.urgent_record_count = journal.get_record_count();
+        }
+        journal.get_record_count()
+    }
+
+    fn schedule_io(&mut self, now: Duration, output: &mut RoundOutput) -> Result<(), GatewayError> {
+        let Some(journal) = &mut self.journal else {
+            return Ok(());
+        };
+        // After a kill, the log then holds every report that has left, so none is repeated.
+        if !output.releases.is_empty() {
+            journal.write_records()?;
+        }
+
+        let is_due = self.gate.is_holding()
+            || self.urgent_record_count > journal.get_synced_count()
+            || now >= self.last_sync_time + SYNC_INTERVAL;
+        if is_due && let Some(task) = journal.begin_sync()? {
+            self.last_sync_time = now;
+            self.syncing_header = Some(self.store.header);
+            output.sync_task = Some(task);
+        }
+
+        output.released_record_count = journal.take_released_count();
+        if journal.is_sweeping() {
+            output.timeout = Some(Duration::from_millis(1));
+        } else if journal.get_synced_count() < journal.get_record_count() {
+            output.timeout = Some(SYNC_INTERVAL);
+        }
+        Ok(())
+    }
+}

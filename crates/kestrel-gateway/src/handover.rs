@@ -1,0 +1,133 @@
+//! Moves a state directory to a replacement key.
+//!
+//! Orders belong to their key, so those of the old key are canceled and reported first. Sequence numbers, ClOrdIDs,
+//! unsent reports and the requests that have not executed all carry over.
+
+use std::collections::BTreeMap;
+
+use kestrel_book::{Operation, OperationResult};
+use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
+use kestrel_protocol::codec;
+
+use crate::blocking::BlockingLink;
+use crate::link::ClusterLink;
+use crate::store::{Header, Table};
+use crate::trading::{
+    OrderIndex, SessionOrders, create_acquisition, get_event_session, is_own_lease,
+};
+use crate::{GatewayError, Store};
+
+type Indexes = BTreeMap<SessionId, OrderIndex>;
+
+/// Changes `store` to `new_client`. `old_link` has the key of the client that `store` names.
+pub fn move_to_client(
+    store: &mut Store,
+    old_link: impl ClusterLink,
+    new_client: ClientId,
+) -> Result<(), GatewayError> {
+    let mut indexes = Indexes::new();
+    for id in store.list_sessions() {
+        indexes.insert(id, OrderIndex::build(store.change_session(id)));
+    }
+
+    match close_old_orders(store, &mut indexes, old_link) {
+        Ok(()) => {}
+        Err(GatewayError::Key(error)) => {
+            tracing::warn!(%error, "cannot read the last events of the old key");
+            for (&id, index) in &indexes {
+                let session = store.change_session(id);
+                let may_have_orders = index.has_open_orders()
+                    || session.count_rows(Table::Requests) > 0
+                    || session.counters.reserved_outgoing > session.counters.last_outgoing;
+                if may_have_orders {
+                    session.declare_events_missed();
+                }
+            }
+        }
+        Err(GatewayError::StaleState) => {
+            tracing::warn!("another gateway has used the old key; discarding the state");
+            store.clear_state();
+            return Ok(());
+        }
+        Err(error) => return Err(error),
+    }
+
+    for id in store.list_sessions() {
+        let session = store.change_session(id);
+        session.counters.is_tracked = true;
+        session.counters.applied_cursor = Cursor::default();
+        session.counters.reported_cursor = Cursor::default();
+        session.remove_rows_before(Table::EarlyUpdates, u64::MAX);
+    }
+    store.header = Header {
+        client: Some(new_client),
+        is_moved: true,
+        ..Header::default()
+    };
+    Ok(())
+}
+
+fn close_old_orders(
+    store: &mut Store,
+    indexes: &mut Indexes,
+    link: impl ClusterLink,
+) -> Result<(), GatewayError> {
+    let mut link = BlockingLink::open(link)?;
+    // An acquisition of the previous process may still execute, and then this one is refused.
+    loop {
+        let lease = link.read_lease()?;
+        if !is_own_lease(&lease, &store.header) {
+            return Err(GatewayError::StaleState);
+        }
+        let acquisition = create_acquisition(&lease, store.header.lineage);
+        if link.execute_control(&acquisition)?.is_accepted() {
+            break;
+        }
+    }
+    apply_events(store, indexes, &mut link)?;
+
+    let mut ids = store.list_sessions();
+    ids.retain(|id| {
+        indexes[id].has_open_orders() || store.change_session(*id).counters.needs_listing
+    });
+    link.open_sessions(&ids, Acknowledgement::OnDelivery)?;
+    let cancel = codec::encode(&Operation::MassCancel {
+        symbol: None,
+        side: None,
+        start: None,
+    });
+    for id in ids {
+        while let OperationResult::MassCanceled { next: Some(_), .. } =
+            link.execute_operation(id, &cancel)?
+        {}
+    }
+    apply_events(store, indexes, &mut link)
+}
+
+fn apply_events(
+    store: &mut Store,
+    indexes: &mut Indexes,
+    link: &mut BlockingLink<impl ClusterLink>,
+) -> Result<(), GatewayError> {
+    // Without a cursor, no order has been sent.
+    let Some(cursor) = store.header.cursor else {
+        return Ok(());
+    };
+    let caught_up = link.read_events(cursor)?;
+    store.header.cursor = Some(caught_up.end_cursor);
+
+    for (cursor, event) in caught_up.events {
+        if let Some(id) = get_event_session(&event)
+            && let Some(index) = indexes.get_mut(&id)
+        {
+            let store = store.change_session(id);
+            SessionOrders { store, index }.apply_event(cursor, event);
+        }
+    }
+    if caught_up.has_gap {
+        for id in store.list_sessions() {
+            store.change_session(id).declare_events_missed();
+        }
+    }
+    Ok(())
+}

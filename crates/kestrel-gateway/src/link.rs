@@ -1,0 +1,307 @@
+//! The gateway's connection to the cluster: its sessions and its private event stream.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_book::OperationResult;
+use kestrel_client::{
+    Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber,
+    RequestOptions, SessionId, Start, StreamError, Topic, Tuning,
+};
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
+use kestrel_protocol::crypto::Signer;
+use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::request::{Outcome, SessionError};
+use kestrel_protocol::stream::{Subscriber, SubscriptionId};
+
+use crate::GatewayError;
+use crate::server::read_wall_clock;
+
+/// The driver has one client.
+const CLIENT_INDEX: usize = 0;
+/// Tagged results are larger than the mean that the replicas' cache allows for, so idle sessions release them sooner.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
+
+/// The result of a request that consumed a position.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub position: Position,
+    pub result: OperationResult,
+}
+
+#[derive(Clone, Debug)]
+pub enum LinkEvent {
+    /// A result that an earlier process did not acknowledge. These precede `Opened`.
+    Recovered {
+        session: SessionId,
+        number: RequestNumber,
+        answer: Option<Answer>,
+    },
+    Opened {
+        session: SessionId,
+        next_number: RequestNumber,
+    },
+    Completed {
+        session: SessionId,
+        token: u64,
+        answer: Answer,
+    },
+    /// The session is closed, and its unanswered requests may have executed.
+    Failed {
+        session: SessionId,
+        error: SessionError,
+    },
+    /// All of the client's events before `cursor` have now been delivered.
+    Events {
+        events: Vec<(Cursor, kestrel_book::Event)>,
+        cursor: Cursor,
+    },
+    /// No replica retains the events before `resume`, where the stream continues.
+    Gap { resume: Cursor },
+}
+
+/// What the trading application needs from the cluster. [`DriverLink`] is the real one.
+pub trait ClusterLink {
+    /// Reads a monotonic clock.
+    fn get_time(&self) -> Duration;
+
+    fn get_wall_time(&self) -> Timestamp;
+
+    /// `Opened` or `Failed` follows, also for a session that is open.
+    fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement);
+
+    /// Returns false, and sends nothing, if the session is not open or too many requests are unfinished.
+    fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool;
+
+    /// Replaces the subscription. `Events` follows as soon as its start is known.
+    fn set_subscription(&mut self, start: Option<Start>);
+
+    /// Sends what is due, and waits up to `timeout` or for the waker. Without `reads_events` the stream does not advance.
+    fn poll_events(
+        &mut self,
+        timeout: Duration,
+        reads_events: bool,
+    ) -> Result<Vec<LinkEvent>, GatewayError>;
+
+    fn get_waker(&self) -> Box<dyn Fn() + Send + Sync>;
+}
+
+pub struct DriverLink {
+    driver: Driver,
+    cluster: Arc<Cluster>,
+    start_time: Instant,
+    open_sessions: BTreeSet<SessionId>,
+    subscriber: Option<Subscriber>,
+    has_reported_start: bool,
+    /// The subscriber may hold an update that needs no further input.
+    has_buffered_update: bool,
+    events: Vec<LinkEvent>,
+}
+
+fn decode_answer(outcome: Outcome<'_>) -> Option<Answer> {
+    let Outcome::Executed { position, result } = outcome else {
+        return None;
+    };
+    let result = codec::decode(result).expect("a completed result is the book's");
+    Some(Answer { position, result })
+}
+
+impl DriverLink {
+    pub fn connect(
+        endpoints: Endpoints,
+        client: ClientId,
+        key: Arc<dyn Signer>,
+    ) -> Result<Self, GatewayError> {
+        let cluster = endpoints.cluster.clone();
+        let mut driver = Driver::new(endpoints)
+            .map_err(GatewayError::from_action("start the cluster client"))?;
+        let tuning = Tuning {
+            acknowledgement_delay: ACKNOWLEDGEMENT_DELAY,
+            ..Tuning::default()
+        };
+        driver.add_client(client, key, tuning);
+
+        Ok(Self {
+            driver,
+            cluster,
+            start_time: Instant::now(),
+            open_sessions: BTreeSet::new(),
+            subscriber: None,
+            has_reported_start: false,
+            has_buffered_update: false,
+            events: Vec::new(),
+        })
+    }
+
+    fn poll_driver(&mut self, timeout: Duration) -> Result<(), GatewayError> {
+        let handle_event = |_, event: Event<'_>| match event {
+            Event::Stream { replica, payload } => {
+                if let Some(subscriber) = &mut self.subscriber {
+                    subscriber.handle_response(replica, &payload);
+                }
+            }
+            Event::Recovered {
+                session,
+                number,
+                outcome,
+            } => {
+                let answer = decode_answer(outcome);
+                self.events.push(LinkEvent::Recovered {
+                    session,
+                    number,
+                    answer,
+                });
+            }
+            Event::Opened {
+                session,
+                next_number,
+                ..
+            } => {
+                self.open_sessions.insert(session);
+                self.events.push(LinkEvent::Opened {
+                    session,
+                    next_number,
+                });
+            }
+            Event::Completed(completion) => self.events.push(LinkEvent::Completed {
+                session: completion.session,
+                token: completion.token,
+                answer: decode_answer(completion.outcome)
+                    .expect("the gateway neither voids a request nor gives it an expiry"),
+            }),
+            Event::SessionFailed { session, error } => {
+                self.open_sessions.remove(&session);
+                self.events.push(LinkEvent::Failed { session, error });
+            }
+            Event::Abandoned { .. } => {}
+        };
+        self.driver
+            .poll(timeout, handle_event)
+            .map_err(GatewayError::from_action("wait for the cluster"))
+    }
+
+    /// Takes at most one update, so that a long replay does not delay the traders' input.
+    fn read_update(&mut self) -> Result<(), GatewayError> {
+        let now = self.get_time();
+        let Some(subscriber) = &mut self.subscriber else {
+            return Ok(());
+        };
+        if !self.has_reported_start
+            && let Some(cursor) = subscriber.get_cursor()
+        {
+            self.has_reported_start = true;
+            let events = Vec::new();
+            self.events.push(LinkEvent::Events { events, cursor });
+        }
+
+        let result = subscriber.poll_update(now);
+        self.has_buffered_update = matches!(result, Ok(Some(_)));
+        match result {
+            Ok(None) => {}
+            Ok(Some(update)) => {
+                let events = update.events.iter().map(|event| {
+                    (
+                        event.cursor,
+                        event.decode().expect("f + 1 replicas sent it"),
+                    )
+                });
+                self.events.push(LinkEvent::Events {
+                    events: events.collect(),
+                    cursor: update.cursor,
+                });
+            }
+            Err(StreamError::Expired { resume, .. }) => {
+                self.set_subscription(Some(Start::At(resume)));
+                self.events.push(LinkEvent::Gap { resume });
+            }
+            // The subscriber keeps asking, and those of ended processes expire.
+            Err(StreamError::TooManySubscriptions) => {}
+            Err(StreamError::Revoked) => return Err(GatewayError::Key(SessionError::Revoked)),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+}
+
+impl ClusterLink for DriverLink {
+    fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        read_wall_clock()
+    }
+
+    fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement) {
+        if self.open_sessions.contains(&session) {
+            let next_number = RequestNumber(u64::MAX);
+            self.events.push(LinkEvent::Opened {
+                session,
+                next_number,
+            });
+        } else {
+            let client = self.driver.get_client(CLIENT_INDEX);
+            client.open_session(session, acknowledgement);
+        }
+    }
+
+    fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool {
+        let command = Command {
+            operation,
+            token,
+            options: RequestOptions::default(),
+        };
+        let client = self.driver.get_client(CLIENT_INDEX);
+        client.submit(session, command).is_ok()
+    }
+
+    fn set_subscription(&mut self, start: Option<Start>) {
+        if let Some(subscriber) = &self.subscriber {
+            subscriber.send_unsubscribe(|replica, request| {
+                self.driver
+                    .send_stream_request(CLIENT_INDEX, replica, request);
+            });
+        }
+
+        let id = SubscriptionId(rand::random());
+        self.subscriber =
+            start.map(|start| Subscriber::new(&self.cluster, id, Topic::Private, start));
+        self.has_reported_start = false;
+        self.has_buffered_update = true;
+    }
+
+    fn poll_events(
+        &mut self,
+        mut timeout: Duration,
+        reads_events: bool,
+    ) -> Result<Vec<LinkEvent>, GatewayError> {
+        let now = self.get_time();
+        if let Some(subscriber) = &mut self.subscriber {
+            subscriber.send_requests(now, |replica, request| {
+                self.driver
+                    .send_stream_request(CLIENT_INDEX, replica, request);
+            });
+            timeout = timeout.min(subscriber.get_next_deadline().saturating_sub(now));
+            self.has_buffered_update |= !reads_events;
+            if reads_events && self.has_buffered_update {
+                timeout = Duration::ZERO;
+            }
+        }
+        if !self.events.is_empty() {
+            timeout = Duration::ZERO;
+        }
+
+        self.poll_driver(timeout)?;
+        if reads_events {
+            self.read_update()?;
+        }
+        Ok(std::mem::take(&mut self.events))
+    }
+
+    fn get_waker(&self) -> Box<dyn Fn() + Send + Sync> {
+        let waker = self.driver.get_waker();
+        Box::new(move || waker.wake())
+    }
+}

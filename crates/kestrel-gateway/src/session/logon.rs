@@ -1,0 +1,107 @@
+//! Answers an authenticated Logon.
+
+use std::time::Duration;
+
+use super::message_type::LOGON;
+use super::{DeliveryProbe, Phase, SessionCall};
+use crate::message::{Fields, Message};
+use crate::tag;
+
+/// A longer HeartBtInt is treated as this one, which keeps deadlines from overflowing.
+const HEARTBEAT_SECONDS_MAX: u64 = 86_400;
+
+impl SessionCall<'_> {
+    pub(super) fn handle_logon(&mut self, message: &Message<'_>, number: u64) {
+        let has_reset_flag = message.is_flag_set(tag::RESET_SEQ_NUM_FLAG);
+        let is_first = self.session.phase == Phase::AwaitingLogon;
+        if is_first {
+            self.session.logon_route =
+                Fields::default().add_party_route(|tag| message.get_value(tag));
+        }
+        if let Err(text) = self.check_logon(message, number) {
+            return self.close_with_logout(text);
+        }
+
+        let is_reset =
+            has_reset_flag || self.store.counters.needs_reset || self.session.config.reset_on_logon;
+        if is_reset {
+            self.store.reset_sequences();
+            self.session.early_messages.clear();
+            self.session.gap = None;
+            self.session.probe = DeliveryProbe::default();
+        } else if number < self.get_expected_number() {
+            return self.close_for_low_number(number);
+        }
+
+        let logon_number = self.store.counters.last_outgoing + 1;
+        let remote_expected_number = message.get_number(tag::NEXT_EXPECTED_MSG_SEQ_NUM);
+        if let Some(expected) = remote_expected_number.filter(|&expected| expected > logon_number) {
+            return self.close_with_logout(&format!(
+                "NextExpectedMsgSeqNum {expected} is above {logon_number}"
+            ));
+        }
+
+        self.accept_logon(message, number);
+
+        // With NextExpectedMsgSeqNum, each side resends what the other lacks without a ResendRequest.
+        if let Some(first_number) = remote_expected_number {
+            self.open_gap(number);
+            if first_number < logon_number {
+                self.resend_messages(first_number, 0);
+            }
+        }
+        self.consume_or_defer(message, number);
+    }
+
+    /// Returns the text of the Logout for a Logon that must change no sequence number of the trader.
+    fn check_logon(&self, message: &Message<'_>, number: u64) -> Result<(), &'static str> {
+        let has_reset_flag = message.is_flag_set(tag::RESET_SEQ_NUM_FLAG);
+        let may_log_on = match self.session.phase {
+            Phase::AwaitingLogon => true,
+            phase => phase == Phase::LoggedOn && has_reset_flag,
+        };
+
+        if message.is_flag_set(tag::TEST_MESSAGE_INDICATOR) {
+            Err("tag 464 (TestMessageIndicator) is Y, but orders in this session trade")
+        } else if has_reset_flag && number != 1 {
+            Err("MsgSeqNum must be 1 when ResetSeqNumFlag is Y")
+        } else if !may_log_on {
+            Err("The session is already logged on")
+        } else if self.store.counters.needs_reset && number != 1 {
+            Err(
+                "The gateway has lost the sequence numbers; reset them with ResetSeqNumFlag (141=Y)",
+            )
+        } else {
+            Ok(())
+        }
+    }
+
+    fn accept_logon(&mut self, message: &Message<'_>, number: u64) {
+        let counters = &mut self.store.counters;
+        // The trader has sent its earlier numbers elsewhere, perhaps to a gateway with another key.
+        counters.has_incomplete_history |= !counters.has_logged_on && number != 1;
+        counters.has_logged_on = true;
+        counters.sequence_start_time = counters
+            .sequence_start_time
+            .or(message.get_time(tag::SENDING_TIME));
+
+        let seconds = message.get_number(tag::HEART_BT_INT).unwrap_or(0);
+        self.session.heartbeat_interval = Duration::from_secs(seconds.min(HEARTBEAT_SECONDS_MAX));
+        self.session.phase = Phase::LoggedOn;
+        if self.store.count_unconfirmed_messages() > 0 {
+            self.session.probe.oldest_report_time = Some(self.now.monotonic);
+        }
+
+        let expected_number = self.get_expected_number();
+        let next_expected_number = message
+            .get_value(tag::NEXT_EXPECTED_MSG_SEQ_NUM)
+            .map(|_| expected_number + u64::from(number == expected_number));
+        let reset_flag = message.is_flag_set(tag::RESET_SEQ_NUM_FLAG).then_some('Y');
+        let fields = Fields::default()
+            .add_value(tag::ENCRYPT_METHOD, 0)
+            .add_value(tag::HEART_BT_INT, seconds)
+            .add_optional(tag::RESET_SEQ_NUM_FLAG, reset_flag)
+            .add_optional(tag::NEXT_EXPECTED_MSG_SEQ_NUM, next_expected_number);
+        self.send_session_message(LOGON, fields);
+    }
+}

@@ -1,0 +1,235 @@
+//! Numbers, formats and resends the gateway's messages.
+
+use std::time::Duration;
+
+use kestrel_protocol::ids::{Now, Timestamp};
+
+use super::message_type::{HEARTBEAT, LOGOUT, REJECT, SEQUENCE_RESET, TEST_REQUEST};
+use super::{Phase, QueuedMessage, SentRun, Session, SessionCall};
+use crate::message::{Fields, Header, Message};
+use crate::tag::{self, Tag};
+use crate::validation::Violation;
+
+/// How long the gateway waits for the answer to its Logout.
+const LOGOUT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection with more unsent output is closed. A resend of all kept messages fits.
+pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
+
+/// The messages of one round.
+#[derive(Default)]
+pub struct Output {
+    pub bytes: Vec<u8>,
+    /// The highest MsgSeqNum that they consume.
+    pub last_number: u64,
+    /// One of them could be contradicted after a power loss, so they must wait until their record is durable.
+    pub needs_sync: bool,
+}
+
+/// Returns the header fields that route an answer back to the origin of `message`, and its RefSeqNum.
+pub fn begin_rejection(message: &Message<'_>) -> Fields {
+    let number = message.get_number(tag::MSG_SEQ_NUM).unwrap_or(0);
+    Fields::default()
+        .add_reverse_route(|tag| message.get_value(tag))
+        .add_number(tag::REF_SEQ_NUM, number)
+}
+
+impl SessionCall<'_> {
+    fn take_outgoing_number(&mut self) -> u64 {
+        self.store.counters.last_outgoing += 1;
+        self.session.output.last_number = self.store.counters.last_outgoing;
+        self.store.counters.last_outgoing
+    }
+
+    /// `fields` may begin with header fields.
+    fn send_routed_message(&mut self, message_type: u8, fields: &Fields) {
+        let number = self.take_outgoing_number();
+        self.session.output.needs_sync |= ![HEARTBEAT, TEST_REQUEST].contains(&message_type);
+        self.session
+            .write_message(message_type, number, fields, self.now, None);
+    }
+
+    pub(super) fn send_session_message(&mut self, message_type: u8, fields: Fields) {
+        let fields = self.session.logon_route.clone().add_fields(&fields);
+        self.send_routed_message(message_type, &fields);
+    }
+
+    pub(super) fn send_reject(
+        &mut self,
+        message: &Message<'_>,
+        violation: Violation,
+        tag: Option<Tag>,
+    ) {
+        let fields = begin_rejection(message)
+            .add_value(tag::TEXT, violation)
+            .add_optional(tag::REF_TAG_ID, tag)
+            .add_bytes(tag::REF_MSG_TYPE, message.get_type())
+            .add_value(tag::SESSION_REJECT_REASON, violation as u8);
+        self.send_routed_message(REJECT, &fields);
+    }
+
+    pub(super) fn begin_logout(&mut self, text: &str) {
+        if !matches!(self.session.phase, Phase::AwaitingLogon | Phase::LoggedOn) {
+            return;
+        }
+
+        tracing::info!(session = self.session.config.comp_id, text, "logging out");
+        self.session.phase = Phase::LoggingOut {
+            deadline: self.now.monotonic + LOGOUT_TIMEOUT,
+            is_answered: false,
+        };
+        let fields = Fields::default().add_bytes(tag::TEXT, text.as_bytes());
+        self.send_session_message(LOGOUT, fields);
+    }
+
+    /// Sends a Logout, and waits for the answer and for the confirmation of the reports.
+    pub fn request_logout(&mut self, text: &str) {
+        self.probe_delivery();
+        self.begin_logout(text);
+    }
+
+    pub fn close_with_logout(&mut self, text: &str) {
+        self.begin_logout(text);
+        self.session.close_connection();
+    }
+
+    /// Numbers and sends up to `message_count_max` of the application's messages.
+    pub fn send_queued_messages(&mut self, message_count_max: u64) {
+        let counters = self.store.counters;
+        let first_index = counters.first_unsent_index;
+        let is_resend = first_index < counters.resend_end_index;
+        let mut end_index = counters
+            .next_message_index
+            .min(first_index + message_count_max);
+        if is_resend {
+            end_index = end_index.min(counters.resend_end_index);
+        }
+        if !self.session.is_logged_on() || first_index == end_index {
+            return;
+        }
+
+        let first_number = counters.last_outgoing + 1;
+        let messages = self
+            .store
+            .iter_rows::<QueuedMessage>(first_index..end_index);
+        for (number, (_, message)) in (first_number..).zip(messages) {
+            self.session.output.needs_sync |= message.cursor.is_none();
+            self.session
+                .write_queued_message(&message, number, is_resend, self.now, None);
+        }
+
+        let run = SentRun {
+            first_index,
+            message_count: end_index - first_index,
+            time: self.now.wall,
+            is_resend,
+        };
+        self.store.add_sent_run(first_number, &run);
+        self.store.counters.last_outgoing += run.message_count;
+        self.session.output.last_number = self.store.counters.last_outgoing;
+
+        if self.session.tracks_delivery {
+            let probe = &mut self.session.probe;
+            probe.oldest_report_time.get_or_insert(self.now.monotonic);
+        } else {
+            self.store.counters.first_unconfirmed_index = end_index;
+        }
+    }
+
+    /// Repeats the application messages of a range, and gap-fills the other numbers. A `last_number` of 0 means no end.
+    pub(super) fn resend_messages(&mut self, first_number: u64, last_number: u64) {
+        // An engine with a gap may answer a TestRequest before it has the earlier messages.
+        if std::mem::take(&mut self.session.probe.is_pending) {
+            self.session.probe.oldest_report_time = Some(self.now.monotonic);
+        }
+        self.session.output.needs_sync = true;
+
+        let requested_end = if last_number == 0 {
+            u64::MAX
+        } else {
+            last_number
+        };
+        let end_number = requested_end.min(self.store.counters.last_outgoing) + 1;
+        let mut next_number = first_number.max(1);
+        let first_run = self.store.iter_rows::<SentRun>(..=next_number).next_back();
+        let runs = self
+            .store
+            .iter_rows::<SentRun>(first_run.map_or(0, |(number, _)| number)..);
+
+        for (run_number, run) in runs.take_while(|(number, _)| *number < end_number) {
+            let indexes = run.first_index..run.first_index + run.message_count;
+            for (index, message) in self.store.iter_rows::<QueuedMessage>(indexes) {
+                let number = run_number + (index - run.first_index);
+                if (next_number..end_number).contains(&number) {
+                    let session = &mut *self.session;
+                    session.write_gap_fill(next_number, number, self.now);
+                    let original_time = Some(run.time);
+                    session.write_queued_message(
+                        &message,
+                        number,
+                        run.is_resend,
+                        self.now,
+                        original_time,
+                    );
+                    next_number = number + 1;
+                }
+            }
+        }
+        self.session
+            .write_gap_fill(next_number, end_number, self.now);
+    }
+}
+
+impl Session {
+    fn write_queued_message(
+        &mut self,
+        message: &QueuedMessage,
+        number: u64,
+        is_resend: bool,
+        now: Now,
+        original_time: Option<Timestamp>,
+    ) {
+        let (message_type, mut fields) = message.content.format_message();
+        if is_resend {
+            let flag = Fields::default().add_value(tag::POSS_RESEND, 'Y');
+            fields = flag.add_fields(&fields);
+        }
+        self.write_message(message_type, number, &fields, now, original_time);
+    }
+
+    fn write_message(
+        &mut self,
+        message_type: u8,
+        number: u64,
+        fields: &Fields,
+        now: Now,
+        original_time: Option<Timestamp>,
+    ) {
+        if self.output.bytes.len() > OUTPUT_BYTES_MAX {
+            return self.close_connection();
+        }
+
+        let header = Header {
+            message_type,
+            number,
+            sender: &self.local_comp_id,
+            target: &self.config.comp_id,
+            time: now.wall,
+            // After the wall clock has stepped back, a later OrigSendingTime would make the trader log out.
+            original_time: original_time.map(|time| time.min(now.wall)),
+        };
+        header.write_message(&fields.0, &mut self.output.bytes);
+        self.last_sent_time = now.monotonic;
+    }
+
+    /// Skips the numbers from `first_number` to before `end_number`, if there are any.
+    fn write_gap_fill(&mut self, first_number: u64, end_number: u64, now: Now) {
+        if first_number < end_number {
+            let fields = self
+                .logon_route
+                .clone()
+                .add_number(tag::NEW_SEQ_NO, end_number)
+                .add_value(tag::GAP_FILL_FLAG, 'Y');
+            self.write_message(SEQUENCE_RESET, first_number, &fields, now, Some(now.wall));
+        }
+    }
+}

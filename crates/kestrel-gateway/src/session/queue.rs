@@ -1,0 +1,132 @@
+//! A session's application messages, from when they are queued until they are too old to resend.
+
+use bytes::Bytes;
+use kestrel_book::OrderUpdate;
+use kestrel_client::Cursor;
+use kestrel_protocol::ids::{Position, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::message::Fields;
+use crate::store::{Row, SessionStore, Table};
+use crate::trading::format_update;
+
+/// Sent application messages per session that a ResendRequest or a reset can repeat. Older ones are gap-filled.
+const SENT_MESSAGES_MAX: u64 = 250_000;
+
+#[derive(Serialize, Deserialize)]
+pub enum Content {
+    /// An update that is formatted when it is sent, because it is a third of the size of its report.
+    Update(Position, Box<OrderUpdate>),
+    /// A MsgType, and the fields after the standard ones of the header.
+    Fields(u8, Bytes),
+}
+
+impl Content {
+    pub fn from_fields(message_type: u8, fields: Fields) -> Self {
+        Self::Fields(message_type, fields.0.into())
+    }
+
+    pub fn format_message(&self) -> (u8, Fields) {
+        match self {
+            Self::Update(position, update) => format_update(*position, update),
+            Self::Fields(message_type, fields) => (*message_type, Fields(fields.to_vec())),
+        }
+    }
+}
+
+/// Keyed by the message's index, which no sequence reset changes.
+#[derive(Serialize, Deserialize)]
+pub struct QueuedMessage {
+    /// Set if an event at or after this cursor implies the message, so that the cluster can replace a lost record of it.
+    pub cursor: Option<Cursor>,
+    pub content: Content,
+}
+
+impl Row for QueuedMessage {
+    const TABLE: Table = Table::Messages;
+}
+
+/// Messages that were sent together, with consecutive numbers. Keyed by the first MsgSeqNum.
+#[derive(Serialize, Deserialize)]
+pub struct SentRun {
+    pub first_index: u64,
+    pub message_count: u64,
+    pub time: Timestamp,
+    /// Whether the messages have PossResend.
+    pub is_resend: bool,
+}
+
+impl Row for SentRun {
+    const TABLE: Table = Table::SentRuns;
+}
+
+impl SessionStore {
+    /// Queues an application message. It is sent as soon as the trader is logged on.
+    pub(crate) fn queue_message(&mut self, message: &QueuedMessage) {
+        self.put_row(self.counters.next_message_index, message);
+        self.counters.next_message_index += 1;
+    }
+
+    /// Queues a message of which the cluster has no record.
+    pub(crate) fn queue_fields(&mut self, message_type: u8, fields: Fields) {
+        self.queue_message(&QueuedMessage {
+            cursor: None,
+            content: Content::from_fields(message_type, fields),
+        });
+    }
+
+    pub(crate) fn count_unsent_messages(&self) -> u64 {
+        self.counters.next_message_index - self.counters.first_unsent_index
+    }
+
+    /// Returns the count of the unsent messages that the trader cannot have received before.
+    pub(crate) fn count_new_messages(&self) -> u64 {
+        let counters = &self.counters;
+        let first_index = counters.first_unsent_index.max(counters.resend_end_index);
+        counters.next_message_index.saturating_sub(first_index)
+    }
+
+    pub(crate) fn count_unconfirmed_messages(&self) -> u64 {
+        self.counters.first_unsent_index - self.counters.first_unconfirmed_index
+    }
+
+    /// Returns the cursor of the oldest message of the cluster that the trader has not confirmed.
+    pub(crate) fn find_unconfirmed_cursor(&self) -> Option<Cursor> {
+        self.iter_rows::<QueuedMessage>(self.counters.first_unconfirmed_index..)
+            .find_map(|(_, message)| message.cursor)
+    }
+
+    /// Records that the next `run.message_count` unsent messages have the numbers from `first_number`.
+    pub(crate) fn add_sent_run(&mut self, first_number: u64, run: &SentRun) {
+        self.put_row(first_number, run);
+        self.counters.first_unsent_index += run.message_count;
+
+        let counters = &mut self.counters;
+        let first_kept_index = counters
+            .first_unsent_index
+            .saturating_sub(SENT_MESSAGES_MAX);
+        counters.first_unconfirmed_index = counters.first_unconfirmed_index.max(first_kept_index);
+        self.remove_rows_before(Table::Messages, first_kept_index);
+
+        let first_kept_number = self
+            .iter_rows::<SentRun>(..)
+            .find(|(_, run)| run.first_index + run.message_count > first_kept_index)
+            .map_or(first_number, |(number, _)| number);
+        self.remove_rows_before(Table::SentRuns, first_kept_number);
+    }
+
+    /// Starts both sequences at 1. The unconfirmed messages are sent again, because no ResendRequest can name them now.
+    pub(crate) fn reset_sequences(&mut self) {
+        let counters = &mut self.counters;
+        counters.last_incoming = 0;
+        counters.last_outgoing = 0;
+        counters.reserved_outgoing = 0;
+        counters.needs_reset = false;
+        counters.sequence_start_time = None;
+        counters.resend_end_index = counters.resend_end_index.max(counters.first_unsent_index);
+        counters.first_unsent_index = counters.first_unconfirmed_index;
+
+        self.remove_rows_before(Table::Messages, self.counters.first_unsent_index);
+        self.remove_rows_before(Table::SentRuns, u64::MAX);
+    }
+}

@@ -1,0 +1,240 @@
+//! The state of one session. Rows stay encoded in memory, which is several times smaller than their structs.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+use kestrel_client::{Cursor, SessionId};
+use kestrel_protocol::codec::{self, DecodeError};
+use kestrel_protocol::ids::Timestamp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{SessionChanges, SweepPosition};
+
+/// About what a logged row takes in addition to its value.
+const ROW_OVERHEAD_BYTES: usize = 8;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// The last MsgSeqNum that was consumed.
+    pub last_incoming: u64,
+    /// The last MsgSeqNum that was sent.
+    pub last_outgoing: u64,
+    /// Reports may leave with numbers up to this one before their record is durable.
+    pub reserved_outgoing: u64,
+    /// The trader has used sequence numbers that the state does not know, so it must start again at 1.
+    pub needs_reset: bool,
+    pub has_logged_on: bool,
+    /// The SendingTime of the first Logon of the current sequence.
+    pub sequence_start_time: Option<Timestamp>,
+    /// A ClOrdID may have executed although the state does not know it.
+    pub has_incomplete_history: bool,
+
+    /// The index of the next message that is queued.
+    pub next_message_index: u64,
+    /// The messages from this index on have no MsgSeqNum yet.
+    pub first_unsent_index: u64,
+    /// The trader has confirmed the messages before this index.
+    pub first_unconfirmed_index: u64,
+    /// The trader may have received the unsent messages before this index under other numbers.
+    pub resend_end_index: u64,
+
+    /// The last number that was used as a client order id or in an ExecID.
+    pub last_id: u64,
+    /// The state has been compared with the session's note in the cluster.
+    pub is_tracked: bool,
+    /// The open orders must be read from the cluster.
+    pub needs_listing: bool,
+    /// Some of the session's events were not available, so their reports are missing.
+    pub has_missed_events: bool,
+    /// The session's events before it have been applied, even if the header's cursor is earlier.
+    pub applied_cursor: Cursor,
+    /// The session's events before it only update the state, because the trader has confirmed their reports.
+    pub reported_cursor: Cursor,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Table {
+    Requests,
+    Orders,
+    RetiredNames,
+    EarlyUpdates,
+    Messages,
+    SentRuns,
+}
+
+impl Table {
+    const ALL: [Self; 6] = [
+        Self::Requests,
+        Self::Orders,
+        Self::RetiredNames,
+        Self::EarlyUpdates,
+        Self::Messages,
+        Self::SentRuns,
+    ];
+}
+
+/// The value type of one table.
+pub trait Row: Serialize + DeserializeOwned {
+    const TABLE: Table;
+}
+
+#[derive(Serialize, Deserialize)]
+enum Change<'a> {
+    Put(Table, u64, #[serde(with = "serde_bytes")] &'a [u8]),
+    Remove(Table, u64),
+    RemoveBefore(Table, u64),
+}
+
+pub struct SessionStore {
+    pub(crate) id: SessionId,
+    pub(crate) counters: Counters,
+    /// B-trees never pause to grow, and a sweep can resume at any key.
+    tables: [BTreeMap<u64, Box<[u8]>>; Table::ALL.len()],
+    row_bytes: usize,
+    /// The encoded changes that no record holds yet.
+    changes: Vec<u8>,
+    /// `None` if the next record must hold the counters even if they have not changed.
+    recorded_counters: Option<Counters>,
+    encoding_buffer: Vec<u8>,
+}
+
+fn decode_row<R: Row>(bytes: &[u8]) -> R {
+    codec::decode(bytes).expect("the store encoded the row, and the log has checksums")
+}
+
+impl SessionStore {
+    pub(super) fn new(id: SessionId) -> Self {
+        Self {
+            id,
+            counters: Counters::default(),
+            tables: Default::default(),
+            row_bytes: 0,
+            changes: Vec::new(),
+            recorded_counters: None,
+            encoding_buffer: Vec::new(),
+        }
+    }
+
+    pub(crate) fn find_row<R: Row>(&self, key: u64) -> Option<R> {
+        let bytes = self.tables[R::TABLE as usize].get(&key)?;
+        Some(decode_row(bytes))
+    }
+
+    pub(crate) fn iter_rows<R: Row>(
+        &self,
+        keys: impl RangeBounds<u64>,
+    ) -> impl DoubleEndedIterator<Item = (u64, R)> {
+        let rows = self.tables[R::TABLE as usize].range(keys);
+        rows.map(|(&key, bytes)| (key, decode_row(bytes)))
+    }
+
+    pub(crate) fn count_rows(&self, table: Table) -> usize {
+        self.tables[table as usize].len()
+    }
+
+    pub(crate) fn find_first_key(&self, table: Table) -> Option<u64> {
+        self.tables[table as usize].keys().next().copied()
+    }
+
+    pub(crate) fn find_last_key(&self, table: Table) -> Option<u64> {
+        self.tables[table as usize].keys().next_back().copied()
+    }
+
+    pub(crate) fn put_row<R: Row>(&mut self, key: u64, row: &R) {
+        let mut buffer = std::mem::take(&mut self.encoding_buffer);
+        buffer.clear();
+        codec::encode_into(row, &mut buffer);
+        self.add_change(&Change::Put(R::TABLE, key, &buffer));
+        self.encoding_buffer = buffer;
+    }
+
+    pub(crate) fn remove_row(&mut self, table: Table, key: u64) {
+        self.add_change(&Change::Remove(table, key));
+    }
+
+    pub(crate) fn remove_rows_before(&mut self, table: Table, end_key: u64) {
+        if self.find_first_key(table).is_some_and(|key| key < end_key) {
+            self.add_change(&Change::RemoveBefore(table, end_key));
+        }
+    }
+
+    fn add_change(&mut self, change: &Change<'_>) {
+        codec::encode_into(change, &mut self.changes);
+        self.apply_change(change);
+    }
+
+    fn apply_change(&mut self, change: &Change<'_>) {
+        let measure_row = |bytes: Box<[u8]>| bytes.len() + ROW_OVERHEAD_BYTES;
+        match *change {
+            Change::Put(table, key, bytes) => {
+                let previous = self.tables[table as usize].insert(key, bytes.into());
+                self.row_bytes += bytes.len() + ROW_OVERHEAD_BYTES;
+                self.row_bytes -= previous.map_or(0, measure_row);
+            }
+            Change::Remove(table, key) => {
+                let previous = self.tables[table as usize].remove(&key);
+                self.row_bytes -= previous.map_or(0, measure_row);
+            }
+            Change::RemoveBefore(table, end_key) => {
+                let rows = &mut self.tables[table as usize];
+                while let Some(entry) = rows.first_entry().filter(|entry| *entry.key() < end_key) {
+                    self.row_bytes -= measure_row(entry.remove());
+                }
+            }
+        }
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        !self.changes.is_empty() || self.recorded_counters != Some(self.counters)
+    }
+
+    pub(super) fn describe_changes(&self) -> SessionChanges<'_> {
+        SessionChanges {
+            id: self.id,
+            counters: self.counters,
+            changes: &self.changes,
+        }
+    }
+
+    pub(super) fn clear_changes(&mut self) {
+        self.changes = Vec::new();
+        self.recorded_counters = Some(self.counters);
+    }
+
+    pub(super) fn apply_changes(&mut self, record: &SessionChanges<'_>) -> Result<(), DecodeError> {
+        self.counters = record.counters;
+        self.recorded_counters = Some(record.counters);
+        let mut changes = record.changes;
+        while !changes.is_empty() {
+            self.apply_change(&codec::decode_prefix(&mut changes)?);
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_row_bytes(&self) -> usize {
+        self.row_bytes
+    }
+
+    /// Logs rows from `position` on, and advances it. Returns whether it has reached the end of the last table.
+    pub(super) fn sweep_rows(
+        &mut self,
+        position: &mut SweepPosition,
+        byte_budget: &mut usize,
+    ) -> bool {
+        self.recorded_counters = None;
+        while let Some(&table) = Table::ALL.get(position.table_index) {
+            for (&key, bytes) in self.tables[table as usize].range(position.key..) {
+                if *byte_budget == 0 {
+                    position.key = key;
+                    return false;
+                }
+                codec::encode_into(&Change::Put(table, key, bytes), &mut self.changes);
+                *byte_budget = byte_budget.saturating_sub(bytes.len() + ROW_OVERHEAD_BYTES);
+            }
+            position.table_index += 1;
+            position.key = 0;
+        }
+        true
+    }
+}

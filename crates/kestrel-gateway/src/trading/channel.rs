@@ -1,0 +1,385 @@
+//! The cluster session of one FIX session: its recovery, and the submission of its requests.
+//!
+//! Requests of earlier processes and of a failed session may have executed. Once none of them can execute any more, the
+//! channel sends a marker through the event stream. Whatever is still pending when the marker arrives has not executed,
+//! and is sent again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_book::{
+    ClientOrderId, ClientTag, ExtendedOperation, Operation, OperationResult, OrderLister,
+    TaggedOperation,
+};
+use kestrel_client::{Cursor, SessionId};
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::{Position, Timestamp};
+
+use super::control::{ControlSession, SessionOpener};
+use super::orders::{OrderEntry, OrderIndex, PendingRequest, SessionOrders};
+use crate::SessionConfig;
+use crate::link::ClusterLink;
+use crate::store::{SessionStore, Table};
+
+/// Requests per session that are in the client library at once. The others wait in the store.
+const IN_FLIGHT_REQUESTS_MAX: usize = 4096;
+/// How often the note of a session without new confirmations is advanced, to stay within what the replicas retain.
+const IDLE_NOTE_INTERVAL: Duration = Duration::from_secs(30);
+
+enum Phase {
+    /// Waits until the cluster session is open and has no request in flight.
+    Fencing,
+    /// The event stream is paused meanwhile, so no page overwrites a later state of an order.
+    Listing {
+        lister: OrderLister,
+        results: Vec<OperationResult>,
+        request_count: usize,
+    },
+    /// Waits for the marker with this value.
+    Marking(u64),
+    Ready,
+}
+
+/// The latest note that was written.
+#[derive(Default)]
+struct WrittenNote {
+    cursor: Option<Cursor>,
+    first_unconfirmed_index: u64,
+    time: Duration,
+}
+
+/// What a session submits next.
+#[derive(Clone, Default)]
+struct SubmitPosition {
+    /// The untagged orders from this id on have not been sent their tag.
+    untagged_id: ClientOrderId,
+    request_key: u64,
+    /// The submitted page of a mass cancel. Later requests must not overtake its further pages.
+    running_page: Option<(u64, Operation, ClientTag)>,
+}
+
+pub struct Channel {
+    /// `None` for a stored session that the configuration no longer has. Its reports wait for its return.
+    pub config: Option<SessionConfig>,
+    pub index: OrderIndex,
+    pub opener: SessionOpener,
+    phase: Phase,
+    /// The stored state is current, so the trader can be served, even while the cluster session is reopened.
+    pub is_verified: bool,
+    /// The cluster session had requests before it was opened.
+    pub was_used: bool,
+    pub in_flight_count: usize,
+    submit_position: SubmitPosition,
+    /// The orders of the listing, from its end until the marker.
+    listed_ids: Option<BTreeSet<ClientOrderId>>,
+    written_note: WrittenNote,
+    is_overflowed: bool,
+}
+
+pub fn decode_session_note(note: &ClientTag) -> Option<Cursor> {
+    codec::decode_prefix(&mut note.as_bytes()).ok()
+}
+
+impl Channel {
+    pub fn new(config: Option<SessionConfig>, store: &SessionStore) -> Self {
+        Self {
+            config,
+            index: OrderIndex::build(store),
+            opener: SessionOpener::new(store.id),
+            phase: Phase::Fencing,
+            is_verified: false,
+            was_used: false,
+            in_flight_count: 0,
+            submit_position: SubmitPosition::default(),
+            listed_ids: None,
+            written_note: WrittenNote::default(),
+            is_overflowed: false,
+        }
+    }
+
+    pub fn get_orders<'a>(&'a mut self, store: &'a mut SessionStore) -> SessionOrders<'a> {
+        let index = &mut self.index;
+        SessionOrders { store, index }
+    }
+
+    pub fn is_listing(&self) -> bool {
+        matches!(self.phase, Phase::Listing { .. })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        matches!(self.phase, Phase::Ready)
+    }
+
+    pub fn awaits_marker(&self, value: u64) -> bool {
+        matches!(self.phase, Phase::Marking(expected) if expected == value)
+    }
+
+    /// Starts the recovery again. A running listing stays valid, because it depends on no session or event.
+    pub fn restart_recovery(&mut self) {
+        if !self.is_listing() {
+            self.phase = Phase::Fencing;
+            self.listed_ids = None;
+        }
+    }
+
+    /// A removed session is opened only if it has something to send, because another program may have it now.
+    fn needs_session(&self, store: &SessionStore) -> bool {
+        self.config.is_some()
+            || store.count_rows(Table::Requests) > 0
+            || !self.index.untagged_ids.is_empty()
+    }
+
+    /// Opens the cluster session if necessary. Returns whether no earlier request of it can still execute.
+    fn fence_session(&mut self, store: &SessionStore, link: &mut impl ClusterLink) -> bool {
+        if !self.needs_session(store) {
+            return true;
+        }
+        self.opener.open_if_due(link);
+        self.opener.is_open() && self.in_flight_count == 0
+    }
+
+    /// Begins the listing or the wait for a marker, if the session is fenced.
+    pub fn advance_recovery(
+        &mut self,
+        store: &mut SessionStore,
+        link: &mut impl ClusterLink,
+        recovery: &mut RecoveryContext<'_>,
+    ) {
+        if !matches!(self.phase, Phase::Fencing) || !self.fence_session(store, link) {
+            return;
+        }
+
+        if !std::mem::replace(&mut store.counters.is_tracked, true)
+            && self.was_used
+            && !store.counters.needs_reset
+        {
+            store.declare_state_lost();
+        }
+        if store.counters.needs_listing && self.listed_ids.is_none() {
+            self.request_pages(OrderLister::new(store.id), recovery.control);
+        } else {
+            self.write_note(store, recovery, link.get_time());
+            let value = recovery.send_marker(store.id);
+            self.phase = Phase::Marking(value);
+        }
+    }
+
+    fn request_pages(&mut self, lister: OrderLister, control: &mut ControlSession) {
+        let operations = lister.list_operations();
+        self.phase = Phase::Listing {
+            lister,
+            results: Vec::new(),
+            request_count: operations.len(),
+        };
+        for operation in operations {
+            control.queue_operation(operation);
+        }
+    }
+
+    pub fn handle_listing_result(
+        &mut self,
+        store: &mut SessionStore,
+        result: OperationResult,
+        control: &mut ControlSession,
+    ) {
+        let Phase::Listing {
+            results,
+            request_count,
+            ..
+        } = &mut self.phase
+        else {
+            unreachable!("only a listing requests pages, and nothing interrupts it");
+        };
+        results.push(result);
+        if results.len() < *request_count {
+            return;
+        }
+
+        if let Phase::Listing {
+            mut lister,
+            results,
+            ..
+        } = std::mem::replace(&mut self.phase, Phase::Fencing)
+        {
+            match lister
+                .handle_results(results)
+                .expect("the book answers a listing with pages")
+            {
+                None => self.request_pages(lister, control),
+                Some(orders) => {
+                    self.listed_ids = Some(self.get_orders(store).apply_listing(orders));
+                }
+            }
+        }
+    }
+
+    /// Ends the recovery at its marker, which has `position`.
+    pub fn finish_recovery(
+        &mut self,
+        store: &mut SessionStore,
+        position: Position,
+        now: Timestamp,
+    ) {
+        let counters = &mut store.counters;
+        counters.resend_end_index = counters.resend_end_index.min(counters.next_message_index);
+        counters.needs_listing = false;
+        // Each request consumes a position, so ids from here on are new even after the loss of the state.
+        counters.last_id = counters.last_id.max(position.0);
+
+        if let Some(listed_ids) = self.listed_ids.take() {
+            self.get_orders(store).reconcile_orders(&listed_ids, now);
+        }
+
+        tracing::info!(session = %store.id, "opened a cluster session");
+        self.phase = Phase::Ready;
+        self.is_verified = true;
+        self.submit_position = SubmitPosition::default();
+    }
+
+    /// Submits up to `request_count_max` requests. Returns whether it has stopped at a limit that other sessions share.
+    pub fn submit_requests(
+        &mut self,
+        store: &SessionStore,
+        link: &mut impl ClusterLink,
+        term: u64,
+        request_count_max: usize,
+    ) -> bool {
+        if self.is_ready() && !self.opener.is_open() && self.needs_session(store) {
+            self.phase = Phase::Fencing;
+        }
+
+        let in_flight_count_max = self.in_flight_count + request_count_max;
+        while self.is_ready()
+            && self.in_flight_count < IN_FLIGHT_REQUESTS_MAX
+            && let Some((operation, next_position)) = self.find_next_operation(store, term)
+        {
+            if self.in_flight_count == in_flight_count_max
+                || !link.submit_operation(store.id, &operation.encode(), term)
+            {
+                return true;
+            }
+            self.in_flight_count += 1;
+            self.submit_position = next_position;
+        }
+        false
+    }
+
+    /// Returns the next operation to submit, and the position after it.
+    fn find_next_operation(
+        &self,
+        store: &SessionStore,
+        term: u64,
+    ) -> Option<(ExtendedOperation, SubmitPosition)> {
+        let mut position = self.submit_position.clone();
+        if let Some(&id) = self.index.untagged_ids.range(position.untagged_id..).next() {
+            position.untagged_id = ClientOrderId(id.0 + 1);
+            let order = store.find_row::<OrderEntry>(id.0)?.order;
+            let attachment = ExtendedOperation::AttachTag {
+                term,
+                client_order_id: id,
+                cumulative_quantity: order.state.cumulative_quantity,
+                annotation: order.annotation,
+            };
+            return Some((attachment, position));
+        }
+
+        let (key, request) = store
+            .iter_rows::<PendingRequest>(position.request_key..)
+            .next()?;
+        let is_mass_cancel = matches!(request.operation, Operation::MassCancel { .. });
+        let page = is_mass_cancel.then(|| (key, request.operation, request.tag.clone()));
+        if is_mass_cancel && page == position.running_page {
+            return None;
+        }
+        position.running_page = page;
+        position.request_key = key + u64::from(!is_mass_cancel);
+
+        let operation = ExtendedOperation::Tagged(TaggedOperation {
+            term,
+            operation: request.operation,
+            replaces_as_post_only: request.replaces_as_post_only,
+            tag: request.tag,
+        });
+        Some((operation, position))
+    }
+
+    /// Stores in the cluster from where a gateway without this state must repeat the session's reports.
+    fn write_note(
+        &mut self,
+        store: &mut SessionStore,
+        recovery: &mut RecoveryContext<'_>,
+        now: Duration,
+    ) {
+        let unconfirmed_cursor = store.find_unconfirmed_cursor();
+        let cursor =
+            unconfirmed_cursor.unwrap_or(self.get_orders(store).get_cursor(recovery.cursor));
+        if self.written_note.cursor != Some(cursor) {
+            recovery
+                .control
+                .queue_operation(ExtendedOperation::SetNote {
+                    term: recovery.term,
+                    session: store.id,
+                    note: ClientTag::new(&codec::encode(&cursor)).expect("a cursor is short"),
+                });
+        }
+
+        self.written_note = WrittenNote {
+            cursor: Some(cursor),
+            first_unconfirmed_index: store.counters.first_unconfirmed_index,
+            time: now,
+        };
+    }
+
+    pub fn write_note_if_due(
+        &mut self,
+        store: &mut SessionStore,
+        recovery: &mut RecoveryContext<'_>,
+        now: Duration,
+    ) {
+        let note = &self.written_note;
+        let is_due = note.first_unconfirmed_index != store.counters.first_unconfirmed_index
+            || now >= note.time + IDLE_NOTE_INTERVAL;
+        if self.is_verified && is_due {
+            self.write_note(store, recovery, now);
+        }
+    }
+
+    /// Other clients decide how many fills a resting order gets, so only its cancellation bounds the unsent reports.
+    pub fn limit_unsent_reports(&mut self, store: &mut SessionStore) {
+        let unsent_reports_max = match &self.config {
+            Some(config) => config.unsent_reports_max,
+            None => SessionConfig::DEFAULT_UNSENT_REPORTS_MAX,
+        };
+        let unsent_count = store.count_new_messages();
+        let is_overflowed = self.is_verified && unsent_count >= unsent_reports_max.get() as u64;
+
+        if !std::mem::replace(&mut self.is_overflowed, is_overflowed) && is_overflowed {
+            tracing::warn!(session = %store.id, unsent_count, "canceling all orders of the session");
+            self.get_orders(store).cancel_all_orders("UNREAD-REPORTS");
+        }
+    }
+}
+
+/// What the channels share for their requests in the control session.
+pub struct RecoveryContext<'a> {
+    pub control: &'a mut ControlSession,
+    pub term: u64,
+    /// That of the event stream.
+    pub cursor: Cursor,
+    pub marker_count: &'a mut u32,
+}
+
+impl RecoveryContext<'_> {
+    /// Returns the marker's value. It holds the session, and differs from the values of all recent markers.
+    fn send_marker(&mut self, session: SessionId) -> u64 {
+        *self.marker_count = self.marker_count.wrapping_add(1);
+        let value = u64::from(*self.marker_count) << u32::BITS | u64::from(session.0);
+        self.control.queue_operation(ExtendedOperation::Mark(value));
+        value
+    }
+}
+
+/// Returns the session of the channel that may have sent the marker with `value`.
+pub fn get_marker_session(value: u64) -> SessionId {
+    SessionId(value as u32)
+}

@@ -1,0 +1,111 @@
+//! The cluster session in which the holder of the lease sends everything but orders.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use kestrel_book::ExtendedOperation;
+use kestrel_client::{Acknowledgement, SessionId};
+
+use super::election::CONTROL_SESSION;
+use crate::link::ClusterLink;
+
+/// It leaves most of the library's backlog to the orders.
+const SUBMITTED_OPERATIONS_MAX: usize = 4096;
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
+
+/// Keeps one cluster session open, and backs off while it keeps failing.
+pub struct SessionOpener {
+    id: SessionId,
+    state: OpenerState,
+    retry_delay: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OpenerState {
+    Closed { open_time: Duration },
+    Opening,
+    Open { since: Duration },
+}
+
+impl SessionOpener {
+    pub fn new(id: SessionId) -> Self {
+        Self {
+            id,
+            state: OpenerState::Closed {
+                open_time: Duration::ZERO,
+            },
+            retry_delay: RETRY_DELAY_MIN,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, OpenerState::Open { .. })
+    }
+
+    pub fn open_if_due(&mut self, link: &mut impl ClusterLink) {
+        if matches!(self.state, OpenerState::Closed { open_time } if link.get_time() >= open_time) {
+            link.open_session(self.id, Acknowledgement::OnDelivery);
+            self.state = OpenerState::Opening;
+        }
+    }
+
+    pub fn handle_opened(&mut self, now: Duration) {
+        self.state = OpenerState::Open { since: now };
+    }
+
+    pub fn handle_failure(&mut self, now: Duration) {
+        if matches!(self.state, OpenerState::Open { since } if now >= since + RETRY_DELAY_MAX) {
+            self.retry_delay = RETRY_DELAY_MIN;
+        }
+        let open_time = now + self.retry_delay;
+        self.state = OpenerState::Closed { open_time };
+        self.retry_delay = RETRY_DELAY_MAX.min(2 * self.retry_delay);
+    }
+}
+
+/// Every operation of this session may be repeated, so after a failure the unanswered ones are sent again.
+pub struct ControlSession {
+    pub opener: SessionOpener,
+    /// The unanswered operations, oldest first. Each FIX session adds a bounded number.
+    operations: VecDeque<ExtendedOperation>,
+    submitted_count: usize,
+}
+
+impl Default for ControlSession {
+    fn default() -> Self {
+        Self {
+            opener: SessionOpener::new(CONTROL_SESSION),
+            operations: VecDeque::new(),
+            submitted_count: 0,
+        }
+    }
+}
+
+impl ControlSession {
+    pub fn queue_operation(&mut self, operation: ExtendedOperation) {
+        self.operations.push_back(operation);
+    }
+
+    pub fn send_requests(&mut self, link: &mut impl ClusterLink, term: u64) {
+        self.opener.open_if_due(link);
+        while self.opener.is_open()
+            && self.submitted_count < SUBMITTED_OPERATIONS_MAX
+            && let Some(operation) = self.operations.get(self.submitted_count)
+            && link.submit_operation(CONTROL_SESSION, &operation.encode(), term)
+        {
+            self.submitted_count += 1;
+        }
+    }
+
+    /// Returns the operation that has just completed.
+    pub fn take_completed(&mut self) -> ExtendedOperation {
+        self.submitted_count -= 1;
+        self.operations.pop_front().expect("it was submitted")
+    }
+
+    pub fn handle_failure(&mut self, now: Duration) {
+        self.opener.handle_failure(now);
+        self.submitted_count = 0;
+    }
+}

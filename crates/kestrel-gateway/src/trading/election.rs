@@ -1,0 +1,246 @@
+//! Acquires the key's lease: at once if it belongs to this state directory, and otherwise once its holder is silent.
+//!
+//! Safety does not depend on the timeout. The book refuses every order of an earlier term.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kestrel_book::{ClientTag, ExtendedOperation, Lease, OperationResult};
+use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
+use kestrel_protocol::codec;
+use rand::Rng;
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+
+use crate::link::{ClusterLink, LinkEvent};
+use crate::store::{Header, Lineage};
+use crate::{GatewayError, Store};
+
+/// The gateway's own cluster sessions. The holder of the lease has the first, and each candidate one of the others.
+pub const RESERVED_SESSIONS: RangeInclusive<u32> = 3_999_999_000..=3_999_999_064;
+pub const CONTROL_SESSION: SessionId = SessionId(*RESERVED_SESSIONS.start());
+/// Time between two reads of a lease that another gateway holds.
+const READ_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The content of the lease's note.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct LeaseNote {
+    pub lineage: Lineage,
+    /// A gateway without state learns the recent ClOrdIDs from the events after it.
+    pub history_cursor: Option<Cursor>,
+}
+
+impl LeaseNote {
+    /// Another program's note gives the default, which belongs to no state directory.
+    fn from_lease(lease: &Lease) -> Self {
+        codec::decode_prefix(&mut lease.note.as_bytes()).unwrap_or_default()
+    }
+
+    pub fn to_tag(self) -> ClientTag {
+        ClientTag::new(&codec::encode(&self)).expect("the note is shorter than a tag's limit")
+    }
+}
+
+/// Returns whether no other state directory has held `lease` since `header` was written.
+pub fn is_own_lease(lease: &Lease, header: &Header) -> bool {
+    let lineage = LeaseNote::from_lease(lease).lineage;
+    let is_holder = lineage.holder != 0
+        && [header.lineage.holder, header.previous_holder].contains(&lineage.holder);
+    lease.term == 0 || is_holder && lineage.revision <= header.lineage.revision
+}
+
+/// Returns the operation that begins the term after `lease`, for the state directory with `lineage`.
+pub fn create_acquisition(lease: &Lease, lineage: Lineage) -> ExtendedOperation {
+    let note = LeaseNote {
+        lineage,
+        ..LeaseNote::from_lease(lease)
+    };
+    ExtendedOperation::AcquireLease {
+        term: lease.term,
+        renewal_count: lease.renewal_count,
+        note: note.to_tag(),
+    }
+}
+
+pub fn draw_candidate_session(random: &mut impl Rng) -> SessionId {
+    SessionId(random.gen_range(RESERVED_SESSIONS.start() + 1..=*RESERVED_SESSIONS.end()))
+}
+
+enum Step {
+    Closed {
+        open_time: Duration,
+    },
+    Opening,
+    Idle {
+        read_time: Duration,
+    },
+    Reading,
+    /// The lease may be acquired once the header is durable, so that a restart recognizes it.
+    Persisting(Lease),
+    Acquiring,
+}
+
+/// An acquired lease.
+pub struct Term {
+    pub number: u64,
+    pub history_cursor: Option<Cursor>,
+}
+
+pub struct Election {
+    client: ClientId,
+    takeover_timeout: Duration,
+    session: SessionId,
+    step: Step,
+    /// The other holder's lease at the latest read.
+    observed_lease: Option<Lease>,
+    /// Counted in reads, so that an outage of the cluster does not count as the holder's silence.
+    silent_time: Duration,
+    has_seen_renewal: bool,
+}
+
+impl Election {
+    pub fn new(client: ClientId, takeover_timeout: Duration) -> Self {
+        Self {
+            client,
+            takeover_timeout,
+            session: CONTROL_SESSION,
+            step: Step::Closed {
+                open_time: Duration::ZERO,
+            },
+            observed_lease: None,
+            silent_time: Duration::ZERO,
+            has_seen_renewal: false,
+        }
+    }
+
+    /// Returns whether another gateway is known to be running.
+    pub fn is_standby(&self) -> bool {
+        self.has_seen_renewal && self.silent_time < self.takeover_timeout / 2
+    }
+
+    pub fn send_requests(
+        &mut self,
+        link: &mut impl ClusterLink,
+        header: &Header,
+        durable_header: &Header,
+        random: &mut StdRng,
+    ) {
+        let (operation, next_step) = match &self.step {
+            Step::Closed { open_time } if link.get_time() >= *open_time => {
+                self.session = draw_candidate_session(random);
+                self.step = Step::Opening;
+                return link.open_session(self.session, Acknowledgement::OnDelivery);
+            }
+            Step::Idle { read_time } if link.get_time() >= *read_time => {
+                (ExtendedOperation::GetLease, Step::Reading)
+            }
+            Step::Persisting(lease) if header.lineage == durable_header.lineage => {
+                (create_acquisition(lease, header.lineage), Step::Acquiring)
+            }
+            _ => return,
+        };
+
+        if link.submit_operation(self.session, &operation.encode(), 0) {
+            self.step = next_step;
+        }
+    }
+
+    /// Returns the term once the lease is acquired.
+    pub fn handle_event(
+        &mut self,
+        event: LinkEvent,
+        now: Duration,
+        store: &mut Store,
+        random: &mut StdRng,
+    ) -> Result<Option<Term>, GatewayError> {
+        match event {
+            LinkEvent::Opened { session, .. } if session == self.session => {
+                self.step = Step::Idle { read_time: now };
+            }
+            LinkEvent::Failed { session, error } if session == self.session => {
+                GatewayError::check_key(error)?;
+                tracing::warn!(%session, %error, "cannot read the lease");
+                let open_time = now + READ_INTERVAL;
+                self.step = Step::Closed { open_time };
+            }
+            LinkEvent::Completed {
+                session, answer, ..
+            } if session == self.session => {
+                let step = std::mem::replace(&mut self.step, Step::Idle { read_time: now });
+                match (step, answer.result) {
+                    (Step::Reading, OperationResult::Lease(lease)) => {
+                        self.handle_lease(*lease, now, store, random)?;
+                    }
+                    (Step::Acquiring, OperationResult::Lease(lease)) => {
+                        return Ok(Some(begin_term(&lease, &mut store.header, random)));
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn handle_lease(
+        &mut self,
+        lease: Lease,
+        now: Duration,
+        store: &mut Store,
+        random: &mut StdRng,
+    ) -> Result<(), GatewayError> {
+        if !is_own_lease(&lease, &store.header) {
+            self.observe_lease(&lease);
+            // The holder cannot have served the traders of a state that has just come from another key, unless it still runs.
+            if store.header.client.is_some() && (!store.header.is_moved || self.has_seen_renewal) {
+                return Err(GatewayError::StaleState);
+            }
+            if self.silent_time < self.takeover_timeout {
+                let read_time = now + READ_INTERVAL;
+                self.step = Step::Idle { read_time };
+                return Ok(());
+            }
+            tracing::warn!(
+                term = lease.term,
+                "the holder of the lease is silent; taking over"
+            );
+        }
+
+        store.header.client = Some(self.client);
+        if store.header.lineage.holder == 0 {
+            store.header.lineage.holder = draw_holder(random);
+        }
+        self.step = Step::Persisting(lease);
+        Ok(())
+    }
+
+    fn observe_lease(&mut self, lease: &Lease) {
+        match self.observed_lease.replace(lease.clone()) {
+            None => tracing::info!(
+                term = lease.term,
+                "another state directory holds the lease; waiting as a standby"
+            ),
+            Some(previous) if previous == *lease => self.silent_time += READ_INTERVAL,
+            Some(_) => {
+                self.silent_time = Duration::ZERO;
+                self.has_seen_renewal = true;
+            }
+        }
+    }
+}
+
+fn draw_holder(random: &mut StdRng) -> u64 {
+    random.gen_range(1..=u64::MAX)
+}
+
+/// Changes the holder, so that a copy of the directory from before this term no longer passes as its owner.
+fn begin_term(lease: &Lease, header: &mut Header, random: &mut StdRng) -> Term {
+    tracing::info!(term = lease.term, "acquired the lease");
+    header.is_moved = false;
+    header.previous_holder = header.lineage.holder;
+    header.lineage.holder = draw_holder(random);
+    Term {
+        number: lease.term,
+        history_cursor: LeaseNote::from_lease(lease).history_cursor,
+    }
+}

@@ -1,0 +1,308 @@
+//! One session's requests and orders, and the ClOrdIDs that name them.
+//!
+//! An order keeps its client order id in the book through all replaces. Any ClOrdID of its chain therefore resolves to
+//! the same order, whichever of the pending replaces the book accepts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
+use kestrel_client::Cursor;
+use kestrel_protocol::ids::Position;
+use serde::{Deserialize, Serialize};
+
+use super::FixTag;
+use crate::store::{Row, SessionStore, Table};
+
+/// ClOrdIDs per session that are kept for status requests and duplicate detection after they stop naming an open order.
+const RETIRED_NAMES_MAX: usize = 250_000;
+
+/// 128 bits of a cryptographic hash of a ClOrdID. Unlike the text, it keeps a search within the tree's nodes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NameHash([u64; 2]);
+
+impl NameHash {
+    pub fn from_name(name: &[u8]) -> Self {
+        let hash = blake3::hash(name);
+        let words = hash.as_bytes().as_chunks().0;
+        Self([words[0], words[1]].map(u64::from_le_bytes))
+    }
+
+    pub fn from_tag(tag: &ClientTag) -> Self {
+        Self::from_name(FixTag::from_tag(tag).get_name())
+    }
+}
+
+/// A request without a reported outcome. Keyed by an id that ascends in the order of arrival, which for a new order is
+/// also its client order id.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PendingRequest {
+    pub operation: Operation,
+    pub replaces_as_post_only: bool,
+    pub tag: ClientTag,
+}
+
+impl Row for PendingRequest {
+    const TABLE: Table = Table::Requests;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OrderStatus {
+    Open,
+    Filled,
+    Canceled,
+    Rejected,
+    /// It has left the book during events that the cluster no longer serves.
+    Vanished,
+}
+
+/// An order as it has been reported. Keyed by its client order id.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OrderEntry {
+    pub order: TaggedOrder,
+    pub status: OrderStatus,
+    /// The order is from release 0.1.0, and the book does not have its tag yet.
+    pub is_untagged: bool,
+}
+
+impl Row for OrderEntry {
+    const TABLE: Table = Table::Orders;
+}
+
+impl OrderEntry {
+    /// Returns the entry of an order that rests, or that has no open quantity left.
+    pub fn from_order(order: TaggedOrder) -> Self {
+        let status = match order.state.open_quantity.0 {
+            0 => OrderStatus::Filled,
+            _ => OrderStatus::Open,
+        };
+        Self {
+            order,
+            status,
+            is_untagged: false,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.status == OrderStatus::Open
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Retirement {
+    /// An accepted replace or cancel has given the order another ClOrdID.
+    Superseded,
+    /// It is the last ClOrdID of a closed order, whose entry is removed with it.
+    Closed,
+    /// Its request has been answered without becoming the name of an order.
+    Answered,
+    /// The gateway itself has refused its request, so it may be used again.
+    Refused,
+}
+
+/// Keyed by a number that ascends in the order of retirement.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RetiredName {
+    hash: NameHash,
+    pub retirement: Retirement,
+    pub order_id: Option<ClientOrderId>,
+}
+
+impl Row for RetiredName {
+    const TABLE: Table = Table::RetiredNames;
+}
+
+/// What a ClOrdID names.
+pub enum NameUse {
+    Pending(PendingRequest),
+    Open(ClientOrderId),
+    Retired(RetiredName),
+}
+
+impl NameUse {
+    /// Returns the order that the ClOrdID enters or names.
+    pub fn get_order_id(&self) -> Option<ClientOrderId> {
+        match self {
+            Self::Pending(request) => get_subject_id(&request.operation),
+            Self::Open(id) => Some(*id),
+            Self::Retired(name) => name.order_id,
+        }
+    }
+
+    pub fn is_retired_as(&self, retirement: Retirement) -> bool {
+        matches!(self, Self::Retired(name) if name.retirement == retirement)
+    }
+}
+
+/// Returns the order that `operation` enters, cancels or replaces.
+pub fn get_subject_id(operation: &Operation) -> Option<ClientOrderId> {
+    operation
+        .get_target_id()
+        .or(operation.get_client_order_id())
+}
+
+/// The keys of a session's rows by ClOrdID. It is derived from the rows, and is not stored.
+#[derive(Default)]
+pub struct OrderIndex {
+    pending: BTreeMap<NameHash, u64>,
+    open: BTreeMap<NameHash, ClientOrderId>,
+    retired: BTreeMap<NameHash, u64>,
+    /// The open orders with `is_untagged`.
+    pub untagged_ids: BTreeSet<ClientOrderId>,
+    /// For each order, the key of its latest request whose result was left to the event stream.
+    pub deferred_requests: BTreeMap<ClientOrderId, u64>,
+    /// That of the session's latest event.
+    pub stream_position: Option<Position>,
+}
+
+impl OrderIndex {
+    pub fn build(store: &SessionStore) -> Self {
+        let mut index = Self::default();
+        for (key, request) in store.iter_rows::<PendingRequest>(..) {
+            index.pending.insert(NameHash::from_tag(&request.tag), key);
+        }
+        for (key, name) in store.iter_rows::<RetiredName>(..) {
+            index.retired.insert(name.hash, key);
+        }
+
+        let entries = store.iter_rows::<OrderEntry>(..);
+        for (key, entry) in entries.filter(|(_, entry)| entry.is_open()) {
+            let hash = NameHash::from_tag(&entry.order.annotation.tag);
+            index.open.insert(hash, ClientOrderId(key));
+            if entry.is_untagged {
+                index.untagged_ids.insert(ClientOrderId(key));
+            }
+        }
+        index
+    }
+
+    pub fn has_open_orders(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn list_open_ids(&self) -> BTreeSet<ClientOrderId> {
+        self.open.values().copied().collect()
+    }
+}
+
+/// The rows of one session with their index.
+pub struct SessionOrders<'a> {
+    pub store: &'a mut SessionStore,
+    pub index: &'a mut OrderIndex,
+}
+
+impl SessionOrders<'_> {
+    pub fn allocate_id(&mut self) -> u64 {
+        let last_id = &mut self.store.counters.last_id;
+        *last_id = last_id.wrapping_add(1);
+        *last_id
+    }
+
+    /// Returns the cursor before which the session has no event left to report, given that of the whole stream.
+    pub fn get_cursor(&self, stream_cursor: Cursor) -> Cursor {
+        let counters = &self.store.counters;
+        stream_cursor
+            .max(counters.applied_cursor)
+            .max(counters.reported_cursor)
+    }
+
+    pub fn find_name(&self, name: &[u8]) -> Option<NameUse> {
+        let hash = NameHash::from_name(name);
+        if let Some(&key) = self.index.pending.get(&hash) {
+            return self.store.find_row(key).map(NameUse::Pending);
+        } else if let Some(&id) = self.index.open.get(&hash) {
+            return Some(NameUse::Open(id));
+        }
+
+        let key = *self.index.retired.get(&hash)?;
+        self.store.find_row(key).map(NameUse::Retired)
+    }
+
+    pub fn find_order(&self, id: ClientOrderId) -> Option<OrderEntry> {
+        self.store.find_row(id.0)
+    }
+
+    pub fn find_request_key(&self, hash: NameHash) -> Option<u64> {
+        self.index.pending.get(&hash).copied()
+    }
+
+    pub fn put_request(&mut self, key: u64, request: &PendingRequest) {
+        self.store.put_row(key, request);
+        let hash = NameHash::from_tag(&request.tag);
+        self.index.pending.insert(hash, key);
+    }
+
+    /// Removes the pending request with the ClOrdID of `tag`. After a lost log there is none.
+    pub fn remove_request(&mut self, tag: &ClientTag, subject_id: Option<ClientOrderId>) {
+        let Some(key) = self.index.pending.remove(&NameHash::from_tag(tag)) else {
+            return;
+        };
+        self.store.remove_row(Table::Requests, key);
+
+        let deferred_requests = &mut self.index.deferred_requests;
+        if let Some(id) = subject_id.filter(|id| deferred_requests.get(id) == Some(&key)) {
+            deferred_requests.remove(&id);
+        }
+    }
+
+    /// Stores `entry`, and retires the ClOrdID that it replaces or closes.
+    pub fn put_order(&mut self, entry: &OrderEntry) {
+        let id = entry.order.state.client_order_id;
+        let hash = NameHash::from_tag(&entry.order.annotation.tag);
+        if let Some(previous) = self.find_order(id).filter(OrderEntry::is_open) {
+            let previous_hash = NameHash::from_tag(&previous.order.annotation.tag);
+            self.index.open.remove(&previous_hash);
+            self.index.untagged_ids.remove(&id);
+            if previous_hash != hash {
+                self.retire_name(previous_hash, Retirement::Superseded, Some(id));
+            }
+        }
+
+        self.store.put_row(id.0, entry);
+        self.store.counters.last_id = self.store.counters.last_id.max(id.0);
+        if !entry.is_open() {
+            return self.retire_name(hash, Retirement::Closed, Some(id));
+        }
+        self.index.open.insert(hash, id);
+        if entry.is_untagged {
+            self.index.untagged_ids.insert(id);
+        }
+    }
+
+    pub fn retire_name(
+        &mut self,
+        hash: NameHash,
+        retirement: Retirement,
+        order_id: Option<ClientOrderId>,
+    ) {
+        let last_key = self.store.find_last_key(Table::RetiredNames);
+        let key = last_key.map_or(0, |key| key + 1);
+        let name = RetiredName {
+            hash,
+            retirement,
+            order_id,
+        };
+        self.store.put_row(key, &name);
+        self.index.retired.insert(hash, key);
+
+        if self.store.count_rows(Table::RetiredNames) > RETIRED_NAMES_MAX {
+            self.forget_oldest_name();
+        }
+    }
+
+    fn forget_oldest_name(&mut self) {
+        let oldest = self.store.iter_rows::<RetiredName>(..).next();
+        let (key, name) = oldest.expect("the table is full");
+        self.store.remove_row(Table::RetiredNames, key);
+        self.store.counters.has_incomplete_history = true;
+        if self.index.retired.get(&name.hash) == Some(&key) {
+            self.index.retired.remove(&name.hash);
+        }
+
+        if name.retirement == Retirement::Closed
+            && let Some(id) = name.order_id
+            && self.find_order(id).is_some_and(|entry| !entry.is_open())
+        {
+            self.store.remove_row(Table::Orders, id.0);
+        }
+    }
+}

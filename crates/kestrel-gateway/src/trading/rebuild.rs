@@ -1,0 +1,151 @@
+//! What a session does when its state is lost, or when the cluster no longer serves some of its events.
+
+use std::collections::BTreeSet;
+
+use kestrel_book::{ClientOrderId, ListedOrder, Operation, TaggedOrder};
+use kestrel_protocol::ids::Timestamp;
+
+use super::FixTag;
+use super::orders::{
+    NameHash, OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
+};
+use super::reports::{EXECUTION_REPORT, ExecutionId, ExecutionReport, code};
+use super::requests::{CANCEL, MASS_CANCEL, NEW_ORDER, REPLACE};
+use crate::application::BusinessRejection;
+use crate::message::Fields;
+use crate::store::{SessionStore, Table};
+use crate::tag;
+
+const NEWS: u8 = b'B';
+const MISSED_EVENTS_HEADLINE: &str = "Execution reports may be missing";
+const MISSED_EVENTS_TEXT: &str = "The gateway could not read some of the session's events. The \
+    status of each open order follows. Reconcile the fills with the venue's trade record.";
+const VANISHED_TEXT: &str =
+    "The order is not in the gateway's book, and fills of it may be missing";
+
+impl SessionStore {
+    /// Records that an earlier state directory has served the session.
+    pub(crate) fn declare_state_lost(&mut self) {
+        tracing::warn!(session = %self.id, "rebuilding the session from the cluster; its trader must reset the sequence numbers");
+        let counters = &mut self.counters;
+        counters.needs_reset = true;
+        counters.has_incomplete_history = true;
+        counters.resend_end_index = u64::MAX;
+    }
+
+    /// Records that events of the session have been skipped.
+    pub(crate) fn declare_events_missed(&mut self) {
+        let counters = &mut self.counters;
+        counters.needs_listing = true;
+        if counters.has_logged_on || counters.needs_reset {
+            tracing::error!(session = %self.id, "events of the session are not available; reconcile its fills with `kestrel audit export`");
+            counters.has_missed_events = true;
+            counters.has_incomplete_history = true;
+            counters.sequence_start_time = None;
+            counters.resend_end_index = u64::MAX;
+        }
+        self.remove_rows_before(Table::EarlyUpdates, u64::MAX);
+    }
+}
+
+impl SessionOrders<'_> {
+    /// Stores the gateway's orders that the book holds, and returns their ids.
+    pub fn apply_listing(&mut self, orders: Vec<ListedOrder>) -> BTreeSet<ClientOrderId> {
+        let mut listed_ids = BTreeSet::new();
+        let mut foreign_count = 0;
+        for ListedOrder { state, annotation } in orders {
+            match annotation {
+                // The events of an untagged order are relative, so it stays as it is until it gets its tag.
+                _ if self.index.untagged_ids.contains(&state.client_order_id) => {}
+                Some(annotation) if FixTag::parse(&annotation.tag).is_some() => {
+                    self.put_order(&OrderEntry::from_order(TaggedOrder { state, annotation }));
+                }
+                _ => {
+                    foreign_count += 1;
+                    continue;
+                }
+            }
+            listed_ids.insert(state.client_order_id);
+        }
+
+        if foreign_count > 0 {
+            tracing::warn!(session = %self.store.id, foreign_count, "orders without a ClOrdID rest in the session, and get no reports");
+        }
+        listed_ids
+    }
+
+    /// Closes the open orders that the listing lacks, once the events up to it have been applied. After skipped events
+    /// it also tells the trader which orders are open, and which requests have no known outcome.
+    pub fn reconcile_orders(&mut self, listed_ids: &BTreeSet<ClientOrderId>, now: Timestamp) {
+        let has_missed_events = std::mem::take(&mut self.store.counters.has_missed_events);
+        if has_missed_events {
+            let news = Fields::default()
+                .add_value(tag::HEADLINE, MISSED_EVENTS_HEADLINE)
+                .add_number(tag::LINES_OF_TEXT, 1)
+                .add_value(tag::TEXT, MISSED_EVENTS_TEXT);
+            self.store.queue_fields(NEWS, news);
+
+            let requests: Vec<_> = self.store.iter_rows::<PendingRequest>(..).collect();
+            for (_, request) in requests {
+                self.abandon_request(&request);
+            }
+        }
+
+        for id in self.index.list_open_ids() {
+            let is_listed = listed_ids.contains(&id);
+            if !is_listed || has_missed_events {
+                let mut entry = self.find_order(id).expect("the index lists stored orders");
+                if !is_listed {
+                    entry.status = OrderStatus::Vanished;
+                    self.put_order(&entry);
+                }
+                self.queue_status(&entry, now);
+            }
+        }
+    }
+
+    /// Queues a report of the order's state that no request has asked for.
+    pub fn queue_status(&mut self, entry: &OrderEntry, now: Timestamp) {
+        let is_vanished = entry.status == OrderStatus::Vanished;
+        let mut report = ExecutionReport::from_order(&entry.order, entry.status, now);
+        if is_vanished {
+            let order_id = entry.order.annotation.order_id;
+            report.execution_type = code::DONE_FOR_DAY;
+            report.execution_id = ExecutionId::Removal { order_id };
+        }
+
+        let route = FixTag::from_tag(&entry.order.annotation.tag).format_route();
+        let text = is_vanished.then_some(VANISHED_TEXT);
+        let fields = report.format_fields(route).add_optional(tag::TEXT, text);
+        self.store.queue_fields(EXECUTION_REPORT, fields);
+    }
+
+    /// Gives up a request that may have executed.
+    pub fn abandon_request(&mut self, request: &PendingRequest) {
+        let subject_id = get_subject_id(&request.operation);
+        self.remove_request(&request.tag, subject_id);
+        let tag = FixTag::from_tag(&request.tag);
+        if self.find_name(tag.get_name()).is_some() {
+            // The listing has shown an order with this ClOrdID, so the request was accepted.
+            return;
+        }
+
+        self.retire_name(
+            NameHash::from_tag(&request.tag),
+            Retirement::Answered,
+            subject_id,
+        );
+        let message_type = match request.operation {
+            Operation::New(_) => NEW_ORDER,
+            Operation::Cancel { .. } => CANCEL,
+            Operation::Replace(_) => REPLACE,
+            _ => MASS_CANCEL,
+        };
+        BusinessRejection::UnknownOutcome.queue_reject(
+            self.store,
+            tag.format_route(),
+            &[message_type],
+            tag.get_name(),
+        );
+    }
+}

@@ -1,0 +1,457 @@
+//! The FIX messages that describe orders.
+//!
+//! The report of an update depends on nothing but the update, so any gateway formats it identically, ExecID included.
+
+use std::fmt::{self, Display};
+
+use kestrel_book::{
+    CancelCause, CancelReason, Liquidity, Operation, OrderChange, OrderUpdate, Price, RejectReason,
+    Side, TaggedOrder, TimeInForce,
+};
+use kestrel_protocol::ids::{Position, Timestamp};
+
+use super::FixTag;
+use super::orders::{OrderEntry, OrderStatus};
+use super::updates::describe_new_order;
+use crate::message::{Fields, FixTime};
+use crate::tag;
+
+pub const EXECUTION_REPORT: u8 = b'8';
+pub const ORDER_CANCEL_REJECT: u8 = b'9';
+pub const MASS_CANCEL_REPORT: u8 = b'r';
+/// The OrderID where there is no order.
+pub const NO_ORDER_ID: &str = "NONE";
+
+/// Values of ExecType and of OrdStatus, which share most of their codes.
+pub mod code {
+    pub const NEW: u8 = b'0';
+    pub const PARTIALLY_FILLED: u8 = b'1';
+    pub const FILLED: u8 = b'2';
+    pub const DONE_FOR_DAY: u8 = b'3';
+    pub const CANCELED: u8 = b'4';
+    pub const REPLACED: u8 = b'5';
+    pub const PENDING_CANCEL: u8 = b'6';
+    pub const REJECTED: u8 = b'8';
+    pub const PENDING_NEW: u8 = b'A';
+    pub const PENDING_REPLACE: u8 = b'E';
+    pub const TRADE: u8 = b'F';
+    pub const ORDER_STATUS: u8 = b'I';
+}
+
+/// An OrdRejReason.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OrderRejectCode {
+    UnknownSymbol = 1,
+    ExchangeClosed = 2,
+    ExceedsLimit = 3,
+    UnknownOrder = 5,
+    Duplicate = 6,
+    Unsupported = 11,
+    IncorrectQuantity = 13,
+    Other = 99,
+}
+
+/// Why a request was refused.
+pub struct Refusal {
+    pub code: OrderRejectCode,
+    pub text: String,
+}
+
+impl Refusal {
+    pub fn new(code: OrderRejectCode, text: impl ToString) -> Self {
+        let text = text.to_string();
+        Self { code, text }
+    }
+
+    /// Returns the CxlRejReason, for a request that names an order with `target_status`.
+    fn get_cancel_code(&self, target_status: Option<OrderStatus>) -> u64 {
+        const TOO_LATE: u64 = 0;
+        const UNKNOWN_ORDER: u64 = 1;
+        const EXCHANGE_OPTION: u64 = 2;
+        match (self.code, target_status) {
+            (OrderRejectCode::UnknownOrder, None | Some(OrderStatus::Rejected)) => UNKNOWN_ORDER,
+            (OrderRejectCode::UnknownOrder, Some(_)) => TOO_LATE,
+            (OrderRejectCode::ExchangeClosed | OrderRejectCode::ExceedsLimit, _) => EXCHANGE_OPTION,
+            (OrderRejectCode::Duplicate, _) => OrderRejectCode::Duplicate as u64,
+            _ => OrderRejectCode::Other as u64,
+        }
+    }
+
+    pub fn add_fields(&self, fields: Fields) -> Fields {
+        fields
+            .add_number(tag::ORD_REJ_REASON, self.code as u64)
+            .add_value(tag::TEXT, &self.text)
+    }
+}
+
+impl From<RejectReason> for Refusal {
+    fn from(reason: RejectReason) -> Self {
+        let code = match reason {
+            RejectReason::UnknownOrder => OrderRejectCode::UnknownOrder,
+            RejectReason::UnknownSymbol => OrderRejectCode::UnknownSymbol,
+            RejectReason::SymbolHalted => OrderRejectCode::ExchangeClosed,
+            RejectReason::OrderQuantityLimit
+            | RejectReason::OpenOrderLimit
+            | RejectReason::TaggedOrderLimit => OrderRejectCode::ExceedsLimit,
+            RejectReason::InvalidQuantity => OrderRejectCode::IncorrectQuantity,
+            _ => OrderRejectCode::Other,
+        };
+        Self::new(code, reason)
+    }
+}
+
+/// An ExecID. Those of updates are unique in the cluster, because positions and OrderIDs are.
+#[derive(Clone, Copy)]
+pub enum ExecutionId {
+    /// The outcome of the new order or replace at this position.
+    Outcome(Position),
+    /// An order has one fill with each cumulative quantity.
+    Fill {
+        order_id: u64,
+        cumulative_quantity: u64,
+    },
+    /// An order leaves the book once.
+    Removal { order_id: u64 },
+    /// A refusal by the gateway itself.
+    Local {
+        term: u64,
+        session: u32,
+        number: u64,
+    },
+    /// FIX prescribes 0 for a status report.
+    Status,
+}
+
+impl Display for ExecutionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Outcome(position) => write!(formatter, "{position}-A"),
+            Self::Fill {
+                order_id,
+                cumulative_quantity,
+            } => {
+                write!(formatter, "{order_id}-F{cumulative_quantity}")
+            }
+            Self::Removal { order_id } => write!(formatter, "{order_id}-C"),
+            Self::Local {
+                term,
+                session,
+                number,
+            } => write!(formatter, "G{term}-{session}-{number}"),
+            Self::Status => formatter.write_str("0"),
+        }
+    }
+}
+
+impl OrderStatus {
+    /// Returns the OrdStatus of `order` in this status.
+    fn get_code(self, order: &TaggedOrder) -> u8 {
+        match self {
+            Self::Open if order.state.cumulative_quantity.0 == 0 => code::NEW,
+            Self::Open => code::PARTIALLY_FILLED,
+            Self::Filled => code::FILLED,
+            Self::Canceled => code::CANCELED,
+            Self::Rejected => code::REJECTED,
+            Self::Vanished => code::DONE_FOR_DAY,
+        }
+    }
+}
+
+/// Displays an AvgPx, cut to eight places.
+struct AveragePrice<'a>(&'a TaggedOrder);
+
+impl Display for AveragePrice<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let notional = self.0.annotation.notional;
+        let quantity = u128::from(self.0.state.cumulative_quantity.0.max(1));
+        let price = Price((notional / quantity) as u64);
+        match notional % quantity * u128::from(Price::SCALE) / quantity {
+            0 => write!(formatter, "{price}"),
+            further_places => write!(formatter, "{price}{further_places:04}"),
+        }
+    }
+}
+
+/// The fields that all ExecutionReports of an order have.
+pub struct ExecutionReport<'a> {
+    pub order: &'a TaggedOrder,
+    pub status: OrderStatus,
+    /// The OrdStatus while a request is pending, which takes precedence.
+    pub pending_code: Option<u8>,
+    pub execution_type: u8,
+    pub execution_id: ExecutionId,
+    pub name: &'a [u8],
+    pub original_name: &'a [u8],
+    pub time: Timestamp,
+}
+
+impl<'a> ExecutionReport<'a> {
+    /// Returns the status report of `order`, under its own ClOrdID.
+    pub fn from_order(order: &'a TaggedOrder, status: OrderStatus, time: Timestamp) -> Self {
+        Self {
+            order,
+            status,
+            pending_code: None,
+            execution_type: code::ORDER_STATUS,
+            execution_id: ExecutionId::Status,
+            name: FixTag::from_tag(&order.annotation.tag).get_name(),
+            original_name: b"",
+            time,
+        }
+    }
+
+    /// Appends the report's fields to those of `route`.
+    pub fn format_fields(&self, route: Fields) -> Fields {
+        let TaggedOrder { state, annotation } = self.order;
+        let status_code = self
+            .pending_code
+            .unwrap_or(self.status.get_code(self.order));
+        let leaves_quantity = match self.status {
+            OrderStatus::Open => state.open_quantity.0,
+            _ => 0,
+        };
+        let side = match state.side {
+            Side::Buy => b"1",
+            Side::Sell => b"2",
+        };
+
+        let fields = match status_code {
+            code::PENDING_NEW => route.add_value(tag::ORDER_ID, NO_ORDER_ID),
+            _ => route.add_number(tag::ORDER_ID, annotation.order_id),
+        };
+        let fields = fields
+            .add_bytes(tag::CL_ORD_ID, self.name)
+            .add_bytes(tag::ORIG_CL_ORD_ID, self.original_name)
+            .add_bytes(tag::ORD_STATUS, &[status_code])
+            .add_bytes(
+                tag::ACCOUNT,
+                FixTag::from_tag(&annotation.tag).get_account(),
+            )
+            .add_value(tag::EXEC_ID, self.execution_id)
+            .add_bytes(tag::EXEC_TYPE, &[self.execution_type])
+            .add_bytes(tag::SYMBOL, state.symbol.as_str().as_bytes())
+            .add_bytes(tag::SIDE, side)
+            .add_number(
+                tag::ORDER_QTY,
+                state.open_quantity.0 + state.cumulative_quantity.0,
+            )
+            .add_optional(tag::PRICE, state.price)
+            .add_number(tag::LEAVES_QTY, leaves_quantity)
+            .add_number(tag::CUM_QTY, state.cumulative_quantity.0)
+            .add_value(tag::AVG_PX, AveragePrice(self.order))
+            .add_value(tag::TRANSACT_TIME, FixTime(self.time));
+        self.add_terms(fields)
+    }
+
+    /// Adds OrdType, TimeInForce and ExecInst as the book applies them, which may differ from the request's.
+    fn add_terms(&self, fields: Fields) -> Fields {
+        let state = &self.order.state;
+        let order_type = if state.price.is_some() { b"2" } else { b"1" };
+        let time_in_force = match state.time_in_force {
+            TimeInForce::Gtc if state.price.is_some() => b"1",
+            TimeInForce::Gtc | TimeInForce::Ioc => b"3",
+            TimeInForce::Fok => b"4",
+        };
+        fields
+            .add_bytes(tag::ORD_TYPE, order_type)
+            .add_bytes(tag::TIME_IN_FORCE, time_in_force)
+            .add_optional(tag::EXEC_INST, state.is_post_only.then_some('6'))
+    }
+}
+
+/// Returns the MsgType and the fields of the report of `update`.
+///
+/// # Panics
+/// For an update without a report, and for a rejected cancel or replace, whose report needs the order's last state.
+pub fn format_update(position: Position, update: &OrderUpdate) -> (u8, Fields) {
+    let time = update.timestamp;
+    let fields = match &update.change {
+        OrderChange::MassCanceled {
+            operation,
+            tag,
+            canceled_count,
+            ..
+        } => {
+            let fields =
+                format_mass_cancel(position, operation, FixTag::from_tag(tag), *canceled_count);
+            return (MASS_CANCEL_REPORT, fields);
+        }
+        OrderChange::Rejected {
+            operation: Operation::New(order),
+            tag,
+            reason,
+            ..
+        } => {
+            let order = describe_new_order(order, tag, position.0);
+            let report = ExecutionReport {
+                execution_type: code::REJECTED,
+                execution_id: ExecutionId::Outcome(position),
+                ..ExecutionReport::from_order(&order, OrderStatus::Rejected, time)
+            };
+            let fields = report.format_fields(FixTag::from_tag(tag).format_route());
+            Refusal::from(*reason).add_fields(fields)
+        }
+        change => format_order_change(position, change, time),
+    };
+    (EXECUTION_REPORT, fields)
+}
+
+fn format_order_change(position: Position, change: &OrderChange, time: Timestamp) -> Fields {
+    let order = change.get_order().expect("the change has a report");
+    let order_id = order.annotation.order_id;
+    let status = match order.state.open_quantity.0 {
+        0 => OrderStatus::Filled,
+        _ => OrderStatus::Open,
+    };
+    let mut report = ExecutionReport::from_order(order, status, time);
+    report.execution_id = ExecutionId::Outcome(position);
+    let mut route_tag = FixTag::from_tag(&order.annotation.tag);
+
+    match change {
+        OrderChange::Entered(_) => report.execution_type = code::NEW,
+        OrderChange::Replaced { previous_tag, .. } => {
+            report.execution_type = code::REPLACED;
+            report.original_name = FixTag::from_tag(previous_tag).get_name();
+        }
+        OrderChange::Filled { .. } => {
+            let cumulative_quantity = order.state.cumulative_quantity.0;
+            report.execution_type = code::TRADE;
+            report.execution_id = ExecutionId::Fill {
+                order_id,
+                cumulative_quantity,
+            };
+        }
+        OrderChange::Canceled { cause, .. } => {
+            report.status = OrderStatus::Canceled;
+            report.execution_type = code::CANCELED;
+            report.execution_id = ExecutionId::Removal { order_id };
+            if let CancelCause::TaggedRequest(tag) = cause {
+                route_tag = FixTag::from_tag(tag);
+                report.original_name = report.name;
+                report.name = route_tag.get_name();
+            }
+        }
+        _ => unreachable!("apply_update queues no other update"),
+    }
+    add_change_details(report.format_fields(route_tag.format_route()), change)
+}
+
+fn add_change_details(fields: Fields, change: &OrderChange) -> Fields {
+    match change {
+        OrderChange::Filled {
+            price,
+            quantity,
+            liquidity,
+            ..
+        } => {
+            let liquidity_code = match liquidity {
+                Liquidity::Maker => b"1",
+                Liquidity::Taker => b"2",
+            };
+            fields
+                .add_number(tag::LAST_QTY, quantity.0)
+                .add_value(tag::LAST_PX, price)
+                .add_bytes(tag::LAST_LIQUIDITY_IND, liquidity_code)
+        }
+        OrderChange::Canceled { cause, .. } => {
+            let text = match cause {
+                CancelCause::TaggedRequest(_) | CancelCause::Remainder => "",
+                CancelCause::UntaggedRequest => "canceled outside the gateway",
+                CancelCause::Unsolicited(CancelReason::MassCancel) => "mass cancel",
+                CancelCause::Unsolicited(CancelReason::SelfTradePrevention) => {
+                    "self-trade prevention"
+                }
+                CancelCause::Unsolicited(CancelReason::Firm) => "canceled by the firm",
+            };
+            fields.add_bytes(tag::TEXT, text.as_bytes())
+        }
+        _ => fields,
+    }
+}
+
+fn format_mass_cancel(
+    position: Position,
+    operation: &Operation,
+    tag: FixTag<'_>,
+    last_page_count: u32,
+) -> Fields {
+    let symbol = match operation {
+        Operation::MassCancel { symbol, .. } => *symbol,
+        _ => None,
+    };
+    let request_type = if symbol.is_some() { b"1" } else { b"7" };
+    let canceled_count = tag.get_canceled_count() + u64::from(last_page_count);
+
+    tag.format_route()
+        .add_bytes(tag::CL_ORD_ID, tag.get_name())
+        .add_number(tag::ORDER_ID, position.0)
+        .add_bytes(tag::MASS_CANCEL_REQUEST_TYPE, request_type)
+        .add_bytes(tag::MASS_CANCEL_RESPONSE, request_type)
+        .add_number(tag::TOTAL_AFFECTED_ORDERS, canceled_count)
+        .add_optional(tag::SYMBOL, symbol)
+}
+
+/// An OrderCancelReject.
+pub struct CancelRejection<'a> {
+    pub route: Fields,
+    pub name: &'a [u8],
+    /// The request's OrigClOrdID. The report has the last accepted ClOrdID instead, if there is a `target`.
+    pub original_name: &'a [u8],
+    pub is_replace: bool,
+    pub refusal: Refusal,
+    pub target: Option<OrderEntry>,
+    /// The target's own entry is not answered yet.
+    pub is_target_pending: bool,
+}
+
+impl<'a> CancelRejection<'a> {
+    pub fn from_book(
+        tag: FixTag<'a>,
+        is_replace: bool,
+        reason: RejectReason,
+        target: Option<OrderEntry>,
+    ) -> Self {
+        Self {
+            route: tag.format_route(),
+            name: tag.get_name(),
+            original_name: NO_ORDER_ID.as_bytes(),
+            is_replace,
+            refusal: reason.into(),
+            target,
+            is_target_pending: false,
+        }
+    }
+
+    pub fn format_fields(self, time: Timestamp) -> Fields {
+        let target = self.target.as_ref();
+        let target_tag = target.map(|entry| FixTag::from_tag(&entry.order.annotation.tag));
+        let order_id = target.filter(|_| !self.is_target_pending);
+        let status_code = match target {
+            _ if self.is_target_pending => code::PENDING_NEW,
+            Some(entry) => entry.status.get_code(&entry.order),
+            None => code::REJECTED,
+        };
+        let cancel_code = self
+            .refusal
+            .get_cancel_code(target.map(|entry| entry.status));
+
+        let fields = match order_id {
+            Some(entry) => self
+                .route
+                .add_number(tag::ORDER_ID, entry.order.annotation.order_id),
+            None => self.route.add_value(tag::ORDER_ID, NO_ORDER_ID),
+        };
+        fields
+            .add_bytes(tag::CL_ORD_ID, self.name)
+            .add_bytes(
+                tag::ORIG_CL_ORD_ID,
+                target_tag.map_or(self.original_name, FixTag::get_name),
+            )
+            .add_bytes(tag::ORD_STATUS, &[status_code])
+            .add_bytes(tag::ACCOUNT, target_tag.map_or(b"", FixTag::get_account))
+            .add_value(tag::TRANSACT_TIME, FixTime(time))
+            .add_number(tag::CXL_REJ_RESPONSE_TO, 1 + u64::from(self.is_replace))
+            .add_number(tag::CXL_REJ_REASON, cancel_code)
+            .add_value(tag::TEXT, self.refusal.text)
+    }
+}

@@ -1,0 +1,389 @@
+//! Applies the book's updates to a session's orders, and queues their reports.
+//!
+//! The event stream has every update, in order, so it alone decides what the trader is told. A result only brings its
+//! request's updates sooner. It is used if the order's earlier updates have been reported, and is dropped otherwise.
+
+use kestrel_book::{
+    Annotation, CancelCause, ClientOrderId, ClientTag, Event, EventKind, NewOrder, Operation,
+    OrderChange, OrderState, OrderUpdate, Quantity, RejectReason, TaggedOrder,
+};
+use kestrel_client::{Cursor, SessionId};
+use kestrel_protocol::ids::{Position, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::FixTag;
+use super::fix_tag::build_plain_tag;
+use super::orders::{
+    NameHash, OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
+};
+use super::reports::{CancelRejection, ORDER_CANCEL_REJECT};
+use crate::session::{Content, QueuedMessage};
+use crate::store::{Row, Table};
+
+/// Updates that a result has brought and the stream has not. Beyond it, results wait for the stream.
+const EARLY_UPDATES_MAX: usize = 1 << 20;
+
+/// The updates that the stream must skip, because a result has brought them. Keyed by their position.
+#[derive(Serialize, Deserialize)]
+struct EarlyUpdates {
+    subject_id: Option<ClientOrderId>,
+    update_count: usize,
+}
+
+impl Row for EarlyUpdates {
+    const TABLE: Table = Table::EarlyUpdates;
+}
+
+/// Returns the session whose orders `event` concerns.
+pub fn get_event_session(event: &Event) -> Option<SessionId> {
+    match &event.kind {
+        EventKind::OrderUpdate(update) => Some(update.session),
+        EventKind::Execution(execution) => Some(execution.session),
+        EventKind::Cancellation(cancellation) => Some(cancellation.session),
+        _ => None,
+    }
+}
+
+/// Returns the order that `change` concerns, or `None` for the outcome of a mass cancel.
+fn get_change_subject(change: &OrderChange) -> Option<ClientOrderId> {
+    match change {
+        OrderChange::Rejected { operation, .. } => get_subject_id(operation),
+        _ => change.get_order().map(|order| order.state.client_order_id),
+    }
+}
+
+/// Returns the tag of the request whose outcome `change` is.
+fn get_request_tag(change: &OrderChange) -> Option<&ClientTag> {
+    match change {
+        OrderChange::Entered(order) | OrderChange::Replaced { order, .. } => {
+            Some(&order.annotation.tag)
+        }
+        OrderChange::Canceled {
+            cause: CancelCause::TaggedRequest(tag),
+            ..
+        }
+        | OrderChange::Rejected { tag, .. }
+        | OrderChange::MassCanceled { tag, .. } => Some(tag),
+        _ => None,
+    }
+}
+
+/// Returns whether all tags of `change` are the gateway's. Another program with the key may use the session too.
+fn has_fix_tags(change: &OrderChange) -> bool {
+    let order_tag = change.get_order().map(|order| &order.annotation.tag);
+    let mut tags = order_tag.into_iter().chain(get_request_tag(change));
+    tags.all(|tag| FixTag::parse(tag).is_some())
+}
+
+impl SessionOrders<'_> {
+    /// Reports the `updates` of the result at `position`, unless the stream has brought them or must bring them.
+    pub fn apply_result(
+        &mut self,
+        position: Position,
+        updates: Vec<OrderUpdate>,
+        stream_cursor: Cursor,
+    ) {
+        let Some(outcome) = updates.first().map(|update| &update.change) else {
+            return;
+        };
+        let request_hash = get_request_tag(outcome).map(NameHash::from_tag);
+        let Some(key) = request_hash.and_then(|hash| self.find_request_key(hash)) else {
+            return;
+        };
+
+        let subject_id = get_change_subject(outcome);
+        let follows_deferred =
+            subject_id.is_some_and(|id| self.index.deferred_requests.contains_key(&id));
+        if follows_deferred
+            || self.index.stream_position >= Some(position)
+            || !self.is_next_change(outcome)
+            || self.store.count_rows(Table::EarlyUpdates) >= EARLY_UPDATES_MAX
+        {
+            let deferred_request = subject_id.map(|id| (id, key));
+            return self.index.deferred_requests.extend(deferred_request);
+        }
+
+        let early_updates = EarlyUpdates {
+            subject_id,
+            update_count: updates.len(),
+        };
+        self.store.put_row(position.0, &early_updates);
+        let cursor = self.get_cursor(stream_cursor);
+        for update in updates {
+            self.apply_update(position, update, Some(cursor));
+        }
+    }
+
+    /// Returns whether every earlier update of the order of `outcome` has been applied.
+    fn is_next_change(&self, outcome: &OrderChange) -> bool {
+        let is_current = |order: &TaggedOrder, tag: &ClientTag| {
+            self.find_order(order.state.client_order_id)
+                .is_some_and(|entry| {
+                    entry.is_open()
+                        && entry.order.annotation.tag == *tag
+                        && entry.order.state.cumulative_quantity == order.state.cumulative_quantity
+                })
+        };
+
+        match outcome {
+            OrderChange::Replaced {
+                order,
+                previous_tag,
+            } => is_current(order, previous_tag),
+            OrderChange::Canceled { order, .. }
+            | OrderChange::Rejected {
+                target: Some(order),
+                ..
+            } => is_current(order, &order.annotation.tag),
+            OrderChange::Rejected { operation, .. } => operation
+                .get_target_id()
+                .is_none_or(|id| self.find_order(id).is_some_and(|entry| !entry.is_open())),
+            _ => true,
+        }
+    }
+
+    /// Applies the event at `cursor`, which concerns this session.
+    pub fn apply_event(&mut self, cursor: Cursor, event: Event) {
+        if cursor < self.store.counters.applied_cursor {
+            return;
+        }
+
+        self.index.stream_position = Some(event.position);
+        let update = match event.kind {
+            EventKind::OrderUpdate(update) if has_fix_tags(&update.change) => Some(*update),
+            other => self.convert_untagged_event(&other),
+        };
+        if let Some(update) = update
+            && !self.skip_early_update(event.position, &update.change)
+        {
+            let is_reported = cursor >= self.store.counters.reported_cursor;
+            self.apply_update(event.position, update, is_reported.then_some(cursor));
+        }
+    }
+
+    fn skip_early_update(&mut self, position: Position, change: &OrderChange) -> bool {
+        let early_updates = self.store.find_row::<EarlyUpdates>(position.0);
+        let subject_id = get_change_subject(change);
+        let Some(mut early_updates) = early_updates.filter(|early| early.subject_id == subject_id)
+        else {
+            return false;
+        };
+
+        early_updates.update_count -= 1;
+        match early_updates.update_count {
+            0 => self.store.remove_row(Table::EarlyUpdates, position.0),
+            _ => self.store.put_row(position.0, &early_updates),
+        }
+        true
+    }
+
+    /// Returns the update that the book would have emitted with `event`, had it known the order's tag.
+    fn convert_untagged_event(&self, event: &EventKind) -> Option<OrderUpdate> {
+        let (id, timestamp) = match event {
+            EventKind::Execution(fill) => (fill.client_order_id, fill.timestamp),
+            EventKind::Cancellation(removal) => (removal.client_order_id, removal.timestamp),
+            _ => return None,
+        };
+        if !self.index.untagged_ids.contains(&id) {
+            return None;
+        }
+
+        Some(OrderUpdate {
+            timestamp,
+            session: self.store.id,
+            change: derive_change(self.find_order(id)?.order, event)?,
+        })
+    }
+
+    /// Applies `update`. With a `report_cursor`, at or before its event, it also queues the report.
+    pub fn apply_update(
+        &mut self,
+        position: Position,
+        update: OrderUpdate,
+        report_cursor: Option<Cursor>,
+    ) {
+        let change = &update.change;
+        let content = match change {
+            OrderChange::Attached(order) => return self.apply_attachment(order, update.timestamp),
+            OrderChange::MassCanceled {
+                operation,
+                tag,
+                canceled_count,
+                next: next @ Some(_),
+            } => {
+                return self.continue_mass_cancel(*operation, tag, *canceled_count, *next);
+            }
+            // The order at `start` has left the book, so the scan starts again.
+            OrderChange::Rejected {
+                operation: operation @ Operation::MassCancel { .. },
+                tag,
+                ..
+            } => {
+                return self.continue_mass_cancel(*operation, tag, 0, None);
+            }
+            OrderChange::Rejected {
+                operation,
+                tag,
+                reason,
+                target,
+            } if operation.get_target_id().is_some() => {
+                let rejection = self.describe_rejection(operation, tag, *reason, target.clone());
+                let fields = rejection.format_fields(update.timestamp);
+                Some(Content::from_fields(ORDER_CANCEL_REJECT, fields))
+            }
+            _ => None,
+        };
+
+        let subject_id = get_change_subject(change);
+        let request_tag = get_request_tag(change);
+        if let Some(tag) = request_tag {
+            self.remove_request(tag, subject_id);
+        }
+        match (self.describe_entry(position, change), request_tag) {
+            (Some(entry), _) => self.put_order(&entry),
+            (None, Some(tag)) => {
+                self.retire_name(NameHash::from_tag(tag), Retirement::Answered, subject_id);
+            }
+            (None, None) => {}
+        }
+
+        if report_cursor.is_some() {
+            self.store.queue_message(&QueuedMessage {
+                cursor: report_cursor,
+                content: content.unwrap_or_else(|| Content::Update(position, update.into())),
+            });
+        }
+    }
+
+    /// Returns the order's entry after `change`, or `None` if `change` concerns no order or leaves it as it is.
+    fn describe_entry(&self, position: Position, change: &OrderChange) -> Option<OrderEntry> {
+        let mut entry = match change {
+            OrderChange::Rejected {
+                operation: Operation::New(order),
+                tag,
+                ..
+            } => OrderEntry {
+                status: OrderStatus::Rejected,
+                ..OrderEntry::from_order(describe_new_order(order, tag, position.0))
+            },
+            OrderChange::Rejected { .. } => return None,
+            _ => OrderEntry::from_order(change.get_order()?.clone()),
+        };
+
+        match change {
+            OrderChange::Filled { order, .. } => {
+                entry.is_untagged = self
+                    .index
+                    .untagged_ids
+                    .contains(&order.state.client_order_id);
+            }
+            OrderChange::Canceled { order, cause } => {
+                entry.status = OrderStatus::Canceled;
+                if let CancelCause::TaggedRequest(tag) = cause {
+                    let account = FixTag::from_tag(&order.annotation.tag).get_account();
+                    let name = FixTag::from_tag(tag).get_name();
+                    entry.order.annotation.tag = build_plain_tag(name, account);
+                }
+            }
+            _ => {}
+        }
+        Some(entry)
+    }
+
+    /// A result may have brought a later state of the order, and has then cleared `is_untagged`.
+    fn apply_attachment(&mut self, order: &TaggedOrder, time: Timestamp) {
+        let id = order.state.client_order_id;
+        if !self.index.untagged_ids.contains(&id) {
+            return;
+        }
+
+        let entry = OrderEntry::from_order(order.clone());
+        let reported_quantity = self
+            .find_order(id)
+            .map(|entry| entry.order.state.cumulative_quantity);
+        self.put_order(&entry);
+        if reported_quantity != Some(order.state.cumulative_quantity) {
+            self.queue_status(&entry, time);
+        }
+    }
+
+    /// Keeps a mass cancel pending, or makes it pending again after a lost log, with its next page.
+    fn continue_mass_cancel(
+        &mut self,
+        mut operation: Operation,
+        tag: &ClientTag,
+        canceled_count: u32,
+        next: Option<ClientOrderId>,
+    ) {
+        if let Operation::MassCancel { start, .. } = &mut operation {
+            *start = next;
+        }
+        let fix_tag = FixTag::from_tag(tag);
+        let total_count = fix_tag.get_canceled_count() + u64::from(canceled_count);
+        let request = PendingRequest {
+            operation,
+            replaces_as_post_only: false,
+            tag: fix_tag.replace_canceled_count(total_count),
+        };
+
+        let key = self.find_request_key(NameHash::from_tag(tag));
+        let key = key.unwrap_or_else(|| self.allocate_id());
+        self.put_request(key, &request);
+    }
+
+    fn describe_rejection<'a>(
+        &self,
+        operation: &Operation,
+        tag: &'a ClientTag,
+        reason: RejectReason,
+        resting_target: Option<TaggedOrder>,
+    ) -> CancelRejection<'a> {
+        let stored_target = || self.find_order(operation.get_target_id()?);
+        let target = resting_target
+            .map(OrderEntry::from_order)
+            .or_else(stored_target);
+        let is_replace = matches!(operation, Operation::Replace(_));
+        CancelRejection::from_book(FixTag::from_tag(tag), is_replace, reason, target)
+    }
+}
+
+/// Returns a new order before it trades.
+pub fn describe_new_order(order: &NewOrder, tag: &ClientTag, order_id: u64) -> TaggedOrder {
+    TaggedOrder {
+        state: OrderState::from_new_order(order),
+        annotation: Annotation {
+            order_id,
+            notional: 0,
+            tag: tag.clone(),
+        },
+    }
+}
+
+/// Returns the change that the execution or cancellation `event` makes to `order`.
+pub fn derive_change(mut order: TaggedOrder, event: &EventKind) -> Option<OrderChange> {
+    match *event {
+        EventKind::Execution(fill) => {
+            // Fills whose events were skipped happened at the order's own price.
+            let earlier_quantity = fill.cumulative_quantity.0 - fill.quantity.0;
+            let skipped_quantity =
+                earlier_quantity.saturating_sub(order.state.cumulative_quantity.0);
+            let price = order.state.price.unwrap_or_default();
+            order.annotation.notional += price.compute_notional(Quantity(skipped_quantity));
+
+            order.state.open_quantity = fill.leaves_quantity;
+            order.state.cumulative_quantity = fill.cumulative_quantity;
+            order.annotation.notional += fill.price.compute_notional(fill.quantity);
+            Some(OrderChange::Filled {
+                order,
+                price: fill.price,
+                quantity: fill.quantity,
+                liquidity: fill.liquidity,
+            })
+        }
+        EventKind::Cancellation(cancellation) => Some(OrderChange::Canceled {
+            order,
+            cause: CancelCause::Unsolicited(cancellation.reason),
+        }),
+        _ => None,
+    }
+}

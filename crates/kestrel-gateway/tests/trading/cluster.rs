@@ -1,0 +1,325 @@
+//! The real book, with sessions and event streams that a test can delay.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use kestrel_book::{Book, BookConfiguration, Event, OperationResult, Request};
+use kestrel_client::{Acknowledgement, ClientId, Cursor, RequestNumber, SessionId, Start};
+use kestrel_gateway::{Answer, ClusterLink, GatewayError, LinkEvent};
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::{Now, Position, ReplicaId, RulesVersion, Sequence};
+use kestrel_protocol::request::SessionError;
+use kestrel_protocol::state_machine::{
+    Audience, Authority, Context, EventSink, Mode, StateMachine,
+};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+/// The chance in percent that one more item of a queue advances in a poll. 100 empties the queue, and 0 holds it.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    pub execution_percent: u32,
+    pub result_percent: u32,
+    pub event_percent: u32,
+}
+
+impl Pace {
+    pub const IMMEDIATE: Self = Self {
+        execution_percent: 100,
+        result_percent: 100,
+        event_percent: 100,
+    };
+}
+
+enum Action {
+    Open,
+    Execute { operation: Vec<u8>, token: u64 },
+}
+
+struct Submission {
+    link_index: usize,
+    client: ClientId,
+    session: SessionId,
+    action: Action,
+}
+
+#[derive(Default)]
+struct Session {
+    link_index: usize,
+    request_count: u64,
+}
+
+#[derive(Default)]
+struct PrivateEvents(Vec<(ClientId, Event)>);
+
+impl EventSink for PrivateEvents {
+    fn emit_event(&mut self, audience: Audience, event: &[u8]) {
+        if let Audience::Client(client) = audience {
+            self.0.push((client, codec::decode(event).unwrap()));
+        }
+    }
+}
+
+pub struct Cluster {
+    pub now: Now,
+    pub pace: Pace,
+    /// Every request that has executed, with its result.
+    pub executions: Vec<(ClientId, Request, OperationResult)>,
+    /// The events before this index are no longer served.
+    pub first_event_index: usize,
+    pub revoked_clients: BTreeSet<ClientId>,
+    /// Opening one of these fails.
+    pub refused_sessions: BTreeSet<SessionId>,
+    book: Book,
+    events: PrivateEvents,
+    sessions: BTreeMap<(ClientId, SessionId), Session>,
+    /// Those of ended processes stay here, and may still execute.
+    submissions: VecDeque<Submission>,
+    results: Vec<VecDeque<LinkEvent>>,
+    random: StdRng,
+}
+
+fn create_cursor(event_index: usize) -> Cursor {
+    Cursor::from_sequence(Sequence(event_index as u64 + 1))
+}
+
+impl Cluster {
+    pub fn new(now: Now, seed: u64) -> Self {
+        Self {
+            now,
+            pace: Pace::IMMEDIATE,
+            executions: Vec::new(),
+            first_event_index: 0,
+            revoked_clients: BTreeSet::new(),
+            refused_sessions: BTreeSet::new(),
+            book: Book::create(&BookConfiguration::default().encode(), Mode::Final).unwrap(),
+            events: PrivateEvents::default(),
+            sessions: BTreeMap::new(),
+            submissions: VecDeque::new(),
+            results: Vec::new(),
+            random: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn get_events(&self) -> &[(ClientId, Event)] {
+        &self.events.0
+    }
+
+    pub fn get_order_count(&self) -> usize {
+        self.book.get_order_count()
+    }
+
+    pub fn execute_operation(
+        &mut self,
+        (client, session): (ClientId, SessionId),
+        authority: Authority,
+        operation: &[u8],
+    ) -> Answer {
+        let position = Position(self.executions.len() as u64);
+        let context = Context {
+            client,
+            firm: ReplicaId(0),
+            session,
+            authority,
+            position,
+            timestamp: self.now.wall,
+            rules_version: RulesVersion::CURRENT,
+        };
+        let mut output = Vec::new();
+        self.book
+            .execute(&context, operation, &mut output, &mut self.events);
+
+        let result: OperationResult = codec::decode(&output).unwrap();
+        if authority == Authority::Client {
+            let request = Request::decode(operation, context.rules_version).unwrap();
+            self.executions.push((client, request, result.clone()));
+        }
+        Answer { position, result }
+    }
+
+    /// Has the effect of another program that opens the session.
+    pub fn take_session(&mut self, client: ClientId, session: SessionId) {
+        self.sessions
+            .entry((client, session))
+            .or_default()
+            .link_index = usize::MAX;
+    }
+
+    fn draw_progress(&mut self, percent: u32) -> bool {
+        self.random.gen_ratio(percent, 100)
+    }
+
+    fn execute_submissions(&mut self) {
+        while self.draw_progress(self.pace.execution_percent)
+            && let Some(submission) = self.submissions.pop_front()
+        {
+            let link_index = submission.link_index;
+            let event = self.execute_submission(submission);
+            self.results[link_index].push_back(event);
+        }
+    }
+
+    fn execute_submission(&mut self, submission: Submission) -> LinkEvent {
+        let Submission {
+            link_index,
+            client,
+            session,
+            action,
+        } = submission;
+        let state = self.sessions.entry((client, session)).or_default();
+        let error = match action {
+            _ if self.revoked_clients.contains(&client) => SessionError::Revoked,
+            Action::Open if self.refused_sessions.contains(&session) => {
+                SessionError::TooManySessions
+            }
+            Action::Open => {
+                state.link_index = link_index;
+                let next_number = RequestNumber(state.request_count + 1);
+                return LinkEvent::Opened {
+                    session,
+                    next_number,
+                };
+            }
+            Action::Execute { operation, token } if state.link_index == link_index => {
+                state.request_count += 1;
+                let answer =
+                    self.execute_operation((client, session), Authority::Client, &operation);
+                return LinkEvent::Completed {
+                    session,
+                    token,
+                    answer,
+                };
+            }
+            Action::Execute { .. } => SessionError::WrongEpoch {
+                current: Default::default(),
+            },
+        };
+        LinkEvent::Failed { session, error }
+    }
+}
+
+/// The link of one process.
+pub struct Link {
+    cluster: Rc<RefCell<Cluster>>,
+    index: usize,
+    client: ClientId,
+    /// The sessions that are open, or for `false`, opening.
+    sessions: BTreeMap<SessionId, bool>,
+    next_event_index: Option<usize>,
+}
+
+impl Link {
+    pub fn new(cluster: &Rc<RefCell<Cluster>>, client: ClientId) -> Self {
+        cluster.borrow_mut().results.push(VecDeque::new());
+        Self {
+            cluster: cluster.clone(),
+            index: cluster.borrow().results.len() - 1,
+            client,
+            sessions: BTreeMap::new(),
+            next_event_index: None,
+        }
+    }
+
+    fn submit_action(&self, session: SessionId, action: Action) {
+        self.cluster.borrow_mut().submissions.push_back(Submission {
+            link_index: self.index,
+            client: self.client,
+            session,
+            action,
+        });
+    }
+
+    fn read_events(&mut self, cluster: &mut Cluster) -> Option<LinkEvent> {
+        let index = self.next_event_index.as_mut()?;
+        if *index < cluster.first_event_index {
+            *index = cluster.first_event_index;
+            let resume = create_cursor(*index);
+            return Some(LinkEvent::Gap { resume });
+        }
+
+        let mut events = Vec::new();
+        while *index < cluster.events.0.len() && cluster.draw_progress(cluster.pace.event_percent) {
+            let (client, event) = &cluster.events.0[*index];
+            if *client == self.client {
+                events.push((create_cursor(*index), event.clone()));
+            }
+            *index += 1;
+        }
+        let cursor = create_cursor(*index);
+        Some(LinkEvent::Events { events, cursor })
+    }
+}
+
+impl ClusterLink for Link {
+    fn get_time(&self) -> Duration {
+        self.cluster.borrow().now.monotonic
+    }
+
+    fn get_wall_time(&self) -> kestrel_protocol::ids::Timestamp {
+        self.cluster.borrow().now.wall
+    }
+
+    fn open_session(&mut self, session: SessionId, _: Acknowledgement) {
+        self.sessions.insert(session, false);
+        self.submit_action(session, Action::Open);
+    }
+
+    fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool {
+        let is_open = self.sessions.get(&session) == Some(&true);
+        if is_open {
+            let operation = operation.to_vec();
+            self.submit_action(session, Action::Execute { operation, token });
+        }
+        is_open
+    }
+
+    fn set_subscription(&mut self, start: Option<Start>) {
+        self.next_event_index = start.map(|start| match start {
+            Start::At(cursor) => (cursor.sequence.0 as usize).saturating_sub(1),
+            _ => self.cluster.borrow().events.0.len(),
+        });
+    }
+
+    fn poll_events(
+        &mut self,
+        _: Duration,
+        reads_events: bool,
+    ) -> Result<Vec<LinkEvent>, GatewayError> {
+        let shared_cluster = self.cluster.clone();
+        let cluster = &mut *shared_cluster.borrow_mut();
+        cluster.execute_submissions();
+
+        let mut events = Vec::new();
+        while cluster.draw_progress(cluster.pace.result_percent)
+            && let Some(event) = cluster.results[self.index].pop_front()
+        {
+            match event {
+                LinkEvent::Opened { session, .. } => _ = self.sessions.insert(session, true),
+                // As in the client library, a session fails once, and sends nothing after that.
+                LinkEvent::Failed { session, .. } => {
+                    self.sessions.remove(&session);
+                    let key = (self.index, session);
+                    cluster
+                        .submissions
+                        .retain(|other| (other.link_index, other.session) != key);
+                    cluster.results[self.index].retain(
+                        |other| !matches!(other, LinkEvent::Failed { session: id, .. } if *id == session),
+                    );
+                }
+                _ => {}
+            }
+            events.push(event);
+        }
+
+        if reads_events {
+            events.extend(self.read_events(cluster));
+        }
+        Ok(events)
+    }
+
+    fn get_waker(&self) -> Box<dyn Fn() + Send + Sync> {
+        Box::new(|| {})
+    }
+}

@@ -1,0 +1,91 @@
+//! A trader that writes FIX to a plain socket, and leaves the session rules to the test.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::SystemTime;
+
+use kestrel_gateway::message::{FixTime, Frame, Header, find_frame};
+use kestrel_protocol::ids::Timestamp;
+
+use crate::fixture::{TIMEOUT, assert_contains};
+
+pub struct SocketTrader {
+    socket: TcpStream,
+    comp_id: &'static str,
+    next_number: u64,
+    input: Vec<u8>,
+}
+
+impl SocketTrader {
+    pub fn connect(port: u16, comp_id: &'static str, next_number: u64) -> Self {
+        let socket = TcpStream::connect(("127.0.0.1", port)).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        Self {
+            socket,
+            comp_id,
+            next_number,
+            input: Vec::new(),
+        }
+    }
+
+    /// Sends a Logon with the MsgSeqNum `number`.
+    pub fn log_on(port: u16, comp_id: &'static str, number: u64) -> Self {
+        let mut trader = Self::connect(port, comp_id, number);
+        trader.send_message("A 98=0|108=0|554=secret");
+        trader
+    }
+
+    pub fn get_next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    /// `text` is a MsgType, a space and the fields.
+    pub fn send_message(&mut self, text: &str) -> &mut Self {
+        let time = Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64);
+        let header = Header {
+            message_type: text.as_bytes()[0],
+            number: self.next_number,
+            sender: self.comp_id,
+            target: "KESTREL",
+            time,
+            original_time: None,
+        };
+        let fields = text[1..].trim_start().split_terminator('|');
+        let mut body: String = fields.map(|field| format!("{field}\x01")).collect();
+        if b"DFGq".contains(&header.message_type) {
+            body += &format!("60={}\x01", FixTime(time));
+        }
+
+        let mut output = Vec::new();
+        header.write_message(body.as_bytes(), &mut output);
+        self.socket.write_all(&output).unwrap();
+        self.next_number += 1;
+        self
+    }
+
+    fn read_message(&mut self) -> String {
+        loop {
+            if let Frame::Complete(length) = find_frame(&self.input) {
+                let message: String = self.input.drain(..length).map(char::from).collect();
+                return message.replace('\x01', "|");
+            }
+
+            let mut buffer = [0; 4096];
+            let length = self.socket.read(&mut buffer).unwrap();
+            assert!(length > 0, "the gateway has closed the connection");
+            self.input.extend_from_slice(&buffer[..length]);
+        }
+    }
+
+    /// Expects the next message other than a TestRequest to have each of the `expected` fields.
+    #[track_caller]
+    pub fn expect_message(&mut self, expected: &str) {
+        let mut messages = std::iter::repeat_with(|| self.read_message());
+        let message = messages
+            .find(|message| !message.contains("|35=1|"))
+            .unwrap();
+        for field in expected.split('|') {
+            assert_contains(&message, &format!("|{field}|"));
+        }
+    }
+}
