@@ -2,6 +2,7 @@
 
 mod histories;
 mod rejoin;
+mod state;
 #[cfg(test)]
 mod tests;
 mod view_change;
@@ -23,6 +24,9 @@ pub struct Arguments {
     /// Lets one correct replica lose its disk once, and rejoin.
     #[arg(long)]
     lost_disk: bool,
+    /// Lets each correct replica lose power once per view, and with it the votes that it has sent and not synced.
+    #[arg(long)]
+    power_loss: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -30,6 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         views,
         slots,
         lost_disk,
+        power_loss,
     } = arguments;
     let describe = |violation: Violation| {
         anyhow!("the model has a violation:\n{}", violation.steps.join("\n"))
@@ -38,6 +43,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         view_count: views,
         slot_count: slots,
         may_lose_disk: lost_disk,
+        may_lose_power: power_loss,
     };
     let state_count =
         explore(&mut view_change::ViewChangeModel::new(bounds, None)).map_err(describe)?;

@@ -6,11 +6,19 @@ const BOUNDS: Bounds = Bounds {
     view_count: 3,
     slot_count: 2,
     may_lose_disk: false,
+    may_lose_power: false,
 };
 const LOST_DISK_BOUNDS: Bounds = Bounds {
     view_count: 3,
     slot_count: 1,
     may_lose_disk: true,
+    may_lose_power: false,
+};
+const POWER_LOSS_BOUNDS: Bounds = Bounds {
+    view_count: 3,
+    slot_count: 1,
+    may_lose_disk: false,
+    may_lose_power: true,
 };
 
 #[test]
@@ -24,6 +32,11 @@ fn completed_histories_never_conflict_after_a_lost_disk() {
 }
 
 #[test]
+fn forgotten_votes_cause_no_conflict_and_no_unavailable_start_history() {
+    assert!(explore(&mut ViewChangeModel::new(POWER_LOSS_BOUNDS, None)).unwrap() > 10_000);
+}
+
+#[test]
 fn each_flawed_view_change_rule_has_a_counterexample() {
     for (flaw, bounds) in [
         (Flaw::AnswerBeforeCertificate, BOUNDS),
@@ -31,6 +44,9 @@ fn each_flawed_view_change_rule_has_a_counterexample() {
         (Flaw::CompleteOnCertificate, BOUNDS),
         (Flaw::TruncateOnCertificate, BOUNDS),
         (Flaw::RejoinWithoutFence, LOST_DISK_BOUNDS),
+        (Flaw::VoteInStartView, POWER_LOSS_BOUNDS),
+        (Flaw::ReplyBeforeSync, POWER_LOSS_BOUNDS),
+        (Flaw::UseUnavailableReport, POWER_LOSS_BOUNDS),
     ] {
         assert!(
             explore(&mut ViewChangeModel::new(bounds, Some(flaw))).is_err(),

@@ -6,6 +6,9 @@
 //! A replica uses only messages of its current view, so every execution can be reordered to run one view after
 //! another. The model does that, which keeps only the current view's messages in the state. A replica confirms once
 //! per view, so at most one start history is certified, and the model branches over which one.
+//!
+//! A vote leaves before it is durable. If its sync follows, the step equals one that is durable at once. So a power
+//! loss is one step: the replica sends the votes for any extension of its chain, forgets them, and restarts.
 
 use std::collections::BTreeSet;
 
@@ -15,8 +18,8 @@ use kestrel_protocol::record::{DurableState, Record};
 
 use super::Model;
 use super::histories::{Certified, Chain, Entry, GENESIS, Histories, HistoryId, VALUES};
+use super::state::{CORRECT_COUNT, ReplicaState, State};
 
-const CORRECT_COUNT: usize = 3;
 /// Correct replicas in a quorum that includes the liar.
 const CORRECT_QUORUM_SIZE: usize = 2;
 const GENESIS_CHAIN: Chain = Chain {
@@ -32,6 +35,8 @@ pub struct Bounds {
     pub view_count: u8,
     pub slot_count: u8,
     pub may_lose_disk: bool,
+    /// Each correct replica may lose power once per view.
+    pub may_lose_power: bool,
 }
 
 /// A deliberately wrong rule, to show that the check can fail.
@@ -42,44 +47,9 @@ pub enum Flaw {
     CompleteOnCertificate,
     TruncateOnCertificate,
     RejoinWithoutFence,
-}
-
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct ReplicaState {
-    chain: Chain,
-    /// The view in which it lost its disk. It signs nothing until it holds a certificate of a later view, which
-    /// `RejoinModel` shows that the rejoin rule ensures.
-    fenced_in: Option<u8>,
-    /// What it has sent in the current view.
-    confirmed: Option<HistoryId>,
-    votes: BTreeSet<HistoryId>,
-    local_commit: Option<HistoryId>,
-}
-
-impl ReplicaState {
-    fn new(chain: Chain, fenced_in: Option<u8>) -> Self {
-        Self {
-            chain,
-            fenced_in,
-            confirmed: None,
-            votes: BTreeSet::new(),
-            local_commit: None,
-        }
-    }
-}
-
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct State {
-    view: u8,
-    /// Sorted, because the correct replicas are interchangeable.
-    replicas: [ReplicaState; CORRECT_COUNT],
-    start_history: HistoryId,
-    /// Every certificate that the liar can assemble.
-    certificates: BTreeSet<Certified>,
-    /// The longest history that a client can have completed.
-    completed: HistoryId,
-    has_lost_disk: bool,
-    has_conflict: bool,
+    VoteInStartView,
+    ReplyBeforeSync,
+    UseUnavailableReport,
 }
 
 pub struct ViewChangeModel {
@@ -100,12 +70,45 @@ impl ViewChangeModel {
     }
 
     fn list_children(&mut self, history: HistoryId) -> Vec<HistoryId> {
-        let has_room = self.histories.count_values(history) < self.bounds.slot_count.into();
+        let has_capacity = self.histories.count_values(history) < self.bounds.slot_count.into();
         VALUES
             .iter()
-            .filter(|_| has_room)
+            .filter(|_| has_capacity)
             .map(|value| self.histories.extend(history, *value))
             .collect()
+    }
+
+    /// Returns `history` and all its extensions.
+    fn list_extensions(&mut self, history: HistoryId) -> Vec<HistoryId> {
+        let mut extensions = vec![history];
+        let mut index = 0;
+        while let Some(&parent) = extensions.get(index) {
+            extensions.extend(self.list_children(parent));
+            index += 1;
+        }
+        extensions
+    }
+
+    /// Returns the states after a power loss. The certificate that made the replica active can be lost too.
+    fn list_power_losses(&mut self, state: &State, replica: &ReplicaState) -> Vec<ReplicaState> {
+        let start = Certified {
+            view: state.view,
+            history: state.start_history,
+        };
+        let base = if replica.chain.certified.view == state.view {
+            replica.chain.tip
+        } else if state.certificates.contains(&start) && replica.fenced_in.is_none() {
+            state.start_history
+        } else {
+            return Vec::new();
+        };
+
+        let tips = self.list_extensions(base).into_iter().skip(1);
+        tips.map(|tip| ReplicaState {
+            forgotten_tip: Some(tip),
+            ..replica.clone()
+        })
+        .collect()
     }
 
     /// Returns the states that `replica` can reach in one step.
@@ -115,8 +118,20 @@ impl ViewChangeModel {
         }
         let mut steps = Vec::new();
         let is_active = replica.chain.certified.view == state.view;
+        let has_restarted = replica.forgotten_tip.is_some();
+        if self.bounds.may_lose_power && !has_restarted {
+            steps = self.list_power_losses(state, replica);
+        }
+
         if is_active {
             for tip in self.list_children(replica.chain.tip) {
+                let is_certified = state.certificates.contains(&Certified {
+                    view: state.view,
+                    history: tip,
+                });
+                if has_restarted && !is_certified && self.flaw != Some(Flaw::VoteInStartView) {
+                    continue;
+                }
                 let mut next = replica.clone();
                 next.chain.tip = tip;
                 next.votes.insert(tip);
@@ -185,35 +200,69 @@ impl ViewChangeModel {
         applied
     }
 
+    fn list_voted_histories(&mut self, state: &State) -> BTreeSet<HistoryId> {
+        let mut histories = BTreeSet::new();
+        for replica in &state.replicas {
+            histories.extend(replica.votes.iter().chain(&replica.confirmed));
+            if let Some(tip) = replica.forgotten_tip {
+                let extensions = self
+                    .list_extensions(state.start_history)
+                    .into_iter()
+                    .skip(1);
+                histories
+                    .extend(extensions.filter(|history| self.histories.is_prefix(*history, tip)));
+            }
+        }
+        histories
+    }
+
     /// Adds the certificates and the completions that the messages of the current view allow.
-    fn derive_consequences(&self, state: &mut State) {
-        let candidates: BTreeSet<_> = state
-            .replicas
-            .iter()
-            .flat_map(|it| it.votes.iter().chain(&it.confirmed))
-            .copied()
-            .collect();
-        for history in candidates {
+    fn derive_consequences(&mut self, state: &mut State) {
+        for history in self.list_voted_histories(state) {
             let count = |predicate: &dyn Fn(&ReplicaState) -> bool| {
-                state.replicas.iter().filter(|it| predicate(it)).count()
+                state
+                    .replicas
+                    .iter()
+                    .filter(|replica| predicate(replica))
+                    .count()
             };
-            let vote_count =
-                count(&|it| it.votes.contains(&history) || it.confirmed == Some(history));
-            let reply_count = if self.flaw == Some(Flaw::AnswerBeforeCertificate) {
-                vote_count
-            } else {
-                count(&|it| it.votes.contains(&history))
+            let has_replied = |replica: &ReplicaState| replica.votes.contains(&history);
+            let has_stored =
+                |replica: &ReplicaState| has_replied(replica) || replica.confirmed == Some(history);
+            let has_forgotten = |replica: &ReplicaState| {
+                history != state.start_history
+                    && replica
+                        .forgotten_tip
+                        .is_some_and(|tip| self.histories.is_prefix(history, tip))
             };
+
+            let vote_count = count(&|replica| has_stored(replica) || has_forgotten(replica));
+            let reply_count = count(&|replica| {
+                has_replied(replica)
+                    || (self.flaw == Some(Flaw::AnswerBeforeCertificate) && has_stored(replica))
+                    || (self.flaw == Some(Flaw::ReplyBeforeSync) && has_forgotten(replica))
+            });
+            let is_stored = count(&|replica| {
+                has_stored(replica) || self.histories.is_prefix(history, replica.chain.tip)
+            }) > 0;
             let commit_count = count(&|it| {
                 it.local_commit
                     .is_some_and(|covering| self.histories.is_prefix(history, covering))
             });
-            if vote_count >= CORRECT_QUORUM_SIZE {
-                state.certificates.insert(Certified {
-                    view: state.view,
-                    history,
-                });
+
+            let certified = Certified {
+                view: state.view,
+                history,
+            };
+            if vote_count >= CORRECT_QUORUM_SIZE
+                && state.certificates.insert(certified)
+                && !is_stored
+            {
+                state.unavailable_certificates.insert(certified);
+            } else if is_stored {
+                state.unavailable_certificates.remove(&certified);
             }
+
             let is_completed = reply_count == CORRECT_COUNT
                 || commit_count >= CORRECT_QUORUM_SIZE
                 || (self.flaw == Some(Flaw::CompleteOnCertificate)
@@ -227,6 +276,39 @@ impl ViewChangeModel {
         state.replicas.sort();
     }
 
+    /// Returns every quorum of the correct `reports` and of the liar's.
+    fn list_quorums(&mut self, state: &State, reports: &[Chain]) -> Vec<[Chain; 3]> {
+        let mut lies = Vec::new();
+        for &certified in &state.certificates {
+            let tips = self.list_extensions(certified.history).into_iter();
+            lies.extend(tips.map(|tip| Chain { certified, tip }));
+        }
+
+        let mut quorums = Vec::from_iter(<[Chain; 3]>::try_from(reports));
+        for (index, first) in reports.iter().enumerate() {
+            for second in &reports[index + 1..] {
+                quorums.extend(lies.iter().map(|lie| [*first, *second, *lie]));
+            }
+        }
+        quorums
+    }
+
+    /// Returns whether a correct primary can use `quorum` although the liar sends it no batch.
+    fn is_usable(&self, state: &State, quorum: &[Chain; 3]) -> bool {
+        let is_held = |report: &Chain| !state.unavailable_certificates.contains(&report.certified);
+        self.flaw == Some(Flaw::UseUnavailableReport) || quorum.iter().all(is_held)
+    }
+
+    /// Returns whether a correct replica has stored `history`.
+    fn is_available(&self, state: &State, history: HistoryId) -> bool {
+        let certificates = state
+            .certificates
+            .difference(&state.unavailable_certificates);
+        let tips = state.replicas.iter().map(|replica| replica.chain.tip);
+        tips.chain(certificates.map(|certified| certified.history))
+            .any(|stored| self.histories.is_prefix(history, stored))
+    }
+
     /// Returns one state for each start history that a valid `NewView` can give.
     fn enter_next_view(&mut self, state: &State) -> Vec<State> {
         let view = state.view + 1;
@@ -236,33 +318,15 @@ impl ViewChangeModel {
             .filter(|it| it.fenced_in.is_none())
             .map(|it| it.chain)
             .collect();
-        let mut lies: Vec<_> = state
-            .certificates
-            .iter()
-            .map(|it| Chain {
-                certified: *it,
-                tip: it.history,
-            })
-            .collect();
-        let mut index = 0;
-        while let Some(&lie) = lies.get(index) {
-            lies.extend(
-                self.list_children(lie.tip)
-                    .into_iter()
-                    .map(|tip| Chain { tip, ..lie }),
-            );
-            index += 1;
+        let mut start_histories = BTreeSet::new();
+        let mut has_unavailable_start = false;
+        for quorum in self.list_quorums(state, &reports) {
+            let base = self.select_start_base(quorum);
+            start_histories.insert(self.histories.extend(base, Entry::ViewStart(view)));
+            has_unavailable_start |=
+                self.is_usable(state, &quorum) && !self.is_available(state, base);
         }
-        let mut quorums = Vec::from_iter(<[Chain; 3]>::try_from(&reports[..]));
-        for (index, first) in reports.iter().enumerate() {
-            for second in &reports[index + 1..] {
-                quorums.extend(lies.iter().map(|lie| [*first, *second, *lie]));
-            }
-        }
-        let start_histories: BTreeSet<_> = quorums
-            .into_iter()
-            .map(|quorum| self.select_start_history(quorum, view))
-            .collect();
+
         let mut replicas = state
             .replicas
             .clone()
@@ -281,7 +345,9 @@ impl ViewChangeModel {
         let next = State {
             view,
             replicas,
+            unavailable_certificates: &state.unavailable_certificates & &certificates,
             certificates,
+            has_unavailable_start,
             ..state.clone()
         };
         start_histories
@@ -293,9 +359,9 @@ impl ViewChangeModel {
             .collect()
     }
 
-    fn select_start_history(&mut self, quorum: [Chain; 3], view: u8) -> HistoryId {
+    fn select_start_base(&mut self, quorum: [Chain; 3]) -> HistoryId {
         let histories = &self.histories;
-        let base = *self.selections.entry(quorum).or_insert_with(|| {
+        *self.selections.entry(quorum).or_insert_with(|| {
             let mut reports = quorum.map(|chain| histories.to_report(chain)).to_vec();
             if self.flaw == Some(Flaw::RankByLength) {
                 let longest = reports
@@ -307,8 +373,7 @@ impl ViewChangeModel {
                 });
             }
             histories.get_id(&select_start_base(&reports.iter().collect::<Vec<_>>(), 1))
-        });
-        self.histories.extend(base, Entry::ViewStart(view))
+        })
     }
 }
 
@@ -321,7 +386,9 @@ impl Model for ViewChangeModel {
             replicas: std::array::from_fn(|_| ReplicaState::new(GENESIS_CHAIN, None)),
             start_history: GENESIS,
             certificates: BTreeSet::from([GENESIS_CHAIN.certified]),
+            unavailable_certificates: BTreeSet::new(),
             completed: GENESIS,
+            has_unavailable_start: false,
             has_lost_disk: false,
             has_conflict: false,
         }
@@ -330,7 +397,7 @@ impl Model for ViewChangeModel {
     fn list_successors(&mut self, state: &State) -> Vec<State> {
         let mut successors = Vec::new();
         let mut push_successor =
-            |model: &Self, index: usize, replica: ReplicaState, has_lost_disk: bool| {
+            |model: &mut Self, index: usize, replica: ReplicaState, has_lost_disk: bool| {
                 let mut next = State {
                     has_lost_disk,
                     ..state.clone()
@@ -363,32 +430,12 @@ impl Model for ViewChangeModel {
         successors
     }
 
-    /// No two completed histories conflict.
+    /// No two completed histories conflict, and a correct primary starts its view from a history that can be fetched.
     fn is_safe(&self, state: &State) -> bool {
-        !state.has_conflict
+        !state.has_conflict && !state.has_unavailable_start
     }
 
     fn describe_state(&self, state: &State) -> String {
-        let describe_replica = |replica: &ReplicaState| {
-            let Chain { certified, tip } = replica.chain;
-            let (certified_history, tip) = (
-                self.histories.describe(certified.history),
-                self.histories.describe(tip),
-            );
-            let confirmed = replica.confirmed.map_or(String::new(), |it| {
-                format!(" confirmed {}", self.histories.describe(it))
-            });
-            format!(
-                "certificate {certified_history} of view {}, tip {tip}{confirmed}",
-                certified.view
-            )
-        };
-        let replicas: Vec<_> = state.replicas.iter().map(describe_replica).collect();
-        format!(
-            "view {}, completed {}: {}",
-            state.view,
-            self.histories.describe(state.completed),
-            replicas.join("; ")
-        )
+        state.describe(&self.histories)
     }
 }

@@ -83,3 +83,23 @@ fn request_does_not_execute_a_minute_after_its_expiry() {
         });
     }
 }
+
+#[test]
+fn lying_primary_cannot_step_time_back_within_the_skew() {
+    run_scenario(|world| {
+        complete_requests(world, 1)?;
+        world.run_for(to_duration(5))?;
+        world.mark_faulty(world.get_primary());
+        let timestamp = world.replay_history()[0].timestamp;
+        let backups = list_backups(world);
+
+        let content = create_next_batch(world, Timestamp(timestamp.0 - 1));
+        let parent = content.parent;
+        inject_proposal(world, &backups, content);
+        world.run_for(to_duration(20))?;
+        for node in backups {
+            assert_eq!(world.get_synced_state(node).tip, parent);
+        }
+        Ok(())
+    });
+}

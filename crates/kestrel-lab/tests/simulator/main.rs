@@ -13,3 +13,4 @@ mod seeds;
 mod state_transfer;
 mod support;
 mod view_change_attacks;
+mod volatile_votes;

@@ -2,12 +2,17 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_lab::simulator::{
-    CheckResult, Configuration, Crash, Endpoint, Packet, Verdict, Violation, World,
+    CheckResult, Configuration, Crash, Endpoint, Packet, Payload, Verdict, Violation, World,
 };
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
+use kestrel_protocol::crypto::Mac;
+use kestrel_protocol::ids::{Sequence, Timestamp};
+use kestrel_protocol::message::consensus::Order;
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::status::ReplicaStatus;
 
 /// Mean interval of a load that keeps several requests in flight.
@@ -125,4 +130,47 @@ pub fn record_packets(
 
 pub fn is_to_client(packet: &Packet) -> bool {
     matches!(packet.target, Endpoint::Client(_))
+}
+
+/// Returns an empty batch after the primary's synced chain.
+pub fn create_next_batch(world: &World, timestamp: Timestamp) -> BatchContent {
+    BatchContent {
+        parent: world.get_synced_state(world.get_primary()).tip,
+        timestamp,
+        kind: BatchKind::PROPOSED,
+        envelopes: Vec::new(),
+    }
+}
+
+/// Sends `nodes` a proposal of the primary, which must be marked as faulty. Returns the proposed history.
+pub fn inject_proposal(world: &mut World, nodes: &[usize], content: BatchContent) -> HistoryPoint {
+    let primary = world.get_primary();
+    let batch = Arc::new(Batch::from(content));
+    let order = Order {
+        view: world.get_view(),
+        parent: batch.parent,
+        batch_digest: batch.get_digest(),
+    };
+    let proposal = Proposal {
+        order: world.sign_as(primary, order),
+        // The backups fall back on the signatures.
+        macs: vec![Mac::default(); batch.envelopes.len()],
+        batch,
+        traces: Vec::new(),
+    };
+
+    for node in nodes {
+        world.inject_message(primary, *node, PeerMessage::Proposal(proposal.clone()));
+    }
+    order.compute_point()
+}
+
+pub fn list_backups(world: &World) -> Vec<usize> {
+    (1..world.get_cluster().get_replica_count())
+        .map(|distance| get_backup(world, distance))
+        .collect()
+}
+
+pub fn is_vote(packet: &Packet) -> bool {
+    matches!(packet.payload, Payload::Peer(PeerMessage::Vote(_)))
 }
