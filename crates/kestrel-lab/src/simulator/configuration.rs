@@ -53,6 +53,8 @@ pub struct Configuration {
     pub poll_delay: Duration,
     /// Longest duration of one execution task.
     pub execution_delay: Duration,
+    /// Added to that for each KiB of a batch.
+    pub execution_delay_per_kib: Duration,
     pub capacity: Capacity,
     pub defect: Option<DriverDefect>,
     /// Prints every packet, record, event and fault.
@@ -97,6 +99,7 @@ impl Configuration {
             ledger_delay: Duration::from_micros(500),
             poll_delay: Duration::from_micros(50),
             execution_delay: Duration::from_micros(100),
+            execution_delay_per_kib: Duration::ZERO,
             capacity: Capacity::default(),
             defect: None,
             is_traced: false,
@@ -124,7 +127,7 @@ impl Configuration {
             rotation_interval: choose_milliseconds(random, &[100, 300, 1000, 8000]),
             idle_batch_interval: choose_milliseconds(random, &[50, 1000]),
             startup_timeout: choose_milliseconds(random, &[10, 100, 500]),
-            delay_evidence_duration: choose_milliseconds(random, &[60, 300]),
+            delay_evidence_duration: choose_milliseconds(random, &[20, 60, 300]),
             rejoin_interval: choose_milliseconds(random, &[200, 2000]),
             batch_interval_max: choose_microseconds(random, &[0, 2000, 2000]),
             mute_duration: choose_milliseconds(random, &[50, 1000]),

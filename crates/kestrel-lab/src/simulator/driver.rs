@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_protocol::admission::{Refusal, UnverifiedSubmissions};
 use kestrel_protocol::envelope::Submission;
+use kestrel_protocol::executor::ExecutionTask;
 use kestrel_protocol::ids::{ClientId, Now, View};
 use kestrel_protocol::message::client::{ToClient, ToReplica};
 use kestrel_protocol::message::peer::PeerMessage;
@@ -273,10 +274,13 @@ impl Driver<'_> {
     }
 
     pub fn start_executor(&mut self) {
-        let delay = generate_delay(
-            &mut self.context.random,
-            self.context.configuration.execution_delay,
-        );
+        let configuration = &self.context.configuration;
+        let batch_bytes = match self.process.execution_tasks.front() {
+            Some(ExecutionTask::ExecuteBatch { batch, .. }) => batch.get_size(),
+            _ => 0,
+        };
+        let delay = generate_delay(&mut self.context.random, configuration.execution_delay)
+            + configuration.execution_delay_per_kib * batch_bytes as u32 / 1024;
         self.arm_timer(TimerKind::Executor, delay);
     }
 

@@ -209,7 +209,7 @@ impl World {
         }
     }
 
-    pub(super) fn list_endpoints(&self) -> Vec<Endpoint> {
+    pub fn list_endpoints(&self) -> Vec<Endpoint> {
         (0..self.nodes.len())
             .map(Endpoint::Node)
             .chain((0..self.clients.len()).map(Endpoint::Client))

@@ -3,6 +3,7 @@
 mod checkers;
 mod clocks;
 mod disk_faults;
+mod failure_detection;
 mod lying_backups;
 mod lying_clients;
 mod lying_primaries;

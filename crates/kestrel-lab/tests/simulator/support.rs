@@ -6,11 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_lab::simulator::{
-    CheckResult, Configuration, Crash, Endpoint, Packet, Payload, Verdict, Violation, World,
+    CheckResult, Configuration, Counter, Crash, Endpoint, Packet, Payload, Verdict, Violation,
+    World,
 };
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::crypto::Mac;
+use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{Sequence, Timestamp};
+use kestrel_protocol::message::client::ToReplica;
 use kestrel_protocol::message::consensus::Order;
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::status::ReplicaStatus;
@@ -173,4 +176,20 @@ pub fn list_backups(world: &World) -> Vec<usize> {
 
 pub fn is_vote(packet: &Packet) -> bool {
     matches!(packet.payload, Payload::Peer(PeerMessage::Vote(_)))
+}
+
+/// Returns the envelope that a client submits in `packet`.
+pub fn get_envelope(packet: &Packet) -> Option<&Envelope> {
+    match &packet.payload {
+        Payload::ToReplica(ToReplica::Submit { submission, .. }) => Some(&submission.envelope),
+        _ => None,
+    }
+}
+
+/// Returns how often correct replicas have timed a view out, by reason.
+pub fn list_suspicions(world: &World) -> Vec<(Counter, u64)> {
+    let counts = world.get_coverage().iter_counts();
+    counts
+        .filter(|(counter, _)| matches!(counter, Counter::Suspected(_)))
+        .collect()
 }

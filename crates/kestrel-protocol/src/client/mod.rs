@@ -100,6 +100,8 @@ pub struct Client {
     latest_copy: (EnvelopeIndex, Duration),
     /// Until this time, envelopes are copied without first becoming slow, because a recent one was.
     suspicious_until: Duration,
+    /// An envelope has been slow since the latest was sent. The next one is copied too, however much later it follows.
+    has_slow_sample: bool,
 }
 
 impl Client {
@@ -146,6 +148,7 @@ impl Client {
             highest_completed: 0,
             latest_copy: (0, Duration::ZERO),
             suspicious_until: Duration::ZERO,
+            has_slow_sample: false,
             cluster,
             id,
             key,

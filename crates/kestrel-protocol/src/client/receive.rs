@@ -345,6 +345,7 @@ impl Client {
         self.latency.record_sample(now, sample);
         if sample > self.latency.get_slow_threshold(&self.tuning) {
             self.suspicious_until = now + self.tuning.slow_latency_min * SUSPICIOUS_INTERVAL_COUNT;
+            self.has_slow_sample = true;
         }
     }
 }

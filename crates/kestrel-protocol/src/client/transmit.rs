@@ -145,6 +145,9 @@ impl Client {
         if draft.entries.is_empty() {
             return;
         }
+        if std::mem::take(&mut self.has_slow_sample) {
+            self.suspicious_until = self.suspicious_until.max(now + Duration::from_nanos(1));
+        }
         let header = EnvelopeHeader {
             client: self.id,
             nonce: self.random.r#gen(),

@@ -60,6 +60,8 @@ pub(super) struct FailureDetector {
     /// Recent views that this replica timed out for delay, less those that ran their term.
     delay_suspicion_count: u32,
     polled_at: Duration,
+    /// The executor had work at that poll.
+    was_executing: bool,
     /// No timer expires before this, because the process has been paused and has not read its input yet.
     grace_until: Duration,
 }
@@ -76,6 +78,7 @@ impl FailureDetector {
             productive_view: start_view,
             delay_suspicion_count: 0,
             polled_at: Duration::ZERO,
+            was_executing: false,
             grace_until: Duration::ZERO,
         }
     }
@@ -124,6 +127,14 @@ impl FailureDetector {
             && previous_poll >= self.grace_until
         {
             self.grace_until = now + 2 * self.timing.heartbeat_interval;
+        }
+
+        // A local commit needs the results, so the time that a batch takes to execute is not the primary's fault.
+        let is_executing = observation.consensus.get_chain().get_unexecuted_count() > 0;
+        if std::mem::replace(&mut self.was_executing, is_executing) {
+            self.waiting_since = self
+                .waiting_since
+                .map(|since| now.min(since + (now - previous_poll)));
         }
 
         let has_work = observation.consensus.has_unfinished_work();

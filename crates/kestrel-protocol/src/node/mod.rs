@@ -8,7 +8,7 @@
 //! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change and the gate |
 //! | `proposer`, `queue`, `quota` | Admits envelopes at the primary, and shares the log fairly |
 //! | `pacing` | Decides when a batch closes and when the log syncs |
-//! | `detector`, `watch`, `health` | Decide when to leave a view, and notice this machine's own faults |
+//! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
 //! | `fetch`, `transfer`, `startup`, `checkpoint` | Bring the replica up to date |
 //! | `messages`, `poll`, `serve`, `heartbeat` | Route messages and timers to those parts, and answer peers |
 
@@ -17,6 +17,7 @@ mod consensus;
 mod detector;
 mod evidence;
 mod fetch;
+mod forward;
 mod health;
 mod heartbeat;
 mod messages;

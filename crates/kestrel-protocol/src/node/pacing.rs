@@ -14,7 +14,7 @@ use crate::message::consensus::Rank;
 pub(super) const BATCH_BYTES_TARGET: usize = 64 << 10;
 /// Batches that the primary's executor may have outstanding when the next one closes. Any further backlog stays in
 /// the queue, where it is shared fairly.
-const UNEXECUTED_COUNT_MAX: usize = 1;
+pub(super) const UNEXECUTED_COUNT_MAX: usize = 1;
 /// A record that nothing waits for is synced after this long.
 const BACKGROUND_SYNC_DELAY: Duration = Duration::from_millis(50);
 

@@ -7,7 +7,8 @@ use super::Node;
 use super::consensus::{EndedView, Notice};
 use super::detector::Observation;
 use super::fetch::FetchConditions;
-use super::pacing::BATCH_BYTES_TARGET;
+use super::forward::Excuse;
+use super::pacing::{BATCH_BYTES_TARGET, UNEXECUTED_COUNT_MAX};
 use super::proposer::Proposer;
 use super::quota::QuotaAuditor;
 use super::watch::{WatchConditions, Watcher};
@@ -90,8 +91,7 @@ impl Node {
 
     fn note_ordered_batch(&mut self, batch: &Batch) {
         self.ordered.insert_batch(batch);
-        self.watcher
-            .note_ordered_batch(batch, &self.ordered, self.outbox.now.monotonic);
+        self.watcher.note_ordered_batch(batch, &self.ordered);
 
         // A replica that catches up also executes the batches of earlier views.
         let is_of_current_view = self.consensus.is_active()
@@ -248,6 +248,19 @@ impl Node {
         self.timing.forward_delay + self.peers.get_round_trip()
     }
 
+    /// Only a quorum's votes show that this replica lags. The primary's own orders would let a liar stop the watches.
+    fn find_excuse(&self) -> Option<Excuse> {
+        let consensus = &self.consensus;
+        if consensus.is_behind_quorum()
+            || !consensus.can_vote_on_batch(self.get_batch_bytes_max())
+            || consensus.get_suspicion().is_some()
+        {
+            return Some(Excuse::Unobservable);
+        }
+        (consensus.get_chain().get_unexecuted_count() > UNEXECUTED_COUNT_MAX)
+            .then_some(Excuse::Execution)
+    }
+
     pub(super) fn poll_suspicion(&mut self) {
         let now = self.outbox.now.monotonic;
         self.peers.poll_probe(now);
@@ -267,9 +280,7 @@ impl Node {
             let conditions = WatchConditions {
                 primary: consensus.get_primary(),
                 checked_sequence: consensus.get_chain().get_issued_point().sequence,
-                can_time_primary: consensus.can_vote_on_proposals()
-                    && consensus.find_next_order().is_none()
-                    && consensus.get_suspicion().is_none(),
+                excuse: self.find_excuse(),
                 forward_delay: self.get_forward_delay(),
                 lateness_limit: self.detector.get_lateness_limit(&self.peers),
                 censorship_timeout: 2 * self.detector.get_progress_timeout(&self.peers),

@@ -6,7 +6,7 @@ use super::Rejection;
 use super::consensus::Consensus;
 use super::ordered::OrderedEnvelopes;
 use super::outbox::Outbox;
-use super::queue::FairQueue;
+use super::queue::{FairQueue, PROMOTED_BYTES};
 use super::quota::LogQuotas;
 use super::watch::{FORWARD_BURST, FORWARD_BYTES_PER_SECOND, FORWARD_COST_MIN};
 use crate::admission::{AdmittedSubmission, LogAccount};
@@ -111,11 +111,16 @@ impl Proposer {
         }
 
         let budget = &mut self.forward_budgets[sender.to_index()];
-        if budget.get_debt(now) >= FORWARD_BURST_FACTOR * FORWARD_BURST {
+        if budget.get_debt(now) >= FORWARD_BURST_FACTOR * FORWARD_BURST
+            || !self.queue.can_promote(sender)
+        {
             return Err(Rejection::RateLimited);
         }
-        let promoted_bytes = self.queue.promote(client, digest);
-        let byte_count = promoted_bytes.unwrap_or(submission.envelope.get_size());
+        let promoted_bytes = self.queue.promote(sender, client, digest);
+        // A correct backup charges itself at least this once it sees the answer, and so is never refused.
+        let byte_count = promoted_bytes
+            .unwrap_or(submission.envelope.get_size())
+            .min(PROMOTED_BYTES);
         budget.charge(
             now,
             compute_byte_cost(byte_count, FORWARD_BYTES_PER_SECOND).max(FORWARD_COST_MIN),
@@ -136,12 +141,15 @@ impl Proposer {
                 "a forwarded envelope has an invalid signature",
             ));
         }
-        self.queue.push_promoted(AdmittedSubmission {
-            view: self.view,
-            submission,
-            account: LogAccount::from_profile(&profile),
-            trace: None,
-        });
+        self.queue.push_promoted(
+            sender,
+            AdmittedSubmission {
+                view: self.view,
+                submission,
+                account: LogAccount::from_profile(&profile),
+                trace: None,
+            },
+        );
         Ok(())
     }
 

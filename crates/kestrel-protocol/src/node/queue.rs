@@ -20,6 +20,11 @@ const FIRM_BYTES_MAX: usize = 4 << 20;
 /// A forward moves at least this much of its client's queue ahead, or everything up to the forwarded envelope.
 pub(super) const PROMOTED_BYTES: usize = ENVELOPE_BYTES_MAX;
 
+/// Bytes that one backup's forwards may have in the queue: twice what a correct backup's unanswered ones move ahead.
+pub(super) const SENDER_PROMOTED_BYTES_MAX: usize = 16 * PROMOTED_BYTES;
+/// Batches in a row that forwarded envelopes may fill. The next one is for the fair queue.
+const PROMOTED_BATCH_COUNT_MAX: u32 = 2;
+
 #[derive(Default)]
 struct ClientQueue {
     submissions: VecDeque<AdmittedSubmission>,
@@ -38,8 +43,12 @@ struct FirmQueue {
 }
 
 pub(super) struct FairQueue {
-    /// Forwarded envelopes, which precede all others (rule F2). The backups' budgets bound them.
-    promoted: VecDeque<AdmittedSubmission>,
+    /// Forwarded envelopes, which precede all others (rule F2), each with the backup that has sent it.
+    promoted: VecDeque<(ReplicaId, AdmittedSubmission)>,
+    /// Indexed by replica id: the size of that backup's entries in `promoted`.
+    promoted_bytes: Vec<usize>,
+    /// The latest batches in a row that have not emptied `promoted`.
+    promoted_batch_count: u32,
     clients: HashMap<ClientId, ClientQueue>,
     firms: Vec<FirmQueue>,
     /// The index of the firm whose turn it is.
@@ -68,6 +77,8 @@ impl FairQueue {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             promoted: VecDeque::new(),
+            promoted_bytes: vec![0; cluster.get_replica_count()],
+            promoted_batch_count: 0,
             clients: HashMap::default(),
             firms: cluster
                 .iter_replicas()
@@ -113,18 +124,32 @@ impl FairQueue {
         self.queued_bytes += size;
     }
 
+    pub fn can_promote(&self, sender: ReplicaId) -> bool {
+        self.promoted_bytes[sender.to_index()] < SENDER_PROMOTED_BYTES_MAX
+    }
+
     /// Puts an envelope that is in no client's queue ahead of all of them.
-    pub fn push_promoted(&mut self, submission: AdmittedSubmission) {
+    pub fn push_promoted(&mut self, sender: ReplicaId, submission: AdmittedSubmission) {
         self.queued_bytes += submission.get_size();
-        self.promoted.push_back(submission);
+        self.promoted_bytes[sender.to_index()] += submission.get_size();
+        self.promoted.push_back((sender, submission));
     }
 
     /// Moves `client`'s queue ahead up to the envelope with `digest`, but stops after [`PROMOTED_BYTES`]. Returns the
     /// size of what it has moved, or `None` if that envelope is not queued.
-    pub fn promote(&mut self, client: ClientId, digest: Digest) -> Option<usize> {
+    pub fn promote(
+        &mut self,
+        sender: ReplicaId,
+        client: ClientId,
+        digest: Digest,
+    ) -> Option<usize> {
         let has_digest =
             |submission: &AdmittedSubmission| submission.submission.envelope.get_digest() == digest;
-        if self.promoted.iter().any(has_digest) {
+        if self
+            .promoted
+            .iter()
+            .any(|(_, submission)| has_digest(submission))
+        {
             return Some(0);
         }
         let queue = self.clients.get_mut(&client)?;
@@ -140,9 +165,10 @@ impl FairQueue {
             };
             promoted_bytes += submission.get_size();
             self.firms[submission.account.firm.to_index()].queued_bytes -= submission.get_size();
-            self.promoted.push_back(submission);
+            self.promoted.push_back((sender, submission));
         }
         queue.queued_bytes -= promoted_bytes;
+        self.promoted_bytes[sender.to_index()] += promoted_bytes;
         Some(promoted_bytes)
     }
 
@@ -152,17 +178,36 @@ impl FairQueue {
             submissions: Vec::new(),
             free_bytes: bytes_max,
         };
-        while draft.take_first(&mut self.promoted).is_some() {}
-
-        if self.promoted.is_empty() {
-            while bytes_max - draft.free_bytes < self.queued_bytes
-                && self.take_firm_turn(&mut draft).is_some()
-            {
-                self.firm_index = (self.firm_index + 1) % self.firms.len();
-            }
+        if self.promoted_batch_count == PROMOTED_BATCH_COUNT_MAX {
+            self.promoted_batch_count = 0;
+            self.take_fair_shares(&mut draft);
         }
+
+        while let Some((sender, submission)) = self
+            .promoted
+            .pop_front_if(|(_, first)| first.get_size() <= draft.free_bytes)
+        {
+            self.promoted_bytes[sender.to_index()] -= submission.get_size();
+            draft.free_bytes -= submission.get_size();
+            draft.submissions.push(submission);
+        }
+        if self.promoted.is_empty() {
+            self.promoted_batch_count = 0;
+            self.take_fair_shares(&mut draft);
+        } else {
+            self.promoted_batch_count += 1;
+        }
+
         self.queued_bytes -= bytes_max - draft.free_bytes;
         draft.submissions
+    }
+
+    fn take_fair_shares(&mut self, draft: &mut BatchDraft) {
+        while self.firms.iter().any(|firm| firm.queued_bytes > 0)
+            && self.take_firm_turn(draft).is_some()
+        {
+            self.firm_index = (self.firm_index + 1) % self.firms.len();
+        }
     }
 
     /// Takes what the next firm has credit for. Returns `None` if the batch is full, and the turn then continues in

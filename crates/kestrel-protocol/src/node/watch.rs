@@ -2,18 +2,19 @@
 //!
 //! A client sends some envelopes to the backups too. A backup forwards one that it does not see ordered, and times
 //! the primary from then on, so that a client that withholds an envelope cannot make a correct primary look slow.
-//! However loaded it is, a correct primary's next batch then holds that envelope, or `PROMOTED_BYTES` of its client's
-//! earlier ones.
+//! However loaded it is, a correct primary then puts that envelope, or `PROMOTED_BYTES` of its client's earlier ones,
+//! ahead of its queue.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::Rejection;
-use super::evidence::DelayEvidence;
+use super::evidence::{DelayEvidence, StallEvidence};
+use super::forward::{Excuse, ForwardedEnvelope, Lateness};
 use super::ordered::OrderedEnvelopes;
 use super::outbox::{Outbox, Target};
-use super::queue::PROMOTED_BYTES;
+use super::queue::{PROMOTED_BYTES, SENDER_PROMOTED_BYTES_MAX};
 use crate::admission::AdmittedSubmission;
 use crate::batch::Batch;
 use crate::cluster::Cluster;
@@ -29,6 +30,9 @@ use crate::token_bucket::{TokenBucket, compute_byte_cost};
 pub(super) const FORWARD_BYTES_PER_SECOND: u64 = 1 << 20;
 pub(super) const FORWARD_COST_MIN: Duration = Duration::from_millis(2);
 pub(super) const FORWARD_BURST: Duration = Duration::from_millis(40);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A longer interval between two polls shows a stall of this replica, and counts as only this much.
+const OBSERVED_INTERVAL_MAX: Duration = Duration::from_millis(3);
 /// Forwards that may be unanswered at once.
 const FORWARDED_COUNT_MAX: usize = 4;
 /// Watches that may wait for their turn, per firm and per client. A client with delay evidence is exempt from the first.
@@ -40,8 +44,7 @@ pub(super) struct WatchConditions {
     pub primary: ReplicaId,
     /// The latest batch that the watches have been compared with.
     pub checked_sequence: Sequence,
-    /// False while this replica cannot tell what the primary has ordered, for example in a view change.
-    pub can_time_primary: bool,
+    pub excuse: Option<Excuse>,
     pub forward_delay: Duration,
     pub lateness_limit: Duration,
     pub censorship_timeout: Duration,
@@ -53,25 +56,20 @@ struct Waiting {
     received_at: Duration,
 }
 
-struct Forwarded {
-    submission: Submission,
-    sent_at: Duration,
-    is_repeated: bool,
-    is_late: bool,
-    /// The size of the client's envelopes that have been ordered since.
-    ordered_bytes: usize,
-}
-
 pub(super) struct Watcher {
     cluster: Arc<Cluster>,
     directory: ClientDirectory,
     /// Indexed by firm, oldest first. The firms take turns.
     waiting: Vec<VecDeque<Waiting>>,
     next_firm_index: usize,
-    forwarded: Vec<Forwarded>,
+    forwarded: Vec<ForwardedEnvelope>,
     evidence: BTreeMap<ClientId, DelayEvidence>,
+    stalls: StallEvidence,
     budget: TokenBucket,
     poll_at: Option<Duration>,
+    polled_at: Duration,
+    /// That of the latest poll.
+    lateness_limit: Duration,
 }
 
 impl Watcher {
@@ -83,8 +81,11 @@ impl Watcher {
             next_firm_index: 0,
             forwarded: Vec::new(),
             evidence: BTreeMap::new(),
+            stalls: StallEvidence::default(),
             budget: TokenBucket::default(),
             poll_at: None,
+            polled_at: Duration::ZERO,
+            lateness_limit: Duration::MAX,
         }
     }
 
@@ -134,7 +135,7 @@ impl Watcher {
     }
 
     /// Ends the watches that `batch` answers. `ordered` includes it.
-    pub fn note_ordered_batch(&mut self, batch: &Batch, ordered: &OrderedEnvelopes, now: Duration) {
+    pub fn note_ordered_batch(&mut self, batch: &Batch, ordered: &OrderedEnvelopes) {
         if self.poll_at.is_none() {
             return;
         }
@@ -146,56 +147,35 @@ impl Watcher {
             });
         }
 
-        self.forwarded.retain_mut(|watch| {
-            let envelope = &watch.submission.envelope;
-            let mut is_ordered = false;
-            for other in batch
-                .envelopes
-                .iter()
-                .filter(|other| other.get_client() == envelope.get_client())
-            {
-                watch.ordered_bytes += other.get_size();
-                is_ordered |= other.get_digest() == envelope.get_digest();
-            }
-            if !is_ordered && watch.ordered_bytes < PROMOTED_BYTES {
-                return true;
-            }
-
-            let cost = compute_byte_cost(
-                watch.ordered_bytes.min(2 * PROMOTED_BYTES),
-                FORWARD_BYTES_PER_SECOND,
-            );
-            self.budget
-                .charge(now, cost.saturating_sub(FORWARD_COST_MIN));
-            if let Some(evidence) = self.evidence.get_mut(&envelope.get_client()) {
-                evidence.note_answer(watch.is_late, now);
-            }
-            false
-        });
-
-        if self.forwarded.is_empty() && self.waiting.iter().all(VecDeque::is_empty) {
-            self.poll_at = None;
+        // One batch in three can be reserved for the fair queue.
+        let promoted_bytes_max = 2 * self.cluster.get_replica_count() * SENDER_PROMOTED_BYTES_MAX;
+        for watch in self.forwarded.iter_mut().filter(|watch| !watch.is_answered) {
+            watch.note_batch(batch, self.lateness_limit, promoted_bytes_max);
         }
     }
 
     /// Forwards and times the watched envelopes. Returns the reason to time the view out, if there is one.
     pub fn poll(&mut self, conditions: &WatchConditions, outbox: &mut Outbox) -> Option<Suspicion> {
         let now = outbox.now.monotonic;
+        let interval = now - std::mem::replace(&mut self.polled_at, now);
+        self.lateness_limit = conditions.lateness_limit;
         self.evidence
             .retain(|_, evidence| !evidence.has_expired(now, conditions.evidence_duration));
-        self.forward_due_envelopes(conditions, outbox);
 
         let mut suspicion = None;
         let mut forwarded = std::mem::take(&mut self.forwarded);
-        if conditions.can_time_primary {
-            forwarded
-                .retain_mut(|watch| self.poll_forwarded(watch, conditions, &mut suspicion, outbox));
-            self.forwarded = forwarded;
-        }
+        forwarded.retain_mut(|watch| {
+            if !watch.is_answered {
+                watch.add_wait(interval.min(OBSERVED_INTERVAL_MAX), conditions.excuse);
+            }
+            self.poll_forwarded(watch, conditions, &mut suspicion, outbox)
+        });
+        self.forwarded = forwarded;
+        self.forward_due_envelopes(conditions, outbox);
 
         let is_watching =
             !self.forwarded.is_empty() || self.waiting.iter().any(|waiting| !waiting.is_empty());
-        self.poll_at = is_watching.then_some(now + FORWARD_COST_MIN / 2);
+        self.poll_at = is_watching.then_some(now + POLL_INTERVAL);
         suspicion
     }
 
@@ -227,13 +207,7 @@ impl Watcher {
             };
 
             self.send_forward(&submission, conditions, outbox);
-            self.forwarded.push(Forwarded {
-                submission,
-                sent_at: now,
-                is_repeated: false,
-                is_late: false,
-                ordered_bytes: 0,
-            });
+            self.forwarded.push(ForwardedEnvelope::new(submission, now));
         }
     }
 
@@ -258,48 +232,83 @@ impl Watcher {
     /// Returns whether the watch goes on.
     fn poll_forwarded(
         &mut self,
-        watch: &mut Forwarded,
+        watch: &mut ForwardedEnvelope,
         conditions: &WatchConditions,
         suspicion: &mut Option<Suspicion>,
         outbox: &mut Outbox,
     ) -> bool {
         let now = outbox.now.monotonic;
-        let waited = now - watch.sent_at;
-        if waited < conditions.lateness_limit {
-            return true;
-        }
-
-        if !std::mem::replace(&mut watch.is_late, true) {
+        let client = watch.submission.envelope.get_client();
+        if watch.lateness.is_none()
+            && let Some(lateness) = watch.find_lateness(conditions.lateness_limit)
+        {
             // Only an envelope that the primary had to order is evidence. Most never get here, and need no verification.
-            let client = watch.submission.envelope.get_client();
-            let Some(entry) = self.directory.get_entry(client) else {
-                return false;
-            };
-            Submission::verify_all(
-                &self.cluster,
-                &mut [(&mut watch.submission, entry.profile.key)],
-            );
-            if !watch.submission.is_verified() {
+            if !self.verify_submission(&mut watch.submission) {
                 return false;
             }
-
-            let evidence = self.evidence.entry(client).or_default();
-            evidence.note_late(watch.sent_at, now);
-            if evidence.is_conclusive(now, conditions.evidence_duration) {
+            watch.lateness = Some(lateness);
+            if self.add_evidence(watch, conditions.evidence_duration, now) {
                 *suspicion = Some(Suspicion::Delay);
             }
         }
 
-        if waited >= conditions.censorship_timeout {
-            *suspicion = Some(Suspicion::Censorship);
+        if watch.is_answered {
+            let cost = compute_byte_cost(
+                watch.client_bytes.min(2 * PROMOTED_BYTES),
+                FORWARD_BYTES_PER_SECOND,
+            );
+            self.budget
+                .charge(now, cost.saturating_sub(FORWARD_COST_MIN));
+            if watch.lateness != Some(Lateness::Stall)
+                && let Some(evidence) = self.evidence.get_mut(&client)
+            {
+                evidence.note_answer(watch.lateness.is_some(), now);
+            }
+            return false;
+        }
+
+        if watch.get_wait() >= conditions.censorship_timeout {
+            if self.verify_submission(&mut watch.submission) {
+                *suspicion = Some(Suspicion::Censorship);
+            }
             return false;
         }
         // The first forward can have met a broken link.
-        if waited >= conditions.censorship_timeout / 2
+        if now - watch.sent_at >= conditions.censorship_timeout / 2
             && !std::mem::replace(&mut watch.is_repeated, true)
         {
             self.send_forward(&watch.submission, conditions, outbox);
         }
         true
+    }
+
+    /// Enters a late envelope, and returns whether the evidence is conclusive.
+    fn add_evidence(
+        &mut self,
+        watch: &ForwardedEnvelope,
+        evidence_duration: Duration,
+        now: Duration,
+    ) -> bool {
+        if watch.lateness == Some(Lateness::Stall) {
+            self.stalls
+                .note_stall(watch.sent_at, now, evidence_duration);
+            return self.stalls.is_conclusive(evidence_duration);
+        }
+
+        let evidence = self
+            .evidence
+            .entry(watch.submission.envelope.get_client())
+            .or_default();
+        evidence.note_late(watch.sent_at, now);
+        evidence.is_conclusive(now, evidence_duration)
+    }
+
+    fn verify_submission(&self, submission: &mut Submission) -> bool {
+        if !submission.is_verified()
+            && let Some(entry) = self.directory.get_entry(submission.envelope.get_client())
+        {
+            Submission::verify_all(&self.cluster, &mut [(submission, entry.profile.key)]);
+        }
+        submission.is_verified()
     }
 }

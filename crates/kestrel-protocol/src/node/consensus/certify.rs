@@ -54,6 +54,13 @@ impl Consensus {
         candidate.is_some_and(|vote| !self.chain.tree.contains(&vote.0.point))
     }
 
+    /// Returns whether a quorum has voted past this replica's chain.
+    pub fn is_behind_quorum(&self) -> bool {
+        let candidate = self.current.votes.get_highest_candidate();
+        self.current.pending_certificate.is_some()
+            || candidate.is_some_and(|vote| vote.0.point.sequence > self.get_tip().sequence)
+    }
+
     /// Accepts the highest certificate whose history is held. Returns whether there was one.
     pub(super) fn advance_certificate(&mut self, outbox: &mut Outbox) -> bool {
         if self.has_left_view() {

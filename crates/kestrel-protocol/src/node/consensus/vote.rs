@@ -44,6 +44,11 @@ impl Consensus {
         self.can_extend_chain(0) && !self.is_in_start_view()
     }
 
+    /// Returns whether the window has capacity for a proposal of `batch_bytes`.
+    pub fn can_vote_on_batch(&self, batch_bytes: usize) -> bool {
+        self.can_vote_on_proposals() && self.can_extend_chain(batch_bytes)
+    }
+
     /// Returns the history of the first order past the voted chain.
     pub fn find_next_order(&self) -> Option<HistoryPoint> {
         let mut later_orders = self.current.orders.range(self.get_tip().sequence.next()..);

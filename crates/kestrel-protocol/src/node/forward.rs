@@ -1,0 +1,121 @@
+//! Times the primary on one forwarded envelope (rules F2 and F3).
+
+use std::time::Duration;
+
+use super::pacing::BATCH_BYTES_TARGET;
+use super::queue::PROMOTED_BYTES;
+use crate::batch::Batch;
+use crate::envelope::{ENVELOPE_BYTES_MAX, Submission};
+
+/// After a stall, the primary can close one batch before it reads the forward.
+const OVERTAKING_COUNT_MIN: u32 = 2;
+/// An ordinary stall is shorter than this many lateness limits.
+const STALL_LIMIT_FACTOR: u32 = 8;
+
+/// Why the time since the previous poll may not be the primary's fault.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Excuse {
+    /// This replica lacks batches that a quorum holds, or the primary cannot propose.
+    Unobservable,
+    /// The executors are behind, so a correct primary closes no batch.
+    Execution,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lateness {
+    /// Other batches have overtaken the envelope, or it has waited longer than any ordinary stall lasts.
+    Selective,
+    /// It has been answered, and the primary has proposed nothing meanwhile.
+    Stall,
+}
+
+pub(super) struct ForwardedEnvelope {
+    pub submission: Submission,
+    pub sent_at: Duration,
+    pub is_repeated: bool,
+    /// Set once it has been entered as evidence.
+    pub lateness: Option<Lateness>,
+    /// The size of the client's envelopes that have been ordered since the forward.
+    pub client_bytes: usize,
+    pub is_answered: bool,
+    observed_wait: Duration,
+    /// The part of `observed_wait` with [`Excuse::Execution`].
+    execution_wait: Duration,
+    /// The size of the batches that the primary has closed after it had the forward.
+    later_bytes: usize,
+    /// How many of those should have held the envelope.
+    overtaking_count: u32,
+}
+
+impl ForwardedEnvelope {
+    pub fn new(submission: Submission, now: Duration) -> Self {
+        Self {
+            submission,
+            sent_at: now,
+            is_repeated: false,
+            lateness: None,
+            client_bytes: 0,
+            is_answered: false,
+            observed_wait: Duration::ZERO,
+            execution_wait: Duration::ZERO,
+            later_bytes: 0,
+            overtaking_count: 0,
+        }
+    }
+
+    pub fn add_wait(&mut self, duration: Duration, excuse: Option<Excuse>) {
+        if excuse != Some(Excuse::Unobservable) {
+            self.observed_wait += duration;
+        }
+        if excuse == Some(Excuse::Execution) {
+            self.execution_wait += duration;
+        }
+    }
+
+    /// A correct primary can fill batches of up to `promoted_bytes_max` in total with earlier forwards.
+    pub fn note_batch(
+        &mut self,
+        batch: &Batch,
+        lateness_limit: Duration,
+        promoted_bytes_max: usize,
+    ) {
+        let envelope = &self.submission.envelope;
+        for other in &batch.envelopes {
+            if other.get_client() == envelope.get_client() {
+                self.client_bytes += other.get_size();
+                self.is_answered |= other.get_digest() == envelope.get_digest()
+                    || self.client_bytes >= PROMOTED_BYTES;
+            }
+        }
+
+        if !self.is_answered && self.observed_wait >= lateness_limit / 2 {
+            self.later_bytes += batch.get_size();
+            let has_capacity = batch.get_size() + ENVELOPE_BYTES_MAX <= BATCH_BYTES_TARGET;
+            self.overtaking_count +=
+                u32::from(has_capacity || self.later_bytes > promoted_bytes_max);
+        }
+    }
+
+    /// Returns the wait that counts against the primary.
+    pub fn get_wait(&self) -> Duration {
+        if self.overtaking_count >= OVERTAKING_COUNT_MIN {
+            self.observed_wait
+        } else {
+            self.observed_wait - self.execution_wait
+        }
+    }
+
+    /// Returns `None` if the envelope is punctual so far, or if the kind of its lateness is still open.
+    pub fn find_lateness(&self, lateness_limit: Duration) -> Option<Lateness> {
+        let wait = self.get_wait();
+        if wait < lateness_limit {
+            None
+        } else if self.overtaking_count >= OVERTAKING_COUNT_MIN
+            || wait >= STALL_LIMIT_FACTOR * lateness_limit
+        {
+            Some(Lateness::Selective)
+        } else {
+            self.is_answered.then_some(Lateness::Stall)
+        }
+    }
+}
