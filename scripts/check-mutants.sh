@@ -5,7 +5,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 root=$PWD
 work_directory=$root/target/mutants
-export RUST_BACKTRACE=0
+# The named tests are short, so the builds decide the duration.
+export RUST_BACKTRACE=0 CARGO_PROFILE_DEV_OPT_LEVEL=0
 
 (($# > 0)) || set -- mutants/*.patch
 mapfile -t mutants < <(realpath "$@")

@@ -26,6 +26,8 @@ pub enum Fault {
     NoisyLinks,
     /// Everything reaches one node 20 ms late.
     SlowNode,
+    /// Envelopes reach the primary 20 ms late, under a load that is dense enough to show it.
+    SlowSubmissions,
     /// One kind of message does not reach some endpoints.
     BlockedMessageKind,
     /// A client reaches only some replicas.
@@ -68,6 +70,8 @@ const BLOCKABLE_KINDS: [MessageKind; 16] = {
 };
 /// Longest wait for a view change or a state transfer, to inject a fault in the middle of it.
 const TRIGGER_TIMEOUT: Duration = Duration::from_millis(100);
+const DENSE_LOAD_INTERVAL: Duration = Duration::from_millis(2);
+const DENSE_LOAD_DURATION: Duration = Duration::from_millis(250);
 
 enum Repair {
     Links(Vec<(Endpoint, Endpoint)>),
@@ -202,6 +206,8 @@ impl FaultInjector {
                 world.pause_node(node);
                 self.schedule_repair(world, Repair::Resume(node));
             }
+            Fault::SlowSubmissions if is_primary_hit => delay_submissions(world, node)?,
+            Fault::SlowSubmissions => return Ok(()),
             Fault::ClockJump => {
                 let limit_us = 3 * world.context.configuration.limits.clock_skew_max_us as i64;
                 self.schedule_repair(
@@ -339,6 +345,24 @@ impl FaultInjector {
         world.context.coverage.increment(Counter::Fault(fault));
         Ok(())
     }
+}
+
+fn delay_submissions(world: &mut World, primary: usize) -> CheckResult {
+    let set_delay = |world: &mut World, delay| {
+        for source in world.list_endpoints() {
+            world
+                .get_link_faults(source, Endpoint::Node(primary))
+                .submission_delay = delay;
+        }
+    };
+    let load_interval = world.load_interval;
+
+    set_delay(world, Duration::from_millis(20));
+    world.set_load(Some(DENSE_LOAD_INTERVAL));
+    world.run_for(DENSE_LOAD_DURATION)?;
+    world.set_load(load_interval);
+    set_delay(world, Duration::ZERO);
+    Ok(())
 }
 
 fn apply_repair(world: &mut World, repair: Repair) -> CheckResult {

@@ -92,6 +92,8 @@ pub struct LinkFaults {
     pub duplication_probability: f64,
     /// Added to every packet.
     pub delay: Duration,
+    /// Added to submissions and forwards, which other packets then overtake.
+    pub submission_delay: Duration,
     /// Each packet is delayed by up to this much on its own, and so reordered.
     pub jitter: Duration,
 }
@@ -163,7 +165,11 @@ impl Network {
         }
         let is_duplicated = draw(faults.duplication_probability);
         link.last_arrival = link.last_arrival.max(now + base_delay + faults.delay);
-        let mut add_jitter = || link.last_arrival + generate_delay(random, faults.jitter);
+        let mut arrival = link.last_arrival;
+        if packet.payload.get_kind() == MessageKind::Submission {
+            arrival += faults.submission_delay;
+        }
+        let mut add_jitter = || arrival + generate_delay(random, faults.jitter);
         Some((add_jitter(), is_duplicated.then(add_jitter)))
     }
 }

@@ -1,6 +1,6 @@
 //! Wrong clocks, and primaries that misuse timestamps.
 
-use kestrel_lab::simulator::{CheckResult, Counter, World};
+use kestrel_lab::simulator::{CheckResult, Counter, MessageKind, Verdict, World};
 use kestrel_protocol::client::RequestOptions;
 use kestrel_protocol::ids::{SessionId, Timestamp};
 
@@ -100,6 +100,34 @@ fn lying_primary_cannot_step_time_back_within_the_skew() {
         for node in backups {
             assert_eq!(world.get_synced_state(node).tip, parent);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn lying_primary_cannot_order_a_request_under_a_stale_timestamp() {
+    run_scenario(|world| {
+        complete_requests(world, 1)?;
+        world.mark_faulty(world.get_primary());
+        world.set_interceptor(|packet| match packet.payload.get_kind() {
+            MessageKind::Submission => Verdict::Hold,
+            _ => Verdict::Deliver,
+        });
+        world.submit_request(0);
+        world.run_for(to_duration(5))?;
+        for node in 0..world.get_node_count() {
+            world.set_clock_offset(node, 60_000_000);
+        }
+
+        let timestamp = world.replay_history()[0].timestamp;
+        let mut content = create_next_batch(world, timestamp);
+        let parent = content.parent;
+        content
+            .envelopes
+            .extend(get_envelope(&world.get_held_packets()[0]).cloned());
+        inject_proposal(world, &list_backups(world), content);
+        world.run_for(to_duration(20))?;
+        assert_eq!(world.get_synced_state(get_backup(world, 1)).tip, parent);
         Ok(())
     });
 }

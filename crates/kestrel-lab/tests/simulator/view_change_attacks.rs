@@ -472,3 +472,32 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
         Ok(())
     });
 }
+
+#[test]
+fn late_certificate_of_a_prefix_does_not_erase_a_fast_completion() {
+    run_scenario(|world| {
+        world.set_interceptor(|packet| {
+            if is_vote(packet) {
+                Verdict::Hold
+            } else {
+                Verdict::Deliver
+            }
+        });
+        complete_requests(world, 1)?;
+        let first_votes = world.take_held_packets();
+        complete_requests(world, 1)?;
+        let completed = world.get_synced_state(0).tip;
+
+        for packet in first_votes {
+            world.inject_packet(packet);
+        }
+        world.run_for(to_duration(5))?;
+        let state = world.get_synced_state(0);
+        assert_eq!(
+            state.get_certified().point.sequence.next(),
+            completed.sequence
+        );
+        assert_eq!(state.tip, completed);
+        crash_all_nodes(world)
+    });
+}
