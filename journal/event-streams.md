@@ -72,6 +72,9 @@ a core. The changes of the table above were measured together only.
 | New; the sender writes to the link if it gets the lock | 20,000-22,000 | 38-42 | 7 | 5 | 2 | +60 to 320 |
 | New; pages wait for the next replies | 19,000-21,000 | 42 | 2 | 2 to 3 | 2 to 6 | +150 to 310 |
 
+With 1,000 keys on direct links at 20,000 requests/s, one run of 6 s each, the pages fell from 86,000 to 9,900 a second and the
+subscribers' requests from 25,000 to 10,000. Renewals account for 3,000 of those; the rest are probably the starts and the first hedges on a host at a load average of 60.
+
 A profile shows no stream function above 0.3% of a replica's samples. What remains is the system calls and wake-ups of the sends.
 
 **Latency was not resolved.** Request p99 without any subscriber ranged from 12 to 350 ms on that host. A maker's fill arrived, at the
