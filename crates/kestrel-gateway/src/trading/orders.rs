@@ -9,6 +9,7 @@ use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::Position;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::FixTag;
 use crate::store::{Row, SessionStore, Table};
@@ -16,15 +17,26 @@ use crate::store::{Row, SessionStore, Table};
 /// ClOrdIDs per session that are kept for status requests and duplicate detection after they stop naming an open order.
 const RETIRED_NAMES_MAX: usize = 250_000;
 
-/// 128 bits of a cryptographic hash of a ClOrdID. Unlike the text, it keeps a search within the tree's nodes.
+/// Stands for a ClOrdID. Unlike the text, it keeps a search within the tree's nodes.
+///
+/// ClOrdIDs that end in a counter get ascending keys, so their searches stay in cached nodes. Two ClOrdIDs with one key
+/// count as the same, which takes a 64-bit collision between equal suffixes, and affects only their own session.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct NameHash([u64; 2]);
+pub struct NameHash {
+    prefix_hash: u64,
+    /// The last eight bytes, big-endian.
+    suffix: u64,
+}
 
 impl NameHash {
     pub fn from_name(name: &[u8]) -> Self {
-        let hash = blake3::hash(name);
-        let words = hash.as_bytes().as_chunks().0;
-        Self([words[0], words[1]].map(u64::from_le_bytes))
+        let (prefix, suffix) = name.split_at(name.len().saturating_sub(size_of::<u64>()));
+        Self {
+            prefix_hash: xxh3_64_with_seed(prefix, name.len() as u64),
+            suffix: suffix
+                .iter()
+                .fold(0, |word, &byte| word << u8::BITS | u64::from(byte)),
+        }
     }
 
     pub fn from_tag(tag: &ClientTag) -> Self {
