@@ -61,7 +61,7 @@ time_gateway() {
 
 # The first million orders also fill the bounded resend store, so the second million gives the cost of an order.
 measure_resting_orders() {
-  local load=(900002 --resting --rate 50000 --seconds 19) first_peak start_time order_count
+  local load=(900002 --resting --rate 20000 --seconds 49) first_peak start_time order_count
   start_gateway false 900002
   send_load "${load[@]}" >/dev/null
   first_peak=$(get_peak_memory)
