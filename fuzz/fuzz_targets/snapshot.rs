@@ -36,7 +36,7 @@ static ORIGINAL: LazyLock<(Arc<Cluster>, Vec<u8>)> = LazyLock::new(|| {
         }],
         limits: Limits::default(),
         application: BookConfiguration::default().encode(),
-quotas: None,
+        quotas: None,
     };
     let cluster = Arc::new(Cluster::new(genesis, Arc::new(SimulatedVerifier)).unwrap());
     let header = EnvelopeHeader {
