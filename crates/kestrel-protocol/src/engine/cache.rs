@@ -50,7 +50,7 @@ impl<'a> RequestIdentity<'a> {
         }
     }
 
-    /// Reads the bytes that [`Self::append_to`] wrote.
+    /// Reads the bytes that [`CachedOutcome::fill`] wrote.
     pub fn from_bytes(bytes: &'a [u8]) -> Self {
         match bytes {
             [] => Self::Void,
@@ -60,27 +60,19 @@ impl<'a> RequestIdentity<'a> {
             _ => Self::Content(bytes),
         }
     }
+}
 
-    #[inline(always)]
-    fn append_to(self, output: &mut Vec<u8>) {
-        match self {
-            Self::Void => {}
-            Self::Fingerprint(fingerprint) => {
-                output.push(FINGERPRINT_TAG);
-                output.extend_from_slice(&fingerprint.to_le_bytes());
-            }
-            Self::Content(content) => output.extend_from_slice(content),
-        }
-    }
+/// A [`CachedOutcome`] that owns no allocation.
+#[derive(Clone, Copy)]
+pub(super) struct InlineOutcome {
+    outcome_length: u8,
+    length: u8,
+    bytes: [u8; INLINE_BYTES_MAX],
 }
 
 /// An encoded outcome that the client has not acknowledged, followed by its encoded [`RequestIdentity`].
 pub(super) enum CachedOutcome {
-    Inline {
-        outcome_length: u8,
-        length: u8,
-        bytes: [u8; INLINE_BYTES_MAX],
-    },
+    Inline(InlineOutcome),
     Heap {
         outcome_length: u32,
         bytes: Box<[u8]>,
@@ -88,41 +80,48 @@ pub(super) enum CachedOutcome {
 }
 
 impl CachedOutcome {
-    /// Copies the outcome `buffer[offset..]`. It extends `buffer` for a moment, so that the copy has a fixed length.
-    #[inline(always)]
-    pub fn copy_suffix(identity: RequestIdentity<'_>, buffer: &mut Vec<u8>, offset: usize) -> Self {
-        let outcome_length = buffer.len() - offset;
-        identity.append_to(buffer);
-        let length = buffer.len() - offset;
+    pub const EMPTY: Self = Self::Inline(InlineOutcome {
+        outcome_length: 0,
+        length: 0,
+        bytes: [0; _],
+    });
 
-        let entry = if length > INLINE_BYTES_MAX {
-            Self::Heap {
-                outcome_length: outcome_length as u32,
-                bytes: buffer[offset..].into(),
+    /// Fills an entry that is [`Self::EMPTY`]. It writes in place, because moving an entry whose parts have just been
+    /// written stalls the processor. For the same reason it returns [`Self::get_lengths`].
+    #[inline(always)]
+    pub fn fill(&mut self, outcome: &[u8], identity: RequestIdentity<'_>) -> (usize, usize) {
+        let mut fingerprint_bytes = [FINGERPRINT_TAG; 9];
+        let identity = match identity {
+            RequestIdentity::Void => &[],
+            RequestIdentity::Fingerprint(fingerprint) => {
+                fingerprint_bytes[1..].copy_from_slice(&fingerprint.to_le_bytes());
+                &fingerprint_bytes[..]
             }
-        } else {
-            buffer.extend_from_slice(&[0; INLINE_BYTES_MAX]);
-            Self::Inline {
-                outcome_length: outcome_length as u8,
-                length: length as u8,
-                bytes: *buffer[offset..]
-                    .first_chunk()
-                    .expect("the buffer is padded"),
-            }
+            RequestIdentity::Content(content) => content,
         };
-        buffer.truncate(offset + outcome_length);
-        entry
+
+        let length = outcome.len() + identity.len();
+        if let Self::Inline(inline) = self
+            && length <= INLINE_BYTES_MAX
+        {
+            inline.outcome_length = outcome.len() as u8;
+            inline.length = length as u8;
+            inline.bytes[..outcome.len()].copy_from_slice(outcome);
+            inline.bytes[outcome.len()..length].copy_from_slice(identity);
+        } else {
+            *self = Self::Heap {
+                outcome_length: outcome.len() as u32,
+                bytes: [outcome, identity].concat().into(),
+            };
+        }
+        (outcome.len(), length)
     }
 
     /// Returns the length of the outcome, and that of the outcome with the identity.
     #[inline(always)]
     pub fn get_lengths(&self) -> (usize, usize) {
         match self {
-            Self::Inline {
-                outcome_length,
-                length,
-                ..
-            } => ((*outcome_length).into(), (*length).into()),
+            Self::Inline(inline) => (inline.outcome_length.into(), inline.length.into()),
             Self::Heap {
                 outcome_length,
                 bytes,
@@ -134,7 +133,7 @@ impl CachedOutcome {
     pub fn get_parts(&self) -> (&[u8], &[u8]) {
         let (outcome_length, length) = self.get_lengths();
         let bytes: &[u8] = match self {
-            Self::Inline { bytes, .. } => bytes,
+            Self::Inline(inline) => &inline.bytes,
             Self::Heap { bytes, .. } => bytes,
         };
         bytes[..length].split_at(outcome_length)

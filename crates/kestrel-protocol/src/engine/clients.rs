@@ -227,9 +227,9 @@ impl ClientRegistry {
         self.update_usage(index, |usage| usage.sessions -= 1);
     }
 
+    /// Accounts for an entry with the given [`CachedOutcome::get_lengths`].
     #[inline(always)]
-    pub fn add_cached(&mut self, index: ClientIndex, outcome: &CachedOutcome) {
-        let (outcome_length, length) = outcome.get_lengths();
+    pub fn add_cached(&mut self, index: ClientIndex, (outcome_length, length): (usize, usize)) {
         self[index].cached_outcome_bytes += outcome_length as u64;
         self.update_usage(index, |usage| {
             usage.cached_results += 1;

@@ -4,12 +4,12 @@
 //! or `acknowledged_through`. A replayed request therefore changes no session.
 
 use super::AdminResult;
-use super::cache::{CachedOutcome, RequestIdentity};
+use super::cache::RequestIdentity;
 use super::capacity::Admission;
 use super::clients::ClientIndex;
 use super::execution::{Executor, Step};
 use super::sessions::SessionIndex;
-use super::undo::Change;
+
 use crate::codec;
 use crate::ids::RequestNumber;
 use crate::request::{Action, OPERATION_BYTES_MAX, Outcome, SessionError};
@@ -101,10 +101,10 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             Action::Administer(_) => self.state.sessions.get_index(client, request.session),
             _ => session,
         };
-        let outcome = CachedOutcome::copy_suffix(identity, self.replies.get_output(), offset);
-        self.state.clients.add_cached(client, &outcome);
-        self.state.sessions.push_newest(session, outcome);
-        self.undo.record_change(Change::Cached(session));
+        let entry = self.state.sessions.push_newest(session);
+        let lengths = entry.fill(self.replies.get_bytes_from(offset), identity);
+        self.state.clients.add_cached(client, lengths);
+        self.undo.record_caching(session);
         Ok(())
     }
 

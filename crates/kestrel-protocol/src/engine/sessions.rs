@@ -9,8 +9,10 @@ use super::cache::CachedOutcome;
 use super::clients::ClientIndex;
 use crate::ids::{Epoch, RequestNumber, SessionId};
 
+/// Entries by which a busy session prefetches ahead in its reply cache.
+const PREFETCH_DISTANCE: usize = 4;
 /// Capacity that a reply cache always keeps.
-const RETAINED_CAPACITY: usize = 2;
+const RETAINED_CAPACITY: usize = 4;
 /// Unused entries (16 MiB) that all reply caches together may keep beyond [`RETAINED_CAPACITY`]. Below this limit,
 /// bursts of busy sessions cause no allocation.
 const SPARE_CAPACITY_MAX: usize = 1 << 18;
@@ -144,18 +146,20 @@ impl SessionTable {
         self.sessions.prefetch(hint.0);
     }
 
-    /// Prefetches the oldest cached outcome and its successor, which the next request usually releases and writes.
+    /// Prefetches the oldest cached outcome and the next free entry, which the next request usually releases and writes.
     #[inline(always)]
     pub fn prefetch_cache(&self, hint: SessionHint) {
         if let Some(session) = self.sessions.get(hint.0) {
-            let oldest = session.cache.as_slices().0.as_ptr();
-            prefetch_line(oldest);
-            prefetch_line(oldest.wrapping_add(1));
-            prefetch_line(
-                oldest
-                    .wrapping_add(session.cache.capacity().min(2))
-                    .wrapping_byte_sub(1),
-            );
+            // The free entry follows one of the ring buffer's two parts. An entry can span two cache lines.
+            let (front, back) = session.cache.as_slices();
+            for entry in [
+                front.as_ptr(),
+                front.as_ptr_range().end,
+                back.as_ptr_range().end,
+            ] {
+                prefetch_line(entry);
+                prefetch_line(entry.wrapping_add(1).wrapping_byte_sub(1));
+            }
         }
     }
 
@@ -199,10 +203,16 @@ impl SessionTable {
         self.sessions.push(session);
     }
 
-    /// Caches the outcome of the session's next request, which consumes its number.
+    /// Consumes the number of the session's next request, and returns the empty entry for its outcome.
     #[inline(always)]
-    pub fn push_newest(&mut self, index: SessionIndex, outcome: CachedOutcome) {
-        self.reserve_entry(index).cache.push_back(outcome);
+    pub fn push_newest(&mut self, index: SessionIndex) -> &mut CachedOutcome {
+        let cache = &mut self.reserve_entry(index).cache;
+        let is_busy = cache.capacity() > PREFETCH_DISTANCE;
+        let entry = cache.push_back_mut(CachedOutcome::EMPTY);
+        if is_busy {
+            prefetch_line(std::ptr::from_ref(entry).wrapping_add(PREFETCH_DISTANCE));
+        }
+        entry
     }
 
     /// Reverts [`Self::push_newest`].
@@ -220,6 +230,9 @@ impl SessionTable {
     pub fn pop_oldest(&mut self, index: SessionIndex) -> CachedOutcome {
         let session = &mut self[index];
         session.acknowledged_through.0 += 1;
+        if let Some(later) = session.cache.get(PREFETCH_DISTANCE) {
+            prefetch_line(std::ptr::from_ref(later));
+        }
         let outcome = session
             .cache
             .pop_front()

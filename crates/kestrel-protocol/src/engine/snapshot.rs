@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::approvals::Approvals;
-use super::cache::{CachedOutcome, RequestIdentity};
+use super::cache::RequestIdentity;
 use super::clients::{ClientIndex, ClientRegistry, ClientState, Registration};
 use super::sessions::{Session, SessionTable};
 use super::{Configuration, Counters, Engine, State};
@@ -225,7 +225,6 @@ fn restore_session(
     let index = sessions.push_session(Session::new(client, id, epoch, nonce, acknowledged_through));
     clients.add_session(client, id);
 
-    let mut buffer = Vec::new();
     for _ in 0..cached_count {
         let identity = if version == INITIAL_VERSION {
             RequestIdentity::from_fingerprint(u64::from_le_bytes(codec::decode_prefix(input)?))
@@ -234,12 +233,10 @@ fn restore_session(
         };
         let start = *input;
         codec::decode_prefix::<Outcome<'_>>(input)?;
-        buffer.clear();
-        buffer.extend_from_slice(&start[..start.len() - input.len()]);
 
-        let outcome = CachedOutcome::copy_suffix(identity, &mut buffer, 0);
-        clients.add_cached(client, &outcome);
-        sessions.push_newest(index, outcome);
+        let entry = sessions.push_newest(index);
+        let lengths = entry.fill(&start[..start.len() - input.len()], identity);
+        clients.add_cached(client, lengths);
     }
     Ok(())
 }

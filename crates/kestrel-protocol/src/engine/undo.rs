@@ -5,18 +5,27 @@ use std::collections::VecDeque;
 use kestrel_memory::UndoQueue;
 
 use super::approvals::ApprovalChange;
-use super::cache::CachedOutcome;
+use super::cache::{CachedOutcome, InlineOutcome};
 use super::clients::{ClientIndex, ClientState};
 use super::sessions::{Session, SessionIndex};
 use super::{Configuration, Counters, Engine, State};
 use crate::ids::Sequence;
 use crate::state_machine::{Mode, StateMachine, UndoMark};
 
-/// One change of the engine's own state, with what is needed to revert it.
-pub(super) enum Change {
+/// One entry of the undo log. Nearly every request adds the first two. They own nothing, so that a commit discards
+/// them without reading them.
+#[derive(Clone, Copy)]
+enum Entry {
     Cached(SessionIndex),
-    /// The outcome is in [`UndoLog::released_outcomes`], which keeps the other entries small.
+    /// The outcome is in [`UndoLog::released_outcomes`].
     Released(SessionIndex),
+    /// The change is in [`UndoLog::changes`].
+    Changed,
+}
+
+/// One infrequent change of the engine's own state, with what is needed to revert it.
+pub(super) enum Change {
+    Released(SessionIndex, CachedOutcome),
     SessionCreated,
     SessionReopened {
         session: SessionIndex,
@@ -37,7 +46,8 @@ pub(super) enum Change {
 #[derive(Clone, Copy)]
 struct Frame {
     counters: Counters,
-    /// Number of changes recorded before the batch, discarded ones included.
+    /// Number of entries recorded before the batch, discarded ones included.
+    entry_count: u64,
     change_count: u64,
     released_count: u64,
     state_machine_mark: UndoMark,
@@ -47,8 +57,9 @@ struct Frame {
 pub(super) struct UndoLog {
     is_enabled: bool,
     frames: VecDeque<Frame>,
+    entries: UndoQueue<Entry>,
     changes: UndoQueue<Change>,
-    released_outcomes: UndoQueue<CachedOutcome>,
+    released_outcomes: UndoQueue<InlineOutcome>,
 }
 
 impl UndoLog {
@@ -57,6 +68,7 @@ impl UndoLog {
         Self {
             is_enabled,
             frames: VecDeque::new(),
+            entries: UndoQueue::default(),
             changes: UndoQueue::default(),
             released_outcomes: UndoQueue::default(),
         }
@@ -65,6 +77,7 @@ impl UndoLog {
     fn create_frame<S: StateMachine>(&self, state: &State<S>) -> Frame {
         Frame {
             counters: state.counters,
+            entry_count: self.entries.get_mark(),
             change_count: self.changes.get_mark(),
             released_count: self.released_outcomes.get_mark(),
             state_machine_mark: state.state_machine.get_undo_mark(),
@@ -78,16 +91,27 @@ impl UndoLog {
     }
 
     #[inline(always)]
-    pub fn record_release(&mut self, session: SessionIndex, outcome: CachedOutcome) {
+    pub fn record_caching(&mut self, session: SessionIndex) {
         if self.is_enabled {
-            self.changes.push(Change::Released(session));
-            self.released_outcomes.push(outcome);
+            self.entries.push(Entry::Cached(session));
         }
     }
 
     #[inline(always)]
+    pub fn record_release(&mut self, session: SessionIndex, outcome: CachedOutcome) {
+        match outcome {
+            _ if !self.is_enabled => {}
+            CachedOutcome::Inline(outcome) => {
+                self.entries.push(Entry::Released(session));
+                self.released_outcomes.push(outcome);
+            }
+            _ => self.record_change(Change::Released(session, outcome)),
+        }
+    }
+
     pub fn record_change(&mut self, change: Change) {
         if self.is_enabled {
+            self.entries.push(Entry::Changed);
             self.changes.push(change);
         }
     }
@@ -114,10 +138,21 @@ impl<S: StateMachine> Engine<S> {
         let frame = frame.unwrap_or_else(|| {
             panic!("cannot roll back to sequence {sequence}: a later batch is final")
         });
-        while let Some(change) = self.undo.changes.pop_after(frame.change_count) {
-            self.state.revert_change(change, || {
-                self.undo.released_outcomes.pop_after(frame.released_count)
-            });
+        while let Some(entry) = self.undo.entries.pop_after(frame.entry_count) {
+            match entry {
+                Entry::Cached(session) => self.state.revert_caching(session),
+                Entry::Released(session) => {
+                    let outcome = self.undo.released_outcomes.pop_after(frame.released_count);
+                    let outcome = outcome.expect("each release has recorded its outcome");
+                    self.state
+                        .revert_release(session, CachedOutcome::Inline(outcome));
+                }
+                Entry::Changed => {
+                    let change = self.undo.changes.pop_after(frame.change_count);
+                    self.state
+                        .revert_change(change.expect("each entry has recorded its change"));
+                }
+            }
         }
         self.state.state_machine.roll_back(frame.state_machine_mark);
         self.state.counters = frame.counters;
@@ -136,6 +171,7 @@ impl<S: StateMachine> Engine<S> {
             .front()
             .copied()
             .unwrap_or_else(|| self.undo.create_frame(&self.state));
+        self.undo.entries.discard_before(frame.entry_count);
         self.undo.changes.discard_before(frame.change_count);
         self.undo
             .released_outcomes
@@ -147,23 +183,21 @@ impl<S: StateMachine> Engine<S> {
 }
 
 impl<S> State<S> {
-    fn revert_change(
-        &mut self,
-        change: Change,
-        take_released: impl FnOnce() -> Option<CachedOutcome>,
-    ) {
+    fn revert_caching(&mut self, session: SessionIndex) {
+        let outcome = self.sessions.pop_newest(session);
+        self.clients
+            .remove_cached(self.sessions[session].client, &outcome);
+    }
+
+    fn revert_release(&mut self, session: SessionIndex, outcome: CachedOutcome) {
+        self.clients
+            .add_cached(self.sessions[session].client, outcome.get_lengths());
+        self.sessions.push_oldest(session, outcome);
+    }
+
+    fn revert_change(&mut self, change: Change) {
         match change {
-            Change::Cached(session) => {
-                let outcome = self.sessions.pop_newest(session);
-                self.clients
-                    .remove_cached(self.sessions[session].client, &outcome);
-            }
-            Change::Released(session) => {
-                let outcome = take_released().expect("each release has recorded its outcome");
-                self.clients
-                    .add_cached(self.sessions[session].client, &outcome);
-                self.sessions.push_oldest(session, outcome);
-            }
+            Change::Released(session, outcome) => self.revert_release(session, outcome),
             Change::SessionCreated => drop(self.pop_session()),
             Change::SessionClosed(index, session) => {
                 self.push_session(*session);
