@@ -222,16 +222,10 @@ async fn receipt_from_real_replicas_verifies() {
         .wait(TIMEOUT)
         .await
         .unwrap();
-    assert_eq!(
-        response
-            .receipt
-            .unwrap()
-            .verify(&fixture.config.cluster)
-            .unwrap()
-            .request
-            .number,
-        response.number
-    );
+    let receipt = response.receipt.unwrap();
+    let verified = receipt.verify(&fixture.config.cluster).unwrap();
+    assert_eq!(verified.request.number, response.number);
+    assert!(verified.is_operation_proven);
 }
 
 #[tokio::test]

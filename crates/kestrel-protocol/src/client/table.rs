@@ -247,9 +247,13 @@ impl SessionTable {
         session.encode_request(number, draft.index, &mut draft.body);
         self.cached_count += session.get_cached_count();
         draft.needs_watch |= std::mem::take(&mut session.needs_watch);
-        draft.needs_receipt |= session
+        if session
             .get_slot(number)
-            .is_some_and(|slot| slot.needs_receipt());
+            .is_some_and(|slot| slot.needs_receipt())
+        {
+            draft.needs_receipt = true;
+            Receipt::append_rules_probe(&mut draft.body);
+        }
         draft.entries.push(Entry {
             session_index: index,
             generation: session.generation,

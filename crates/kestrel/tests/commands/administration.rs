@@ -61,7 +61,7 @@ fn quorum_sets_a_quota_which_the_firm_divides_and_closing_sessions_frees() {
     fixture.run("firm set-quotas 0 sessions=1 --firm 0");
     fixture.run("order buy ACME 5 --price 10 --session 1");
     fixture.expect_failure(
-        "order list --session 2",
+        "order mass-cancel --session 2",
         "the client has reached its quota sessions (1)",
     );
 
