@@ -1,6 +1,6 @@
 //! A replica that misstates everything that it need not prove: heartbeats, startup answers and announced views.
 
-use kestrel_protocol::ids::{Sequence, View};
+use kestrel_protocol::ids::View;
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::consensus::Rank;
 use kestrel_protocol::message::peer::{LatestMessages, PeerMessage, Progress};
@@ -31,6 +31,7 @@ impl Liar for FalseStatus {
                     &mut view.0,
                     &mut sequence.0,
                     &mut heartbeat.sent_us,
+                    &mut heartbeat.wall_time.0,
                 ];
                 let sequences = [
                     &mut heartbeat.final_sequence.0,
@@ -47,9 +48,7 @@ impl Liar for FalseStatus {
             Outbound::Peer(_, PeerMessage::StartupAnswer(answer)) => {
                 match &mut answer.signed_by_asker.vote {
                     // A vote that the asker never signed must not fence it.
-                    Some(vote) if context.random.r#gen() => {
-                        vote.body.0.point.sequence = Sequence(u64::MAX)
-                    }
+                    Some(vote) if context.random.r#gen() => vote.body.0.view = View(u64::MAX),
                     _ => {
                         (answer.progress, answer.signed_by_asker) =
                             (Progress::default(), LatestMessages::default())

@@ -21,6 +21,8 @@ pub(super) enum Forgery {
     Alter,
     /// Adds an envelope that was ordered before.
     Replay,
+    /// Fills the batch with copies of its first envelope.
+    Pad,
 }
 
 pub(super) struct Forger {
@@ -97,6 +99,18 @@ fn edit_batch(
                 *victim.get_signature(),
             )
                 .into();
+        }
+        Forgery::Pad => {
+            let used_bytes: usize = content.envelopes.iter().map(Envelope::get_size).sum();
+            let free_bytes = context
+                .cluster
+                .get_limits()
+                .batch_bytes_max
+                .saturating_sub(used_bytes);
+            content.envelopes.extend(std::iter::repeat_n(
+                victim.clone(),
+                free_bytes / victim.get_size(),
+            ));
         }
         Forgery::Replay => {
             old.push_front(victim);

@@ -14,7 +14,10 @@ mod flood;
 mod foreign_cluster;
 mod forgery;
 mod fork;
+mod large_frames;
+mod obsolete_offers;
 mod replay;
+mod replayed_forwards;
 mod selective_silence;
 mod skipped_backup;
 mod slow_ordering;
@@ -198,6 +201,14 @@ pub enum Misbehaviour {
     WrongTransfer,
     /// Send statements that are signed for another cluster.
     ForeignCluster,
+    /// Offer checkpoints that no peer holds any more.
+    ObsoleteOffers,
+    /// Send large, useless histories, asked or not.
+    LargeFrames,
+    /// Forward ordered envelopes to the primary again.
+    ReplayedForwards,
+    /// As primary, fill every batch with copies of an envelope, whatever its firm's quota.
+    QuotaFlood,
 }
 
 impl Misbehaviour {
@@ -229,6 +240,10 @@ impl Misbehaviour {
             Self::FalseReport => Box::<false_report::FalseReporter>::default(),
             Self::FalseStatus => Box::new(false_status::FalseStatus),
             Self::Replay => Box::<replay::Replayer>::default(),
+            Self::ObsoleteOffers => Box::<obsolete_offers::ObsoleteOfferer>::default(),
+            Self::LargeFrames => Box::<large_frames::LargeFrameSender>::default(),
+            Self::ReplayedForwards => Box::<replayed_forwards::ForwardReplayer>::default(),
+            Self::QuotaFlood => Box::new(forgery::Forger::new(forgery::Forgery::Pad)),
             Self::Flood => Box::new(flood::Flooder),
             Self::EndlessRejoin => Box::new(endless_rejoin::EndlessRejoiner),
             Self::WrongTransfer => Box::new(wrong_transfer::TransferCorrupter),

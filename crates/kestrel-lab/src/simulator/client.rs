@@ -37,9 +37,11 @@ pub(super) struct ClientMachine {
     pub id: ClientId,
     pub client: Client,
     pub misbehaviour: Option<ClientMisbehaviour>,
+    /// Its requests are not checked.
+    pub is_exempt: bool,
     /// The epoch of each open session.
-    epochs: BTreeMap<SessionId, Epoch>,
-    poll_timer: Timer,
+    pub epochs: BTreeMap<SessionId, Epoch>,
+    pub poll_timer: Timer,
 }
 
 /// Collects what the client does during one call.
@@ -179,12 +181,7 @@ impl ClientEffects<'_> {
 
 impl ClientMachine {
     /// Starts a new process, which opens or resumes every session.
-    pub fn new(
-        index: usize,
-        id: ClientId,
-        misbehaviour: Option<ClientMisbehaviour>,
-        context: &mut Context,
-    ) -> Self {
+    pub fn new(index: usize, id: ClientId, context: &mut Context) -> Self {
         let mut client = Client::new(ClientOptions {
             cluster: Arc::clone(&context.cluster),
             id,
@@ -199,7 +196,8 @@ impl ClientMachine {
             index,
             id,
             client,
-            misbehaviour,
+            misbehaviour: None,
+            is_exempt: false,
             epochs: BTreeMap::new(),
             poll_timer: Timer::default(),
         };
@@ -299,7 +297,7 @@ impl ClientMachine {
         context: &mut Context,
         call: impl FnOnce(&mut Client, Duration, &mut ClientEffects<'_>),
     ) -> CheckResult {
-        let (id, is_correct, now) = (self.id, self.misbehaviour.is_none(), context.now);
+        let (id, is_correct, now) = (self.id, !self.is_exempt, context.now);
         let epochs = &mut self.epochs;
         let mut effects = ClientEffects {
             id,

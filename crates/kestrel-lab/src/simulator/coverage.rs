@@ -51,6 +51,8 @@ pub enum Counter {
     /// A retry passed through the log and returned the cached outcome.
     CachedOutcome,
     OutOfOrder,
+    /// A `Void` returned the result of a request that had executed.
+    UnboundOutcome,
     RetryLaterOutcome,
     RefusedOutcome,
     Twins,

@@ -39,6 +39,12 @@ pub enum Fault {
     CrashInDiskOperation,
     Pause,
     ClockJump,
+    /// A clock is a minute off for long enough that its replica notices.
+    WrongClock,
+    /// Each sync of one node takes 10 ms longer.
+    SlowSync,
+    /// One node's next sync takes long enough that its replica notices.
+    HungSync,
     ClientRestart,
     SyncError,
     FullDisk,
@@ -70,6 +76,8 @@ const BLOCKABLE_KINDS: [MessageKind; 16] = {
 };
 /// Longest wait for a view change or a state transfer, to inject a fault in the middle of it.
 const TRIGGER_TIMEOUT: Duration = Duration::from_millis(100);
+/// Longer than a replica takes to report an impairment.
+const IMPAIRMENT_DURATION: Duration = Duration::from_millis(1200);
 const DENSE_LOAD_INTERVAL: Duration = Duration::from_millis(2);
 const DENSE_LOAD_DURATION: Duration = Duration::from_millis(250);
 
@@ -79,6 +87,7 @@ enum Repair {
     Resume(usize),
     Disk(usize),
     Clock(usize, i64),
+    SyncDelay(usize),
 }
 
 pub(super) struct FaultInjector {
@@ -166,15 +175,14 @@ impl FaultInjector {
     }
 
     fn schedule_repair(&mut self, world: &World, repair: Repair) {
-        self.repair_count += 1;
         let duration_max = self.duration_max / choose_value(&mut self.random, &[1, 1, 8]);
-        self.repairs.insert(
-            (
-                world.get_time() + generate_delay(&mut self.random, duration_max),
-                self.repair_count,
-            ),
-            repair,
-        );
+        let time = world.get_time() + generate_delay(&mut self.random, duration_max);
+        self.schedule_repair_at(time, repair);
+    }
+
+    fn schedule_repair_at(&mut self, time: Duration, repair: Repair) {
+        self.repair_count += 1;
+        self.repairs.insert((time, self.repair_count), repair);
     }
 
     fn inject_fault(&mut self, world: &mut World, fault: Fault) -> CheckResult {
@@ -215,6 +223,25 @@ impl FaultInjector {
                     Repair::Clock(node, world.nodes[node].machine.clock_offset_us % 1000),
                 );
                 world.set_clock_offset(node, self.random.gen_range(-limit_us..limit_us));
+            }
+            Fault::WrongClock => {
+                self.schedule_repair_at(
+                    world.get_time() + IMPAIRMENT_DURATION,
+                    Repair::Clock(node, 0),
+                );
+                world.set_clock_offset(
+                    node,
+                    choose_value(&mut self.random, &[-60_000_000, 60_000_000]),
+                );
+            }
+            Fault::SlowSync | Fault::HungSync => {
+                let delay = if fault == Fault::HungSync {
+                    IMPAIRMENT_DURATION
+                } else {
+                    Duration::from_millis(10)
+                };
+                world.set_extra_sync_delay(node, delay);
+                self.schedule_repair(world, Repair::SyncDelay(node));
             }
             Fault::ClientRestart => {
                 world.restart_client(self.random.gen_range(0..world.clients.len()))?
@@ -374,6 +401,7 @@ fn apply_repair(world: &mut World, repair: Repair) -> CheckResult {
         }
         Repair::Start(node) => world.start_node(node)?,
         Repair::Resume(node) => world.resume_node(node)?,
+        Repair::SyncDelay(node) => world.set_extra_sync_delay(node, Duration::ZERO),
         Repair::Disk(node) => world.repair_disk(node),
         Repair::Clock(node, offset_us) => world.set_clock_offset(node, offset_us),
     }

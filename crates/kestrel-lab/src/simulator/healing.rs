@@ -41,6 +41,7 @@ impl World {
         let skew_max_us = self.context.configuration.limits.clock_skew_max_us as i64;
         for node in 0..self.nodes.len() {
             self.repair_disk(node);
+            self.set_extra_sync_delay(node, Duration::ZERO);
             self.set_clock_offset(
                 node,
                 self.nodes[node].machine.clock_offset_us % (skew_max_us / 4),
@@ -74,10 +75,7 @@ impl World {
 
     /// Requires the progress of [`Self::heal_and_check`], without repairing anything.
     pub fn check_progress(&mut self) -> CheckResult {
-        let correct_clients = self
-            .clients
-            .iter()
-            .filter(|machine| machine.misbehaviour.is_none());
+        let correct_clients = self.clients.iter().filter(|machine| !machine.is_exempt);
         let mut goals = Goals {
             sessions: correct_clients
                 .flat_map(|it| self.iter_sessions().map(|session| (it.index, session)))

@@ -26,11 +26,13 @@ pub enum ClientMisbehaviour {
     NoAcknowledgements,
     /// A signed body of random bytes.
     MalformedBody,
-    /// Many envelopes of the largest size.
+    /// Many envelopes of the largest size, past any log quota.
     Flood,
+    /// An envelope that asks for one cached result thousands of times.
+    ReplyAmplification,
 }
 
-/// Envelopes in one burst of [`ClientMisbehaviour::Flood`]. They exceed a client's share of the primary's queue.
+/// Envelopes in one burst of [`ClientMisbehaviour::Flood`].
 const FLOOD_ENVELOPE_COUNT: usize = 12;
 const FLOOD_BODY_BYTES: usize = 30 << 10;
 
@@ -69,12 +71,17 @@ fn exceed_window(envelope: &Envelope, context: &Context) -> Vec<u8> {
     body
 }
 
-/// Returns many copies of the first request of `envelope`, which is a well-formed body that changes nothing more.
-fn create_flood_body(envelope: &Envelope) -> Vec<u8> {
+/// Returns many copies of the first request of `envelope`, with `action` if that is given.
+fn create_flood_body(envelope: &Envelope, action: Option<Action<'_>>) -> Vec<u8> {
     let request = envelope
         .iter_requests()
         .next()
-        .map(|request| codec::encode(&request))
+        .map(|request| {
+            codec::encode(&Request {
+                action: action.unwrap_or(request.action),
+                ..request
+            })
+        })
         .unwrap_or_default();
     request.repeat(FLOOD_BODY_BYTES / request.len().max(1))
 }
@@ -127,13 +134,19 @@ pub(super) fn corrupt_message(
             let create_filler = |nonce| {
                 create_submit(
                     EnvelopeHeader { nonce, ..header },
-                    create_flood_body(real),
+                    create_flood_body(real, None),
                     context,
                 )
             };
             return nonces.map(create_filler).chain([message.clone()]).collect();
         }
-        ClientMisbehaviour::NoAcknowledgements | ClientMisbehaviour::Flood => return vec![message],
+        ClientMisbehaviour::ReplyAmplification if context.random.gen_ratio(1, 16) => {
+            let voids = create_submit(header, create_flood_body(real, Some(Action::Void)), context);
+            return vec![message.clone(), voids];
+        }
+        ClientMisbehaviour::NoAcknowledgements
+        | ClientMisbehaviour::Flood
+        | ClientMisbehaviour::ReplyAmplification => return vec![message],
         ClientMisbehaviour::BadSignature => {
             let mut signature = *real.get_signature();
             signature.0[0] ^= 1;

@@ -168,10 +168,7 @@ impl World {
 
     /// Returns whether every session of every correct client is open.
     pub fn are_sessions_open(&self) -> bool {
-        let mut correct_clients = self
-            .clients
-            .iter()
-            .filter(|machine| machine.misbehaviour.is_none());
+        let mut correct_clients = self.clients.iter().filter(|machine| !machine.is_exempt);
         correct_clients.all(|machine| {
             self.iter_sessions()
                 .all(|session| machine.is_session_open(session))
@@ -233,21 +230,34 @@ impl World {
         (0..self.nodes.len())
             .try_for_each(|node| self.set_connected(node, Endpoint::Client(client), false))?;
         let ClientMachine {
-            id, misbehaviour, ..
+            id,
+            misbehaviour,
+            is_exempt,
+            ..
         } = self.clients[client];
-        self.clients[client] = ClientMachine::new(client, id, misbehaviour, &mut self.context);
+        self.clients[client] = ClientMachine {
+            misbehaviour,
+            is_exempt,
+            ..ClientMachine::new(client, id, &mut self.context)
+        };
         Ok(())
     }
 
-    /// Makes the client lie from now on. Its requests are no longer checked, and need not complete.
-    pub fn make_client_lie(&mut self, client: usize, misbehaviour: ClientMisbehaviour) {
-        self.context
-            .coverage
-            .increment(Counter::LyingClient(misbehaviour));
+    /// Lets a script speak for the client. Its requests are no longer checked, and need not complete.
+    pub fn exempt_client(&mut self, client: usize) {
         self.context
             .history
             .lying_clients
             .push(self.clients[client].id);
+        self.clients[client].is_exempt = true;
+    }
+
+    /// Exempts the client, and makes it lie from now on.
+    pub fn make_client_lie(&mut self, client: usize, misbehaviour: ClientMisbehaviour) {
+        self.context
+            .coverage
+            .increment(Counter::LyingClient(misbehaviour));
+        self.exempt_client(client);
         self.clients[client].misbehaviour = Some(misbehaviour);
     }
 }

@@ -60,7 +60,7 @@ impl World {
         context.queue.push(Duration::ZERO, Action::UpdateLinks);
         let clients: Vec<_> = client_ids
             .enumerate()
-            .map(|(index, id)| ClientMachine::new(index, id, None, &mut context))
+            .map(|(index, id)| ClientMachine::new(index, id, &mut context))
             .collect();
         Self {
             network: Network::new(

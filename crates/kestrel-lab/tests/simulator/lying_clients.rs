@@ -89,6 +89,14 @@ fn flooding_client_is_refused_and_the_others_proceed() {
     run_with_lying_client(ClientMisbehaviour::Flood, Counter::RefusedEnvelope);
 }
 
+#[test]
+fn client_that_asks_for_one_result_thousands_of_times_disturbs_no_other() {
+    run_with_lying_client(
+        ClientMisbehaviour::ReplyAmplification,
+        Counter::UnboundOutcome,
+    );
+}
+
 /// The key and `R` are the point of order 2, and `s` is 0. Verification without the cofactor accepts
 /// this for some messages, and batched verification without it at random.
 #[test]

@@ -6,6 +6,7 @@ use kestrel_lab::simulator::command::choose_replica_count;
 use kestrel_lab::simulator::{ClientMisbehaviour, Counter, Coverage, Fault, RunReport, run_seed};
 use kestrel_protocol::effect::Suspicion;
 use kestrel_protocol::node::RejectionKind;
+use kestrel_protocol::status::Impairment;
 
 const SEED_COUNT: u64 = 400;
 const THREAD_COUNT: u64 = 4;
@@ -22,7 +23,8 @@ fn run_passing_seed(seed: u64) -> RunReport {
 fn list_expected_counters() -> Vec<Counter> {
     use Counter::*;
     use RejectionKind::{
-        InvalidSignature, Malformed, QueueFull, RateLimited, Starting, WrongSender, WrongView,
+        InvalidSignature, Malformed, QueueFull, QuotaExceeded, RateLimited, Starting, Unsolicited,
+        WrongSender, WrongView,
     };
     use Suspicion::*;
     #[rustfmt::skip]
@@ -53,8 +55,11 @@ fn list_expected_counters() -> Vec<Counter> {
         InvalidSignature,
         RateLimited,
         QueueFull,
+        QuotaExceeded,
+        Unsolicited,
     ];
     let mut counters = Vec::from(paths);
+    counters.extend([Impairment::WrongClock, Impairment::HungDisk].map(Impaired));
     counters.extend(
         reasons
             .map(Suspected)

@@ -184,3 +184,74 @@ fn replica_paused_for_a_minute_under_load_costs_its_peers_nothing_and_catches_up
         Ok(())
     });
 }
+
+/// With seven replicas the quorum needs both restarted ones, because the liars send nothing but their offers.
+#[test]
+fn obsolete_checkpoint_offers_cost_a_restarted_replica_one_retry() {
+    run_scenario(|world| {
+        let liar = get_backup(world, 1);
+        let victims = list_last_backups(world);
+        world.make_node_lie(liar, &[Misbehaviour::ObsoleteOffers]);
+        for victim in &victims {
+            world.crash_node(*victim, Crash::PowerLoss)?;
+        }
+        complete_requests(world, 300)?;
+        world.run_for(to_duration(50))?;
+
+        // The liar is heard first.
+        drop_packets(world, move |packet| {
+            packet.source != Endpoint::Node(liar)
+                && packet.payload.get_kind() == MessageKind::Checkpoint
+        });
+        world.start_all_nodes()?;
+        world.wait_until("each victim transfers an obsolete checkpoint", |world| {
+            world.get_count(Counter::StateTransferStarted) >= victims.len() as u64
+        })?;
+        drop_packets(world, move |packet| {
+            let kind = packet.payload.get_kind();
+            packet.source == Endpoint::Node(liar)
+                && kind != MessageKind::Checkpoint
+                && kind != MessageKind::Heartbeat
+        });
+
+        let request = world.submit_request(0);
+        world.run_for(to_duration(1000))?;
+        assert!(world.get_completion(request).is_some());
+        assert!(victims.iter().all(|victim| world.is_active(*victim)));
+        assert_eq!(
+            world.get_count(Counter::StateTransferFinished),
+            victims.len() as u64
+        );
+        assert!(world.get_count(Counter::StateTransferStarted) > victims.len() as u64);
+        assert!(world.get_count(Counter::Rejected(RejectionKind::Unsolicited)) > 0);
+        Ok(())
+    });
+}
+
+/// The correct peers have pruned the log after the first checkpoint, and the liar serves one run per fetch.
+#[test]
+fn liar_that_serves_the_log_slowly_does_not_keep_a_replica_from_a_newer_checkpoint() {
+    run_scenario(|world| {
+        let node = create_lagging_node(world)?;
+        let liar = get_backup(world, 1);
+        world.mark_faulty(liar);
+        world.set_interceptor(move |packet| match &mut packet.payload {
+            Payload::Peer(PeerMessage::History(history))
+                if packet.source == Endpoint::Node(liar) =>
+            {
+                history.runs.truncate(1);
+                history.batches.clear();
+                Verdict::Deliver
+            }
+            Payload::Peer(PeerMessage::History(_)) if packet.target == Endpoint::Node(node) => {
+                Verdict::Drop
+            }
+            _ => Verdict::Deliver,
+        });
+
+        world.start_node(node)?;
+        run_load(world, to_duration(2000))?;
+        assert!(world.get_count(Counter::StateTransferFinished) > 1);
+        Ok(())
+    });
+}

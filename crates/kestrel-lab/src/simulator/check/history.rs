@@ -136,6 +136,7 @@ pub fn replay_batches<'a>(
                 }
                 (_, Outcome::Executed { .. }) => coverage.increment(Counter::CachedOutcome),
                 (_, Outcome::OutOfOrder { .. }) => coverage.increment(Counter::OutOfOrder),
+                (_, Outcome::Unbound(_)) => coverage.increment(Counter::UnboundOutcome),
                 (_, Outcome::RetryLater) => coverage.increment(Counter::RetryLaterOutcome),
                 (_, Outcome::Refused(_)) => coverage.increment(Counter::RefusedOutcome),
                 _ => {}

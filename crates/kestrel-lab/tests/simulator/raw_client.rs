@@ -1,0 +1,64 @@
+//! Envelopes that a test writes itself.
+
+use kestrel_lab::simulator::{Endpoint, Packet, Payload, World, create_client_key};
+use kestrel_protocol::codec;
+use kestrel_protocol::crypto::Signer;
+use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
+use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, SessionId};
+use kestrel_protocol::message::client::ToReplica;
+use kestrel_protocol::request::{Action, Request};
+
+/// Returns a request in the first epoch of a session that no simulated client uses. It acknowledges nothing.
+pub fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
+    codec::encode(&Request {
+        session: SessionId(9),
+        epoch: Epoch(1),
+        number: RequestNumber(number),
+        acknowledged_through: RequestNumber(0),
+        expiry: None,
+        action,
+    })
+}
+
+pub fn encode_open() -> Vec<u8> {
+    encode_request(0, Action::Open { nonce: 1 })
+}
+
+/// Returns 30 KB of well-formed requests, which are refused because their session is not open.
+pub fn create_filler() -> Vec<u8> {
+    encode_request(1, Action::Execute(&[0; 240])).repeat(120)
+}
+
+pub fn create_submission(world: &World, client: ClientId, nonce: u64, body: Vec<u8>) -> Submission {
+    let cluster = world.get_cluster();
+    let key = create_client_key(client);
+    let header = EnvelopeHeader {
+        client,
+        nonce,
+        needs_receipt: false,
+    };
+    let envelope = Envelope::sign(header, body.into(), cluster, &key);
+
+    let macs = cluster.iter_replicas().map(|id| {
+        let secret = key
+            .derive_shared_secret(cluster.get_replica_key(id).unwrap())
+            .unwrap();
+        envelope.compute_mac(&cluster.derive_mac_key(&secret, client, id))
+    });
+    Submission::new(envelope.clone(), macs.collect())
+}
+
+/// Sends `node` an envelope of `client`, over the link of client 1. Its nonce is the time plus `node`.
+pub fn send_envelope(world: &mut World, client: ClientId, node: usize, body: Vec<u8>) {
+    let nonce = world.get_time().as_nanos() as u64 + node as u64;
+    let submission = create_submission(world, client, nonce, body);
+    world.inject_packet(Packet {
+        source: Endpoint::Client(1),
+        target: Endpoint::Node(node),
+        payload: Payload::ToReplica(ToReplica::Submit {
+            view: world.get_view(),
+            is_traced: false,
+            submission,
+        }),
+    });
+}
