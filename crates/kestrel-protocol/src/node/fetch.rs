@@ -6,6 +6,7 @@ use super::detector::Observation;
 use super::outbox::{Outbox, Target};
 use super::peers::Peer;
 use super::{Rejection, Timing};
+use crate::client::ReplicaSet;
 use crate::cluster::REPLICA_COUNT_MAX;
 use crate::ids::{ReplicaId, Sequence};
 use crate::message::peer::PeerMessage;
@@ -36,6 +37,8 @@ pub(super) struct Fetcher {
     /// Set by a state transfer, and extended while runs keep arriving. Transferring each newer checkpoint in turn
     /// would never end if a transfer takes longer than the checkpoint interval.
     prefers_log_until: Duration,
+    /// The peers that have supplied runs since then. Liars alone could supply them too slowly to ever catch up.
+    log_sources: ReplicaSet,
 }
 
 /// Returns whether `peer` was, one heartbeat ago, ahead of where this replica is now.
@@ -63,6 +66,13 @@ impl Fetcher {
 
     pub fn prefer_log_until(&mut self, time: Duration) {
         self.prefers_log_until = time;
+        self.log_sources = ReplicaSet::default();
+    }
+
+    /// Returns how many peers have supplied runs since the preference was last extended.
+    pub fn add_log_source(&mut self, peer: ReplicaId) -> usize {
+        self.log_sources.insert(peer);
+        self.log_sources.get_count()
     }
 
     /// Fetches nothing until the next [`Self::poll`].

@@ -294,7 +294,10 @@ impl Node {
             history.batches,
             &mut self.outbox,
         )?;
-        if self.consensus.get_final_sequence() > final_sequence && self.fetcher.prefers_log(now) {
+        if self.consensus.get_final_sequence() > final_sequence
+            && self.fetcher.prefers_log(now)
+            && self.fetcher.add_log_source(sender) > self.identity.cluster.get_fault_limit()
+        {
             self.extend_log_preference();
         }
 
