@@ -259,8 +259,11 @@ impl Node {
     }
 
     pub fn handle_executed(&mut self, result: ExecutionResult) {
-        if matches!(result, ExecutionResult::InstalledCheckpoint { .. }) {
-            self.extend_log_preference();
+        match &result {
+            ExecutionResult::ExecutedBatch { execution, .. } => {
+                self.charge_replies(&execution.replies)
+            }
+            ExecutionResult::InstalledCheckpoint { .. } => self.extend_log_preference(),
         }
         self.consensus.handle_executed(result, &mut self.outbox);
     }

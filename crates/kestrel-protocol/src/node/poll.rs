@@ -10,10 +10,12 @@ use super::fetch::FetchConditions;
 use super::forward::Excuse;
 use super::pacing::{BATCH_BYTES_TARGET, UNEXECUTED_COUNT_MAX};
 use super::proposer::Proposer;
-use super::quota::QuotaAuditor;
+use super::quota::{CHARGED_REPLY_BYTES_MIN, QuotaAuditor};
 use super::watch::{WatchConditions, Watcher};
+use crate::admission::LogAccount;
 use crate::batch::Batch;
 use crate::effect::{Effect, Suspicion};
+use crate::engine::ClientReply;
 use crate::message::consensus::Rank;
 
 impl Node {
@@ -102,6 +104,29 @@ impl Node {
         {
             self.consensus
                 .halt_view(Suspicion::InvalidProposal, &mut self.outbox);
+        }
+    }
+
+    /// Rule F5: charges the large replies of an executed batch to their clients.
+    pub(super) fn charge_replies(&mut self, replies: &[ClientReply]) {
+        for reply in replies {
+            let reply_bytes = reply.body.0.len();
+            if reply_bytes >= CHARGED_REPLY_BYTES_MIN
+                && let Some(entry) = self.directory.get_entry(reply.client)
+            {
+                let account = LogAccount::from_profile(&entry.profile);
+                if self.consensus.is_primary() {
+                    self.proposer.charge_reply(
+                        reply.client,
+                        &account,
+                        reply_bytes,
+                        self.outbox.now.monotonic,
+                    );
+                } else if self.consensus.can_vote_on_proposals() {
+                    self.quota_auditor
+                        .charge_reply(reply.client, &account, reply_bytes);
+                }
+            }
         }
     }
 
@@ -238,8 +263,10 @@ impl Node {
             .poll(observation, &conditions, &self.timing, &mut self.outbox);
     }
 
+    /// `f + 1` peers must supply runs within the timeout.
     pub(super) fn extend_log_preference(&mut self) {
-        let timeout = self.timing.get_chunk_timeout(&self.peers);
+        let fault_limit = self.identity.cluster.get_fault_limit() as u32;
+        let timeout = (fault_limit + 1) * self.timing.get_chunk_timeout(&self.peers);
         self.fetcher
             .prefer_log_until(self.outbox.now.monotonic + timeout);
     }
@@ -281,6 +308,7 @@ impl Node {
                 primary: consensus.get_primary(),
                 checked_sequence: consensus.get_chain().get_issued_point().sequence,
                 excuse: self.find_excuse(),
+                quota_auditor: &self.quota_auditor,
                 forward_delay: self.get_forward_delay(),
                 lateness_limit: self.detector.get_lateness_limit(&self.peers),
                 censorship_timeout: 2 * self.detector.get_progress_timeout(&self.peers),

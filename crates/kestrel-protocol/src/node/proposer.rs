@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::directory::ClientDirectory;
 use crate::effect::Event;
 use crate::envelope::Submission;
-use crate::ids::{ReplicaId, Sequence, View};
+use crate::ids::{ClientId, ReplicaId, Sequence, View};
 use crate::message::client::{Overload, ToClient};
 use crate::token_bucket::{TokenBucket, compute_byte_cost};
 use crate::trace::{Stage, Trace};
@@ -85,6 +85,16 @@ impl Proposer {
             },
         );
         Err(cause.into())
+    }
+
+    pub fn charge_reply(
+        &mut self,
+        client: ClientId,
+        account: &LogAccount,
+        reply_bytes: usize,
+        now: Duration,
+    ) {
+        self.quotas.charge_reply(client, account, reply_bytes, now);
     }
 
     /// Rule F2: puts a forwarded envelope into the next batch, at the expense of the backup that has sent it.

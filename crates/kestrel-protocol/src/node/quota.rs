@@ -15,6 +15,13 @@ use crate::token_bucket::{TokenBucket, compute_byte_cost};
 /// A client or a firm may use this much of its quota at once.
 const BURST: Duration = Duration::from_secs(1);
 
+/// A short request can have a result of a kilobyte. So this many bytes of a large reply count as one of the log.
+const REPLY_BYTES_PER_LOG_BYTE: usize = 8;
+/// A smaller reply is not charged, which keeps the common case free of work per client.
+pub(super) const CHARGED_REPLY_BYTES_MIN: usize = 1 << 10;
+/// Replies are charged as if a client's quota were at most this. A replica sends it no more than that allows.
+const REPLY_QUOTA_MAX: u64 = 16 << 20;
+
 /// The use of the quotas in one view.
 pub(super) struct LogQuotas {
     clients: HashMap<ClientId, TokenBucket>,
@@ -43,7 +50,7 @@ impl LogQuotas {
     }
 
     /// Returns the time in which the firm's quota pays for what it has used.
-    pub fn get_firm_debt(&self, account: &LogAccount, now: Duration) -> Duration {
+    fn get_firm_debt(&self, account: &LogAccount, now: Duration) -> Duration {
         account.firm_bytes_per_second.map_or(Duration::ZERO, |_| {
             self.firms[account.firm.to_index()].get_debt(now)
         })
@@ -66,11 +73,33 @@ impl LogQuotas {
                 .charge(now, compute_byte_cost(byte_count, firm_bytes_per_second));
         }
     }
+
+    pub fn charge_reply(
+        &mut self,
+        client: ClientId,
+        account: &LogAccount,
+        reply_bytes: usize,
+        now: Duration,
+    ) {
+        let account = LogAccount {
+            client_bytes_per_second: account.client_bytes_per_second.min(REPLY_QUOTA_MAX),
+            ..*account
+        };
+        self.charge(
+            client,
+            &account,
+            reply_bytes / REPLY_BYTES_PER_LOG_BYTE,
+            now,
+        );
+    }
 }
 
 /// A backup's count of the ordered bytes, in batch time. It bounds what a lying primary can add to the archives.
 pub(super) struct QuotaAuditor {
+    /// The use of the quotas as the primary counts it, and with the forwarded envelopes.
     quotas: LogQuotas,
+    /// Indexed by firm: the use of its quota and of `extra_bytes_per_second`.
+    limits: Vec<TokenBucket>,
     /// What the backups' forwards and the firm's own key may add to a firm's quota.
     extra_bytes_per_second: u64,
     /// A correct primary's use of a quota can appear this far ahead: by its burst, its queue, and a repeated timestamp.
@@ -82,23 +111,30 @@ impl QuotaAuditor {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             quotas: LogQuotas::new(cluster),
+            limits: vec![TokenBucket::default(); cluster.get_replica_count()],
             extra_bytes_per_second: cluster.get_replica_count() as u64 * FORWARD_BYTES_PER_SECOND,
             debt_max: 3 * BURST + 2 * Duration::from_micros(cluster.get_limits().clock_skew_max_us),
             latest_timestamp: Timestamp(0),
         }
     }
 
-    /// Returns whether the envelope is worth watching. A forward must not carry a client past its quota.
+    /// Returns whether the envelope is worth watching. A forward must not carry a client or a firm past its quota.
     pub fn has_credit(&self, admitted: &AdmittedSubmission, now: Timestamp) -> bool {
         let now = Duration::from_micros(now.max(self.latest_timestamp).0);
         self.quotas
             .has_credit(admitted.get_client(), &admitted.account, now)
     }
 
+    pub fn charge_reply(&mut self, client: ClientId, account: &LogAccount, reply_bytes: usize) {
+        let now = Duration::from_micros(self.latest_timestamp.0);
+        self.quotas.charge_reply(client, account, reply_bytes, now);
+    }
+
     /// Returns false if `batch` takes a firm further past its quota than a correct primary can.
     pub fn charge_batch(&mut self, batch: &Batch, directory: &ClientDirectory) -> bool {
         if std::mem::replace(&mut self.latest_timestamp, batch.timestamp) > batch.timestamp {
             self.quotas.clear();
+            self.limits.fill(TokenBucket::default());
         }
 
         let now = Duration::from_micros(batch.timestamp.0);
@@ -108,13 +144,18 @@ impl QuotaAuditor {
             let Some(entry) = entries.get(&envelope.get_client()) else {
                 continue;
             };
-            let mut account = LogAccount::from_profile(&entry.profile);
-            let firm_quota = entry.profile.firm_log_bytes_per_second.unwrap_or(u64::MAX);
-            account.firm_bytes_per_second =
-                Some(firm_quota.saturating_add(self.extra_bytes_per_second));
+            let account = LogAccount::from_profile(&entry.profile);
             self.quotas
                 .charge(envelope.get_client(), &account, envelope.get_size(), now);
-            is_within_quotas &= self.quotas.get_firm_debt(&account, now) <= self.debt_max;
+
+            let firm_quota = entry.profile.firm_log_bytes_per_second.unwrap_or(u64::MAX);
+            let bytes_per_second = firm_quota.saturating_add(self.extra_bytes_per_second);
+            let limit = &mut self.limits[account.firm.to_index()];
+            limit.charge(
+                now,
+                compute_byte_cost(envelope.get_size(), bytes_per_second),
+            );
+            is_within_quotas &= limit.get_debt(now) <= self.debt_max;
         }
         is_within_quotas
     }

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use super::consensus::Collector;
+use super::ordered::OrderedEnvelopes;
 use super::pacing::BATCH_BYTES_TARGET;
 use super::queue::FairQueue;
 use super::selection::select_start_base;
 use crate::admission::{AdmittedSubmission, LogAccount};
-use crate::batch::HistoryPoint;
+use crate::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use crate::cluster::{Cluster, Genesis, Limits, Member};
 use crate::codec;
 use crate::crypto::{Digest, Ed25519Verifier, SecretKey, Signature, Signer};
 use crate::envelope::{ENVELOPE_OVERHEAD_BYTES, Envelope, EnvelopeHeader, Submission};
-use crate::ids::{ClientId, ReplicaId, Sequence, View};
+use crate::ids::{ClientId, ReplicaId, Sequence, Timestamp, View};
 use crate::message::consensus::{
     Certificate, NewView, Order, Report, Statement, Timeout, ViewChange, Vote,
 };
@@ -302,4 +303,44 @@ fn firm_with_many_clients_gets_the_same_share_as_a_firm_with_one() {
         list_nonces(&queue.take_batch(BATCH_BYTES_TARGET), 100).len(),
         32
     );
+}
+
+#[test]
+fn envelopes_whose_digests_share_64_bits_are_told_apart() {
+    let [ordered_envelope, other_envelope] =
+        [15271682911084092000, 6538818670769274616].map(|nonce| {
+            create_submission(1, nonce, ENVELOPE_OVERHEAD_BYTES)
+                .submission
+                .envelope
+        });
+    let digests = [ordered_envelope.get_digest(), other_envelope.get_digest()];
+    assert_eq!(digests[0].0[..8], digests[1].0[..8]);
+
+    let mut ordered = OrderedEnvelopes::default();
+    ordered.insert_batch(&Batch::from(BatchContent {
+        parent: GENESIS,
+        timestamp: Timestamp(0),
+        kind: BatchKind::PROPOSED,
+        envelopes: vec![ordered_envelope],
+    }));
+    assert_eq!(
+        digests.map(|digest| ordered.find_sequence(&digest)),
+        [Some(Sequence(1)), None]
+    );
+}
+
+#[test]
+fn forwarded_envelopes_leave_one_batch_in_three_to_the_other_clients() {
+    let mut queue = FairQueue::new(&create_cluster("first"));
+    let mut forward_count = 0;
+    while queue.can_promote(ReplicaId(1)) {
+        queue.push_promoted(ReplicaId(1), create_submission(0, forward_count, 32 << 10));
+        forward_count += 1;
+    }
+    assert_eq!(forward_count, 16);
+    assert!(queue.can_promote(ReplicaId(2)));
+
+    queue.push(create_submission(100, 0, 1 << 10));
+    let counts = [(); 3].map(|()| list_nonces(&queue.take_batch(BATCH_BYTES_TARGET), 100).len());
+    assert_eq!(counts, [0, 0, 1]);
 }

@@ -15,6 +15,7 @@ use super::forward::{Excuse, ForwardedEnvelope, Lateness};
 use super::ordered::OrderedEnvelopes;
 use super::outbox::{Outbox, Target};
 use super::queue::{PROMOTED_BYTES, SENDER_PROMOTED_BYTES_MAX};
+use super::quota::QuotaAuditor;
 use crate::admission::AdmittedSubmission;
 use crate::batch::Batch;
 use crate::cluster::Cluster;
@@ -40,11 +41,12 @@ const FIRM_WATCH_COUNT_MAX: usize = 32;
 const CLIENT_WATCH_COUNT_MAX: usize = 2;
 
 /// The conditions that apply to every watch in one poll.
-pub(super) struct WatchConditions {
+pub(super) struct WatchConditions<'a> {
     pub primary: ReplicaId,
     /// The latest batch that the watches have been compared with.
     pub checked_sequence: Sequence,
     pub excuse: Option<Excuse>,
+    pub quota_auditor: &'a QuotaAuditor,
     pub forward_delay: Duration,
     pub lateness_limit: Duration,
     pub censorship_timeout: Duration,
@@ -52,7 +54,7 @@ pub(super) struct WatchConditions {
 }
 
 struct Waiting {
-    submission: Submission,
+    admitted: AdmittedSubmission,
     received_at: Duration,
 }
 
@@ -111,7 +113,7 @@ impl Watcher {
         let waiting = &mut self.waiting[admitted.account.firm.to_index()];
         let client_count = waiting
             .iter()
-            .filter(|watch| watch.submission.envelope.get_client() == client)
+            .filter(|watch| watch.admitted.get_client() == client)
             .count();
         let has_evidence = self.evidence.contains_key(&client);
         let firm_count_max = if has_evidence {
@@ -124,7 +126,7 @@ impl Watcher {
         }
 
         waiting.push_back(Waiting {
-            submission: admitted.submission,
+            admitted,
             received_at: now,
         });
         self.poll_at = Some(
@@ -142,7 +144,7 @@ impl Watcher {
         for waiting in &mut self.waiting {
             waiting.retain(|watch| {
                 ordered
-                    .find_sequence(&watch.submission.envelope.get_digest())
+                    .find_sequence(&watch.admitted.submission.envelope.get_digest())
                     .is_none()
             });
         }
@@ -155,7 +157,11 @@ impl Watcher {
     }
 
     /// Forwards and times the watched envelopes. Returns the reason to time the view out, if there is one.
-    pub fn poll(&mut self, conditions: &WatchConditions, outbox: &mut Outbox) -> Option<Suspicion> {
+    pub fn poll(
+        &mut self,
+        conditions: &WatchConditions<'_>,
+        outbox: &mut Outbox,
+    ) -> Option<Suspicion> {
         let now = outbox.now.monotonic;
         let interval = now - std::mem::replace(&mut self.polled_at, now);
         self.lateness_limit = conditions.lateness_limit;
@@ -179,7 +185,7 @@ impl Watcher {
         suspicion
     }
 
-    fn forward_due_envelopes(&mut self, conditions: &WatchConditions, outbox: &mut Outbox) {
+    fn forward_due_envelopes(&mut self, conditions: &WatchConditions<'_>, outbox: &mut Outbox) {
         let now = outbox.now.monotonic;
         for _ in 0..self.waiting.len() {
             if self.forwarded.len() >= FORWARDED_COUNT_MAX
@@ -193,19 +199,25 @@ impl Watcher {
             // A client with delay evidence goes first, so that its evidence completes or expires soon.
             let due_count = waiting
                 .partition_point(|watch| now >= watch.received_at + conditions.forward_delay);
-            let has_evidence = |watch: &Waiting| {
-                self.evidence
-                    .contains_key(&watch.submission.envelope.get_client())
-            };
+            let has_evidence =
+                |watch: &Waiting| self.evidence.contains_key(&watch.admitted.get_client());
             let index = waiting
                 .range(..due_count)
                 .position(has_evidence)
                 .or((due_count > 0).then_some(0));
-            let Some(Waiting { submission, .. }) = index.and_then(|index| waiting.remove(index))
+            let Some(Waiting { admitted, .. }) = index.and_then(|index| waiting.remove(index))
             else {
                 continue;
             };
 
+            if !conditions
+                .quota_auditor
+                .has_credit(&admitted, outbox.now.wall)
+            {
+                continue;
+            }
+
+            let submission = admitted.submission;
             self.send_forward(&submission, conditions, outbox);
             self.forwarded.push(ForwardedEnvelope::new(submission, now));
         }
@@ -214,7 +226,7 @@ impl Watcher {
     fn send_forward(
         &mut self,
         submission: &Submission,
-        conditions: &WatchConditions,
+        conditions: &WatchConditions<'_>,
         outbox: &mut Outbox,
     ) {
         let cost = compute_byte_cost(submission.envelope.get_size(), FORWARD_BYTES_PER_SECOND);
@@ -233,7 +245,7 @@ impl Watcher {
     fn poll_forwarded(
         &mut self,
         watch: &mut ForwardedEnvelope,
-        conditions: &WatchConditions,
+        conditions: &WatchConditions<'_>,
         suspicion: &mut Option<Suspicion>,
         outbox: &mut Outbox,
     ) -> bool {

@@ -19,7 +19,7 @@ use crate::trace::{Stage, Trace};
 
 /// Bytes of held replies past which a large reply is dropped. Its client retries.
 const HELD_BYTES_MAX: usize = 32 << 20;
-/// A reply up to this size is always held. The speculation window bounds their total.
+/// A reply up to this size is held up to four times that, so that one client's large replies displace no others.
 const SMALL_REPLY_BYTES_MAX: usize = 4 << 10;
 
 /// The sampled envelopes of one proposal.
@@ -128,7 +128,8 @@ impl ReplyQueue {
             .collect();
         replies.retain(|reply| {
             let size = reply.body.0.len();
-            let is_held = size <= SMALL_REPLY_BYTES_MAX || self.held_bytes < HELD_BYTES_MAX;
+            let factor = if size <= SMALL_REPLY_BYTES_MAX { 4 } else { 1 };
+            let is_held = self.held_bytes < factor * HELD_BYTES_MAX;
             self.held_bytes += if is_held { size } else { 0 };
             is_held
         });
