@@ -2,6 +2,8 @@
 
 #[path = "commands/floor.rs"]
 mod floor;
+#[path = "commands/targets.rs"]
+mod targets;
 #[path = "commands/workloads.rs"]
 mod workloads;
 
@@ -15,6 +17,7 @@ use kestrel_lab::chaos::cluster::LocalCluster;
 use kestrel_lab::verify::{Verifier, VerifyArguments, Violation};
 use kestrel_protocol::ids::ClientId;
 use serde_json::Value;
+use tempfile::TempDir;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kestrel-lab");
 
@@ -26,6 +29,10 @@ time_us,session,action,client_order_id,symbol,side,price,quantity,time_in_force,
 0,17,cancel,2,,,,,,2
 0,17,cancel,2,,,,,,2
 ";
+
+fn create_directory() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
 
 fn start_cluster() -> LocalCluster {
     let options = DevelopmentOptions {
@@ -238,32 +245,4 @@ fn replay_ahead_verifies_an_order_that_no_replica_holds_any_more() {
         Vec::from_iter(altered.violations.into_keys()),
         [Violation::WrongResult]
     );
-}
-
-#[test]
-fn targets_measures_a_primary_failure_and_merges_its_line() {
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let run_targets = |line: &str| {
-        let output = Command::new(PROGRAM)
-            .args(line.split(' '))
-            .current_dir(&directory)
-            .output()
-            .unwrap();
-        assert!(output.status.success(), "{output:?}");
-        String::from_utf8(output.stdout).unwrap()
-    };
-    let line = run_targets(
-        "targets T4-killed --load-scale 0.002 --repeats 1 --seed 1 --work-directory . --quiet",
-    );
-    assert!(
-        line.starts_with("T4-killed ") && line.contains(" miss=0 ") && line.lines().count() == 1,
-        "{line}"
-    );
-    fs::write(directory.path().join("lines.txt"), line).unwrap();
-    let table = run_targets("targets --merge lines.txt lines.txt --output-directory merged");
-    assert!(
-        table.contains("| T4-killed | 2 |") && table.contains("at 0.002 x the load"),
-        "{table}"
-    );
-    assert!(directory.path().join("merged/primary-failure.svg").exists());
 }

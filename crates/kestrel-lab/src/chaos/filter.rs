@@ -59,6 +59,7 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         ReplicaId(arguments.id),
     );
     let mut options = ServerOptions::load(&directory, id, &directory.load_settings(id)?)?;
+    options.disk = crate::targets::wrap_disk(options.disk, &arguments.directory);
     let (sender, updates) = mpsc::sync_channel(16);
     thread::spawn(move || {
         for faults in serde_json::Deserializer::from_reader(io::stdin())

@@ -70,7 +70,7 @@ pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
 }
 
 /// A relay or gateway process. Dropping it kills the process.
-pub(super) struct Service {
+pub(crate) struct Service {
     name: &'static str,
     command: Command,
     log_path: PathBuf,

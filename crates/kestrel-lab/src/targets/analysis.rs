@@ -5,12 +5,13 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 
-use super::cases::{ReplicaFault, Scenario};
+use super::cases::{ReplicaFault, Scenario, Variant};
 use super::figures::*;
 use super::logs::{EventKind, EventLog};
 use super::plan::Plan;
 use super::record::Record;
 use super::scenario::{OUTAGE_SECONDS, Observation, REPLICA_COUNT};
+use super::slow_disk::SYNC_DELAY;
 use super::timeline::{extract_trace, find_gap_end, measure_drain_time, measure_recovery_time};
 use super::usage::compute_growth;
 use crate::bench::{LatencyHistogram, Percentiles, Report};
@@ -62,6 +63,13 @@ pub fn analyze_run(
     };
     analysis.measure_load()?;
     analysis.measure_usage()?;
+    analysis.measure_streams()?;
+    ensure!(
+        plan.case.variant != Variant::SlowSync
+            || u128::from(report.latency_us.p50) >= SYNC_DELAY.as_micros(),
+        "the slow sync had no effect: p50 is {} us",
+        report.latency_us.p50
+    );
     match plan.case.scenario {
         Scenario::Healthy if plan.case.workload == Workload::Bursts => analysis.measure_bursts()?,
         Scenario::Floor(_) | Scenario::Healthy | Scenario::RestartAll => {}
@@ -122,6 +130,10 @@ impl Analysis<'_> {
                 REFUSAL_LATENCY,
                 to_milliseconds(report.refusal_latency_us.p99),
             ),
+            (
+                VIEW_CHANGES,
+                self.events.count_view_changes(start_ns..end_ns) as f64,
+            ),
             (GAP, to_milliseconds(report.longest_gap_us)),
             (
                 VIEWS,
@@ -137,6 +149,21 @@ impl Analysis<'_> {
             &mut self.record,
             report.other_clients_latency_us.unwrap_or(report.latency_us),
         );
+        Ok(())
+    }
+
+    fn measure_streams(&mut self) -> anyhow::Result<()> {
+        let Some(streams) = self.report.streams else {
+            return Ok(());
+        };
+        ensure!(streams.timed_fills > 0, "no fill reached its maker");
+        self.record.values.extend([
+            (FILL_LATENCY, to_milliseconds(streams.fill_latency_us.p99)),
+            (
+                EVENT_MISSES,
+                (streams.counts.gaps + streams.counts.misses) as f64,
+            ),
+        ]);
         Ok(())
     }
 

@@ -1,9 +1,19 @@
 //! Reads the replicas' logs, which time protocol events exactly and put no load on the replicas.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::ops::Range;
 use std::time::SystemTime;
 
+use kestrel_protocol::node::Timing;
+
+use super::scenario::REPLICA_COUNT;
 use crate::chaos::cluster::LocalCluster;
+
+/// The timeouts of `f + 1` replicas make the others leave a view too.
+const DECISIVE_SUSPICION_COUNT: usize = (REPLICA_COUNT - 1) / 3 + 1;
+/// A view that is active for less than this share of the rotation interval did not end by rotation.
+const FULL_TERM_SHARE: f64 = 0.875;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EventKind {
@@ -73,6 +83,36 @@ impl EventLog {
             .min_by_key(|event| std::cmp::Reverse(event.value))
             .copied()
     }
+
+    /// Returns the number of views that ended during `window_ns` for another cause than rotation: `f + 1` replicas
+    /// suspected the primary, or its term was cut short.
+    pub fn count_view_changes(&self, window_ns: Range<u64>) -> usize {
+        let mut views = BTreeSet::new();
+        let mut suspecting_replicas: BTreeMap<u64, BTreeSet<usize>> = BTreeMap::new();
+        for event in self.iter_events(EventKind::Suspected) {
+            let replicas = suspecting_replicas.entry(event.value).or_default();
+            if replicas.insert(event.replica_index)
+                && replicas.len() == DECISIVE_SUSPICION_COUNT
+                && window_ns.contains(&event.unix_ns)
+            {
+                views.insert(event.value);
+            }
+        }
+
+        let full_term_ns = Timing::default()
+            .rotation_interval
+            .mul_f64(FULL_TERM_SHARE)
+            .as_nanos() as u64;
+        let mut activations = Vec::from_iter(self.iter_events(EventKind::Activated));
+        activations.dedup_by(|later, earlier| later.value <= earlier.value);
+        for [earlier, later] in activations.array_windows() {
+            if later.unix_ns - earlier.unix_ns < full_term_ns && window_ns.contains(&later.unix_ns)
+            {
+                views.insert(earlier.value);
+            }
+        }
+        views.len()
+    }
 }
 
 fn parse_event(line: &str, replica_index: usize) -> Option<Event> {
@@ -100,6 +140,40 @@ mod tests {
     use kestrel_protocol::ids::{Sequence, View};
 
     use super::*;
+
+    /// Each entry has the time in milliseconds, the view, and the replicas that log it.
+    fn count_view_changes(entries: &[(u64, EventKind, u64, Range<usize>)]) -> usize {
+        let mut events = Vec::new();
+        for (time_ms, kind, view, replicas) in entries.iter().cloned() {
+            let unix_ns = time_ms * 1_000_000;
+            events.extend(replicas.map(|replica_index| Event {
+                unix_ns,
+                replica_index,
+                kind,
+                value: view,
+            }));
+        }
+        EventLog(events).count_view_changes(1_000_000_000..u64::MAX)
+    }
+
+    #[test]
+    fn only_a_view_that_ends_by_suspicion_or_early_counts_as_a_view_change() {
+        use EventKind::{Activated, Suspected};
+        let count_after_view = |suspicion_count, end_ms| {
+            count_view_changes(&[
+                (0, Activated, 1, 0..7),
+                (500, Activated, 2, 0..6),
+                (600, Activated, 1, 6..7),
+                (end_ms - 1, Suspected, 2, 0..suspicion_count),
+                (end_ms, Activated, 4, 0..7),
+            ])
+        };
+        assert_eq!(count_after_view(0, 8500), 0);
+        assert_eq!(count_after_view(2, 8500), 0);
+        assert_eq!(count_after_view(3, 8500), 1);
+        assert_eq!(count_after_view(7, 3000), 1);
+        assert_eq!(count_after_view(0, 3000), 1);
+    }
 
     #[test]
     fn each_logged_protocol_event_is_recognized() {

@@ -7,27 +7,26 @@ mod logs;
 mod plan;
 mod plots;
 mod record;
+mod run;
 mod scenario;
+mod slow_disk;
 mod table;
 mod timeline;
 mod usage;
 
+use std::env;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
-use std::{env, io};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use kestrel_config::{DEFAULT_BASE_PORT, DevelopmentOptions};
 
-use self::cases::Scenario;
 use self::plan::{Plan, parse_amount};
 use self::record::{Record, parse_records};
-use crate::chaos::cluster::LocalCluster;
+use self::run::Invocation;
+pub(crate) use self::slow_disk::wrap_disk;
 
 /// Runs each case on a new seven-replica cluster with default settings, and verifies its history.
 ///
@@ -35,14 +34,14 @@ use crate::chaos::cluster::LocalCluster;
 /// command. A run that cannot be made, whose fault has no effect or whose history is invalid does, after the other runs.
 #[derive(clap::Parser)]
 pub struct Arguments {
-    /// NAME[@RATE][:SECONDS], such as T4, T2-dead-2, T3@1200k or T11:600 [default: every case]
+    /// NAME[@RATE][:SECONDS], such as healthy, primary, backups-dead-2, peak@1200k or endurance:600 [default: every case]
     #[arg(value_name = "CASE")]
     selectors: Vec<String>,
     /// Runs of each case. The cases take turns
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     repeats: u32,
-    /// The rate that T3 tries to hold. T3-dead-2, T6-highest, T9-overload and the curve follow it
-    #[arg(long, default_value = "1000k", value_name = "RATE", value_parser = parse_amount)]
+    /// The rate that peak tries to hold. The other cases with "peak" in their names, overload and curve follow it
+    #[arg(long, default_value = "2000k", value_name = "RATE", value_parser = parse_amount)]
     highest_rate: f64,
     /// Multiply rates, sessions and resting orders by this factor. The table marks such runs
     #[arg(long, default_value_t = 1.0, value_name = "FACTOR", value_parser = parse_amount)]
@@ -53,9 +52,6 @@ pub struct Arguments {
     /// The seed of the first repeat [default: random]
     #[arg(long)]
     seed: Option<u32>,
-    /// The program of the floor cases, which measures bare I/O (docs/benchmarking.md)
-    #[arg(long, value_name = "PROGRAM")]
-    floor: Option<PathBuf>,
     /// Where to create the clusters. It must be on a real disk
     #[arg(long, value_name = "DIRECTORY", default_value_os_t = env::temp_dir())]
     work_directory: PathBuf,
@@ -71,6 +67,9 @@ pub struct Arguments {
     /// Print only the runs' lines: no table and no progress
     #[arg(long, conflicts_with = "merge")]
     quiet: bool,
+    /// Print each run's breakdown by stage on standard error, beside that of the fastest floor so far
+    #[arg(long, conflicts_with = "merge")]
+    stages: bool,
     /// List the runs and their estimated durations, and run nothing
     #[arg(long)]
     dry_run: bool,
@@ -110,10 +109,12 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         .map(|directory| directory.join("runs.txt"));
     let mut runs_file = runs_path.as_deref().map(open_for_append).transpose()?;
     let is_interrupted = crate::interrupt::register_signals()?;
+    kestrel_transport::raise_descriptor_limit()?;
+    let mut invocation = Invocation::new(arguments, is_interrupted.clone());
     let mut records = Vec::new();
     for seed in (u64::from(seed)..).take(arguments.repeats as usize) {
         for plan in &plans {
-            let record = run_plan(plan, seed, arguments, &is_interrupted);
+            let record = invocation.run_plan(plan, seed);
             ensure!(
                 !is_interrupted.load(Relaxed),
                 "interrupted during {}",
@@ -159,7 +160,7 @@ fn read_records(paths: &[PathBuf]) -> anyhow::Result<Vec<Record>> {
         let found = read_file().with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(
             !found.is_empty(),
-            "{} holds no line of a run, such as \"T1 p50=1.2 p99=2.5\"",
+            "{} holds no line of a run, such as \"healthy p50=1.2 p99=2.5\"",
             path.display()
         );
         records.extend(found);
@@ -183,115 +184,4 @@ fn write_results(records: &[Record], arguments: &Arguments) -> anyhow::Result<()
         plots::plot_primary_failure(&directory.join("primary-failure.svg"), &groups)
     };
     write_files().with_context(|| format!("cannot write to {}", directory.display()))
-}
-
-/// Returns the record of one run, which holds the error if it failed.
-fn run_plan(plan: &Plan, seed: u64, arguments: &Arguments, is_interrupted: &AtomicBool) -> Record {
-    let start_time = Instant::now();
-    let result =
-        flush_file_system(&arguments.work_directory).and_then(|()| match plan.case.scenario {
-            Scenario::Floor(send_interval_us) => run_floor(plan, send_interval_us, arguments),
-            _ => run_cluster(plan, seed, arguments, is_interrupted),
-        });
-    if !arguments.quiet {
-        let outcome = result
-            .as_ref()
-            .map_or_else(|error| format!("FAILED: {error:#}"), |_| "done".into());
-        eprintln!(
-            "[{}, seed {seed}, {:.1?}] {outcome}",
-            plan.name,
-            start_time.elapsed()
-        );
-    }
-    let mut record = result.unwrap_or_else(|error| Record {
-        error: Some(format!("{error:#}")),
-        ..Record::new(plan.case, &plan.name)
-    });
-    if plan.load_scale != 1.0 {
-        record.set_value(figures::LOAD_SCALE, plan.load_scale);
-    }
-    record
-}
-
-/// Keeps the writes and deletions of one run from delaying the syncs of the next.
-fn flush_file_system(directory: &Path) -> anyhow::Result<()> {
-    let file = File::open(directory)
-        .with_context(|| format!("cannot open --work-directory {}", directory.display()))?;
-    ensure!(
-        // SAFETY: the call takes only a descriptor, which `file` keeps open.
-        unsafe { libc::syncfs(file.as_raw_fd()) } == 0,
-        "syncfs failed: {}",
-        io::Error::last_os_error()
-    );
-    Ok(())
-}
-
-fn run_floor(plan: &Plan, send_interval_us: u32, arguments: &Arguments) -> anyhow::Result<Record> {
-    let program = arguments.floor.as_ref().context("--floor is not given")?;
-    let mut command = Command::new(program);
-    command
-        .arg("local")
-        .arg(&arguments.work_directory)
-        .args([plan.rate, plan.seconds].map(|value| value.to_string()));
-    let output = command
-        .env("SEND_INTERVAL_US", send_interval_us.to_string())
-        .output();
-    let output = output.with_context(|| format!("cannot run {}", program.display()))?;
-    ensure!(
-        output.status.success(),
-        "the floor failed: {}",
-        String::from_utf8_lossy(&output.stderr)
-    );
-    let report: serde_json::Value =
-        serde_json::from_slice(&output.stdout).context("the floor printed no JSON")?;
-    let latency_us = serde_json::from_value(report["all_replies_us"].clone())
-        .context("invalid all_replies_us")?;
-    let mut record = Record::new(plan.case, &plan.name);
-    analysis::record_latency(&mut record, latency_us);
-    Ok(record)
-}
-
-fn run_cluster(
-    plan: &Plan,
-    seed: u64,
-    arguments: &Arguments,
-    is_interrupted: &AtomicBool,
-) -> anyhow::Result<Record> {
-    let options = DevelopmentOptions {
-        base_port: arguments.base_port.unwrap_or(DEFAULT_BASE_PORT),
-        ..Default::default()
-    };
-    let filtered = scenario::list_filtered_replicas(plan.case.scenario);
-    let mut cluster = LocalCluster::start(
-        &env::current_exe()?,
-        &arguments.work_directory,
-        options,
-        filtered,
-    )?;
-    let mut measure_cluster = || {
-        scenario::prepare_cluster(&mut cluster, plan.case.scenario)?;
-        let (mut observation, start_time, mut end_time) =
-            (Default::default(), Instant::now(), Instant::now());
-        let mut preload_duration = Duration::ZERO;
-        let report = cluster.run_verified_load(plan.create_bench(seed), |cluster, control| {
-            preload_duration = start_time.elapsed();
-            observation = scenario::run_scenario(cluster, control, plan, is_interrupted)?;
-            end_time = Instant::now();
-            Ok(())
-        })?;
-        if !arguments.quiet {
-            eprintln!(
-                "[{}] preload {preload_duration:.1?}, verification {:.1?}",
-                plan.name,
-                end_time.elapsed()
-            );
-        }
-        analysis::analyze_run(plan, &cluster, &report, &observation)
-    };
-    let result = measure_cluster();
-    if result.is_err() && arguments.keep_failed {
-        cluster.keep_directory();
-        eprintln!("[{}] kept {}", plan.name, cluster.get_path().display());
-    }
-    result
 }

@@ -5,12 +5,16 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 
 use super::Arguments;
-use super::cases::{CASES, Case, REFERENCE_ORDER_COUNT, REFERENCE_SESSION_COUNT, Rate, Scenario};
+use super::cases::{
+    CASES, Case, MANY_CLIENT_COUNT, MARKET_SUBSCRIBER_COUNT, REFERENCE_ORDER_COUNT,
+    REFERENCE_SESSION_COUNT, RELAY_COUNT, Rate, Scenario, Variant, find_case,
+};
 use crate::bench::{BenchArguments, RunArguments};
 use crate::workload::Workload;
 
-/// The default rates of `curve`, as multiples of `--highest-rate`. T1 and T3 add their own points.
+/// The default rates of `curve`, as multiples of `--highest-rate`. `healthy` and `peak` add their own points.
 const CURVE_FACTORS: [f64; 5] = [0.02, 0.3, 0.5, 0.75, 1.25];
+const STANDARD_CLIENT_COUNT: u32 = 16;
 /// The schedule of a run that its scenario ends.
 const OPEN_ENDED_SECONDS: f64 = 3600.0;
 /// For the estimate: start and removal of a cluster, and the speeds of the preload and of the verification.
@@ -69,10 +73,28 @@ impl Plan {
         REFERENCE_ORDER_COUNT * self.case.state_factor * self.load_scale
     }
 
+    /// Returns the number of a cluster's client keys.
+    pub fn count_clients(&self) -> u32 {
+        match self.case.variant {
+            Variant::ManyClients => {
+                STANDARD_CLIENT_COUNT.max((MANY_CLIENT_COUNT * self.load_scale) as u32)
+            }
+            _ => STANDARD_CLIENT_COUNT,
+        }
+    }
+
+    pub fn count_relays(&self) -> u16 {
+        if self.case.variant == Variant::ManyClients {
+            RELAY_COUNT
+        } else {
+            0
+        }
+    }
+
     pub fn create_bench(&self, seed: u64) -> BenchArguments {
         let defaults = BenchArguments::new(".");
-        let session_count =
-            (REFERENCE_SESSION_COUNT * self.case.state_factor * self.load_scale).max(16.0) as u32;
+        let session_count = REFERENCE_SESSION_COUNT * self.case.state_factor * self.load_scale;
+        let session_count = self.count_clients().max(session_count as u32);
         BenchArguments {
             workload: self.case.workload,
             rate: Some(self.rate),
@@ -91,6 +113,8 @@ impl Plan {
                 ..RunArguments::default()
             },
             seed,
+            subscribers: (self.case.variant == Variant::Subscribers)
+                .then_some(MARKET_SUBSCRIBER_COUNT),
             ..defaults
         }
     }
@@ -143,17 +167,15 @@ fn split_amount(text: &str, separator: char) -> anyhow::Result<(&str, Option<f64
 
 /// Returns the case with `name` or, without one, the cases whose name continues it after a hyphen.
 fn select_cases(name: &str) -> anyhow::Result<Vec<&'static Case>> {
-    let (name, get_name) = (name.to_ascii_lowercase(), |case: &Case| {
-        case.name.to_ascii_lowercase()
-    });
-    let mut cases: Vec<_> = CASES.iter().filter(|case| get_name(case) == name).collect();
-    if cases.is_empty() {
-        cases.extend(
-            CASES
-                .iter()
-                .filter(|case| get_name(case).starts_with(&format!("{name}-"))),
-        );
-    }
+    let name = name.to_ascii_lowercase();
+    let prefix = format!("{name}-");
+    let cases = match find_case(&name) {
+        Some(case) => vec![case],
+        None => CASES
+            .iter()
+            .filter(|case| case.name.starts_with(&prefix))
+            .collect(),
+    };
     let known_names: Vec<_> = CASES.iter().map(|case| case.name).collect();
     ensure!(
         !cases.is_empty(),
@@ -165,23 +187,15 @@ fn select_cases(name: &str) -> anyhow::Result<Vec<&'static Case>> {
 
 /// Returns the plans of one repeat, in the order of the selectors. Without selectors, it plans every case.
 pub fn create_plans(arguments: &Arguments) -> anyhow::Result<Vec<Plan>> {
-    let is_runnable =
-        |case: &Case| arguments.floor.is_some() || !matches!(case.scenario, Scenario::Floor(_));
     let mut selectors = arguments.selectors.clone();
     if selectors.is_empty() {
-        selectors.extend(
-            CASES
-                .iter()
-                .filter(|case| is_runnable(case))
-                .map(|case| case.name.to_owned()),
-        );
+        selectors.extend(CASES.iter().map(|case| case.name.to_owned()));
     }
     let mut plans = Vec::new();
     let mut add_plans = |selector: &str| {
         let (rest, seconds) = split_amount(selector, ':')?;
         let (name, rate) = split_amount(rest, '@')?;
         for case in select_cases(name)? {
-            ensure!(is_runnable(case), "it needs --floor");
             if case.name == "curve" && rate.is_none() {
                 let rates = CURVE_FACTORS.map(|factor| Some(factor * arguments.highest_rate));
                 plans.extend(rates.map(|rate| Plan::new(case, rate, seconds, arguments)));
@@ -189,7 +203,7 @@ pub fn create_plans(arguments: &Arguments) -> anyhow::Result<Vec<Plan>> {
                 plans.push(Plan::new(case, rate, seconds, arguments));
             }
         }
-        Ok(())
+        anyhow::Ok(())
     };
     selectors.iter().try_for_each(|selector| {
         add_plans(selector).with_context(|| format!("cannot run {selector}"))
@@ -213,25 +227,22 @@ mod tests {
 
     #[test]
     fn selectors_and_options_set_rates_and_durations() {
-        let plans =
-            describe_plans("targets t2-dead T3-dead T3@1200k:45 --load-scale 0.1 --seconds-max 42")
-                .unwrap();
+        let plans = describe_plans(
+            "targets Backups-dead peak-dead peak@1200k:45 --load-scale 0.1 --seconds-max 42",
+        )
+        .unwrap();
         let expected = [
-            "T2-dead-1 15000 42",
-            "T2-dead-2 15000 40",
-            "T3-dead-2@800k 80000 42",
-            "T3@1200k 120000 45",
+            "backups-dead-1 15000 42",
+            "backups-dead-2 15000 40",
+            "peak-dead-2@1600k 160000 42",
+            "peak@1200k 120000 45",
         ];
         assert_eq!(plans, expected);
     }
 
     #[test]
     fn invalid_selector_is_named_with_its_cause() {
-        for (selector, cause) in [
-            ("T99", "unknown case"),
-            ("T3@x", "found \"x\""),
-            ("floor", "needs --floor"),
-        ] {
+        for (selector, cause) in [("healthier", "unknown case"), ("peak@x", "found \"x\"")] {
             let message = format!(
                 "{:#}",
                 describe_plans(&format!("targets {selector}")).unwrap_err()

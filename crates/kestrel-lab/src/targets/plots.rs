@@ -4,19 +4,21 @@ use std::path::Path;
 
 use plotters::prelude::*;
 
-use super::cases::{REFERENCE_RATE, Scenario};
+use super::cases::{HEALTHY_CASE, REFERENCE_RATE, Scenario};
 use super::figures::{Figure, GAP, LOAD_SCALE, OFFERED_RATE, P50, P99, P999, format_value};
 use super::table::Group;
 use super::timeline::{TRACE_INTERVAL_MS, TRACE_START_MS};
+use crate::workload::Workload;
 
 const SIZE: (u32, u32) = (760, 420);
 const FONT: (&str, u32) = ("sans-serif", 15);
 /// Okabe and Ito's palette, which stays distinct under colour blindness.
-const COLORS: [RGBColor; 4] = [
+const COLORS: [RGBColor; 5] = [
     RGBColor(0, 114, 178),
     RGBColor(213, 94, 0),
     RGBColor(0, 158, 115),
     RGBColor(204, 121, 167),
+    RGBColor(230, 159, 0),
 ];
 /// The labelled values of the logarithmic latency axis, in milliseconds. A miss counts as 20 s.
 const LATENCY_TICKS: [f64; 13] = [
@@ -35,11 +37,12 @@ struct Layout {
 
 /// Returns the offered rate, in thousands, of a group that runs the reference flow with a constant number of replicas.
 fn get_curve_rate(group: &Group) -> Option<f64> {
-    let is_reference = ["T1", "T2-dead-2"].contains(&group.name);
+    let is_reference = [HEALTHY_CASE, "backups-dead-2"].contains(&group.name);
     let reference_rate = REFERENCE_RATE / 1000.0 * group.get_median(LOAD_SCALE).unwrap_or(1.0);
     group
         .get_median(OFFERED_RATE)
         .or(is_reference.then_some(reference_rate))
+        .filter(|_| group.case.workload == Workload::Reference)
 }
 
 /// Plots the medians of each rate. It writes nothing without two rates.
@@ -86,7 +89,7 @@ pub fn plot_primary_failure(path: &Path, groups: &[Group]) -> anyhow::Result<()>
             .map(|time| time as f64 + TRACE_INTERVAL_MS as f64 / 2.0);
         let label = format!(
             "{}: gap {} ms",
-            group.name.trim_start_matches("T4-"),
+            group.name.trim_start_matches("primary-"),
             format_value(gap_ms)
         );
         Some((label, times.zip(run.trace_ms.iter().copied()).collect()))
@@ -171,8 +174,8 @@ mod tests {
     fn plots_show_each_rate_and_the_worst_failure() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("plot.svg");
-        let lines = "T1 p50=1 p99=2\ncurve@500k offer=500 p50=2 p99=4\nT8 p50=9 p99=9\n\
-                     T4-killed gap=7 trace=88A\nT4-killed gap=9 trace=88K";
+        let lines = "healthy p50=1 p99=2\ncurve@500k offer=500 p50=2 p99=4\nbursts p50=9 p99=9\n\
+                     primary-killed gap=7 trace=88A\nprimary-killed gap=9 trace=88K";
         let records = parse_records(lines).unwrap();
         plot_latency_against_rate(&path, &group_records(&records)).unwrap();
         assert_eq!(

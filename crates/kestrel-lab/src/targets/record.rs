@@ -150,11 +150,11 @@ mod tests {
     #[test]
     fn lines_survive_a_round_trip_among_other_output() {
         let lines = [
-            "T4-killed p50=1.25 gap=31.5 miss=0 trace=08Az",
-            "T3@1000k error=verification failed: a=b",
+            "primary-killed p50=1.25 gap=31.5 miss=0 trace=08Az",
+            "peak@1000k error=verification failed: a=b",
         ];
         let records = parse_records(&format!(
-            "9=3 gap=1\n{}\n\n| T1 | 3 |\n{}\r\n",
+            "9=3 gap=1\n{}\n\n| healthy | 3 |\n{}\r\n",
             lines[0], lines[1]
         ))
         .unwrap();
@@ -168,11 +168,11 @@ mod tests {
     #[test]
     fn damaged_line_is_reported_with_its_number() {
         for line in [
-            "T1 p50",
-            "T1 p50=fast",
-            "T1 gap=3",
-            "T4-killed trace=!",
-            "T1",
+            "healthy p50",
+            "healthy p50=fast",
+            "healthy gap=3",
+            "primary-killed trace=!",
+            "healthy",
         ] {
             assert_eq!(
                 parse_records(&format!("\n{line}")).unwrap_err().to_string(),

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
-use super::cases::{ReplicaFault, Scenario};
+use super::cases::{Case, ReplicaFault, Scenario, Variant};
 use super::logs::{Event, EventKind, EventLog};
 use super::plan::Plan;
+use super::slow_disk::enable_slow_sync;
 use super::usage::Usage;
 use crate::bench::Control;
 use crate::chaos::cluster::LocalCluster;
@@ -84,8 +85,14 @@ fn inject_fault(
 }
 
 /// Injects the faults that last for the whole run.
-pub fn prepare_cluster(cluster: &mut LocalCluster, scenario: Scenario) -> anyhow::Result<()> {
-    let Scenario::FaultyBackups(fault, count) = scenario else {
+pub fn prepare_cluster(cluster: &mut LocalCluster, case: &Case) -> anyhow::Result<()> {
+    if case.variant == Variant::SlowSync {
+        enable_slow_sync(cluster.get_path())?;
+        cluster.kill_replicas(&Vec::from_iter(0..REPLICA_COUNT))?;
+        cluster.heal()?;
+        cluster.wait_until_active()?;
+    }
+    let Scenario::FaultyBackups(fault, count) = case.scenario else {
         return Ok(());
     };
     list_faulty_backups(count)

@@ -2,7 +2,9 @@
 
 use std::fmt::Write;
 
-use super::cases::{CASES, Case, LATENCY_MAX_MS, Limit, Scenario};
+use super::cases::{
+    CASES, Case, HEALTHY_CASE, LATENCY_MAX_MS, Limit, PEAK_CASE, Scenario, Variant,
+};
 use super::figures::{Figure, LOAD_SCALE, OFFERED_RATE, P50, P99, P999, format_value};
 use super::plan::parse_amount;
 use super::record::Record;
@@ -98,9 +100,9 @@ pub fn group_records(records: &[Record]) -> Vec<Group<'_>> {
     names.into_iter().map(create_group).collect()
 }
 
-/// Returns the highest rate that T3 held at the median. If it held none, the lowest that it tried is an upper bound.
+/// Returns the highest rate that [`PEAK_CASE`] held at the median. If it held none, the lowest that it tried is an upper bound.
 fn find_highest_rate(groups: &[Group]) -> Option<f64> {
-    let attempts = groups.iter().filter(|group| group.case.name == "T3");
+    let attempts = groups.iter().filter(|group| group.case.name == PEAK_CASE);
     let held = attempts.clone().filter(|group| {
         group
             .get_median(P99)
@@ -113,7 +115,12 @@ fn find_highest_rate(groups: &[Group]) -> Option<f64> {
 }
 
 /// Returns the value of `limit`, if its baseline was measured, and the text that explains it.
-fn resolve_limit(limit: Limit, figure: Figure, groups: &[Group]) -> (Option<f64>, String) {
+fn resolve_limit(
+    group: &Group,
+    limit: Limit,
+    figure: Figure,
+    groups: &[Group],
+) -> (Option<f64>, String) {
     let find_lowest = |is_baseline: fn(&Group) -> bool| {
         groups
             .iter()
@@ -126,13 +133,21 @@ fn resolve_limit(limit: Limit, figure: Figure, groups: &[Group]) -> (Option<f64>
         Limit::Absolute(value) => return (Some(value), format_value(value)),
         Limit::Floor(factor) => (
             factor,
-            find_lowest(|it| matches!(it.case.scenario, Scenario::Floor(_))),
+            find_lowest(|group| {
+                matches!(group.case.scenario, Scenario::Floor(_))
+                    && group.case.variant == Variant::Standard
+            }),
             "floor",
         ),
-        Limit::Healthy(factor) => (factor, find_lowest(|it| it.name == "T1"), "T1"),
-        Limit::Highest(factor) => (factor, find_highest_rate(groups), "T3"),
+        Limit::Healthy(factor) => (
+            factor,
+            find_lowest(|group| group.name == HEALTHY_CASE),
+            HEALTHY_CASE,
+        ),
+        Limit::Highest(factor) => (factor, find_highest_rate(groups), PEAK_CASE),
+        Limit::Request(factor) => (factor, group.get_median(P99), "p99"),
     };
-    // The product is rounded like the figures, so that 0.8 x T3 equals the rate that was offered for it.
+    // The product is rounded like the figures, so that 0.8 x the highest rate equals the rate that was offered for it.
     let text = baseline.map(|baseline| format_value(factor * baseline));
     let prefix = text
         .as_ref()
@@ -158,7 +173,7 @@ fn judge_clause(
     if limit == Limit::None {
         return (None, text);
     }
-    let (bound, bound_text) = resolve_limit(limit, figure, groups);
+    let (bound, bound_text) = resolve_limit(group, limit, figure, groups);
     let is_within = |value: f64, bound: f64| {
         if figure.is_lower_worse {
             value >= bound
@@ -185,9 +200,9 @@ fn judge_clause(
 }
 
 fn format_row(group: &Group, groups: &[Group]) -> String {
-    let clauses = group.case.clauses.iter().filter(|_| !group.runs.is_empty());
+    let clauses = group.case.iter_clauses().filter(|_| !group.runs.is_empty());
     let (verdicts, texts): (Vec<_>, Vec<_>) = clauses
-        .map(|(figure, limit)| judge_clause(group, *figure, *limit, groups))
+        .map(|(figure, limit)| judge_clause(group, figure, limit, groups))
         .unzip();
     let mut verdict = match verdicts.into_iter().flatten().max() {
         _ if group.failed_count > 0 => format!("**failed runs: {}**", group.failed_count),
@@ -241,52 +256,69 @@ mod tests {
     #[test]
     fn verdict_follows_the_median_and_the_worst_run() {
         let expectations = [
-            ([1, 50, 3], "backlog drained after 3 (50) ms [≤ 50] | met |"),
             (
-                [1, 51, 3],
-                "*backlog drained after 3 (51) ms* [≤ 50] | *met at the median* |",
+                [1, 10, 3],
+                "backlog drained after 3 (10) ms [≤ 10]",
+                "| met |",
             ),
             (
-                [52, 51, 3],
-                "**backlog drained after 51 (52) ms** [≤ 50] | **missed** |",
+                [1, 11, 3],
+                "*backlog drained after 3 (11) ms* [≤ 10]",
+                "| *met at the median* |",
+            ),
+            (
+                [12, 11, 3],
+                "**backlog drained after 11 (12) ms** [≤ 10]",
+                "| **missed** |",
             ),
         ];
-        for (values, expected) in expectations {
+        for (values, clause, verdict) in expectations {
             let row = format_last_row(
                 &values
-                    .map(|value| format!("T8 miss=0 drain={value}\n"))
+                    .map(|value| format!("bursts miss=0 drain={value} vc=0\n"))
                     .concat(),
             );
-            assert!(row.ends_with(expected), "{row}");
+            assert!(row.contains(clause) && row.ends_with(verdict), "{row}");
         }
     }
 
     #[test]
+    fn view_change_is_a_miss_only_without_a_faulty_replica() {
+        assert!(format_last_row("slow-sync miss=0 vc=0").ends_with("| met |"));
+        assert!(format_last_row("slow-sync miss=0 vc=1").ends_with("| **missed** |"));
+        assert!(format_last_row("primary-killed gap=20 drain=1 miss=0 vc=1").ends_with("| met |"));
+    }
+
+    #[test]
     fn relative_limit_needs_its_baseline() {
-        let run = "T9-flood p99=5 done=1\n";
+        let run = "flood-fok p99=5 done=1 vc=0\n";
         assert!(format_last_row(run).ends_with("| no baseline |"));
-        assert!(format_last_row(&format!("{run}T1 p99=2")).contains("**p99 5 ms** [≤ 4 = 2 x T1]"));
         assert!(
-            format_last_row("T1 p50=1\nfloor-10 p50=2\nfloor-50 p50=0.6")
-                .contains("[≤ 0.75 = 1.25 x floor]")
+            format_last_row(&format!("{run}healthy p99=2"))
+                .contains("**p99 5 ms** [≤ 4 = 2 x healthy]")
         );
+        let lines =
+            "many-clients p99=1\nfloor-10 p99=2\nfloor-50 p99=0.6\nfloor-many-clients p99=0.1";
+        assert!(format_last_row(lines).contains("[≤ 2.4 = 4 x floor]"));
+        assert!(format_last_row("feeds p99=2 fill=3.1").contains("p99 3.1 ms** [≤ 3 = 1.5 x p99]"));
     }
 
     #[test]
     fn highest_rate_is_the_highest_that_was_held() {
         let lines =
-            "T3@900k offer=900 p99=9\nT3@1200k offer=1200 p99=11\nT9-overload done=720 refuse=1";
-        assert!(format_last_row(lines).contains("completed 720k/s [≥ 720 = 0.8 x T3]"));
+            "peak@900k offer=900 p99=9\npeak@1200k offer=1200 p99=11\noverload done=720 refuse=1";
+        assert!(format_last_row(lines).contains("completed 720k/s [≥ 720 = 0.8 x peak]"));
     }
 
     #[test]
     fn failed_or_scaled_run_is_never_plainly_met() {
+        let run = "bursts miss=0 drain=1 vc=0";
         assert!(
-            format_last_row("T8 miss=0 drain=1\nT8 error=wrong result")
+            format_last_row(&format!("{run}\nbursts error=wrong result"))
                 .ends_with("| **failed runs: 1** |")
         );
         assert!(
-            format_last_row("T8 miss=0 drain=1 scale=0.1").ends_with("| met at 0.1 x the load |")
+            format_last_row(&format!("{run} scale=0.1")).ends_with("| met at 0.1 x the load |")
         );
     }
 }

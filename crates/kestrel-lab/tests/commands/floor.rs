@@ -7,16 +7,11 @@ use std::time::SystemTime;
 
 use kestrel_config::find_free_ports;
 use kestrel_lab::bench::Report;
-use tempfile::TempDir;
 
-use super::{run_command, spawn_command, wait_for_exit};
+use super::{create_directory, run_command, spawn_command, wait_for_exit};
 
 const LOAD: &str = "--rate 2000 --seconds 0.5 --warmup-ms 50 --trace-one-in 1 --threads 2 --relay-interval-us 2000";
 const DIRECT_STAGES: [&str; 4] = ["client_queue", "network", "sync_wait", "sync"];
-
-fn create_directory() -> TempDir {
-    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
-}
 
 /// Checks the counts of a run of [`LOAD`], and that the stages of its median request add up to its latency.
 #[track_caller]
