@@ -379,6 +379,9 @@ fn verify_checks_csv_files_receipts_and_evidence() {
         &fixture.run("audit verify --receipt receipt-3 --log log"),
         "position 3, order 4 (sell 10 SYMBOL-3",
     );
+    let report = fixture.run("audit verify --receipt receipt-3");
+    assert_contains(&report, "position 3, order 4 (sell 10 SYMBOL-3");
+    assert_contains(&report, "the receipt proves the operation and its result");
     let receipt = fs::read(fixture.get_path("receipt-3")).unwrap();
     for offset in [
         0,
