@@ -14,8 +14,10 @@ use crate::{
     Annotation, ClientOrderId, ExtendedOperation, OperationResult, OrderState, RejectReason,
 };
 
-/// Ids in the result of `ListPageStarts`. Their pages hold at most 1,216 orders, about what a mass cancel examines.
-pub const PAGE_STARTS_MAX: usize = 64;
+/// Ids in the result of `ListPageStarts`, about as many as fit. Their pages hold at most 1,900 orders.
+pub const PAGE_STARTS_MAX: usize = 100;
+// The variant and the count take one byte each, and an id up to ten.
+const _: () = assert!(2 + 10 * PAGE_STARTS_MAX <= RESULT_BYTES_MAX);
 /// What a listed order counts against [`PAGE_BYTES_MAX`]: its longest encoding. Page boundaries therefore do not move
 /// when an order trades.
 pub const LISTED_ORDER_BYTES: usize = 53;

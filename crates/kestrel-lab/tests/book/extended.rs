@@ -262,7 +262,7 @@ fn listing_needs_few_rounds_and_tolerates_cancels() {
         };
     }
     let (ids, round_count) = list_orders(&mut books, |_| {});
-    assert_eq!((ids, round_count), ((0..ORDER_COUNT).collect(), 6));
+    assert_eq!((ids, round_count), ((0..ORDER_COUNT).collect(), 4));
 
     let mut random = SmallRng::seed_from_u64(1);
     let mut remaining_ids: BTreeSet<_> = (0..ORDER_COUNT).collect();
