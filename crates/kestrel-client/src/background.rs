@@ -3,12 +3,13 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use kestrel_protocol::client::{Acknowledgement, Command, Event, RequestOptions, SubmitError};
 use kestrel_protocol::ids::{ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::message::client::Overload;
 use kestrel_protocol::request::OPERATION_BYTES_MAX;
 use tokio::sync::{mpsc, watch};
 
@@ -19,6 +20,8 @@ use crate::{Driver, NotSent, Operation, Response, Waker};
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an acknowledgement may stay in the mailbox of an idle client.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A refusal is reported for this long. A refused client retries more often, and completes some envelopes in between.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
 pub enum Task {
     Open(Arc<SharedSession>),
@@ -47,6 +50,8 @@ pub struct Mailbox {
     backlog_max: usize,
     pub attached_count: AtomicUsize,
     pub is_key_refused: AtomicBool,
+    /// The primary's latest refusal, and when it was last seen without a later completion.
+    refusal: Mutex<Option<(Overload, Instant)>>,
 }
 
 impl Mailbox {
@@ -58,11 +63,21 @@ impl Mailbox {
             backlog_max,
             attached_count: 0.into(),
             is_key_refused: false.into(),
+            refusal: Mutex::default(),
         }
     }
 
     fn lock_queue(&self) -> MutexGuard<'_, Queue> {
         self.queue.lock().expect("no holder of the lock panics")
+    }
+
+    fn lock_refusal(&self) -> MutexGuard<'_, Option<(Overload, Instant)>> {
+        self.refusal.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn get_overload(&self) -> Option<Overload> {
+        let (cause, seen_at) = (*self.lock_refusal())?;
+        (seen_at.elapsed() < REFUSAL_LIFETIME).then_some(cause)
     }
 
     /// Wakes the thread, at most once per drain of the queue.
@@ -277,6 +292,9 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         if let Err(error) = driver.poll(IDLE_TIMEOUT, |_, event| dispatcher.handle_event(event)) {
             tracing::error!(%error, "the client's event loop failed");
             mailbox.close();
+        }
+        if let Some(cause) = driver.get_overload(0) {
+            *mailbox.lock_refusal() = Some((cause, Instant::now()));
         }
         mailbox
             .is_key_refused

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::background::{Mailbox, Task, run_background};
 use crate::results::{Ending, SharedSession};
-use crate::{Driver, Endpoints, Error, NotSent, Session};
+use crate::{Driver, Endpoints, Error, NotSent, Overload, Session, UnknownCause};
 
 /// Stream frames that wait for one subscriber. Further ones are dropped.
 const STREAM_FRAMES_MAX: usize = 1024;
@@ -116,6 +116,9 @@ impl Client {
             if let Some(mismatch) = self.describe_mismatch() {
                 return NotSent::Mismatch(mismatch);
             }
+            if let Some(cause) = self.get_overload() {
+                return NotSent::OpenOverload { timeout, cause };
+            }
             let attached_count = self.0.mailbox.attached_count.load(Ordering::Relaxed);
             NotSent::OpenTimeout {
                 timeout,
@@ -177,6 +180,18 @@ impl Client {
 
     pub fn get_cluster(&self) -> &Arc<Cluster> {
         &self.0.cluster
+    }
+
+    /// Returns why the primary has refused this client's envelopes within the last two seconds. The client retries them.
+    pub fn get_overload(&self) -> Option<Overload> {
+        self.0.mailbox.get_overload()
+    }
+
+    pub(crate) fn explain_timeout(&self, timeout: Duration) -> UnknownCause {
+        match self.get_overload() {
+            Some(cause) => UnknownCause::Overload { timeout, cause },
+            None => UnknownCause::Timeout(timeout),
+        }
     }
 
     pub fn get_options(&self) -> &Options {

@@ -12,7 +12,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Signer};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::message::client::ToReplica;
+use kestrel_protocol::message::client::{Overload, ToReplica};
 use kestrel_transport::{Poller, RemoteAddress};
 use mio::{Events, Token};
 
@@ -125,6 +125,11 @@ impl Driver {
     /// Returns whether a quorum keeps refusing a client's key.
     pub fn is_key_refused(&self, index: usize) -> bool {
         self.slots[index].connection.is_key_refused
+    }
+
+    /// Returns why the primary last refused an envelope of the client, if none has completed since.
+    pub fn get_overload(&self, index: usize) -> Option<Overload> {
+        self.slots[index].connection.client.get_overload()
     }
 
     /// Returns the addresses that a client dials. Each knows whether its latest handshake found a mismatch.

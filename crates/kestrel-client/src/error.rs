@@ -6,6 +6,7 @@ use kestrel_book::RejectReason;
 use kestrel_protocol::client::SubmitError;
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::ids::RequestNumber;
+use kestrel_protocol::message::client::Overload;
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
@@ -50,6 +51,9 @@ pub enum NotSent {
         attached_count: usize,
         replica_count: usize,
     },
+    /// The client keeps trying to open it.
+    #[error("the session did not open within {timeout:?}: {cause}")]
+    OpenOverload { timeout: Duration, cause: Overload },
     /// The session did not open, and a replica or relay has another wire version, cluster id or key.
     #[error("{0}")]
     Mismatch(String),
@@ -87,6 +91,9 @@ pub enum UnknownCause {
     /// The client keeps retrying the request.
     #[error("no completion within {0:?}")]
     Timeout(Duration),
+    /// A timeout while the primary refuses this client's envelopes. The client keeps retrying the request.
+    #[error("no completion within {timeout:?}: {cause}")]
+    Overload { timeout: Duration, cause: Overload },
     #[error(transparent)]
     SessionFailed(SessionError),
     #[error("the client was closed; resuming the session returns the result")]

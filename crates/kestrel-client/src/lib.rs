@@ -28,6 +28,7 @@ pub use kestrel_protocol::client::{
     SubmitError, Tuning,
 };
 pub use kestrel_protocol::ids::{ClientId, RequestNumber, SessionId};
+pub use kestrel_protocol::message::client::Overload;
 pub use kestrel_protocol::quota::ReachedLimit;
 pub use kestrel_protocol::request::SessionError;
 pub use kestrel_protocol::stream::{Cursor, Start, StreamError, StreamEvent, Topic, Update};

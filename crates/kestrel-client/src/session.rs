@@ -12,7 +12,7 @@ use kestrel_protocol::request::SessionError;
 
 use crate::background::Task;
 use crate::results::{Claim, Ending, Results, SharedSession};
-use crate::{Client, Error, Operation, Response, UnknownCause};
+use crate::{Client, Error, Operation, Response};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
 #[derive(Clone)]
@@ -128,7 +128,7 @@ impl Session {
             Some(ending) => Err(ending.to_open_error()),
             None => Err(Error::OutcomeUnknown {
                 number,
-                cause: UnknownCause::Timeout(timeout),
+                cause: self.client.explain_timeout(timeout),
             }),
         }
     }
@@ -166,15 +166,15 @@ impl Pending {
         self.number
     }
 
-    /// Waits up to `timeout`. After `UnknownCause::Timeout` it may be called again.
+    /// Waits up to `timeout`. After `UnknownCause::Timeout` or `UnknownCause::Overload` it may be called again.
     pub async fn wait(&mut self, timeout: Duration) -> Result<Response, Error> {
-        let error = Error::OutcomeUnknown {
-            number: self.number,
-            cause: UnknownCause::Timeout(timeout),
-        };
-        tokio::time::timeout(timeout, self)
-            .await
-            .unwrap_or(Err(error))
+        let result = tokio::time::timeout(timeout, &mut *self).await;
+        result.unwrap_or_else(|_| {
+            Err(Error::OutcomeUnknown {
+                number: self.number,
+                cause: self.session.client.explain_timeout(timeout),
+            })
+        })
     }
 
     /// See [`Session::void`].

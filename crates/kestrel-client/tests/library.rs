@@ -7,15 +7,17 @@ mod fixture;
 use std::sync::Arc;
 use std::time::Duration;
 
-use fixture::{Fixture, TIMEOUT, send_order};
+use fixture::{Fixture, TIMEOUT, send_order, wait_until};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, RejectReason, Side};
 use kestrel_client::{
-    Acknowledgement, Client, ClientId, Endpoints, Error, NotSent, Options, RawOperation, Rejection,
-    RequestNumber, RequestOptions, SessionId, SubmitError, Tuning, UnknownCause, query_status,
+    Acknowledgement, Client, ClientId, Endpoints, Error, NotSent, Options, Overload, RawOperation,
+    Rejection, RequestNumber, RequestOptions, SessionId, SubmitError, Tuning, UnknownCause,
+    query_status,
 };
 use kestrel_protocol::crypto::{PublicKey, SecretKey};
 use kestrel_protocol::engine::AdminOperation;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{ReplicaId, Timestamp};
+use kestrel_protocol::quota::Resource;
 use kestrel_protocol::request::SessionError;
 
 fn create_order(id: u64) -> Operation {
@@ -295,4 +297,54 @@ async fn key_of_small_order_is_not_sent_for_registration() {
         session.submit(&operation).err(),
         Some(NotSent::WeakKey.into())
     );
+}
+
+#[tokio::test]
+async fn refusal_by_the_primary_is_named_at_once_and_in_the_timeout() {
+    let fixture = Fixture::start(|_| {});
+    let firm = ReplicaId(0);
+    let firm_key = fixture
+        .directory
+        .load_firm_key(&fixture.config, firm)
+        .unwrap();
+    let endpoints = Endpoints::from_config(&fixture.config);
+    let firm_client = Client::connect(
+        endpoints,
+        ClientId::from_firm(firm),
+        Arc::new(firm_key),
+        Options::default(),
+    )
+    .unwrap();
+    let firm_session = firm_client
+        .open_session(SessionId(1), Acknowledgement::OnDelivery)
+        .await
+        .unwrap();
+    let set_quota = AdminOperation::SetClientQuota {
+        client: ClientId(0),
+        resource: Resource::LogBytesPerSecond,
+        value: 32 << 10,
+    };
+    firm_session.execute(&set_quota).await.unwrap();
+
+    let (client, session) = fixture.open_session().await;
+    send_order(&session, Side::Buy).await;
+    assert_eq!(client.get_overload(), None);
+
+    // About 30 s of the quota.
+    let mut pendings =
+        Vec::from_iter((0..4000).map(|_| session.submit(&RawOperation(&[0; 250])).unwrap()));
+    wait_until("the refusal is reported", || {
+        client.get_overload() == Some(Overload::LogQuota)
+    });
+    let timeout = Duration::from_secs(1);
+    let error = pendings.pop().unwrap().wait(timeout).await.unwrap_err();
+    let expected_cause = UnknownCause::Overload {
+        timeout,
+        cause: Overload::LogQuota,
+    };
+    assert!(
+        matches!(&error, Error::OutcomeUnknown { cause, .. } if *cause == expected_cause),
+        "{error}"
+    );
+    assert!(error.to_string().contains("log_bytes_per_second"));
 }
