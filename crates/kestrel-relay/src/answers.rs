@@ -8,6 +8,7 @@ use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::client::{FromReplica, ToClient};
 use kestrel_protocol::message::relay::FromRelay;
+use kestrel_protocol::token_bucket::compute_byte_cost;
 use kestrel_transport::{ConnectionOwner, DialEvent, select_largest_backlogs};
 use mio::Token;
 
@@ -20,6 +21,10 @@ const BYTES_PER_ROUND_MAX: usize = 1 << 20;
 /// What one replica's incomplete replies may count as over all clients, from one to two times this. Past it, those of
 /// the clients with the most are dropped, and the clients retry.
 const HELD_BYTES_MAX: usize = 32 << 20;
+/// A frame over `BYTES_PER_ROUND_MAX` delays every client. Correct replicas send the same ones, so a replica is charged
+/// for them at this rate, and is not read while it is further than the burst ahead of all but `f` others.
+const LARGE_FRAME_BYTES_PER_SECOND: u64 = 16 << 20;
+const LARGE_FRAME_BURST: Duration = Duration::from_secs(4);
 /// The weight of a new latency sample is the inverse of this.
 const LATENCY_SMOOTHING: u32 = 64;
 /// A longer latency is a stall, for which coalescing more does not help.
@@ -33,6 +38,9 @@ impl Relay {
         now: Instant,
     ) {
         tracing::warn!(%replica, %reason, "lost the link to a replica");
+        let link = self.upstreams[replica.to_index()].dialer.get_link();
+        let unfinished_bytes = link.map_or(0, |link| link.get_buffered_bytes());
+        self.charge_frame(replica, unfinished_bytes, now);
         self.upstreams[replica.to_index()].disconnect(now);
         for downstream in self.downstreams.values_mut() {
             downstream.attached.remove(replica);
@@ -65,6 +73,10 @@ impl Relay {
             self.send_to_all_clients(&message, now);
         }
 
+        if now < self.upstreams[replica.to_index()].paused_until {
+            return;
+        }
+
         let mut frame = mem::take(&mut self.frame);
         if let Err(error) = self.receive_frames(replica, &mut frame, now) {
             self.close_replica_link(replica, &error, now);
@@ -89,6 +101,7 @@ impl Relay {
                 break;
             };
             received.clone_into(frame);
+            self.charge_frame(replica, frame.len(), now);
             self.handle_replica_frame(replica, frame, now)
                 .map_err(|error| error.to_string())?;
 
@@ -99,6 +112,26 @@ impl Relay {
             }
         }
         Ok(())
+    }
+
+    fn charge_frame(&mut self, replica: ReplicaId, byte_count: usize, now: Instant) {
+        if byte_count <= BYTES_PER_ROUND_MAX {
+            return;
+        }
+        let upstream = &mut self.upstreams[replica.to_index()];
+        let paid_at = now.max(upstream.large_frames_paid_at)
+            + compute_byte_cost(byte_count, LARGE_FRAME_BYTES_PER_SECOND);
+        upstream.large_frames_paid_at = paid_at;
+
+        let mut paid_times: Vec<_> = self
+            .upstreams
+            .iter()
+            .map(|upstream| now.max(upstream.large_frames_paid_at))
+            .collect();
+        paid_times.sort_by(|left, right| right.cmp(left));
+        let lead = paid_at.saturating_duration_since(paid_times[self.cluster.get_fault_limit()]);
+        self.upstreams[replica.to_index()].paused_until =
+            now + lead.saturating_sub(LARGE_FRAME_BURST);
     }
 
     fn handle_replica_frame(

@@ -163,7 +163,13 @@ impl Relay {
     fn get_deadline(&mut self) -> Instant {
         let now = Instant::now();
         let get_upstream_deadline = |upstream: &mut Upstream| match upstream.dialer.get_link() {
-            Some(link) if link.has_input() => Some(now),
+            Some(link) if link.has_input() => Some(
+                upstream
+                    .write_deadline
+                    .map_or(upstream.paused_until, |deadline| {
+                        deadline.min(upstream.paused_until)
+                    }),
+            ),
             Some(_) => upstream.write_deadline,
             None => upstream.dialer.get_deadline(),
         };

@@ -23,6 +23,10 @@ pub struct Upstream {
     pub reply_header: Option<ReplyHeader>,
     /// What this replica's replies have counted as since the incomplete ones were last added up.
     pub uncounted_bytes: usize,
+    /// The time at which its large frames so far are paid for.
+    pub large_frames_paid_at: Instant,
+    /// The link is not read before this time.
+    pub paused_until: Instant,
     /// The client links that have sent an attach for each client. Each link names one client, which bounds the entries.
     tokens: HashMap<ClientId, Vec<Token>>,
 }
@@ -36,6 +40,8 @@ impl Upstream {
             traced_tokens: Vec::new(),
             reply_header: None,
             uncounted_bytes: 0,
+            large_frames_paid_at: now,
+            paused_until: now,
             tokens: HashMap::default(),
         }
     }

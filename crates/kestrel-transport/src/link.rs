@@ -127,6 +127,11 @@ impl Link {
         !self.is_drained || self.socket.is_readable()
     }
 
+    /// Returns the size of what has been decrypted, and not yet returned as a frame.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.received.len()
+    }
+
     /// Returns the next frame, or `None` until the next event. Memory grows only with the bytes that have arrived.
     pub fn receive_frame(&mut self) -> Result<Option<&[u8]>, LinkError> {
         self.is_drained = false;

@@ -1,5 +1,6 @@
 //! Clients that reach replicas through relays, correct and faulty.
 
+mod faulty_replica;
 #[allow(dead_code, reason = "each user of the fixture needs a part of it")]
 #[path = "../../../kestrel-replica/tests/server/fixture.rs"]
 mod fixture;
@@ -9,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use faulty_replica::FloodingReplica;
 use fixture::{Fixture, REPLICA_COUNT, TIMEOUT};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, OperationResult, Quantity, Side};
 use kestrel_client::{
@@ -17,6 +19,7 @@ use kestrel_client::{
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Mac;
+use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::client::{Attach, AttachError, FromReplica, RouteId, ToReplica};
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
 use kestrel_protocol::request::Outcome;
@@ -239,4 +242,31 @@ fn link_without_the_clients_key_receives_none_of_its_messages() {
             }
         }
     }
+}
+
+#[test]
+fn replica_that_sends_large_frames_is_read_slowly_and_closes_no_client_link() {
+    let mut fixture = Fixture::start(|_| {});
+    fixture.servers[3] = None;
+    let flooder = FloodingReplica::start(&fixture, ReplicaId(3));
+    let relay = start_relay(&fixture, None);
+    let mut trader = Trader::start(&fixture, &[relay.address]);
+    trader.poll_until(|driver| driver.get_attached_replicas(0).contains(ReplicaId(3)));
+
+    let start = Instant::now();
+    while flooder.count_frames() < 3 || start.elapsed() < Duration::from_secs(2) {
+        trader.trade(10);
+        assert_eq!(
+            trader.driver.get_attached_replicas(0).get_count(),
+            REPLICA_COUNT.into()
+        );
+        assert_eq!(trader.driver.get_relay(0), Some(0));
+    }
+    // The burst, one frame in the sender's queue, and one per 1.5 s.
+    let frame_count_max = 6 + start.elapsed().as_secs() * 2 / 3;
+    assert!(
+        flooder.count_frames() <= frame_count_max,
+        "{} frames",
+        flooder.count_frames()
+    );
 }

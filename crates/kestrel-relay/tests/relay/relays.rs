@@ -26,7 +26,7 @@ pub struct RelayThread {
 }
 
 impl RelayThread {
-    fn spawn(
+    pub fn spawn(
         address: SocketAddr,
         mut run_step: impl FnMut() -> RelayStatistics + Send + 'static,
     ) -> Self {
