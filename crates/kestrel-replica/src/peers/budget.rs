@@ -10,10 +10,12 @@ use kestrel_protocol::token_bucket::{TokenBucket, compute_byte_cost};
 const UNANSWERED_COUNT_MAX: u32 = 8;
 /// Allows for the parts of a proposal or a new view that do not grow with the batch.
 const FRAME_OVERHEAD_BYTES: usize = 512 << 10;
-/// The rate at which a peer's messages are read, other than its answers and, while it is the primary, its proposals.
+/// The rate at which a peer's messages are read, other than its proposals while it is the primary.
 /// A backup sends under 4 MB/s. Each message counts as at least `MESSAGE_BYTES_MIN`.
 const UNSOLICITED_BYTES_PER_SECOND: u64 = 16 << 20;
 const MESSAGE_BYTES_MIN: usize = 512;
+/// Answers are read this many times as fast. They are not free, because any peer can provoke fetches.
+const ANSWER_RATE_FACTOR: usize = 4;
 const UNSOLICITED_BURST: Duration = Duration::from_millis(250);
 
 pub struct ReadBudget {
@@ -63,12 +65,13 @@ impl ReadBudget {
     pub fn charge_answer(&mut self, byte_count: usize, expected_bytes_max: usize, now: Duration) {
         let is_solicited = self.unanswered_count > 0;
         self.unanswered_count -= u32::from(is_solicited);
+        let expected_bytes = if is_solicited {
+            byte_count.min(expected_bytes_max)
+        } else {
+            0
+        };
         self.charge_message(
-            if is_solicited {
-                byte_count.saturating_sub(expected_bytes_max)
-            } else {
-                byte_count
-            },
+            byte_count - expected_bytes + expected_bytes / ANSWER_RATE_FACTOR,
             now,
         );
     }

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::mem;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use kestrel_protocol::cluster::Cluster;
@@ -24,6 +24,8 @@ use crate::work_queue::WorkQueue;
 const TIMER_TOKEN: Token = Token(usize::MAX - 1);
 /// A larger answer is decoded by the decoder thread, so that it does not delay the votes.
 const INLINE_ANSWER_BYTES_MAX: usize = 16 << 10;
+/// While this much of one peer's answers waits for that thread, its further ones are dropped.
+const UNDECODED_BYTES_MAX: usize = 8 << 20;
 
 /// A change that the peers thread reports to the node.
 pub enum LinkChange {
@@ -51,6 +53,7 @@ struct Slot {
     /// The messages for the next flush, each with the monotonic time at which it was queued.
     outgoing: Mutex<Vec<(PeerMessage, Duration)>>,
     connection: Mutex<Connection>,
+    undecoded_bytes: AtomicUsize,
 }
 
 pub struct PeerLinks {
@@ -61,7 +64,7 @@ pub struct PeerLinks {
     pub mailbox: Mailbox<LinkChange>,
     /// Expires at the node's deadline.
     pub timer: Timer,
-    /// The read budgets bound them.
+
     pub undecoded_answers: WorkQueue<(ReplicaId, Vec<u8>)>,
 }
 
@@ -69,6 +72,7 @@ impl PeerLinks {
     pub fn new(cluster: &Cluster, poll: &Poll) -> io::Result<Self> {
         let create_slot = |_| Slot {
             outgoing: Mutex::default(),
+            undecoded_bytes: AtomicUsize::new(0),
             connection: Mutex::new(Connection {
                 link: None,
                 budget: ReadBudget::new(cluster),
@@ -102,6 +106,7 @@ impl PeerLinks {
     ) {
         let result = link.register(registry, Token(peer.to_index() + 1));
         let mut connection = self.slots[peer.to_index()].connection.lock();
+        connection.drop_link(shared);
         connection.link = Some(link);
         tracing::info!(peer = peer.0, "connected");
         if let Err(error) = result {
@@ -185,12 +190,12 @@ impl PeerLinks {
                     .max(shared.identity.cluster.get_limits().checkpoint_chunk_bytes);
                 budget.charge_answer(frame.len(), expected_bytes_max, now);
                 if frame.len() > INLINE_ANSWER_BYTES_MAX {
-                    self.undecoded_answers.push((peer, frame.to_vec()));
-                    self.undecoded_answers.notify();
+                    self.delegate_answer(peer, frame);
                     return Ok(Received::Delegated);
                 }
             }
             _ if frame.len() > budget.get_unsolicited_bytes_max() => {
+                budget.charge_message(frame.len(), now);
                 return Err(codec::DecodeError::Invalid(
                     "a large frame answers no request",
                 ));
@@ -199,6 +204,21 @@ impl PeerLinks {
             _ => budget.charge_message(frame.len(), now),
         }
         Ok(Received::Message(Box::new(codec::decode(frame)?)))
+    }
+
+    fn delegate_answer(&self, peer: ReplicaId, frame: &[u8]) {
+        let undecoded_bytes = &self.slots[peer.to_index()].undecoded_bytes;
+        if undecoded_bytes.load(Ordering::Relaxed) < UNDECODED_BYTES_MAX {
+            undecoded_bytes.fetch_add(frame.len(), Ordering::Relaxed);
+            self.undecoded_answers.push((peer, frame.to_vec()));
+            self.undecoded_answers.notify();
+        }
+    }
+
+    pub fn note_decoded(&self, peer: ReplicaId, byte_count: usize) {
+        self.slots[peer.to_index()]
+            .undecoded_bytes
+            .fetch_sub(byte_count, Ordering::Relaxed);
     }
 
     pub fn close_link(&self, peer: ReplicaId, error: &dyn Display, shared: &Shared) {
@@ -267,8 +287,18 @@ impl Connection {
         }
     }
 
+    /// Charges the peer for a frame that it has not finished. Returns whether there was a link.
+    fn drop_link(&mut self, shared: &Shared) -> bool {
+        let link = self.link.take();
+        if let Some(link) = &link {
+            self.budget
+                .charge_message(link.get_buffered_bytes(), shared.start_time.elapsed());
+        }
+        link.is_some()
+    }
+
     fn close(&mut self, peer: ReplicaId, error: &dyn Display, shared: &Shared) {
-        if self.link.take().is_some() {
+        if self.drop_link(shared) {
             tracing::warn!(peer = peer.0, %error, "disconnected");
             shared.metrics.peer_disconnections.inc();
             shared.peers.mailbox.send(LinkChange::Closed(peer));

@@ -3,12 +3,15 @@
 mod budget;
 mod links;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, FinalRun};
 use kestrel_protocol::client::ReplicaSet;
-use kestrel_protocol::codec;
+use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, PeerMessage};
 use mio::{Events, Poll};
 
 pub use self::links::PeerLinks;
@@ -64,13 +67,40 @@ pub fn run(shared: &Shared, mut poll: Poll) -> Result<(), ServerError> {
 /// The decoder thread: decodes the large answers to this replica's fetches.
 pub fn run_decoder(shared: &Shared) {
     while let Some((peer, frame)) = shared.peers.undecoded_answers.wait_for_item(None) {
-        match codec::decode(&frame) {
-            Ok(message) => shared.run_node(ClientWrites::Delegated, |access| {
-                access.handle_peer_message(peer, message, shared.start_time.elapsed());
-            }),
+        match decode_answer(&frame, shared.identity.cluster.get_limits()) {
+            Ok(message) => {
+                // The copy shares the batches, so that the unused ones are freed outside the node's lock.
+                let copy = message.clone();
+                shared.run_node(ClientWrites::Delegated, |access| {
+                    access.handle_peer_message(peer, copy, shared.start_time.elapsed());
+                });
+            }
             Err(error) => shared.peers.close_link(peer, &error, shared),
         }
+        shared.peers.note_decoded(peer, frame.len());
     }
+}
+
+/// Refuses an answer with more batches than a correct one holds, since each costs time under the node's lock.
+fn decode_answer(frame: &[u8], limits: &Limits) -> Result<PeerMessage, DecodeError> {
+    let message = codec::decode(frame)?;
+    let count_batches = |runs: &[Arc<FinalRun>]| {
+        runs.iter()
+            .map(|run| run.batches.len().max(1))
+            .sum::<usize>()
+    };
+    let batch_count = match &message {
+        PeerMessage::History(history) => count_batches(&history.runs) + history.batches.len(),
+        PeerMessage::Backfill { runs, .. } => count_batches(runs),
+        _ => 0,
+    };
+
+    if batch_count
+        > 2 * (HISTORY_BYTES_TARGET / BATCH_OVERHEAD_BYTES + limits.speculation_window as usize)
+    {
+        return Err(DecodeError::Invalid("an answer holds too many batches"));
+    }
+    Ok(message)
 }
 
 impl PeersThread<'_> {
