@@ -1,5 +1,6 @@
-//! The extension point through which fault tests drop, delay or alter a replica's messages.
+//! The extension points through which fault tests alter a replica's messages, its clock and its syncs.
 
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Instant;
 
 use kestrel_protocol::admission::AdmittedSubmission;
@@ -27,4 +28,13 @@ pub trait MessageFilter: Send {
     fn release_traffic(&mut self, _now: Instant, _output: &mut Vec<Traffic>) -> Option<Instant> {
         None
     }
+}
+
+/// Faults of the replica's machine, which a test changes while it runs. A deployed replica has none.
+#[derive(Debug, Default)]
+pub struct MachineFaults {
+    /// Added to the wall clock.
+    pub clock_offset_us: AtomicI64,
+    /// Each sync of the log begins this late. Lowering it ends the current delay too.
+    pub sync_delay_us: AtomicU64,
 }

@@ -39,7 +39,7 @@ mod work_queue;
 
 pub use error::ServerError;
 pub use events::log_event;
-pub use filter::{MessageFilter, Traffic};
+pub use filter::{MachineFaults, MessageFilter, Traffic};
 pub use placement::{CpuLayout, Placement};
 pub use process::{run, run_with_options};
 pub use server::{Server, ServerOptions};

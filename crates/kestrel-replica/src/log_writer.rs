@@ -1,5 +1,6 @@
 //! The log thread: one write and one sync for each of the node's requests, and then the replies.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::effect::SyncRequest;
@@ -12,6 +13,7 @@ use crate::shared::Shared;
 
 /// A log that has been idle for this long is marked as synced.
 const IDLE_DELAY: Duration = Duration::from_millis(50);
+const DELAY_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub struct LogWrite {
     pub records: Vec<Record>,
@@ -32,6 +34,7 @@ pub fn run(shared: &Shared, mut log: Log) -> Result<(), ServerError> {
         for record in &records {
             log.append(record);
         }
+        wait_for_injected_delay(shared, started_at);
         let synced = request.sync_log(&mut log)?;
         let finished_at = Instant::now();
         shared.run_node(ClientWrites::InlineIfIdle, |access| {
@@ -48,4 +51,11 @@ pub fn run(shared: &Shared, mut log: Log) -> Result<(), ServerError> {
         log.append(&record);
     }
     Ok(log.mark_synced()?)
+}
+
+fn wait_for_injected_delay(shared: &Shared, started_at: Instant) {
+    while let delay_us @ 1.. = shared.machine_faults.sync_delay_us.load(Ordering::Relaxed)
+        && started_at.elapsed() < Duration::from_micros(delay_us)
+        && !shared.wait_for_stop_within(DELAY_POLL_INTERVAL)
+    {}
 }

@@ -5,6 +5,7 @@
 //! that lock, which keeps their order, and the system calls that they need are made after it has been released.
 
 use std::mem;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::admission::AdmittedSubmission;
@@ -216,7 +217,13 @@ impl NodeAccess<'_> {
         let results = mem::take(&mut inbox.results);
         drop(inbox);
 
-        let now = read_clocks(self.shared.start_time);
+        let mut now = read_clocks(self.shared.start_time);
+        let clock_offset_us = self
+            .shared
+            .machine_faults
+            .clock_offset_us
+            .load(Ordering::Relaxed);
+        now.wall.0 = now.wall.0.saturating_add_signed(clock_offset_us);
         self.now = now.monotonic;
         self.core.node.set_time(now);
         self.core

@@ -23,7 +23,7 @@ use mio::Poll;
 use crate::clients::ClientQueues;
 use crate::connector::Connector;
 use crate::error::ServerError;
-use crate::filter::MessageFilter;
+use crate::filter::{MachineFaults, MessageFilter};
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::node_runner::NodeRunner;
@@ -51,6 +51,7 @@ pub struct ServerOptions {
     /// See [`CpuLayout::detect`].
     pub is_pinning_enabled: Option<bool>,
     pub filter: Option<Box<dyn MessageFilter>>,
+    pub machine_faults: Arc<MachineFaults>,
 }
 
 impl ServerOptions {
@@ -89,6 +90,7 @@ impl ServerOptions {
                 .clamp(1, CLIENT_THREAD_COUNT_MAX),
             is_pinning_enabled: settings.pin_threads,
             filter: None,
+            machine_faults: Arc::default(),
         })
     }
 }
@@ -183,6 +185,7 @@ impl Server {
             executor: Default::default(),
             ledger: Default::default(),
             sample: Default::default(),
+            machine_faults: options.machine_faults,
             shutdown: Default::default(),
         });
         let address = options.listen_address;

@@ -14,6 +14,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::clients::ClientQueues;
 use crate::error::ServerError;
+use crate::filter::MachineFaults;
 use crate::ledger::LedgerQueue;
 use crate::log_writer::LogWrite;
 use crate::mailbox::Mailbox;
@@ -41,6 +42,7 @@ pub struct Shared {
     pub executor: WorkQueue<ExecutionTask>,
     pub ledger: LedgerQueue,
     pub sample: EnvelopeSample,
+    pub machine_faults: Arc<MachineFaults>,
     pub shutdown: Shutdown,
 }
 

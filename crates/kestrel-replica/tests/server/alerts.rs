@@ -11,8 +11,7 @@ use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::Signed;
 use kestrel_replica::{MessageFilter, Traffic};
 
-use crate::fixture::{Fixture, REPLICA_COUNT, wait_until};
-use crate::lifecycle::send_http_request;
+use crate::fixture::{Fixture, REPLICA_COUNT, send_http_request, wait_until};
 
 #[test]
 fn series_of_the_alerts_exist_before_any_peer_has_connected() {

@@ -1,9 +1,10 @@
 //! What a replica does with unauthenticated, invalid and excessive input on a client link.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kestrel_book::Side;
+use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Mac, MacKey, SecretKey, Signer};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
@@ -15,13 +16,13 @@ use kestrel_protocol::request::{Action, Request};
 use kestrel_transport::{Dialer, Link, LinkError, Target};
 use mio::{Events, Poll, Token};
 
-use crate::fixture::{Fixture, REPLICA_COUNT, TIMEOUT, send_order, wait_until};
+use crate::fixture::{Fixture, TIMEOUT, send_order, wait_until};
 
 const CLIENT: ClientId = ClientId(1);
 const REPLICA: ReplicaId = ReplicaId(1);
 
 /// A link to [`REPLICA`] on which the test writes the frames of [`CLIENT`] itself.
-struct RawClient<'a> {
+pub struct RawClient<'a> {
     fixture: &'a Fixture,
     poll: Poll,
     dialer: Dialer,
@@ -30,7 +31,7 @@ struct RawClient<'a> {
 }
 
 impl<'a> RawClient<'a> {
-    fn connect(fixture: &'a Fixture) -> Self {
+    pub fn connect(fixture: &'a Fixture) -> Self {
         let cluster = &fixture.config.cluster;
         let replica_key = *cluster.get_replica_key(REPLICA).unwrap();
         let address = fixture.config.replica_addresses[REPLICA.to_index()]
@@ -84,6 +85,31 @@ impl<'a> RawClient<'a> {
         self.get_link().queue_message(frame).unwrap();
     }
 
+    pub fn send_now(&mut self, frame: &ToReplica) {
+        self.send(frame);
+        self.get_link().flush().unwrap();
+    }
+
+    /// Returns the replica's answer.
+    fn attach_by_route(&mut self, route: RouteId) -> Result<(), AttachError> {
+        let link_id = *self.get_link().get_id();
+        self.send(&ToReplica::Attach(Attach::new(
+            CLIENT,
+            route,
+            &self.mac_key,
+            &link_id,
+        )));
+        let answer = Cell::new(None);
+        self.receive(|frame| {
+            if let FromReplica::AttachAnswer { result, .. } = frame {
+                answer.set(Some(*result));
+            }
+            answer.get().is_some()
+        })
+        .unwrap();
+        answer.get().unwrap()
+    }
+
     /// Flushes, and reads until a frame satisfies `is_expected`.
     fn receive(&mut self, is_expected: impl Fn(&FromReplica) -> bool) -> Result<(), LinkError> {
         let deadline = Instant::now() + TIMEOUT;
@@ -99,7 +125,7 @@ impl<'a> RawClient<'a> {
         panic!("the expected frame did not arrive within {TIMEOUT:?}");
     }
 
-    fn attach(&mut self) {
+    pub fn attach(&mut self) {
         let link_id = *self.get_link().get_id();
         self.send(&ToReplica::Attach(Attach::new(
             CLIENT,
@@ -119,32 +145,31 @@ impl<'a> RawClient<'a> {
         .unwrap();
     }
 
-    /// Returns an envelope with one acknowledgement and valid MACs for a view that [`REPLICA`] leads, signed by `key`.
-    fn create_submit(&self, key: &SecretKey) -> ToReplica {
+    /// Returns an envelope with one acknowledgement, signed by `key`.
+    pub fn create_submit(&self, key: &SecretKey) -> ToReplica {
+        self.create_submit_with(key, encode_request(0, Action::Acknowledge))
+    }
+
+    /// Returns an envelope with valid MACs, for a view that [`REPLICA`] leads.
+    fn create_submit_with(&self, key: &SecretKey, body: Vec<u8>) -> ToReplica {
+        let cluster = &self.fixture.config.cluster;
         let header = EnvelopeHeader {
             client: CLIENT,
             nonce: 1,
             needs_receipt: false,
         };
-        let request = Request {
-            session: SessionId(0),
-            epoch: Epoch(0),
-            number: RequestNumber(0),
-            acknowledged_through: RequestNumber(0),
-            expiry: None,
-            action: Action::Acknowledge,
-        };
-        let envelope = Envelope::sign(
-            header,
-            codec::encode(&request).into(),
-            &self.fixture.config.cluster,
-            key,
-        );
-        let macs = vec![envelope.compute_mac(&self.mac_key); REPLICA_COUNT.into()];
+        let envelope = Envelope::sign(header, body.into(), cluster, key);
+        let macs = cluster.iter_replicas().map(|id| {
+            let secret = self
+                .key
+                .derive_shared_secret(cluster.get_replica_key(id).unwrap())
+                .unwrap();
+            envelope.compute_mac(&cluster.derive_mac_key(&secret, CLIENT, id))
+        });
         ToReplica::Submit {
             view: View(REPLICA.0.into()),
             is_traced: false,
-            submission: Submission::new(envelope, macs),
+            submission: Submission::new(envelope.clone(), macs.collect()),
         }
     }
 
@@ -161,6 +186,18 @@ impl<'a> RawClient<'a> {
                 .contains(&series)
         });
     }
+}
+
+/// Returns a request in the first epoch of session 1, which acknowledges nothing.
+fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
+    codec::encode(&Request {
+        session: SessionId(1),
+        epoch: Epoch(1),
+        number: RequestNumber(number),
+        acknowledged_through: RequestNumber(0),
+        expiry: None,
+        action,
+    })
 }
 
 fn is_refusal(frame: &FromReplica) -> bool {
@@ -246,6 +283,85 @@ async fn flood_is_refused_and_other_clients_are_served() {
     }
     client.receive(is_refusal).unwrap();
     let (_client, session) = fixture.open_session().await;
+    assert!(
+        send_order(&session, Side::Buy)
+            .await
+            .get_order_result()
+            .is_ok()
+    );
+}
+
+#[test]
+fn relay_that_collects_attaches_displaces_only_its_own_route() {
+    let fixture = Fixture::start(|options| options.client_thread_count = 1);
+    let mut links = Vec::from_iter((0..300).map(|_| RawClient::connect(&fixture)));
+    let answers = Vec::from_iter(
+        links
+            .iter_mut()
+            .map(|link| link.attach_by_route(RouteId::Relay(0))),
+    );
+    assert!(answers[..4].iter().all(Result::is_ok));
+    assert!(
+        answers[4..]
+            .iter()
+            .all(|answer| *answer == Err(AttachError::TooManyLinks))
+    );
+
+    for route in [RouteId::Direct, RouteId::Relay(1)] {
+        assert_eq!(RawClient::connect(&fixture).attach_by_route(route), Ok(()));
+    }
+}
+
+/// Returns a body that caches one page of 20 orders, and then asks for it 4,500 times.
+fn create_amplifying_body() -> Vec<u8> {
+    let mut body = encode_request(0, Action::Open { nonce: 1 });
+    for number in 1..=20 {
+        let id = ClientOrderId(u64::MAX - number);
+        let order = NewOrder::new(
+            id,
+            "ACME".parse().unwrap(),
+            Side::Sell,
+            Some(Price::MAX),
+            Quantity(1 << 40),
+        );
+        body.extend(encode_request(
+            number,
+            Action::Execute(&codec::encode(&Operation::New(order))),
+        ));
+    }
+    let listing = codec::encode(&Operation::ListOrders { start: None });
+    body.extend(encode_request(21, Action::Execute(&listing)));
+    body.extend(encode_request(21, Action::Void).repeat(4500));
+    body
+}
+
+#[tokio::test]
+async fn large_reply_is_copied_to_only_a_few_of_its_clients_links() {
+    const LINK_COUNT: usize = 64;
+    let fixture = Fixture::start(|options| options.client_thread_count = 1);
+    let (_client, session) = fixture.open_session().await;
+    let mut links = Vec::from_iter((0..LINK_COUNT).map(|_| RawClient::connect(&fixture)));
+    links.iter_mut().for_each(RawClient::attach);
+
+    // As a backup, the replica forwards the envelope.
+    let mut submit = links[0].create_submit_with(&links[0].key, create_amplifying_body());
+    let is_large_reply = |frame: &FromReplica| matches!(frame, FromReplica::Reply { body, .. } if body.len() > 3 << 20);
+    if let ToReplica::Submit { view, .. } = &mut submit {
+        *view = fixture.get_server(REPLICA.0).get_status().view;
+    }
+    links[0].send(&submit);
+    links[0].receive(is_large_reply).unwrap();
+
+    let copy_count = Cell::new(0);
+    for link in &mut links[1..] {
+        link.send(&ToReplica::StatusRequest);
+        link.receive(|frame| {
+            copy_count.set(copy_count.get() + usize::from(is_large_reply(frame)));
+            matches!(frame, FromReplica::Status(_))
+        })
+        .unwrap();
+    }
+    assert!(copy_count.get() <= 1, "{} copies", copy_count.get());
     assert!(
         send_order(&session, Side::Buy)
             .await

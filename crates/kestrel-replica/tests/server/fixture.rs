@@ -1,5 +1,7 @@
 //! A four-replica cluster in a temporary directory, and a client for it.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -123,4 +125,19 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
         );
         thread::sleep(Duration::from_millis(5));
     }
+}
+
+pub fn send_http_request(fixture: &Fixture, id: u16, path: &str) -> String {
+    let address = fixture
+        .directory
+        .load_settings(ReplicaId(id))
+        .unwrap()
+        .metrics_address
+        .unwrap();
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    stream
+        .write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())
+        .unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    response
 }

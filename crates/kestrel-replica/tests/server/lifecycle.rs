@@ -1,7 +1,5 @@
 //! Starting, serving, failing and stopping.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::time::Instant;
 
 use kestrel_book::{Quantity, Side};
@@ -9,22 +7,7 @@ use kestrel_client::Path;
 use kestrel_protocol::ids::{Position, ReplicaId};
 use kestrel_replica::{MessageFilter, ServerError, Traffic};
 
-use crate::fixture::{Fixture, REPLICA_COUNT, send_order, wait_until};
-
-pub fn send_http_request(fixture: &Fixture, id: u16, path: &str) -> String {
-    let address = fixture
-        .directory
-        .load_settings(ReplicaId(id))
-        .unwrap()
-        .metrics_address
-        .unwrap();
-    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
-    stream
-        .write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())
-        .unwrap();
-    stream.read_to_string(&mut response).unwrap();
-    response
-}
+use crate::fixture::{Fixture, REPLICA_COUNT, send_http_request, send_order, wait_until};
 
 #[tokio::test]
 async fn completed_order_survives_a_restart_of_every_replica() {

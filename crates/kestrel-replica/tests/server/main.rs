@@ -4,4 +4,6 @@ mod alerts;
 mod client_links;
 mod durability;
 mod fixture;
+mod health;
 mod lifecycle;
+mod peer_links;
