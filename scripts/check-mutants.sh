@@ -14,11 +14,11 @@ mapfile -t mutants < <(realpath "$@")
 worker_count=$((($(nproc) + 7) / 8))
 worker_count=$((worker_count < 4 ? worker_count : 4))
 
-# Runs `cargo test` for mutant $1, with the further arguments. One selection of packages avoids rebuilds for features.
+# Runs `cargo test` for mutant $1, with the further arguments.
 run_test() {
   local arguments
   read -ra arguments < <(sed -n 's/^Test: //p' "$1")
-  cargo test --locked --workspace "${arguments[@]}" "${@:2}"
+  cargo test --locked "${arguments[@]}" "${@:2}"
 }
 
 check_mutant() {

@@ -24,6 +24,14 @@ const WORK_DIRECTORY: &str = env!("CARGO_TARGET_TMPDIR");
 fn run_with_faults(
     inject_faults: impl FnOnce(&mut LocalCluster, usize) -> anyhow::Result<()>,
 ) -> Report {
+    run_with_preparation(|_| Ok(()), inject_faults)
+}
+
+/// Also calls `prepare` before the load.
+fn run_with_preparation(
+    prepare: impl FnOnce(&mut LocalCluster) -> anyhow::Result<()>,
+    inject_faults: impl FnOnce(&mut LocalCluster, usize) -> anyhow::Result<()>,
+) -> Report {
     let (program, parent) = (Path::new(PROGRAM), Path::new(WORK_DIRECTORY));
     let mut cluster = LocalCluster::start(
         program,
@@ -32,6 +40,7 @@ fn run_with_faults(
         (0..7).collect(),
     )
     .unwrap();
+    prepare(&mut cluster).unwrap();
     let bench = BenchArguments {
         rate: Some(1000.0),
         seconds: 4.0,
@@ -103,16 +112,57 @@ fn run_with_lying_primary(misbehaviour: Misbehaviour, reasons: &[Suspicion]) -> 
 }
 
 #[test]
-fn healthy_cluster_uses_the_fast_path() {
-    assert!(run_with_faults(|_, _| Ok(())).fast_path_share > 0.0);
+fn healthy_cluster_completes_every_request_on_the_fast_path_alone() {
+    let faults = Faults {
+        blocks_local_commits: true,
+        ..Faults::default()
+    };
+    let block_local_commits = |cluster: &mut LocalCluster| {
+        (0..7).try_for_each(|index| cluster.set_faults(index, &faults))
+    };
+    assert_eq!(
+        run_with_preparation(block_local_commits, |_, _| Ok(())).fast_path_share,
+        1.0
+    );
 }
 
 #[test]
 fn two_killed_backups_leave_the_commit_path() {
-    let report = run_with_faults(|cluster, primary| {
-        cluster.kill_replicas(&[(primary + 1) % 7, (primary + 2) % 7])
+    // One is killed before the load, which excludes the fast path throughout, and one during it.
+    let report = run_with_preparation(
+        |cluster| {
+            let primary = cluster.query_newest_status()?.primary.to_index();
+            cluster.kill_replicas(&[(primary + 6) % 7])
+        },
+        |cluster, primary| cluster.kill_replicas(&[(primary + 1) % 7]),
+    );
+    assert_eq!(report.fast_path_share, 0.0);
+}
+
+#[test]
+fn log_names_a_wrong_clock_and_a_hung_disk() {
+    let wrong_clock = Faults {
+        clock_offset_us: 5_000_000,
+        ..Faults::default()
+    };
+    let hung_disk = Faults {
+        sync_delay: Duration::from_secs(3600),
+        ..Faults::default()
+    };
+    run_with_faults(|cluster, primary| {
+        let cases = [
+            (primary, hung_disk, "hung_disk"),
+            ((primary + 3) % 7, wrong_clock, "wrong_clock"),
+        ];
+        for (index, faults, cause) in cases {
+            cluster.set_faults(index, &faults)?;
+            cluster.wait_until("the log names the cause", |cluster| {
+                let log = fs::read_to_string(cluster.get_log_path(index)).unwrap();
+                log.contains(&format!(r#"event="impaired" cause="{cause}""#))
+            })?;
+        }
+        Ok(())
     });
-    assert!(report.fast_path_share < 1.0);
 }
 
 #[test]
@@ -231,7 +281,10 @@ fn replica_paused_for_a_minute_at_full_load_leaves_the_queues_bounded_and_catche
     };
     let report = cluster.run_verified_load(bench, pause_replica).unwrap();
     println!("{report}\nat most {unsent_bytes} unsent bytes");
-    assert!(report.unanswered == 0, "{report}");
+    assert!(
+        report.unanswered == 0 && report.completed > 9_000_000,
+        "{report}"
+    );
     // A link holds at most 24 MiB. Besides the paused peer, one more can lag without stopping the quorum.
     assert!(
         (1 << 20..50 << 20).contains(&unsent_bytes),
@@ -256,6 +309,18 @@ fn chaos_run_passes() {
     let outcome = run_chaos_with("--seed 1 --seconds 20");
     assert!(
         outcome.reports[0].completed > 15_000 && outcome.coverage.round_count > 0,
+        "{outcome}"
+    );
+}
+
+#[test]
+fn lying_client_is_refused_while_clocks_and_syncs_fail() {
+    let faults = "quota-flood,reply-amplification,wrong-clock,hung-sync";
+    let outcome = run_chaos_with(&format!(
+        "--seed 3 --seconds 15 --resting-orders 2000 --faults {faults}"
+    ));
+    assert!(
+        outcome.reports[0].completed > 12_000 && outcome.coverage.refusal_count > 0,
         "{outcome}"
     );
 }

@@ -67,6 +67,11 @@ impl BlockingLink {
     }
 
     /// [`Self::receive_frame`] sends it.
+    /// See [`Link::get_id`].
+    pub fn get_id(&self) -> &[u8; 32] {
+        self.link.get_id()
+    }
+
     pub fn queue_frame(&mut self, frame: &[u8]) -> Result<(), LinkError> {
         self.link.queue_frame(frame)
     }

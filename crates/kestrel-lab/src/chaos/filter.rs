@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, process, thread};
@@ -12,6 +13,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::{Now, ReplicaId, Timestamp};
+use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::node::Timing;
 use kestrel_replica::{MessageFilter, ServerOptions, Traffic};
@@ -31,6 +33,11 @@ pub struct Faults {
     pub blocked_peers: Vec<ReplicaId>,
     /// Whether envelopes and replies are dropped.
     pub blocks_clients: bool,
+    /// Whether local commits to clients are dropped, which leaves them only the fast path.
+    pub blocks_local_commits: bool,
+    pub clock_offset_us: i64,
+    /// Added to each sync of the log.
+    pub sync_delay: Duration,
     pub misbehaviours: Vec<Misbehaviour>,
     pub seed: u64,
 }
@@ -61,11 +68,18 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     let mut options = ServerOptions::load(&directory, id, &directory.load_settings(id)?)?;
     options.disk = crate::targets::wrap_disk(options.disk, &arguments.directory);
     let (sender, updates) = mpsc::sync_channel(16);
+    let machine_faults = Arc::clone(&options.machine_faults);
     thread::spawn(move || {
         for faults in serde_json::Deserializer::from_reader(io::stdin())
             .into_iter::<Faults>()
             .map_while(Result::ok)
         {
+            machine_faults
+                .clock_offset_us
+                .store(faults.clock_offset_us, Relaxed);
+            machine_faults
+                .sync_delay_us
+                .store(faults.sync_delay.as_micros() as u64, Relaxed);
             sender.send(faults).ok();
         }
         process::exit(0);
@@ -166,6 +180,9 @@ impl FaultFilter {
                 self.faults.blocked_peers.contains(peer),
                 delay + self.faults.delay,
             ),
+            Traffic::ToClient(_, ToClient::LocalCommit(_)) if self.faults.blocks_local_commits => {
+                (true, delay)
+            }
             Traffic::ToClient(..) => (self.faults.blocks_clients, delay + self.faults.delay),
             Traffic::FromClient(..) => (self.faults.blocks_clients, delay),
             Traffic::FromPeer(..) => (false, delay),

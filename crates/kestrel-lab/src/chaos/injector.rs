@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use std::{fs, process};
 
 use anyhow::{Context, ensure};
+use kestrel_config::ClusterDirectory;
 use kestrel_protocol::status::ReplicaState;
 
 use super::cluster::LocalCluster;
 use super::filter::Faults;
 use super::load::Load;
+use super::lying_client::flood_replicas;
 use super::plan::{Fault, Planner, Round, Step};
 use super::service::Service;
 
@@ -24,6 +26,9 @@ const DRAIN_DURATION: Duration = Duration::from_millis(100);
 const FENCING_DURATION: Duration = Duration::from_millis(500);
 /// The longest accepted stall with at most `f` faulty replicas: three whole terms of a primary, and a margin.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The end of the round ends it sooner.
+const HUNG_SYNC_DELAY: Duration = Duration::from_secs(3600);
+const CLOCK_OFFSET_US: i64 = 5_000_000;
 
 /// What the rounds of a run covered.
 #[derive(Debug, Default)]
@@ -32,6 +37,8 @@ pub struct Coverage {
     /// Rounds in which a liar was the primary when it began to lie.
     pub lying_primary_count: usize,
     pub fault_counts: BTreeMap<Fault, usize>,
+    /// Envelopes of the lying client that a primary refused.
+    pub refusal_count: usize,
     /// Rounds that left at most `f` replicas faulty, in which every client had to get an answer before the faults ended.
     pub tolerated_count: usize,
     /// The longest wait for those answers.
@@ -236,17 +243,27 @@ impl Injector<'_> {
                 .for_each(|index| cluster.set_paused(*index, true)),
             Fault::Partition => cluster.partition_network(&victims, false)?,
             Fault::OneWayPartition => cluster.partition_network(&victims, true)?,
-            Fault::Delay => {
-                let mut add_delay = |index| {
-                    cluster.set_faults(
-                        index,
-                        &Faults {
-                            delay,
-                            ..cluster.get_faults(index)
-                        },
-                    )
-                };
-                victims.iter().try_for_each(|index| add_delay(*index))?;
+            Fault::Delay | Fault::WrongClock | Fault::SlowSync | Fault::HungSync => {
+                for index in &victims {
+                    let mut faults = cluster.get_faults(*index);
+                    match fault {
+                        Fault::Delay => faults.delay = delay,
+                        Fault::SlowSync => faults.sync_delay = delay,
+                        Fault::HungSync => faults.sync_delay = HUNG_SYNC_DELAY,
+                        _ if index % 2 == 0 => faults.clock_offset_us = CLOCK_OFFSET_US,
+                        _ => faults.clock_offset_us = -CLOCK_OFFSET_US,
+                    }
+                    cluster.set_faults(*index, &faults)?;
+                }
+            }
+            Fault::QuotaFlood | Fault::ReplyAmplification => {
+                let directory = ClusterDirectory::new(cluster.get_path());
+                self.coverage.refusal_count += flood_replicas(
+                    &directory,
+                    fault == Fault::ReplyAmplification,
+                    step.duration,
+                )?;
+                return Ok(victims);
             }
             Fault::WipeDisk | Fault::RollBackDisk => {
                 self.replace_disk(victims[0], fault == Fault::RollBackDisk)?

@@ -5,6 +5,7 @@ pub mod filter;
 mod fix;
 mod injector;
 mod load;
+mod lying_client;
 mod monitor;
 mod plan;
 pub mod service;
@@ -108,7 +109,7 @@ pub fn run_chaos(program: &Path, arguments: &Arguments) -> anyhow::Result<Outcom
     let base_port = arguments
         .base_port
         .map_or_else(|| find_free_ports(replica_count as u16 + 2), Ok)?;
-    let client_count = CLIENT_COUNT + 1;
+    let client_count = lying_client::LYING_CLIENT.0 + 1;
     let mut options = DevelopmentOptions {
         replica_count,
         client_count,
@@ -271,6 +272,7 @@ impl fmt::Display for Outcome {
         } = self;
         let Coverage {
             round_count,
+            refusal_count,
             lying_primary_count,
             tolerated_count,
             ..
@@ -279,6 +281,7 @@ impl fmt::Display for Outcome {
             formatter,
             "relay: {relayed_frame_count} frames to clients; FIX: {fix_request_count} requests; {prune_count} prunes\n\
              rounds: {round_count}, {lying_primary_count} with a lying primary; faults: {:?}\n\
+             refused envelopes of the lying client: {refusal_count}\n\
              served during {tolerated_count} rounds, after at most {:.1?}; recovered after at most {:.1?}\n\
              after the load: replayed in {:.1?}, verified in {verification_time:.1?}",
             coverage.fault_counts,

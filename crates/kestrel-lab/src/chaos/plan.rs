@@ -30,6 +30,14 @@ pub enum Fault {
     Partition,
     OneWayPartition,
     Delay,
+    /// The clocks of some replicas are 5 s off.
+    WrongClock,
+    SlowSync,
+    HungSync,
+    /// One more client sends every replica several times its log quota.
+    QuotaFlood,
+    /// That client asks for one large result thousands of times per envelope.
+    ReplyAmplification,
     WipeDisk,
     RollBackDisk,
     /// Restarts and reconnects every replica, so that the later faults of the round hit a recovery.
@@ -46,7 +54,7 @@ pub(super) struct Step {
     pub victims: Vec<usize>,
     /// Whether the current primary takes the first victim's role.
     pub targets_primary: bool,
-    /// For [`Fault::Delay`].
+    /// For [`Fault::Delay`] and [`Fault::SlowSync`].
     pub delay: Duration,
     /// The time until the next step.
     pub duration: Duration,
@@ -173,9 +181,19 @@ impl Planner {
             Fault::KillAll => self.replica_count,
             Fault::KillQuorum => fault_limit + 1,
             Fault::Partition | Fault::OneWayPartition => random.gen_range(1..=fault_limit + 1),
-            Fault::Kill | Fault::Pause | Fault::Delay => random.gen_range(1..=fault_limit),
+            Fault::Kill
+            | Fault::Pause
+            | Fault::Delay
+            | Fault::WrongClock
+            | Fault::SlowSync
+            | Fault::HungSync => random.gen_range(1..=fault_limit),
             Fault::WipeDisk | Fault::RollBackDisk => 1,
-            Fault::Restore | Fault::KillRelay | Fault::KillGateway | Fault::WipeGateway => 0,
+            Fault::Restore
+            | Fault::QuotaFlood
+            | Fault::ReplyAmplification
+            | Fault::KillRelay
+            | Fault::KillGateway
+            | Fault::WipeGateway => 0,
         });
         // A step in the first 50 ms after another hits its view change.
         let duration_max_ms = if random.gen_ratio(1, 3) { 50 } else { 1500 };

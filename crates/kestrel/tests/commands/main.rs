@@ -7,6 +7,7 @@ mod connections;
 mod fixture;
 mod gateway;
 mod hosts;
+mod impairments;
 mod monitoring;
 mod operations;
 #[path = "../../../kestrel-gateway/tests/quickfix_data/mod.rs"]
