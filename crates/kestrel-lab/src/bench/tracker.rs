@@ -31,8 +31,6 @@ struct Unfinished {
     client_order_id: u64,
     sent_ns: u64,
     recorder_index: u8,
-    /// A history names a request by its client order id, which queries and mass cancels lack.
-    has_history_row: bool,
     is_cancel: bool,
 }
 
@@ -96,13 +94,13 @@ impl<'a> Tracker<'a> {
         // Equal times are moved 1 ns apart, so that the history shows the order of submission.
         let lane = &mut self.lanes[lane_index];
         lane.last_sent_ns = scheduled_ns.max(lane.last_sent_ns + 1);
+        // Queries and mass cancels have no id.
         let client_order_id = request.operation.get_client_order_id();
         self.unfinished.insert(Unfinished {
             session: request.session,
             client_order_id: client_order_id.unwrap_or_default().0,
             sent_ns: lane.last_sent_ns,
             recorder_index: (lane_index % RECORDER_COUNT_MAX) as u8,
-            has_history_row: client_order_id.is_some(),
             is_cancel: matches!(request.operation, Operation::Cancel { .. }),
         })
     }
@@ -162,9 +160,7 @@ impl<'a> Tracker<'a> {
             sent_ns: request.sent_ns,
             status,
         };
-        if request.has_history_row
-            && let Some(recorder) = self.recorders.get_mut(usize::from(request.recorder_index))
-        {
+        if let Some(recorder) = self.recorders.get_mut(usize::from(request.recorder_index)) {
             recorder.record_row(row);
         }
 

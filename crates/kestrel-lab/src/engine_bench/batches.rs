@@ -16,6 +16,8 @@ use kestrel_protocol::request::{Action, Request};
 use crate::workload::{Generator, GeneratorOptions, RequestSource, ScheduledRequest, Workload};
 
 const CLIENT_COUNT: u32 = 16;
+/// Requests per second of all keys. It decides how many requests an order with a lifetime in seconds outlives.
+const RATE: f64 = 1e6;
 const REPLICA_COUNT: u8 = 7;
 /// A request is acknowledged by its session's first request at least this many batches later.
 const ACKNOWLEDGEMENT_LAG_BATCHES: usize = 4;
@@ -79,7 +81,8 @@ impl BatchSource {
             &[],
         );
         let create_generator = |client_index| {
-            let mut generator = Generator::new(&options, client_index, 1e6);
+            let mut generator =
+                Generator::new(&options, client_index, RATE / f64::from(CLIENT_COUNT));
             generator
                 .list_sessions()
                 .into_iter()

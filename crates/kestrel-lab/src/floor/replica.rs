@@ -18,7 +18,7 @@ use super::arguments::LogArguments;
 use super::connection::Connection;
 use super::server::{Frame, QUEUE_LENGTH_MAX, Server, write_replies};
 use super::threads::ThreadGroup;
-use crate::bench::join_thread;
+use crate::bench::{join_thread, spawn_thread};
 
 const BLOCK_BYTES: usize = 4096;
 /// The log thread replies to up to this many sources itself. More writes would delay the next sync by longer than the
@@ -92,13 +92,8 @@ pub fn run_replica(
             group.pin_thread();
             sync_frames(log, &log_receiver, &reply_sender, queued_count)
         });
-        group.spawn_thread(scope, "floor-reply", move || {
-            let mut buffer = Vec::new();
-            for mut frames in reply_receiver {
-                write_replies(&mut frames, &mut buffer);
-                queued_count.fetch_sub(1, Release);
-            }
-            Ok(())
+        spawn_thread(scope, "floor-reply", move || {
+            reply_to_groups(&reply_receiver, queued_count)
         });
         group.pin_thread();
         let result = forward_frames(server, &backups, log_sender, group);
@@ -180,6 +175,20 @@ fn sync_frames(
         }
     }
     Ok(())
+}
+
+/// Answers all waiting groups together, so that a backlog needs fewer writes per frame.
+fn reply_to_groups(receiver: &Receiver<Vec<Frame>>, queued_count: &AtomicUsize) {
+    let mut buffer = Vec::new();
+    while let Ok(mut frames) = receiver.recv() {
+        let mut group_count = 1;
+        for group in receiver.try_iter().take(QUEUE_LENGTH_MAX) {
+            frames.extend(group);
+            group_count += 1;
+        }
+        write_replies(&mut frames, &mut buffer);
+        queued_count.fetch_sub(group_count, Release);
+    }
 }
 
 fn has_few_sources(frames: &[Frame]) -> bool {

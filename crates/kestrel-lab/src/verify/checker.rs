@@ -89,9 +89,11 @@ impl Checker {
             .operation
             .and_then(|operation| operation.get_client_order_id())
             .map(|id| id.0);
+        // The row of a query or a mass cancel has the id 0.
+        let row_id = execution.operation.map(|_| client_order_id.unwrap_or(0));
         let mut is_claimed = false;
         while let Some(row) = self.histories.completed.take_row(execution.position) {
-            if (row.session, Some(row.client_order_id)) != (execution.session.0, client_order_id) {
+            if (row.session, Some(row.client_order_id)) != (execution.session.0, row_id) {
                 let (session, operation) = (execution.session, execution.operation);
                 let describe =
                     || format!("the final order has session {session} there, with {operation:?}");
