@@ -63,6 +63,10 @@ pub enum BusinessRejection {
     #[error("Too many requests or reports are waiting; this request was not sent")]
     NotAvailable,
     #[error(
+        "The gateway's key is at a limit of unacknowledged results; this request was not completed"
+    )]
+    OverLimit,
+    #[error(
         "This resend was not sent, because the gateway cannot tell whether its original has executed"
     )]
     UnprovenResend,
@@ -79,7 +83,7 @@ impl BusinessRejection {
     fn get_code(self) -> u64 {
         match self {
             Self::UnsupportedType => 3,
-            Self::NotAvailable => 4,
+            Self::NotAvailable | Self::OverLimit => 4,
             Self::UnprovenResend | Self::RepeatedMassCancel | Self::UnknownOutcome => 0,
         }
     }

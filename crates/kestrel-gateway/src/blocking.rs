@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_book::{Event, EventKind, ExtendedOperation, Lease, OperationResult};
 use kestrel_client::{Acknowledgement, Cursor, RequestNumber, SessionId, Start};
+use kestrel_protocol::request::SessionError;
 
 use crate::GatewayError;
 use crate::link::{Answer, ClusterLink, LinkEvent};
@@ -56,6 +57,9 @@ impl<L: ClusterLink> BlockingLink<L> {
         for event in &events {
             if let LinkEvent::Failed { session, error } = *event {
                 GatewayError::check_key(error)?;
+                return Err(GatewayError::Session { session, error });
+            } else if let LinkEvent::Refused { session, limit, .. } = *event {
+                let error = SessionError::OverQuota(limit);
                 return Err(GatewayError::Session { session, error });
             }
         }

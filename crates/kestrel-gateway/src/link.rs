@@ -13,6 +13,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::stream::{Subscriber, SubscriptionId};
 
@@ -47,6 +48,12 @@ pub enum LinkEvent {
         session: SessionId,
         token: u64,
         answer: Answer,
+    },
+    /// Takes the place of `Completed` for a request that has had no effect. Later requests may still execute.
+    Refused {
+        session: SessionId,
+        token: u64,
+        limit: ReachedLimit,
     },
     /// The session is closed, and its unanswered requests may have executed.
     Failed {
@@ -108,6 +115,22 @@ fn decode_answer(outcome: Outcome<'_>) -> Option<Answer> {
     Some(Answer { position, result })
 }
 
+fn convert_completion(session: SessionId, token: u64, outcome: Outcome<'_>) -> LinkEvent {
+    match outcome {
+        Outcome::OverLimit(limit) => LinkEvent::Refused {
+            session,
+            token,
+            limit,
+        },
+        _ => LinkEvent::Completed {
+            session,
+            token,
+            answer: decode_answer(outcome)
+                .expect("the gateway neither voids a request nor gives it an expiry"),
+        },
+    }
+}
+
 impl DriverLink {
     pub fn connect(
         endpoints: Endpoints,
@@ -165,12 +188,11 @@ impl DriverLink {
                     next_number,
                 });
             }
-            Event::Completed(completion) => self.events.push(LinkEvent::Completed {
-                session: completion.session,
-                token: completion.token,
-                answer: decode_answer(completion.outcome)
-                    .expect("the gateway neither voids a request nor gives it an expiry"),
-            }),
+            Event::Completed(completion) => self.events.push(convert_completion(
+                completion.session,
+                completion.token,
+                completion.outcome,
+            )),
             Event::SessionFailed { session, error } => {
                 self.open_sessions.remove(&session);
                 self.events.push(LinkEvent::Failed { session, error });

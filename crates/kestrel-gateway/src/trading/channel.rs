@@ -4,7 +4,7 @@
 //! channel sends a marker through the event stream. Whatever is still pending when the marker arrives has not executed,
 //! and is sent again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_book::{
@@ -54,6 +54,8 @@ struct SubmitPosition {
     /// The untagged orders from this id on have not been sent their tag.
     untagged_id: ClientOrderId,
     request_key: u64,
+    /// The key of the request that has led to this position.
+    submitted_key: Option<u64>,
     /// The submitted page of a mass cancel. Later requests must not overtake its further pages.
     running_page: Option<(u64, Operation, ClientTag)>,
 }
@@ -68,7 +70,8 @@ pub struct Channel {
     pub is_verified: bool,
     /// The cluster session had requests before it was opened.
     pub was_used: bool,
-    pub in_flight_count: usize,
+    /// The key of each request in flight, oldest first. An `AttachTag` has none.
+    pub in_flight_keys: VecDeque<Option<u64>>,
     submit_position: SubmitPosition,
     /// The orders of the listing, from its end until the marker.
     listed_ids: Option<BTreeSet<ClientOrderId>>,
@@ -89,7 +92,7 @@ impl Channel {
             phase: Phase::Fencing,
             is_verified: false,
             was_used: false,
-            in_flight_count: 0,
+            in_flight_keys: VecDeque::new(),
             submit_position: SubmitPosition::default(),
             listed_ids: None,
             written_note: WrittenNote::default(),
@@ -135,7 +138,7 @@ impl Channel {
             return true;
         }
         self.opener.open_if_due(link);
-        self.opener.is_open() && self.in_flight_count == 0
+        self.opener.is_open() && self.in_flight_keys.is_empty()
     }
 
     /// Begins the listing or the wait for a marker, if the session is fenced.
@@ -248,17 +251,17 @@ impl Channel {
             self.phase = Phase::Fencing;
         }
 
-        let in_flight_count_max = self.in_flight_count + request_count_max;
+        let in_flight_count_max = self.in_flight_keys.len() + request_count_max;
         while self.is_ready()
-            && self.in_flight_count < IN_FLIGHT_REQUESTS_MAX
+            && self.in_flight_keys.len() < IN_FLIGHT_REQUESTS_MAX
             && let Some((operation, next_position)) = self.find_next_operation(store, term)
         {
-            if self.in_flight_count == in_flight_count_max
+            if self.in_flight_keys.len() == in_flight_count_max
                 || !link.submit_operation(store.id, &operation.encode(), term)
             {
                 return true;
             }
-            self.in_flight_count += 1;
+            self.in_flight_keys.push_back(next_position.submitted_key);
             self.submit_position = next_position;
         }
         false
@@ -273,6 +276,7 @@ impl Channel {
         let mut position = self.submit_position.clone();
         if let Some(&id) = self.index.untagged_ids.range(position.untagged_id..).next() {
             position.untagged_id = ClientOrderId(id.0 + 1);
+            position.submitted_key = None;
             let order = store.find_row::<OrderEntry>(id.0)?.order;
             let attachment = ExtendedOperation::AttachTag {
                 term,
@@ -292,6 +296,7 @@ impl Channel {
             return None;
         }
         position.running_page = page;
+        position.submitted_key = Some(key);
         position.request_key = key + u64::from(!is_mass_cancel);
 
         let operation = ExtendedOperation::Tagged(TaggedOperation {

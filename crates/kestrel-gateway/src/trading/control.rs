@@ -70,6 +70,8 @@ pub struct ControlSession {
     /// The unanswered operations, oldest first. Each FIX session adds a bounded number.
     operations: VecDeque<ExtendedOperation>,
     submitted_count: usize,
+    /// The outcomes that are still due for operations behind a refused one. Those operations are sent again.
+    obsolete_count: usize,
 }
 
 impl Default for ControlSession {
@@ -78,6 +80,7 @@ impl Default for ControlSession {
             opener: SessionOpener::new(CONTROL_SESSION),
             operations: VecDeque::new(),
             submitted_count: 0,
+            obsolete_count: 0,
         }
     }
 }
@@ -107,5 +110,21 @@ impl ControlSession {
     pub fn handle_failure(&mut self, now: Duration) {
         self.opener.handle_failure(now);
         self.submitted_count = 0;
+        self.obsolete_count = 0;
+    }
+
+    /// Returns whether the outcome that has just arrived must be ignored.
+    pub fn skip_obsolete_outcome(&mut self) -> bool {
+        let is_obsolete = self.obsolete_count > 0;
+        self.obsolete_count -= usize::from(is_obsolete);
+        is_obsolete
+    }
+
+    /// Sends the refused operation and all later ones again after a delay, so that their results stay in order.
+    pub fn handle_refusal(&mut self, now: Duration) {
+        if !self.skip_obsolete_outcome() {
+            self.opener.handle_failure(now);
+            self.obsolete_count = std::mem::take(&mut self.submitted_count) - 1;
+        }
     }
 }

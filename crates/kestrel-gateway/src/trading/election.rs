@@ -157,6 +157,11 @@ impl Election {
             LinkEvent::Opened { session, .. } if session == self.session => {
                 self.step = Step::Idle { read_time: now };
             }
+            LinkEvent::Refused { session, limit, .. } if session == self.session => {
+                tracing::warn!(%session, %limit, "cannot read the lease");
+                let read_time = now + READ_INTERVAL;
+                self.step = Step::Idle { read_time };
+            }
             LinkEvent::Failed { session, error } if session == self.session => {
                 GatewayError::check_key(error)?;
                 tracing::warn!(%session, %error, "cannot read the lease");

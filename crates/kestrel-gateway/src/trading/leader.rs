@@ -175,10 +175,10 @@ impl Leader {
                 channel.limit_unsent_reports(session);
 
                 let request_count_max = IN_FLIGHT_REQUESTS_MAX - self.in_flight_count;
-                self.in_flight_count -= channel.in_flight_count;
+                self.in_flight_count -= channel.in_flight_keys.len();
                 let is_limited =
                     channel.submit_requests(session, link, self.term, request_count_max);
-                self.in_flight_count += channel.in_flight_count;
+                self.in_flight_count += channel.in_flight_keys.len();
 
                 channel.advance_recovery(session, link, &mut recovery);
                 is_limited || !channel.is_ready()
@@ -231,9 +231,22 @@ impl Leader {
                 if answer.result == OperationResult::Rejected(RejectReason::StaleLease) {
                     return Err(GatewayError::StaleState);
                 } else if session == CONTROL_SESSION {
-                    self.handle_control_result(answer.result, store, link);
+                    if !self.control.skip_obsolete_outcome() {
+                        self.handle_control_result(answer.result, store, link);
+                    }
                 } else {
                     self.handle_order_result(session, answer, store);
+                }
+            }
+            LinkEvent::Refused {
+                session,
+                token,
+                limit,
+            } if token == self.term => {
+                tracing::warn!(%session, %limit, "the cluster has refused a request");
+                match session {
+                    CONTROL_SESSION => self.control.handle_refusal(now),
+                    _ => self.handle_order_refusal(session, store),
                 }
             }
             LinkEvent::Events { events, cursor } => {
@@ -245,7 +258,9 @@ impl Leader {
                 store.header.cursor = Some(cursor);
             }
             LinkEvent::Gap { resume } => self.handle_gap(resume, store),
-            LinkEvent::Completed { .. } | LinkEvent::Recovered { .. } => {}
+            LinkEvent::Completed { .. }
+            | LinkEvent::Refused { .. }
+            | LinkEvent::Recovered { .. } => {}
         }
         Ok(())
     }
@@ -263,7 +278,7 @@ impl Leader {
             tracing::warn!(%session, %error, "a cluster session failed; reopening it");
             channel.opener.handle_failure(now);
             channel.restart_recovery();
-            let abandoned_count = std::mem::take(&mut channel.in_flight_count);
+            let abandoned_count = std::mem::take(&mut channel.in_flight_keys).len();
             self.in_flight_count -= abandoned_count;
         }
         Ok(())
@@ -322,7 +337,7 @@ impl Leader {
         let channel = self
             .change_channel(session)
             .expect("it has sent the request");
-        channel.in_flight_count -= 1;
+        channel.in_flight_keys.pop_front();
 
         match answer.result {
             OperationResult::Tagged(result) => {
@@ -333,6 +348,18 @@ impl Leader {
                 tracing::error!(%session, %reason, "cannot give an order of release 0.1.0 its tag");
             }
             _ => {}
+        }
+    }
+
+    /// The request is not sent again, because it would then follow later requests, such as its own cancel.
+    fn handle_order_refusal(&mut self, session: SessionId, store: &mut Store) {
+        self.in_flight_count -= 1;
+        let channel = self
+            .change_channel(session)
+            .expect("it has sent the request");
+        if let Some(key) = channel.in_flight_keys.pop_front().flatten() {
+            let mut orders = channel.get_orders(store.change_session(session));
+            orders.reject_unexecuted_request(key);
         }
     }
 

@@ -130,18 +130,38 @@ impl SessionOrders<'_> {
             return;
         }
 
-        self.retire_name(
-            NameHash::from_tag(&request.tag),
+        self.reject_request(
+            request,
             Retirement::Answered,
-            subject_id,
+            BusinessRejection::UnknownOutcome,
         );
+    }
+
+    /// Answers the pending request `key`, which the cluster has refused without executing it.
+    pub fn reject_unexecuted_request(&mut self, key: u64) {
+        if let Some(request) = self.store.find_row::<PendingRequest>(key) {
+            self.remove_request(&request.tag, get_subject_id(&request.operation));
+            self.reject_request(&request, Retirement::Refused, BusinessRejection::OverLimit);
+        }
+    }
+
+    fn reject_request(
+        &mut self,
+        request: &PendingRequest,
+        retirement: Retirement,
+        rejection: BusinessRejection,
+    ) {
+        let hash = NameHash::from_tag(&request.tag);
+        self.retire_name(hash, retirement, get_subject_id(&request.operation));
+
+        let tag = FixTag::from_tag(&request.tag);
         let message_type = match request.operation {
             Operation::New(_) => NEW_ORDER,
             Operation::Cancel { .. } => CANCEL,
             Operation::Replace(_) => REPLACE,
             _ => MASS_CANCEL,
         };
-        BusinessRejection::UnknownOutcome.queue_reject(
+        rejection.queue_reject(
             self.store,
             tag.format_route(),
             &[message_type],

@@ -10,6 +10,7 @@ use kestrel_client::{Acknowledgement, ClientId, Cursor, RequestNumber, SessionId
 use kestrel_gateway::{Answer, ClusterLink, GatewayError, LinkEvent};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Now, Position, ReplicaId, RulesVersion, Sequence};
+use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 use kestrel_protocol::state_machine::{
     Audience, Authority, Context, EventSink, Mode, StateMachine,
@@ -72,6 +73,8 @@ pub struct Cluster {
     pub revoked_clients: BTreeSet<ClientId>,
     /// Opening one of these fails.
     pub refused_sessions: BTreeSet<SessionId>,
+    /// For a session, how many of its next requests are refused at the limit of unacknowledged results.
+    pub refusal_counts: BTreeMap<SessionId, u32>,
     book: Book,
     events: PrivateEvents,
     sessions: BTreeMap<(ClientId, SessionId), Session>,
@@ -94,6 +97,7 @@ impl Cluster {
             first_event_index: 0,
             revoked_clients: BTreeSet::new(),
             refused_sessions: BTreeSet::new(),
+            refusal_counts: BTreeMap::new(),
             book: Book::create(&BookConfiguration::default().encode(), Mode::Final).unwrap(),
             events: PrivateEvents::default(),
             sessions: BTreeMap::new(),
@@ -184,6 +188,15 @@ impl Cluster {
             }
             Action::Execute { operation, token } if state.link_index == link_index => {
                 state.request_count += 1;
+                if let Some(count @ 1..) = self.refusal_counts.get_mut(&session) {
+                    *count -= 1;
+                    let limit = ReachedLimit::ResultCount(1);
+                    return LinkEvent::Refused {
+                        session,
+                        token,
+                        limit,
+                    };
+                }
                 let answer =
                     self.execute_operation((client, session), Authority::Client, &operation);
                 return LinkEvent::Completed {

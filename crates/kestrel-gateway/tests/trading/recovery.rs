@@ -6,6 +6,7 @@ use kestrel_book::{Operation, Side};
 use kestrel_client::ClientId;
 use kestrel_gateway::message::FixTime;
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::SessionId;
 use kestrel_protocol::state_machine::Authority;
 
 use crate::cluster::Pace;
@@ -314,6 +315,41 @@ fn session_that_another_program_opens_is_reopened() {
         .send_message(&format!("D 11=X|{BUY}|38=1"))
         .expect_message("150=0|11=X");
     assert_eq!(world.count_entries(), 3);
+}
+
+#[test]
+fn order_that_the_cluster_refuses_at_a_limit_is_rejected_and_not_sent_again() {
+    let mut world = start_with_orders();
+    world
+        .get_cluster()
+        .refusal_counts
+        .insert(get_session_id(ALPHA), 1);
+    let order = format!("D 11=X|{BUY}|38=1");
+    world
+        .send_message(&order)
+        .expect_message("35=j|379=X|380=4");
+    assert_eq!(world.count_entries(), 2);
+
+    world.send_message(&order).expect_message("150=0|11=X");
+    assert_eq!(world.count_entries(), 3);
+}
+
+#[test]
+fn refused_control_operations_are_sent_again() {
+    const CONTROL_SESSION: SessionId = SessionId(3_999_999_000);
+    for refusal_count in 1..6 {
+        let mut world = World::new(0);
+        world
+            .get_cluster()
+            .refusal_counts
+            .insert(CONTROL_SESSION, refusal_count);
+        world.start_gateway(0).unwrap();
+        world.log_on(ALPHA, false);
+        world
+            .send_message(&format!("D 11=X|{BUY}|38=1"))
+            .expect_message("150=0");
+        assert_eq!(world.get_cluster().refusal_counts[&CONTROL_SESSION], 0);
+    }
 }
 
 #[test]
