@@ -168,7 +168,7 @@ fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
     let problems = format_count(inspection.problems.len() as u64, "problem");
     ensure!(
         inspection.problems.is_empty(),
-        "found {problems}; the replica repairs them at its next start, and starts fenced if the log is damaged"
+        "found {problems}; at its next start the replica rebuilds a damaged checkpoint, and is fenced if its log is damaged"
     );
     printed
 }

@@ -1,8 +1,12 @@
 //! Damage on every disk loses nothing that is intact on one, or whose copies are damaged at different offsets.
 
-use kestrel_lab::simulator::disk::DiskFailure;
+use std::time::Duration;
+
+use kestrel_book::Book;
+use kestrel_lab::simulator::Counter;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::state_machine::NoEvents;
 use kestrel_storage::{PossibleLoss, RecoveryAction, SalvageReport};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -76,10 +80,7 @@ fn random_damage_on_all_disks_loses_no_completed_request() {
         // A start moves the damaged files aside, and the fenced replicas then exchange what they have recovered.
         if seed % 2 == 0 {
             venue.world.start_all_nodes().unwrap();
-            venue
-                .world
-                .run_for(std::time::Duration::from_millis(100))
-                .unwrap();
+            venue.world.run_for(Duration::from_millis(100)).unwrap();
             venue.cut_power();
         }
 
@@ -106,10 +107,7 @@ fn one_remaining_disk_restores_all_replicas() {
     assert_no_final_loss(&reports);
     assert_eq!(reports[4].action, RecoveryAction::Import);
     venue.check_restart();
-    venue
-        .world
-        .run_for(std::time::Duration::from_secs(2))
-        .unwrap();
+    venue.world.run_for(Duration::from_secs(2)).unwrap();
     assert!(venue.read_final_batches(0).starts_with(&expected));
 }
 
@@ -159,15 +157,9 @@ fn checkpoint_is_assembled_from_damaged_copies_after_a_prune() {
             }
         }
         venue.world.start_all_nodes().unwrap();
-        venue
-            .world
-            .run_for(std::time::Duration::from_millis(500))
-            .unwrap();
+        venue.world.run_for(Duration::from_millis(500)).unwrap();
         let request = venue.world.submit_request(0);
-        venue
-            .world
-            .run_for(std::time::Duration::from_millis(500))
-            .unwrap();
+        venue.world.run_for(Duration::from_millis(500)).unwrap();
         assert!(venue.world.get_completion(request).is_none());
         venue.cut_power();
 
@@ -190,6 +182,17 @@ fn checkpoint_is_assembled_from_damaged_copies_after_a_prune() {
 }
 
 #[test]
+fn replicas_that_hold_only_their_logs_fetch_the_state_and_keep_their_votes() {
+    let mut venue = Venue::create_crashed(7);
+    for node in 0..4 {
+        venue.remove_files(node, "checkpoints/");
+        venue.remove_files(node, "archive/");
+    }
+    venue.check_restart();
+    assert_eq!(venue.world.get_count(Counter::Rejoined), 0);
+}
+
+#[test]
 fn endorsements_replace_the_certificates_when_every_log_is_gone() {
     let mut venue = Venue::create_idle(4);
     let expected = venue.read_final_batches(0);
@@ -197,7 +200,7 @@ fn endorsements_replace_the_certificates_when_every_log_is_gone() {
         // A start and a clean stop put every final batch into the archive.
         let mut opened = venue
             .create_store(node)
-            .open::<kestrel_book::Book>(&mut kestrel_protocol::state_machine::NoEvents)
+            .open::<Book>(&mut NoEvents)
             .unwrap();
         opened.background.flush().unwrap();
         drop(opened);
@@ -253,16 +256,10 @@ fn crash_at_every_operation_of_a_recovery_leaves_it_fenced_or_complete() {
     }
     venue.write_salvage_files();
     let expected = venue.recover_nodes(1..REPLICA_COUNT).remove(0);
-    let disk = venue.get_disk(0).clone();
-    let image = disk.copy_image();
+    let image = venue.get_disk(0).copy_image();
 
     for success_count in 0.. {
-        disk.restore_image(image.clone());
-        let plan = venue.plan_recovery(0).unwrap();
-        disk.schedule_failure(DiskFailure::Halt, success_count);
-        let is_finished = plan.apply().is_ok();
-        disk.cancel_failure();
-        disk.lose_power();
+        let is_finished = venue.interrupt_recovery(&image, success_count);
 
         let inspection = venue.create_store(0).inspect().unwrap();
         assert!(inspection.is_fenced || inspection.voted_sequence == expected.tip.sequence);

@@ -1,10 +1,11 @@
 //! Two firms lie about what they hold.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_book::Book;
 use kestrel_lab::simulator::disk::SimulatedDisk;
-use kestrel_lab::simulator::{Packet, Verdict, create_client_key, create_replica_key};
+use kestrel_lab::simulator::{MessageKind, Packet, Verdict, create_client_key, create_replica_key};
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp, View};
@@ -23,14 +24,11 @@ const CORRECT_NODES: std::ops::Range<usize> = 0..5;
 /// Returns a stopped cluster whose last batch has completed a request on the fast path, and has no certificate.
 fn create_venue_with_uncertified_batch() -> (Venue, Arc<Batch>) {
     let mut venue = Venue::start(7);
-    venue
-        .world
-        .run_for(std::time::Duration::from_millis(300))
-        .unwrap();
+    venue.world.run_for(Duration::from_millis(300)).unwrap();
     venue
         .world
         .set_interceptor(|packet: &mut Packet| match packet.payload.get_kind() {
-            kestrel_lab::simulator::MessageKind::Vote => Verdict::Drop,
+            MessageKind::Vote => Verdict::Drop,
             _ => Verdict::Deliver,
         });
     let request = venue.world.submit_request(0);
@@ -225,13 +223,8 @@ fn liars_checkpoint_without_a_proof_is_not_used() {
     let expected = venue.read_final_batches(0).last().unwrap().get_point();
     // A checkpoint of another, longer history of the same cluster.
     let mut other = Venue::start(8);
-    other
-        .world
-        .set_load(Some(std::time::Duration::from_millis(1)));
-    other
-        .world
-        .run_for(std::time::Duration::from_millis(300))
-        .unwrap();
+    other.world.set_load(Some(Duration::from_millis(1)));
+    other.world.run_for(Duration::from_millis(300)).unwrap();
     let files = other.read_files(0, "checkpoints/");
     let (path, contents) = files
         .iter()

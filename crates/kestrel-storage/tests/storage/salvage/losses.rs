@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_book::Book;
-use kestrel_lab::simulator::disk::DiskFailure;
+
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::state_machine::NoEvents;
@@ -65,15 +65,9 @@ fn crash_at_every_operation_of_a_lossy_recovery_can_be_repeated() {
     let mut venue = Venue::create_idle(1);
     let (batches, index) = destroy_final_batch(&mut venue);
     venue.write_salvage_files();
-    let disk = venue.get_disk(0);
-    let image = disk.copy_image();
+    let image = venue.get_disk(0).copy_image();
     for success_count in 0.. {
-        disk.restore_image(image.clone());
-        let plan = venue.plan_recovery(0).unwrap();
-        disk.schedule_failure(DiskFailure::Halt, success_count);
-        let is_finished = plan.apply().is_ok();
-        disk.cancel_failure();
-        disk.lose_power();
+        let is_finished = venue.interrupt_recovery(&image, success_count);
 
         if venue.create_store(0).inspect().unwrap().is_fenced {
             venue.recover_nodes([0]);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_book::Book;
-use kestrel_lab::simulator::disk::SimulatedDisk;
+use kestrel_lab::simulator::disk::{DiskFailure, DiskImage, SimulatedDisk};
 use kestrel_lab::simulator::{Configuration, Crash, World, create_replica_key};
 use kestrel_protocol::batch::{Batch, FinalRun};
 use kestrel_protocol::codec;
@@ -210,6 +210,20 @@ impl Venue {
             reports.push(report);
         }
         reports
+    }
+
+    /// Recovers node 0 from `image`, and cuts its power after `success_count` disk operations. Returns whether the recovery
+    /// had finished.
+    pub fn interrupt_recovery(&self, image: &DiskImage, success_count: u64) -> bool {
+        let disk = self.get_disk(0);
+        disk.restore_image(image.clone());
+        let plan = self.plan_recovery(0).unwrap();
+        disk.schedule_failure(DiskFailure::Halt, success_count);
+        let is_finished = plan.apply().is_ok();
+
+        disk.cancel_failure();
+        disk.lose_power();
+        is_finished
     }
 
     pub fn recover_all_nodes(&self) -> Vec<SalvageReport> {
