@@ -98,6 +98,8 @@ file, and no chaining of frames. The random crashes missed the last, which now h
 
 ## Restart
 
+`log-recycling.md` has the later design and measurements.
+
 All seven were killed 20 s after a checkpoint became durable, at an offered 150,000 requests/s with 2 million orders: a 40 MB
 checkpoint and about 300 MB of log files each. All seven were active after 4.9, 5.9 and 5.2 s (shared machine, load average
 20). The target is 5 s. Reading 1,050 MB from this disk takes 0.85 to 0.95 s, so about 2 s goes into the pass that verifies

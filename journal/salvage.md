@@ -59,3 +59,7 @@ too, did not reach, so the export failed until the replica had caught up.
 all logs, adds up to seven flips, truncations and unreadable sectors per disk, wipes up to two disks and recovers. The simulator's
 checkers then judge the restarted cluster. All 1,200 seeds pass. The first seeds found that a new log reused a retired segment with
 an unreadable sector, so the start failed for ever. Retired segments are now moved aside with the log.
+
+Four real replicas were killed after 272 million requests, with a pruned archive. Every checkpoint got a flipped bit in its first chunk, and
+two logs were damaged. On a shared machine, `data salvage` took 3 s and wrote 150 MB, and `data recover` took 12 s and 280 MB of memory. The
+next position equalled the count of completed requests.
