@@ -2,9 +2,10 @@
 
 use kestrel_memory::Slot;
 use kestrel_protocol::codec::DecodeError;
-use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
+use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas};
 use kestrel_protocol::state_machine::{
-    Audience, Authority, Context, EventSink, Mode, StateMachine, UndoMark,
+    Audience, Authority, Context, EventSink, FindFirm, Mode, StateMachine, UndoMark,
 };
 
 use crate::encoding::{decode_operation, encode_event, encode_result, encode_update};
@@ -87,6 +88,16 @@ impl Book {
         self.store.orders.get_count()
     }
 
+    /// Returns the number of symbols that the book keeps a record of.
+    pub fn get_symbol_count(&self) -> usize {
+        self.store.listings.get_count()
+    }
+
+    /// Returns the number of clients that the book keeps a record of.
+    pub fn get_account_count(&self) -> usize {
+        self.store.accounts.clients.get_count()
+    }
+
     /// Executes a decoded operation.
     #[inline(always)]
     pub fn apply(
@@ -117,6 +128,10 @@ impl Book {
         sink: &mut Sink,
         execute: impl FnOnce(&mut Self, &mut Call<Sink>) -> Result<OperationResult, RejectReason>,
     ) -> OperationResult {
+        if context.rules_version > self.store.rules_version {
+            self.adopt_rules(context.rules_version);
+        }
+
         let mut call = Call {
             context,
             sink,
@@ -125,6 +140,10 @@ impl Book {
         };
         let result = execute(self, &mut call).unwrap_or_else(OperationResult::Rejected);
         self.event_buffer = call.event_buffer;
+
+        if !self.store.emptied_listings.is_empty() {
+            self.free_listings();
+        }
         result
     }
 
@@ -246,8 +265,7 @@ impl Book {
                 },
             ) => self.read_depth(call.context.position, symbol, [bids_below, asks_above]),
             (Authority::Firm(_), &Operation::SetClientLimits(limits)) => {
-                let account = self.store.find_or_add_account(owner.client);
-                self.set_limits(account, limits);
+                self.set_limits(owner.client, Some(limits));
                 Ok(OperationResult::Applied)
             }
             (Authority::Firm(_), Operation::CancelClientOrders) => {
@@ -278,7 +296,7 @@ impl Book {
 
     #[inline]
     pub(crate) fn check_symbol_capacity(&self, listing: Option<Slot>) -> Result<(), RejectReason> {
-        let is_full = self.store.listings.get_length() >= self.configuration.symbols_max as usize;
+        let is_full = self.store.listings.get_count() >= self.configuration.symbols_max as usize;
         if listing.is_none() && is_full {
             Err(RejectReason::TooManySymbols)
         } else {
@@ -297,6 +315,7 @@ impl Book {
         let listing = listing.unwrap_or_else(|| self.add_listing(symbol));
         let is_halted = is_halted.unwrap_or(self.store.listings[listing].is_halted);
         self.set_halted(listing, is_halted);
+        self.store.emptied_listings.push(listing);
         call.emit_event(Audience::Public, || EventKind::SymbolStatus {
             symbol,
             is_halted,
@@ -370,6 +389,18 @@ impl StateMachine for Book {
         encode_result(outcome, result);
     }
 
+    fn set_quotas(&mut self, holder: QuotaHolder, quotas: &Quotas) {
+        self.store_quotas(holder, quotas);
+    }
+
+    fn get_usage(&self, holder: QuotaHolder) -> BookUsage {
+        self.read_usage(holder)
+    }
+
+    fn release_client(&mut self, firm: ReplicaId, client: ClientId) {
+        self.free_client(firm, client);
+    }
+
     fn get_undo_mark(&self) -> UndoMark {
         self.undo_log.get_mark()
     }
@@ -386,8 +417,8 @@ impl StateMachine for Book {
         snapshot::write_snapshot(&self.configuration, &self.store, output);
     }
 
-    fn restore(snapshot: &[u8], mode: Mode) -> Result<Self, DecodeError> {
-        let (configuration, store) = snapshot::read_snapshot(snapshot)?;
+    fn restore(snapshot: &[u8], mode: Mode, find_firm: &FindFirm<'_>) -> Result<Self, DecodeError> {
+        let (configuration, store) = snapshot::read_snapshot(snapshot, find_firm)?;
         Ok(Self::from_store(configuration, store, mode))
     }
 }

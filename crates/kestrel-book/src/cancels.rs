@@ -56,7 +56,7 @@ impl Book {
             let level = order.containers[LEVEL_LIST];
             self.store.prefetch_removal(next_slot);
 
-            let key = self.store.levels[level].key;
+            let key = self.store.levels[level].get_key();
             if symbol.is_none_or(|symbol| symbol == key.symbol)
                 && side.is_none_or(|side| side == key.side)
             {
@@ -77,9 +77,8 @@ impl Book {
         call: &mut Call<impl EventSink>,
     ) -> OperationResult {
         let client = call.context.client;
-        let account = self.store.find_or_add_account(client);
         let mut canceled_count = 0;
-        while let Some(&session) = self.store.accounts[account as usize].sessions.first() {
+        while let Some(&session) = self.store.accounts.find_account(client).sessions.first() {
             let session = self
                 .store
                 .find_session(Owner { client, session })
@@ -115,7 +114,7 @@ impl Book {
         reason: CancelReason,
     ) {
         let order = &self.store.orders[slot];
-        let key = self.store.levels[order.containers[LEVEL_LIST]].key;
+        let key = self.store.levels[order.containers[LEVEL_LIST]].get_key();
         let timestamp = call.context.timestamp;
         call.emit_event(Audience::Client(order.owner.client), || {
             EventKind::Cancellation(Cancellation {

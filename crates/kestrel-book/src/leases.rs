@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_protocol::state_machine::Context;
 
-use crate::annotations::FirmCounts;
 use crate::book::Book;
+use crate::quotas::to_firm_index;
+use crate::store::Store;
 use crate::{ClientTag, Lease, NOTES_PER_FIRM_MAX, OperationResult, RejectReason};
 
 pub type NoteKey = (ReplicaId, ClientId, SessionId);
@@ -16,14 +17,9 @@ pub type NoteKey = (ReplicaId, ClientId, SessionId);
 pub struct Leases {
     pub leases: BTreeMap<ClientId, Lease>,
     pub notes: BTreeMap<NoteKey, ClientTag>,
-    note_counts: FirmCounts,
 }
 
 impl Leases {
-    pub fn is_empty(&self) -> bool {
-        self.leases.is_empty() && self.notes.is_empty()
-    }
-
     pub fn get_term(&self, client: ClientId) -> u64 {
         self.leases.get(&client).map_or(0, |lease| lease.term)
     }
@@ -35,19 +31,30 @@ impl Leases {
             None => self.leases.remove(&client),
         }
     }
+}
 
+impl Store {
     /// Returns the previous value.
     pub fn set_note(&mut self, key: NoteKey, note: Option<ClientTag>) -> Option<ClientTag> {
-        let is_present = note.is_some();
+        let firm = to_firm_index(key.0);
+        let length = get_note_length(note.as_ref());
+        let note_count = &mut self.accounts.get_firm_mut(firm).note_count;
+        *note_count += u32::from(note.is_some());
         let previous = match note {
-            Some(note) => self.notes.insert(key, note),
-            None => self.notes.remove(&key),
+            Some(note) => self.leases.notes.insert(key, note),
+            None => self.leases.notes.remove(&key),
         };
+        *note_count -= u32::from(previous.is_some());
 
-        let change = i32::from(is_present) - i32::from(previous.is_some());
-        self.note_counts.add_count(key.0, change);
+        let previous_length = get_note_length(previous.as_ref());
+        self.accounts
+            .resize_tag((firm, key.1), previous_length, length);
         previous
     }
+}
+
+fn get_note_length(note: Option<&ClientTag>) -> usize {
+    note.map_or(0, |note| note.as_bytes().len())
 }
 
 impl Book {
@@ -72,7 +79,7 @@ impl Book {
             renewal_count: 0,
             note: note.clone(),
         };
-        self.set_lease(client, lease.clone());
+        self.set_lease(client, Some(lease.clone()));
         Ok(OperationResult::Lease(Box::new(lease)))
     }
 
@@ -80,7 +87,7 @@ impl Book {
         let mut lease = self.get_lease(client);
         lease.renewal_count = lease.renewal_count.wrapping_add(1);
         lease.note = note.clone();
-        self.set_lease(client, lease);
+        self.set_lease(client, Some(lease));
         OperationResult::Applied
     }
 
@@ -97,10 +104,12 @@ impl Book {
         note: &ClientTag,
     ) -> Result<OperationResult, RejectReason> {
         let key = (context.firm, context.client, session);
+        let previous = self.store.leases.notes.get(&key);
+        self.check_tag_quotas(context, get_note_length(previous), note)?;
+
         let note = (!note.as_bytes().is_empty()).then(|| note.clone());
-        let leases = &self.store.leases;
-        let is_added = note.is_some() && !leases.notes.contains_key(&key);
-        if is_added && leases.note_counts.get_count(context.firm) >= NOTES_PER_FIRM_MAX {
+        let firm = self.store.accounts.get_firm(to_firm_index(context.firm));
+        if note.is_some() && previous.is_none() && firm.note_count >= NOTES_PER_FIRM_MAX {
             return Err(RejectReason::NoteLimit);
         }
 

@@ -5,6 +5,7 @@
 
 #![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+mod accounts;
 mod annotations;
 mod book;
 mod cancels;
@@ -12,12 +13,14 @@ mod configuration;
 mod csv_field;
 mod encoding;
 mod event;
+mod firm_counts;
 mod leases;
 mod listing;
 mod matching;
 mod operation;
 mod prefetch;
 mod queries;
+mod quotas;
 mod replaces;
 mod request;
 mod result;

@@ -68,7 +68,7 @@ impl Book {
             let annotation = self.store.annotations.find_annotation(slot);
             orders.push(ListedOrder {
                 state: self.describe_state(&self.store.orders[slot]),
-                annotation: annotation.map(|(_, annotation)| annotation),
+                annotation,
             });
         });
 

@@ -2,9 +2,12 @@
 //! first change.
 
 use kestrel_memory::Slot;
+use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
+use crate::accounts::Account;
 use crate::book::{Book, Call};
+use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, LevelKey, Order, compute_rank};
 use crate::{
     CancelReason, ClientLimits, DepthUpdate, EventKind, Execution, FOK_SCAN_ORDERS_MAX, Liquidity,
@@ -61,16 +64,16 @@ impl Book {
             listing.is_none_or(|listing| !self.store.listings[listing].is_halted),
             RejectReason::SymbolHalted,
         )?;
-        let account = self.store.find_or_add_account(owner.client);
+        let firm = to_firm_index(call.context.firm);
+        let account = self.store.accounts.find_account(owner.client);
         let limits = self.get_limits(account);
         require(
             quantity <= limits.order_quantity_max,
             RejectReason::OrderQuantityLimit,
         )?;
-        if resting_price.is_some() {
-            let order_count = self.store.accounts[account as usize].order_count;
+        if let Some(price) = resting_price {
             require(
-                order_count < limits.open_orders_max,
+                account.order_count < limits.open_orders_max,
                 RejectReason::OpenOrderLimit,
             )?;
             require(
@@ -78,6 +81,15 @@ impl Book {
                 RejectReason::BookFull,
             )?;
             self.check_symbol_capacity(listing)?;
+            self.check_order_quotas(
+                firm,
+                account,
+                LevelKey {
+                    symbol,
+                    price,
+                    side,
+                },
+            )?;
         }
 
         let open_quantity = quantity.0;
@@ -87,6 +99,7 @@ impl Book {
             owner,
             is_post_only,
             self_trade_prevention,
+            firm,
             ..Order::UNLINKED
         };
         let maker_side = side.get_opposite();
@@ -128,10 +141,8 @@ impl Book {
     }
 
     #[inline(always)]
-    pub(crate) fn get_limits(&self, account: Slot) -> ClientLimits {
-        self.store.accounts[account as usize]
-            .limits
-            .unwrap_or(self.configuration.default_limits)
+    pub(crate) fn get_limits(&self, account: &Account) -> ClientLimits {
+        account.limits.unwrap_or(self.configuration.default_limits)
     }
 
     #[inline(always)]
@@ -163,7 +174,9 @@ impl Book {
         ) {
             return Ok(false);
         }
-        if taker.self_trade_prevention == SelfTradePrevention::Off {
+        let fill_limit = self.get_fill_limit(taker);
+        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        if !has_prevention && fill_limit == UNLIMITED {
             return Ok(true);
         }
         let queues = ladder
@@ -174,8 +187,12 @@ impl Book {
             .flat_map(|first| self.store.iter_list(LEVEL_LIST, first))
             .enumerate()
         {
-            require(index < FOK_SCAN_ORDERS_MAX, RejectReason::FokScanLimit)?;
-            if maker.owner != taker.owner {
+            require(
+                index < FOK_SCAN_ORDERS_MAX || !has_prevention,
+                RejectReason::FokScanLimit,
+            )?;
+            require((index as u64) < fill_limit, RejectReason::FillQuota)?;
+            if maker.owner != taker.owner || !has_prevention {
                 missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
             }
             if missing_quantity == 0 || is_stopped_by(taker, maker) {
@@ -192,6 +209,11 @@ impl Book {
         taker: &mut Order,
         reach: Reach,
     ) {
+        if self.get_best_level(reach).is_none() {
+            return;
+        }
+
+        let mut remaining_fill_count = self.get_fill_limit(taker);
         while taker.open_quantity > 0
             && let Some(level) = self.get_best_level(reach)
         {
@@ -203,9 +225,13 @@ impl Book {
                 if maker.open_quantity < taker.open_quantity {
                     self.store.prefetch_removal(maker.links[LEVEL_LIST].next);
                 }
-                if is_stopped_by(taker, maker) {
+                if is_stopped_by(taker, maker) || remaining_fill_count == 0 {
                     taker.open_quantity = 0;
-                } else if maker.owner == taker.owner
+                    break;
+                }
+
+                remaining_fill_count -= 1;
+                if maker.owner == taker.owner
                     && taker.self_trade_prevention != SelfTradePrevention::Off
                 {
                     self.cancel_unsolicited(call, slot, CancelReason::SelfTradePrevention);
@@ -226,7 +252,7 @@ impl Book {
             symbol,
             price,
             side: maker_side,
-        } = self.store.levels[maker.containers[LEVEL_LIST]].key;
+        } = self.store.levels[maker.containers[LEVEL_LIST]].get_key();
         let (timestamp, taker_side) = (call.context.timestamp, maker_side.get_opposite());
         let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
         for (order, side, liquidity) in [
@@ -292,8 +318,8 @@ impl Book {
         call.emit_event(Audience::PublicState, || {
             let level = &self.store.levels[level];
             EventKind::Depth(DepthUpdate {
-                symbol: level.key.symbol,
-                side: level.key.side,
+                symbol: level.symbol,
+                side: level.side,
                 level: level.get_totals(),
             })
         });

@@ -192,7 +192,7 @@ impl Store {
             let original = &self.levels[order.containers[LEVEL_LIST]];
             chain.level = self.hash_level(LevelKey {
                 price: chain.price,
-                ..original.key
+                ..original.get_key()
             });
             self.level_index.prefetch(chain.level);
             self.listings.prefetch(original.listing);

@@ -103,7 +103,7 @@ impl Book {
     }
 
     pub(crate) fn describe_state(&self, order: &Order) -> OrderState {
-        let key = self.store.levels[order.containers[LEVEL_LIST]].key;
+        let key = self.store.levels[order.containers[LEVEL_LIST]].get_key();
         OrderState {
             client_order_id: order.client_order_id,
             symbol: key.symbol,
@@ -121,7 +121,7 @@ impl Book {
             symbol,
             price,
             side,
-        } = self.store.levels[order.containers[LEVEL_LIST]].key;
+        } = self.store.levels[order.containers[LEVEL_LIST]].get_key();
         RestingOrder {
             client_order_id: order.client_order_id,
             symbol,

@@ -6,7 +6,7 @@ use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use crate::book::{Book, Call};
 use crate::matching::{Reach, require, summarize_order};
-use crate::store::{LEVEL_LIST, Level, LevelKey, Order, SESSION_LIST, compute_rank};
+use crate::store::{LEVEL_LIST, LevelKey, Order, SESSION_LIST, compute_rank};
 use crate::{DepthUpdate, EventKind, OrderResult, Price, Quantity, RejectReason, Replacement};
 
 impl Book {
@@ -50,7 +50,7 @@ impl Book {
             has_tag: false,
             ..original
         };
-        let keeps_priority = request.price == self.store.levels[level].key.price
+        let keeps_priority = request.price == self.store.levels[level].price
             && open_quantity <= original.open_quantity;
         if keeps_priority {
             let id = request.client_order_id;
@@ -104,7 +104,8 @@ impl Book {
             RejectReason::SymbolHalted,
         )?;
 
-        let limits = self.get_limits(self.store.sessions[session].account);
+        let account = &self.store.accounts.clients[self.store.sessions[session].account];
+        let limits = self.get_limits(account);
         require(
             open_quantity <= limits.order_quantity_max.0,
             RejectReason::OrderQuantityLimit,
@@ -121,13 +122,15 @@ impl Book {
         price: Price,
     ) -> Result<(), RejectReason> {
         let level = order.containers[LEVEL_LIST];
-        let Level { key, listing, .. } = self.store.levels[level];
+        let key = self.store.levels[level].get_key();
+        let listing = self.store.levels[level].listing;
         let maker_side = key.side.get_opposite();
         let reach = Reach {
             listing,
             maker_side,
             limit_rank: compute_rank(maker_side, price),
         };
+        self.check_move_quota(order, LevelKey { price, ..key })?;
         require(
             !order.is_post_only || self.get_best_level(reach).is_none(),
             RejectReason::WouldTrade,

@@ -130,6 +130,25 @@ pub enum RejectReason {
     TagMismatch,
     #[error("the firm has {} notes", crate::NOTES_PER_FIRM_MAX)]
     NoteLimit,
+    /// This and the next three reasons are checked after `TooManySymbols`, for every new `gtc` limit order.
+    #[error("the client has reached its quota resting_orders, which its firm sets")]
+    ClientOrderQuota,
+    #[error("the firm has reached its quota resting_orders, which a quorum of firms sets")]
+    FirmOrderQuota,
+    /// It also applies to a replace that would add to the firm's levels.
+    #[error("the firm has reached its quota price_levels, which a quorum of firms sets")]
+    FirmLevelQuota,
+    #[error("the firm has reached its quota symbols, which a quorum of firms sets")]
+    FirmSymbolQuota,
+    /// This and the next reason are checked after `TaggedOrderLimit`, for a replace after `TagMismatch`, and before
+    /// `NoteLimit`. They apply to a request that would store more bytes.
+    #[error("the client would exceed its quota tag_bytes, which its firm sets")]
+    ClientTagQuota,
+    #[error("the firm would exceed its quota tag_bytes, which a quorum of firms sets")]
+    FirmTagQuota,
+    /// It applies under the same condition as `FokScanLimit`.
+    #[error("the fok order would reach more orders than the quota fills_per_order allows")]
+    FillQuota,
 }
 
 /// An order in the book.

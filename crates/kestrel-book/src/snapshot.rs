@@ -10,22 +10,24 @@
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
 //! 4. In version 2 only: the leases, the notes, and the annotations by ascending slot.
 //!
-//! A book without any of those is written as version 1. Rules version 1 creates none, so its snapshots keep their bytes.
+//! A book that has executed no operation under rules version 2 is written as version 1, whose bytes quorums have signed.
+//! Version 1 has the listings in order of creation, and version 2, in which they can be removed, by symbol.
 //!
 //! Reading walks the lists, which restores the backward links and the totals and validates the structure.
 
 use kestrel_memory::{NO_SLOT, Slot, SlotIndex};
 use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
 use kestrel_protocol::codec::{self, DecodeError};
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
+use kestrel_protocol::state_machine::FindFirm;
 use serde::{Deserialize, Serialize};
 
-use crate::annotations::FirmAnnotation;
 use crate::leases::NoteKey;
+use crate::quotas::to_firm_index;
 use crate::store::{Ends, LEVEL_LIST, LevelKey, Links, Order, Owner, SESSION_LIST, Store};
 use crate::{
-    BookConfiguration, ClientLimits, ClientOrderId, ClientTag, Price, SelfTradePrevention, Side,
-    Symbol,
+    Annotation, BookConfiguration, ClientLimits, ClientOrderId, ClientTag, Price,
+    SelfTradePrevention, Side, Symbol,
 };
 
 const BASIC_VERSION: u8 = 1;
@@ -56,21 +58,29 @@ fn require(condition: bool, problem: &'static str) -> Result<(), DecodeError> {
 pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: &mut Vec<u8>) {
     let mut limits: Vec<_> = store
         .accounts
+        .clients
         .iter()
-        .filter_map(|account| Some((account.client, account.limits?)))
+        .filter_map(|account| Some((account.client?, account.limits?)))
         .collect();
     limits.sort_by_key(|&(client, _)| client);
+
+    let is_basic = store.has_initial_rules();
+    let mut listings: Vec<_> = store
+        .listings
+        .iter()
+        .filter(|listing| listing.is_listed)
+        .map(|listing| (listing.symbol, listing.is_halted))
+        .collect();
+    if !is_basic {
+        listings.sort_unstable_by_key(|(symbol, _)| u64::from_le_bytes(symbol.to_bytes()));
+    }
+
     let header = Header {
         configuration: configuration.encode(),
-        listings: store
-            .listings
-            .iter()
-            .map(|listing| (listing.symbol, listing.is_halted))
-            .collect(),
+        listings,
         limits,
         slot_count: store.orders.get_length() as u32,
     };
-    let is_basic = store.annotations.is_empty() && store.leases.is_empty();
     let version = if is_basic {
         BASIC_VERSION
     } else {
@@ -120,7 +130,7 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
             symbol,
             price,
             side,
-        } = store.levels[level].key;
+        } = store.levels[level].get_key();
         codec::encode_into(&(slot, symbol, price, side), output);
     }
     codec::encode_into::<[(Slot, ClientId, SessionId)]>(&session_heads, output);
@@ -149,19 +159,15 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
             key.0.to_index() < REPLICA_COUNT_MAX,
             "a note's firm is out of range",
         )?;
-        store.leases.set_note(key, Some(note));
+        store.set_note(key, Some(note));
     }
 
     for _ in 0..codec::decode_prefix::<usize>(input)? {
-        let (slot, annotation): (Slot, FirmAnnotation) = codec::decode_prefix(input)?;
+        let (slot, annotation): (Slot, Annotation) = codec::decode_prefix(input)?;
         let order = store.orders.get(slot);
         require(
             order.is_some_and(|order| order.open_quantity > 0 && !order.has_tag),
             "an annotation has a free, repeated or unknown slot",
-        )?;
-        require(
-            annotation.0.to_index() < REPLICA_COUNT_MAX,
-            "an annotation's firm is out of range",
         )?;
         store.set_annotation(slot, Some(annotation));
     }
@@ -239,7 +245,10 @@ fn decode_record(input: &mut &[u8]) -> Result<Order, DecodeError> {
     Ok(order)
 }
 
-pub fn read_snapshot(mut input: &[u8]) -> Result<(BookConfiguration, Store), DecodeError> {
+pub fn read_snapshot(
+    mut input: &[u8],
+    find_firm: &FindFirm<'_>,
+) -> Result<(BookConfiguration, Store), DecodeError> {
     let version = codec::decode_prefix::<u8>(&mut input)?;
     require(
         [BASIC_VERSION, EXTENDED_VERSION].contains(&version),
@@ -261,13 +270,16 @@ pub fn read_snapshot(mut input: &[u8]) -> Result<(BookConfiguration, Store), Dec
         store.listings[listing].is_halted = is_halted;
     }
     for (client, limits) in header.limits {
-        let account = store.find_or_add_account(client);
-        store.accounts[account as usize].limits = Some(limits);
+        store
+            .accounts
+            .update_account(client, |account| account.limits = Some(limits));
     }
     read_orders(&mut store, header.slot_count, &mut input)?;
-    read_levels(&mut store, codec::decode_prefix(&mut input)?)?;
-    read_sessions(&mut store, codec::decode_prefix(&mut input)?)?;
+    let (level_heads, session_heads) = codec::decode_prefix(&mut input)?;
+    read_sessions(&mut store, session_heads, find_firm)?;
+    read_levels(&mut store, level_heads)?;
     if version == EXTENDED_VERSION {
+        store.rules_version = RulesVersion(2);
         read_extension(&mut store, &mut input)?;
     }
     codec::decode::<()>(input)?;
@@ -326,9 +338,9 @@ fn read_levels(
         LEVEL_LIST,
         heads.iter().map(|head| head.0),
         |store, level, slot, ends| {
+            store.count_order(level, store.orders[slot].firm);
             let level = &mut store.levels[level];
             level.queue = ends;
-            level.order_count += 1;
             level.quantity += u128::from(store.orders[slot].open_quantity);
         },
     )
@@ -337,8 +349,13 @@ fn read_levels(
 fn read_sessions(
     store: &mut Store,
     heads: Vec<(Slot, ClientId, SessionId)>,
+    find_firm: &FindFirm<'_>,
 ) -> Result<(), DecodeError> {
+    let mut firms = Vec::with_capacity(heads.len());
     for &(_, client, session) in &heads {
+        let firm =
+            find_firm(client).ok_or(DecodeError::Invalid("a session's client is unknown"))?;
+        firms.push(to_firm_index(firm));
         require(
             store.find_session(Owner { client, session }).is_none(),
             "a session is repeated",
@@ -350,9 +367,10 @@ fn read_sessions(
         SESSION_LIST,
         heads.iter().map(|head| head.0),
         |store, session, slot, ends| {
+            store.orders[slot].firm = firms[session as usize];
             let session = &mut store.sessions[session];
             session.orders = ends;
-            store.accounts[session.account as usize].order_count += 1;
+            store.accounts.clients[session.account].order_count += 1;
             store.orders[slot].owner = session.owner;
         },
     )

@@ -3,15 +3,17 @@
 //! Each order is in two doubly linked lists: the queue of its price level, and the list of its session. Levels and
 //! sessions exist only while they have orders. Nothing here checks trading rules or writes the undo log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kestrel_memory::{NO_SLOT, SegmentedArray, Slab, Slot, SlotIndex};
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 
-use crate::annotations::{Annotations, FirmAnnotation};
+use crate::accounts::Accounts;
+use crate::annotations::Annotations;
+use crate::firm_counts::{Container, FirmCounts, FirmIndex, OverflowCounts};
 use crate::leases::Leases;
 use crate::spans::Spans;
-use crate::{ClientLimits, ClientOrderId, DepthLevel, Price, SelfTradePrevention, Side, Symbol};
+use crate::{Annotation, ClientOrderId, DepthLevel, Price, SelfTradePrevention, Side, Symbol};
 
 /// Maps prices to numbers that ascend from the best price of `side` to the worst.
 #[inline]
@@ -78,6 +80,7 @@ pub struct Order {
     pub self_trade_prevention: SelfTradePrevention,
     /// Whether [`Store::annotations`] has an entry for its slot.
     pub has_tag: bool,
+    pub firm: FirmIndex,
 }
 
 const _: () = assert!(size_of::<Order>() == 64);
@@ -101,6 +104,7 @@ impl Order {
         is_post_only: false,
         self_trade_prevention: SelfTradePrevention::Off,
         has_tag: false,
+        firm: 0,
     };
 }
 
@@ -112,19 +116,34 @@ pub struct LevelKey {
     pub side: Side,
 }
 
+/// It holds the fields of its [`LevelKey`] without that type's padding.
 #[repr(align(64))]
 pub struct Level {
     pub quantity: u128,
-    pub key: LevelKey,
+    pub symbol: Symbol,
+    pub price: Price,
+    pub side: Side,
     pub listing: Slot,
     pub order_count: u32,
     pub queue: Ends,
+    firm_order_counts: FirmCounts,
 }
 
+const _: () = assert!(size_of::<Level>() == 64);
+
 impl Level {
+    #[inline(always)]
+    pub fn get_key(&self) -> LevelKey {
+        LevelKey {
+            symbol: self.symbol,
+            price: self.price,
+            side: self.side,
+        }
+    }
+
     pub fn get_totals(&self) -> DepthLevel {
         DepthLevel {
-            price: self.key.price,
+            price: self.price,
             quantity: self.quantity,
             order_count: self.order_count,
         }
@@ -138,58 +157,69 @@ pub struct Session {
     pub orders: Ends,
 }
 
-const NO_BEST: (u64, Slot) = (u64::MAX, NO_SLOT);
-
 /// A listed symbol. The fields before `ladders` are all that most orders read, and share the first cache line.
 #[repr(C, align(128))]
 pub struct Listing {
+    /// For each [`Side`], the rank and the slot of the first entry of its ladder, or `u64::MAX` and [`NO_SLOT`].
+    best_ranks: [u64; 2],
+    best_levels: [Slot; 2],
     pub symbol: Symbol,
+    /// For each [`Side`], the levels at which each firm has an order.
+    firm_level_counts: [FirmCounts; 2],
     pub is_halted: bool,
-    /// For each [`Side`], the first entry of its ladder, or [`NO_BEST`].
-    best: [(u64, Slot); 2],
+    /// False for a free slot.
+    pub is_listed: bool,
     /// For each [`Side`], the level slots by rank. They are used only when a level is created or removed, and by reads.
     pub ladders: [BTreeMap<u64, Slot>; 2],
 }
+
+const _: () = assert!(std::mem::offset_of!(Listing, ladders) == 64);
 
 impl Listing {
     /// Returns the best level of `side` if its rank is at most `limit_rank`.
     #[inline(always)]
     pub fn get_best_within(&self, side: Side, limit_rank: u64) -> Option<Slot> {
-        let (rank, slot) = self.best[side as usize];
-        (rank <= limit_rank && slot != NO_SLOT).then_some(slot)
+        let slot = self.best_levels[side as usize];
+        (self.best_ranks[side as usize] <= limit_rank && slot != NO_SLOT).then_some(slot)
     }
-}
 
-/// The state of one client. It is created on first use and never removed.
-pub struct Account {
-    pub client: ClientId,
-    pub order_count: u32,
-    /// `None` until the firm sets limits.
-    pub limits: Option<ClientLimits>,
-    /// The sessions that have orders.
-    pub sessions: BTreeSet<SessionId>,
+    fn has_levels(&self) -> bool {
+        self.best_levels != [NO_SLOT; 2]
+    }
+
+    /// Returns whether the symbol is listed, and behaves like one that is accepted without a listing.
+    pub fn is_unused(&self) -> bool {
+        self.is_listed && !self.is_halted && !self.has_levels()
+    }
 }
 
 #[derive(Default)]
 pub struct Store {
+    /// The highest version under which an operation has executed, or 0.
+    pub rules_version: RulesVersion,
     pub orders: Slab<Order>,
     pub order_index: SlotIndex,
     pub levels: Slab<Level>,
     pub level_index: SlotIndex,
     pub sessions: Slab<Session>,
     pub session_index: SlotIndex,
-    pub listings: SegmentedArray<Listing>,
+    pub listings: Slab<Listing>,
     pub listing_index: SlotIndex,
-    pub accounts: Vec<Account>,
-    pub account_index: SlotIndex,
-    /// The account that was used last. The requests of an envelope share it.
-    recent_account: Slot,
+    /// Listings that may have become unused during the current operation.
+    pub emptied_listings: Vec<Slot>,
+    pub accounts: Accounts,
+    overflow_counts: OverflowCounts,
     pub spans: Spans,
     pub annotations: Annotations,
     pub leases: Leases,
 }
 
 impl Store {
+    #[inline(always)]
+    pub fn has_initial_rules(&self) -> bool {
+        self.rules_version <= RulesVersion::INITIAL
+    }
+
     #[inline(always)]
     pub fn hash_order(&self, owner: Owner, client_order_id: ClientOrderId) -> u32 {
         self.order_index
@@ -227,8 +257,9 @@ impl Store {
 
     #[inline]
     pub fn find_level(&self, key: LevelKey) -> Option<Slot> {
-        self.level_index
-            .find(self.hash_level(key), |slot| self.levels[slot].key == key)
+        self.level_index.find(self.hash_level(key), |slot| {
+            self.levels[slot].get_key() == key
+        })
     }
 
     #[inline]
@@ -245,54 +276,29 @@ impl Store {
         })
     }
 
-    #[inline(always)]
-    pub fn find_or_add_account(&mut self, client: ClientId) -> Slot {
-        if self
-            .accounts
-            .get(self.recent_account as usize)
-            .is_none_or(|account| account.client != client)
-        {
-            self.recent_account = self.look_up_or_add_account(client);
-        }
-        self.recent_account
-    }
-
-    fn look_up_or_add_account(&mut self, client: ClientId) -> Slot {
-        let hash = self.account_index.compute_hash(client.0.into(), 0);
-        self.account_index
-            .find(hash, |slot| self.accounts[slot as usize].client == client)
-            .unwrap_or_else(|| {
-                let slot = self.accounts.len() as Slot;
-                self.accounts.push(Account {
-                    client,
-                    order_count: 0,
-                    limits: None,
-                    sessions: BTreeSet::new(),
-                });
-                self.account_index.insert(hash, slot);
-                slot
-            })
-    }
-
     pub fn add_listing(&mut self, symbol: Symbol) -> Slot {
-        let slot = self.listings.get_length() as Slot;
-        self.listings.push(Listing {
+        let slot = self.listings.insert(Listing {
+            best_ranks: [u64::MAX; 2],
+            best_levels: [NO_SLOT; 2],
             symbol,
+            firm_level_counts: Default::default(),
             is_halted: false,
-            best: [NO_BEST; 2],
+            is_listed: true,
             ladders: Default::default(),
         });
         self.listing_index.insert(self.hash_listing(symbol), slot);
         slot
     }
 
-    /// Reverts the latest [`Self::add_listing`].
-    pub fn remove_last_listing(&mut self) {
-        let listing = self.listings.pop().expect("a listing was added");
-        self.listing_index.remove(
-            self.hash_listing(listing.symbol),
-            self.listings.get_length() as Slot,
-        );
+    /// Removes a listing without levels.
+    pub fn remove_listing(&mut self, slot: Slot) {
+        let listing = &mut self.listings[slot];
+        listing.is_listed = false;
+        listing.ladders = Default::default();
+
+        let symbol = listing.symbol;
+        self.listings.release(slot);
+        self.listing_index.remove(self.hash_listing(symbol), slot);
     }
 
     /// Adds an empty level of a listed symbol.
@@ -302,41 +308,117 @@ impl Store {
             .expect("the level's symbol is listed");
         let slot = self.levels.insert(Level {
             quantity: 0,
-            key,
+            symbol: key.symbol,
+            price: key.price,
+            side: key.side,
             listing,
             order_count: 0,
             queue: NO_ENDS,
+            firm_order_counts: FirmCounts::default(),
         });
         self.level_index.insert(self.hash_level(key), slot);
-        let (listing, side, rank) = (
-            &mut self.listings[listing],
-            key.side as usize,
-            compute_rank(key.side, key.price),
-        );
+
+        let listing = &mut self.listings[listing];
+        let side = key.side as usize;
+        let rank = compute_rank(key.side, key.price);
         listing.ladders[side].insert(rank, slot);
-        listing.best[side] = listing.best[side].min((rank, slot));
+        if rank <= listing.best_ranks[side] {
+            listing.best_ranks[side] = rank;
+            listing.best_levels[side] = slot;
+        }
         slot
     }
 
     fn remove_level(&mut self, slot: Slot) {
-        let Level { key, listing, .. } = self.levels[slot];
+        let key = self.levels[slot].get_key();
+        let listing_slot = self.levels[slot].listing;
         self.levels.release(slot);
         self.level_index.remove(self.hash_level(key), slot);
-        let (listing, side) = (&mut self.listings[listing], key.side as usize);
+
+        let listing = &mut self.listings[listing_slot];
+        let side = key.side as usize;
         listing.ladders[side].remove(&compute_rank(key.side, key.price));
-        if listing.best[side].1 == slot {
-            listing.best[side] = listing.ladders[side]
-                .first_key_value()
-                .map_or(NO_BEST, |(&rank, &slot)| (rank, slot));
+        if listing.best_levels[side] == slot {
+            let best = listing.ladders[side].first_key_value();
+            listing.best_ranks[side] = best.map_or(u64::MAX, |(&rank, _)| rank);
+            listing.best_levels[side] = best.map_or(NO_SLOT, |(_, &slot)| slot);
+            if !listing.has_levels() {
+                self.emptied_listings.push(listing_slot);
+            }
         }
+    }
+
+    pub fn holds_level(&self, level: Slot, firm: FirmIndex) -> bool {
+        let counts = &self.levels[level].firm_order_counts;
+        counts.has_firm((Container::Level(level), firm), &self.overflow_counts)
+    }
+
+    /// Returns whether `firm` has exactly one order at `level`.
+    pub fn is_only_order(&self, level: Slot, firm: FirmIndex) -> bool {
+        let counts = &self.levels[level].firm_order_counts;
+        counts.get_count((Container::Level(level), firm), &self.overflow_counts) == 1
+    }
+
+    #[inline(always)]
+    pub fn holds_side(&self, listing: Slot, side: Side, firm: FirmIndex) -> bool {
+        let counts = &self.listings[listing].firm_level_counts[side as usize];
+        let key = (Container::Ladder(listing, side), firm);
+        counts.has_firm(key, &self.overflow_counts)
+    }
+
+    pub fn holds_symbol(&self, listing: Slot, firm: FirmIndex) -> bool {
+        (Side::ALL.into_iter()).any(|side| self.holds_side(listing, side, firm))
+    }
+
+    /// Adds an order of `firm` at `slot` to the level's count and to the firm's usage.
+    #[inline(always)]
+    pub fn count_order(&mut self, slot: Slot, firm: FirmIndex) {
+        let level = &mut self.levels[slot];
+        level.order_count += 1;
+        self.accounts.get_firm_mut(firm).usage.resting_orders += 1;
+        let overflow = &mut self.overflow_counts;
+        let key = (Container::Level(slot), firm);
+        if !level.firm_order_counts.increment_count(key, overflow) {
+            return;
+        }
+
+        let Level { listing, side, .. } = *level;
+        let counts = &mut self.listings[listing].firm_level_counts[side as usize];
+        let is_new_symbol = counts
+            .increment_count((Container::Ladder(listing, side), firm), overflow)
+            && !self.holds_side(listing, side.get_opposite(), firm);
+        let usage = &mut self.accounts.get_firm_mut(firm).usage;
+        usage.price_levels += 1;
+        usage.symbols += u64::from(is_new_symbol);
+    }
+
+    /// Reverts [`Self::count_order`].
+    #[inline(always)]
+    fn uncount_order(&mut self, slot: Slot, firm: FirmIndex) {
+        let level = &mut self.levels[slot];
+        level.order_count -= 1;
+        self.accounts.get_firm_mut(firm).usage.resting_orders -= 1;
+        let overflow = &mut self.overflow_counts;
+        let key = (Container::Level(slot), firm);
+        if !level.firm_order_counts.decrement_count(key, overflow) {
+            return;
+        }
+
+        let Level { listing, side, .. } = *level;
+        let counts = &mut self.listings[listing].firm_level_counts[side as usize];
+        let has_left_symbol = counts
+            .decrement_count((Container::Ladder(listing, side), firm), overflow)
+            && !self.holds_side(listing, side.get_opposite(), firm);
+        let usage = &mut self.accounts.get_firm_mut(firm).usage;
+        usage.price_levels -= 1;
+        usage.symbols -= u64::from(has_left_symbol);
     }
 
     /// Adds a session without orders.
     pub fn add_session(&mut self, owner: Owner) -> Slot {
-        let account = self.find_or_add_account(owner.client);
-        self.accounts[account as usize]
-            .sessions
-            .insert(owner.session);
+        let account = self.accounts.update_account(owner.client, |account| {
+            account.sessions.insert(owner.session);
+        });
         let slot = self.sessions.insert(Session {
             owner,
             account,
@@ -347,12 +429,12 @@ impl Store {
     }
 
     fn remove_session(&mut self, slot: Slot) {
-        let Session { owner, account, .. } = self.sessions[slot];
+        let owner = self.sessions[slot].owner;
         self.sessions.release(slot);
         self.session_index.remove(self.hash_session(owner), slot);
-        self.accounts[account as usize]
-            .sessions
-            .remove(&owner.session);
+        self.accounts.update_account(owner.client, |account| {
+            account.sessions.remove(&owner.session);
+        });
     }
 
     /// Inserts `order` before the `next` of each of its links, or at the end of a list where that is [`NO_SLOT`].
@@ -378,8 +460,8 @@ impl Store {
             &mut self.sessions[session].orders,
             slot,
         );
-        self.levels[level].order_count += 1;
-        self.accounts[self.sessions[session].account as usize].order_count += 1;
+        self.count_order(level, order.firm);
+        self.accounts.clients[self.sessions[session].account].order_count += 1;
         self.add_level_quantity(level, order.open_quantity.into());
         slot
     }
@@ -404,8 +486,8 @@ impl Store {
             &mut self.sessions[session].orders,
             order.links[SESSION_LIST],
         );
-        self.levels[level].order_count -= 1;
-        self.accounts[self.sessions[session].account as usize].order_count -= 1;
+        self.uncount_order(level, order.firm);
+        self.accounts.clients[self.sessions[session].account].order_count -= 1;
         self.add_level_quantity(level, -i128::from(order.open_quantity));
         if self.levels[level].order_count == 0 {
             self.remove_level(level);
@@ -446,10 +528,21 @@ impl Store {
     pub fn set_annotation(
         &mut self,
         slot: Slot,
-        annotation: Option<FirmAnnotation>,
-    ) -> Option<FirmAnnotation> {
+        annotation: Option<Annotation>,
+    ) -> Option<Annotation> {
         let previous = self.annotations.remove_annotation(slot);
-        self.orders[slot].has_tag = annotation.is_some();
+        let order = &mut self.orders[slot];
+        order.has_tag = annotation.is_some();
+
+        let count = &mut self.accounts.get_firm_mut(order.firm).tagged_order_count;
+        *count = *count + u32::from(annotation.is_some()) - u32::from(previous.is_some());
+        let [previous_length, length] = [&previous, &annotation].map(|annotation| {
+            let annotation = annotation.as_ref();
+            annotation.map_or(0, |annotation| annotation.tag.as_bytes().len())
+        });
+        self.accounts
+            .resize_tag((order.firm, order.owner.client), previous_length, length);
+
         if let Some(annotation) = annotation {
             self.annotations.insert_annotation(slot, annotation);
         }
@@ -463,7 +556,7 @@ impl Store {
             .quantity
             .checked_add_signed(change)
             .expect("a level holds the quantity of its orders");
-        let LevelKey { side, price, .. } = level.key;
+        let Level { side, price, .. } = *level;
         self.spans
             .add_quantity((level.listing, side), compute_rank(side, price), change);
     }

@@ -1,15 +1,16 @@
 //! Executes tagged operations on top of the basic ones, and emits the [`OrderUpdate`]s of tagged orders.
 
 use kestrel_memory::Slot;
-use kestrel_protocol::state_machine::EventSink;
+use kestrel_protocol::state_machine::{Context, EventSink};
 
 use crate::book::{Book, Call};
+use crate::quotas::to_firm_index;
 use crate::store::{Order, Owner};
 use crate::{
-    Annotation, CancelCause, ClientOrderId, Liquidity, NewOrder, Operation, OperationResult,
-    OrderChange, OrderResult, OrderState, OrderUpdate, Price, Quantity, RESULT_UPDATES_MAX,
-    RejectReason, Replacement, TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation, TaggedOrder,
-    TaggedResult, TimeInForce,
+    Annotation, CancelCause, ClientOrderId, ClientTag, Liquidity, NewOrder, Operation,
+    OperationResult, OrderChange, OrderResult, OrderState, OrderUpdate, Price, Quantity,
+    RESULT_UPDATES_MAX, RejectReason, Replacement, TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation,
+    TaggedOrder, TaggedResult, TimeInForce,
 };
 
 /// The progress of the tagged operation that is executing.
@@ -108,7 +109,7 @@ impl Book {
     }
 
     fn describe_tagged_order(&self, slot: Slot) -> Option<TaggedOrder> {
-        let (_, annotation) = self.store.annotations.find_annotation(slot)?;
+        let annotation = self.store.annotations.find_annotation(slot)?;
         let state = self.describe_state(&self.store.orders[slot]);
         Some(TaggedOrder { state, annotation })
     }
@@ -123,12 +124,12 @@ impl Book {
             .ok_or(RejectReason::TagMismatch)
     }
 
-    fn check_tag_capacity(&self, call: &Call<impl EventSink>) -> Result<(), RejectReason> {
-        let order_count = self.store.annotations.counts.get_count(call.context.firm);
-        if order_count >= TAGGED_ORDERS_PER_FIRM_MAX {
+    fn check_tag_capacity(&self, context: &Context, tag: &ClientTag) -> Result<(), RejectReason> {
+        let firm = self.store.accounts.get_firm(to_firm_index(context.firm));
+        if firm.tagged_order_count >= TAGGED_ORDERS_PER_FIRM_MAX {
             return Err(RejectReason::TaggedOrderLimit);
         }
-        Ok(())
+        self.check_tag_quotas(context, 0, tag)
     }
 
     fn enter_tagged_order(
@@ -138,7 +139,7 @@ impl Book {
         request: &TaggedOperation,
     ) -> Result<OrderResult, RejectReason> {
         if order.price.is_some() && order.time_in_force == TimeInForce::Gtc {
-            self.check_tag_capacity(call)?;
+            self.check_tag_capacity(call.context, &request.tag)?;
         }
 
         let taker = TaggedOrder {
@@ -167,6 +168,7 @@ impl Book {
         let original_id = replacement.original_client_order_id;
         let mut taker = self.find_tagged_order(call.get_owner(), original_id)?;
         let previous_tag = std::mem::replace(&mut taker.annotation.tag, request.tag.clone());
+        self.check_tag_quotas(call.context, previous_tag.as_bytes().len(), &request.tag)?;
         taker.state = OrderState {
             client_order_id: replacement.client_order_id,
             price: Some(replacement.price),
@@ -199,7 +201,7 @@ impl Book {
                 .store
                 .find_order(call.get_owner(), order.state.client_order_id)
                 .expect("an order with an open quantity rests");
-            self.set_annotation(slot, Some((call.context.firm, order.annotation)));
+            self.set_annotation(slot, Some(order.annotation));
         } else if order.state.open_quantity.0 > 0 {
             let cause = CancelCause::Remainder;
             call.emit_own_change(OrderChange::Canceled { order, cause });
@@ -251,7 +253,7 @@ impl Book {
         covered_quantity: Quantity,
         annotation: &Annotation,
     ) -> Result<OperationResult, RejectReason> {
-        self.check_tag_capacity(call)?;
+        self.check_tag_capacity(call.context, &annotation.tag)?;
         let slot = self.store.find_order(call.get_owner(), id);
         let slot = slot.ok_or(RejectReason::UnknownOrder)?;
         if self.store.orders[slot].has_tag {
@@ -267,7 +269,7 @@ impl Book {
             .notional
             .saturating_add(price.compute_notional(later_quantity));
 
-        self.set_annotation(slot, Some((call.context.firm, annotation.clone())));
+        self.set_annotation(slot, Some(annotation.clone()));
         let order = TaggedOrder { state, annotation };
         call.emit_change(call.get_owner(), OrderChange::Attached(order));
         Ok(OperationResult::Applied)
@@ -296,12 +298,12 @@ impl Book {
             call.emit_own_change(change);
         }
 
-        if let Some((firm, annotation)) = self.store.annotations.find_annotation(maker_slot) {
+        if let Some(annotation) = self.store.annotations.find_annotation(maker_slot) {
             let record = self.store.orders[maker_slot];
             let state = self.describe_state(&record);
             let mut maker = TaggedOrder { state, annotation };
             add_fill(&mut maker, price, quantity);
-            self.set_annotation(maker_slot, Some((firm, maker.annotation.clone())));
+            self.set_annotation(maker_slot, Some(maker.annotation.clone()));
             call.emit_change(record.owner, create_change(maker, Liquidity::Maker));
         }
     }
@@ -342,10 +344,10 @@ mod tests {
     use kestrel_protocol::ids::{
         ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp,
     };
-    use kestrel_protocol::state_machine::{Authority, Context, Mode, NoEvents, StateMachine};
+    use kestrel_protocol::state_machine::{Authority, Mode, NoEvents, StateMachine};
 
     use super::*;
-    use crate::{BookConfiguration, ClientTag, ExtendedOperation, Side};
+    use crate::{BookConfiguration, ExtendedOperation, Side};
 
     fn enter_order(book: &mut Book, firm: u16, id: u64) -> Option<RejectReason> {
         let context = Context {
@@ -379,8 +381,7 @@ mod tests {
     fn tagged_orders_are_limited_per_firm() {
         let configuration = BookConfiguration::default().encode();
         let mut book = Book::create(&configuration, Mode::Speculative).unwrap();
-        let counts = &mut book.store.annotations.counts;
-        counts.add_count(ReplicaId(0), TAGGED_ORDERS_PER_FIRM_MAX as i32 - 1);
+        book.store.accounts.get_firm_mut(0).tagged_order_count = TAGGED_ORDERS_PER_FIRM_MAX - 1;
         let mark = book.get_undo_mark();
 
         assert_eq!(enter_order(&mut book, 0, 1), None);

@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 
 use kestrel_memory::{Slot, UndoQueue};
-use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Mode, UndoMark};
 
-use crate::annotations::FirmAnnotation;
 use crate::book::Book;
+use crate::firm_counts::FirmIndex;
 use crate::leases::NoteKey;
 use crate::store::{LEVEL_LIST, LevelKey, Links, Order, Owner, Store};
-use crate::{ClientLimits, ClientOrderId, ClientTag, Lease, SelfTradePrevention, Symbol};
+use crate::{
+    Annotation, ClientLimits, ClientOrderId, ClientTag, Lease, SelfTradePrevention, Symbol,
+};
 
 /// The inverse of one change.
 enum UndoEntry {
@@ -24,6 +26,7 @@ enum UndoEntry {
         successors: [Slot; 2],
         is_post_only: bool,
         self_trade_prevention: SelfTradePrevention,
+        firm: FirmIndex,
     },
     UpdateOrder {
         slot: Slot,
@@ -31,9 +34,11 @@ enum UndoEntry {
         open_quantity: u64,
         cumulative_quantity: u64,
     },
-    RemoveListing,
+    RemoveListing(Slot),
+    AddListing(Symbol),
+    SetRulesVersion(RulesVersion),
     SetHalted(Slot, bool),
-    SetLimits(Slot, Option<ClientLimits>),
+    SetLimits(ClientId, Option<ClientLimits>),
     SetPostOnly(Slot, bool),
     /// Stands for the last [`OwningEntry`].
     Owning,
@@ -42,7 +47,7 @@ enum UndoEntry {
 /// The inverse of a change that can own heap memory. These have their own queue, so that discarding an [`UndoEntry`]
 /// runs no destructor.
 enum OwningEntry {
-    Annotation(Slot, Option<FirmAnnotation>),
+    Annotation(Slot, Option<Annotation>),
     Lease(ClientId, Option<Lease>),
     Note(NoteKey, Option<ClientTag>),
 }
@@ -52,7 +57,7 @@ impl OwningEntry {
         match self {
             Self::Annotation(slot, annotation) => drop(store.set_annotation(slot, annotation)),
             Self::Lease(client, lease) => drop(store.leases.set_lease(client, lease)),
-            Self::Note(key, note) => drop(store.leases.set_note(key, note)),
+            Self::Note(key, note) => drop(store.set_note(key, note)),
         }
     }
 }
@@ -70,6 +75,7 @@ impl UndoEntry {
                 successors,
                 is_post_only,
                 self_trade_prevention,
+                firm,
             } => {
                 let order = Order {
                     client_order_id,
@@ -82,6 +88,7 @@ impl UndoEntry {
                     }),
                     is_post_only,
                     self_trade_prevention,
+                    firm,
                     ..Order::UNLINKED
                 };
                 store.insert_order(order, key);
@@ -94,9 +101,15 @@ impl UndoEntry {
             } => {
                 store.update_order(slot, client_order_id, open_quantity, cumulative_quantity);
             }
-            Self::RemoveListing => store.remove_last_listing(),
+            Self::RemoveListing(slot) => store.remove_listing(slot),
+            Self::AddListing(symbol) => drop(store.add_listing(symbol)),
+            Self::SetRulesVersion(version) => store.rules_version = version,
             Self::SetHalted(listing, is_halted) => store.listings[listing].is_halted = is_halted,
-            Self::SetLimits(account, limits) => store.accounts[account as usize].limits = limits,
+            Self::SetLimits(client, limits) => {
+                store
+                    .accounts
+                    .update_account(client, |account| account.limits = limits);
+            }
             Self::SetPostOnly(slot, is_post_only) => store.orders[slot].is_post_only = is_post_only,
             Self::Owning => {
                 let (_, entry) = owning_entries
@@ -148,6 +161,7 @@ impl UndoLog {
         while let Some(entry) = self.entries.pop_after(mark.0) {
             entry.apply(store, &mut self.owning_entries);
         }
+        store.emptied_listings.clear();
     }
 
     pub fn discard(&mut self, mark: UndoMark) {
@@ -176,7 +190,7 @@ impl Book {
 
         let order = &self.store.orders[slot];
         self.undo_log.record(UndoEntry::InsertOrder {
-            key: self.store.levels[order.containers[LEVEL_LIST]].key,
+            key: self.store.levels[order.containers[LEVEL_LIST]].get_key(),
             owner: order.owner,
             client_order_id: order.client_order_id,
             open_quantity: order.open_quantity,
@@ -184,6 +198,7 @@ impl Book {
             successors: order.links.map(|links| links.next),
             is_post_only: order.is_post_only,
             self_trade_prevention: order.self_trade_prevention,
+            firm: order.firm,
         });
         self.store.remove_order(slot);
     }
@@ -212,7 +227,7 @@ impl Book {
     }
 
     #[cold]
-    pub(crate) fn set_annotation(&mut self, slot: Slot, annotation: Option<FirmAnnotation>) {
+    pub(crate) fn set_annotation(&mut self, slot: Slot, annotation: Option<Annotation>) {
         let previous = self.store.set_annotation(slot, annotation);
         self.undo_log
             .record_owning(OwningEntry::Annotation(slot, previous));
@@ -223,21 +238,33 @@ impl Book {
         self.undo_log.record(UndoEntry::SetPostOnly(slot, previous));
     }
 
-    pub(crate) fn set_lease(&mut self, client: ClientId, lease: Lease) {
-        let previous = self.store.leases.set_lease(client, Some(lease));
+    pub(crate) fn set_lease(&mut self, client: ClientId, lease: Option<Lease>) {
+        let previous = self.store.leases.set_lease(client, lease);
         self.undo_log
             .record_owning(OwningEntry::Lease(client, previous));
     }
 
     pub(crate) fn set_note(&mut self, key: NoteKey, note: Option<ClientTag>) {
-        let previous = self.store.leases.set_note(key, note);
+        let previous = self.store.set_note(key, note);
         self.undo_log
             .record_owning(OwningEntry::Note(key, previous));
     }
 
     pub(crate) fn add_listing(&mut self, symbol: Symbol) -> Slot {
-        self.undo_log.record(UndoEntry::RemoveListing);
-        self.store.add_listing(symbol)
+        let slot = self.store.add_listing(symbol);
+        self.undo_log.record(UndoEntry::RemoveListing(slot));
+        slot
+    }
+
+    pub(crate) fn remove_listing(&mut self, slot: Slot) {
+        let symbol = self.store.listings[slot].symbol;
+        self.store.remove_listing(slot);
+        self.undo_log.record(UndoEntry::AddListing(symbol));
+    }
+
+    pub(crate) fn set_rules_version(&mut self, version: RulesVersion) {
+        let previous = std::mem::replace(&mut self.store.rules_version, version);
+        self.undo_log.record(UndoEntry::SetRulesVersion(previous));
     }
 
     pub(crate) fn set_halted(&mut self, listing: Slot, is_halted: bool) {
@@ -246,9 +273,11 @@ impl Book {
             .record(UndoEntry::SetHalted(listing, previous));
     }
 
-    pub(crate) fn set_limits(&mut self, account: Slot, limits: ClientLimits) {
-        let previous = self.store.accounts[account as usize].limits.replace(limits);
-        self.undo_log
-            .record(UndoEntry::SetLimits(account, previous));
+    pub(crate) fn set_limits(&mut self, client: ClientId, limits: Option<ClientLimits>) {
+        let previous = self.store.accounts.find_account(client).limits;
+        self.store
+            .accounts
+            .update_account(client, |account| account.limits = limits);
+        self.undo_log.record(UndoEntry::SetLimits(client, previous));
     }
 }

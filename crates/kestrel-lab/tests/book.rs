@@ -2,6 +2,8 @@
 
 #[path = "book/extended.rs"]
 mod extended;
+#[path = "book/quotas.rs"]
+mod quotas;
 #[path = "book/version_1.rs"]
 mod version_1;
 
@@ -27,6 +29,10 @@ impl EventSink for Events {
         self.0
             .push((audience, codec::decode::<Event>(event).unwrap().kind));
     }
+}
+
+fn find_firm(client: ClientId) -> Option<ReplicaId> {
+    (client.0 < 62).then_some(ReplicaId(client.0 as u16 / 2))
 }
 
 /// Each two owners are the sessions of one client, and each two clients belong to one firm.
@@ -264,7 +270,7 @@ fn restored_book_matches_the_reference_and_writes_the_same_snapshots() {
         if is_restored {
             let snapshot = books.write_snapshot();
             let mut restored = Books {
-                book: Book::restore(&snapshot, Mode::Final).unwrap(),
+                book: Book::restore(&snapshot, Mode::Final, &find_firm).unwrap(),
                 reference: books.reference.clone(),
             };
             assert_eq!(restored.write_snapshot(), snapshot);
@@ -324,7 +330,7 @@ fn partly_filled_order_keeps_its_priority() {
 fn enlarged_order_stays_behind_after_a_restore() {
     let mut books = create_books_with_sells(10);
     books.execute_operation(0, create_replace(1, 100, 11));
-    books.book = Book::restore(&books.write_snapshot(), Mode::Speculative).unwrap();
+    books.book = Book::restore(&books.write_snapshot(), Mode::Speculative, &find_firm).unwrap();
     assert_eq!(
         books.list_makers(1, create_order(3, Side::Buy, 12)),
         [2, 101]
@@ -466,7 +472,7 @@ fn fok_checks_over_many_levels_match_the_reference() {
                 ..create_order(id, Side::Buy, 1 << 40)
             };
             let mut copy = Books {
-                book: Book::restore(&books.write_snapshot(), Mode::Final).unwrap(),
+                book: Book::restore(&books.write_snapshot(), Mode::Final, &find_firm).unwrap(),
                 reference: books.reference.clone(),
             };
             let available = copy
@@ -512,8 +518,8 @@ fn damaged_snapshot_is_refused_or_gives_a_usable_book() {
     for index in 0..snapshot.len() * 8 {
         let mut damaged = snapshot.clone();
         damaged[index / 8] ^= 1 << (index % 8);
-        assert!(Book::restore(&snapshot[..index / 8], Mode::Final).is_err());
-        let Ok(mut book) = Book::restore(&damaged, Mode::Final) else {
+        assert!(Book::restore(&snapshot[..index / 8], Mode::Final, &find_firm).is_err());
+        let Ok(mut book) = Book::restore(&damaged, Mode::Final, &find_firm) else {
             refusal_count += 1;
             continue;
         };

@@ -7,6 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::ENVELOPE_BYTES_MAX;
+use crate::ids::{ClientId, ReplicaId};
 
 /// A quota that is never reached. It is the largest TOML integer.
 pub const UNLIMITED: u64 = i64::MAX as u64;
@@ -23,16 +24,36 @@ pub enum Resource {
     CachedResultBytes,
     /// Bytes of envelopes that are ordered per second. The engine holds this quota, and the replica enforces it.
     LogBytesPerSecond,
+    /// The state machine counts and enforces this and the following resources.
+    RestingOrders,
+    /// Price levels at which the firm has an order. It applies to firms only.
+    PriceLevels,
+    /// Symbols in which the firm has an order. It applies to firms only.
+    Symbols,
+    /// Bytes of the tags of resting orders, and of notes.
+    TagBytes,
+    /// Resting orders that one incoming order may trade with or cancel.
+    FillsPerOrder,
 }
 
 impl Resource {
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 10] = [
         Self::Clients,
         Self::Sessions,
         Self::CachedResults,
         Self::CachedResultBytes,
         Self::LogBytesPerSecond,
+        Self::RestingOrders,
+        Self::PriceLevels,
+        Self::Symbols,
+        Self::TagBytes,
+        Self::FillsPerOrder,
     ];
+
+    /// Returns whether a firm can set this quota for one client. A client's resting orders bound its levels and symbols.
+    pub const fn applies_to_clients(self) -> bool {
+        !matches!(self, Self::Clients | Self::PriceLevels | Self::Symbols)
+    }
 
     /// Returns the name of the field of [`Quotas`], which is also the name in `cluster.toml`.
     pub const fn get_name(self) -> &'static str {
@@ -42,6 +63,11 @@ impl Resource {
             Self::CachedResults => "cached_results",
             Self::CachedResultBytes => "cached_result_bytes",
             Self::LogBytesPerSecond => "log_bytes_per_second",
+            Self::RestingOrders => "resting_orders",
+            Self::PriceLevels => "price_levels",
+            Self::Symbols => "symbols",
+            Self::TagBytes => "tag_bytes",
+            Self::FillsPerOrder => "fills_per_order",
         }
     }
 
@@ -49,6 +75,7 @@ impl Resource {
     pub fn check_quota(self, value: u64) -> Result<(), InvalidQuota> {
         let minimum = match self {
             Self::LogBytesPerSecond => ENVELOPE_BYTES_MAX as u64,
+            Self::FillsPerOrder => 1,
             _ => 0,
         };
         if (minimum..=UNLIMITED).contains(&value) {
@@ -99,6 +126,11 @@ pub struct Quotas {
     pub cached_results: u64,
     pub cached_result_bytes: u64,
     pub log_bytes_per_second: u64,
+    pub resting_orders: u64,
+    pub price_levels: u64,
+    pub symbols: u64,
+    pub tag_bytes: u64,
+    pub fills_per_order: u64,
 }
 
 impl Quotas {
@@ -109,6 +141,11 @@ impl Quotas {
         cached_results: UNLIMITED,
         cached_result_bytes: UNLIMITED,
         log_bytes_per_second: UNLIMITED,
+        resting_orders: UNLIMITED,
+        price_levels: UNLIMITED,
+        symbols: UNLIMITED,
+        tag_bytes: UNLIMITED,
+        fills_per_order: UNLIMITED,
     };
 
     /// Those of a firm at a venue. `cached_results` exceeds the default `results_per_client_max` with its reserve, so
@@ -119,15 +156,26 @@ impl Quotas {
         cached_results: 400_000,
         cached_result_bytes: 48 << 20,
         log_bytes_per_second: 8 << 20,
+        resting_orders: 1_000_000,
+        price_levels: 500_000,
+        symbols: 1 << 15,
+        tag_bytes: 64 << 20,
+        fills_per_order: 1 << 14,
     };
 
-    /// Those of a firm in a development cluster, where one firm's keys may carry a whole benchmark.
+    /// Those of a firm in a development cluster, where one firm's keys may carry a whole benchmark. Seven firms'
+    /// orders and symbols fit the book's default limits, so that no firm can fill the book for the others.
     pub const DEVELOPMENT: Self = Self {
         clients: 1 << 17,
         sessions: 1 << 21,
         cached_results: 1 << 23,
         cached_result_bytes: 1 << 30,
         log_bytes_per_second: 1 << 30,
+        resting_orders: 7_000_000,
+        price_levels: 7_000_000,
+        symbols: 1 << 17,
+        tag_bytes: 1 << 30,
+        fills_per_order: UNLIMITED,
     };
 
     pub fn validate(&self) -> Result<(), InvalidQuota> {
@@ -146,6 +194,11 @@ impl Index<Resource> for Quotas {
             Resource::CachedResults => &self.cached_results,
             Resource::CachedResultBytes => &self.cached_result_bytes,
             Resource::LogBytesPerSecond => &self.log_bytes_per_second,
+            Resource::RestingOrders => &self.resting_orders,
+            Resource::PriceLevels => &self.price_levels,
+            Resource::Symbols => &self.symbols,
+            Resource::TagBytes => &self.tag_bytes,
+            Resource::FillsPerOrder => &self.fills_per_order,
         }
     }
 }
@@ -158,6 +211,40 @@ impl IndexMut<Resource> for Quotas {
             Resource::CachedResults => &mut self.cached_results,
             Resource::CachedResultBytes => &mut self.cached_result_bytes,
             Resource::LogBytesPerSecond => &mut self.log_bytes_per_second,
+            Resource::RestingOrders => &mut self.resting_orders,
+            Resource::PriceLevels => &mut self.price_levels,
+            Resource::Symbols => &mut self.symbols,
+            Resource::TagBytes => &mut self.tag_bytes,
+            Resource::FillsPerOrder => &mut self.fills_per_order,
+        }
+    }
+}
+
+/// Whose quotas or usage are meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum QuotaHolder {
+    Firm(ReplicaId),
+    Client(ReplicaId, ClientId),
+}
+
+/// What the state machine holds for a firm or a client. A client has 0 of a resource that applies to firms only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookUsage {
+    pub resting_orders: u64,
+    pub price_levels: u64,
+    pub symbols: u64,
+    pub tag_bytes: u64,
+}
+
+impl BookUsage {
+    /// Returns `None` for a resource that the state machine does not count.
+    pub fn get_amount(&self, resource: Resource) -> Option<u64> {
+        match resource {
+            Resource::RestingOrders => Some(self.resting_orders),
+            Resource::PriceLevels => Some(self.price_levels),
+            Resource::Symbols => Some(self.symbols),
+            Resource::TagBytes => Some(self.tag_bytes),
+            _ => None,
         }
     }
 }
@@ -180,7 +267,7 @@ impl Usage {
             Resource::Sessions => Some(self.sessions),
             Resource::CachedResults => Some(self.cached_results),
             Resource::CachedResultBytes => Some(self.cached_result_bytes),
-            Resource::LogBytesPerSecond => None,
+            _ => None,
         }
     }
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::DecodeError;
 use crate::ids::{ClientId, Position, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp};
+use crate::quota::{BookUsage, QuotaHolder, Quotas};
 
 /// On whose authority an operation executes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,6 +77,9 @@ pub enum Mode {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UndoMark(pub u64);
 
+/// Returns the firm of a registered client.
+pub type FindFirm<'a> = dyn Fn(ClientId) -> Option<ReplicaId> + 'a;
+
 /// A deterministic application. Its state uses no floats, clocks or hash-order iteration.
 pub trait StateMachine: Sized + Send + 'static {
     /// What [`Self::prepare`] passes to [`Self::execute_prepared`]. It is `()` for an application without prefetching.
@@ -122,6 +126,17 @@ pub trait StateMachine: Sized + Send + 'static {
         self.execute(context, operation, result, events);
     }
 
+    /// Replaces the quotas of `holder`, which begin as [`Quotas::UNLIMITED`] and apply from rules version 2 on. They are
+    /// the engine's state: it sets them again after a restore and after a rollback.
+    fn set_quotas(&mut self, _holder: QuotaHolder, _quotas: &Quotas) {}
+
+    fn get_usage(&self, _holder: QuotaHolder) -> BookUsage {
+        BookUsage::default()
+    }
+
+    /// Frees the state that only the revoked `client` could use.
+    fn release_client(&mut self, _firm: ReplicaId, _client: ClientId) {}
+
     fn get_undo_mark(&self) -> UndoMark;
 
     /// Reverts everything that was executed after `mark`.
@@ -134,5 +149,5 @@ pub trait StateMachine: Sized + Send + 'static {
     /// bytes, whichever snapshot each was restored from.
     fn write_snapshot(&self, output: &mut Vec<u8>);
 
-    fn restore(snapshot: &[u8], mode: Mode) -> Result<Self, DecodeError>;
+    fn restore(snapshot: &[u8], mode: Mode, find_firm: &FindFirm<'_>) -> Result<Self, DecodeError>;
 }

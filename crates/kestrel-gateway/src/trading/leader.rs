@@ -344,7 +344,11 @@ impl Leader {
                 let mut orders = channel.get_orders(store.change_session(session));
                 orders.apply_result(answer.position, result.updates, cursor);
             }
-            OperationResult::Rejected(reason @ RejectReason::TaggedOrderLimit) => {
+            OperationResult::Rejected(
+                reason @ (RejectReason::TaggedOrderLimit
+                | RejectReason::ClientTagQuota
+                | RejectReason::FirmTagQuota),
+            ) => {
                 tracing::error!(%session, %reason, "cannot give an order of release 0.1.0 its tag");
             }
             _ => {}

@@ -92,7 +92,14 @@ impl From<RejectReason> for Refusal {
             RejectReason::SymbolHalted => OrderRejectCode::ExchangeClosed,
             RejectReason::OrderQuantityLimit
             | RejectReason::OpenOrderLimit
-            | RejectReason::TaggedOrderLimit => OrderRejectCode::ExceedsLimit,
+            | RejectReason::TaggedOrderLimit
+            | RejectReason::ClientOrderQuota
+            | RejectReason::FirmOrderQuota
+            | RejectReason::FirmLevelQuota
+            | RejectReason::FirmSymbolQuota
+            | RejectReason::ClientTagQuota
+            | RejectReason::FirmTagQuota
+            | RejectReason::FillQuota => OrderRejectCode::ExceedsLimit,
             RejectReason::InvalidQuantity => OrderRejectCode::IncorrectQuantity,
             _ => OrderRejectCode::Other,
         };

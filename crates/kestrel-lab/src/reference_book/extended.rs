@@ -9,6 +9,7 @@ use kestrel_book::{
     TaggedOperation, TaggedOrder, TaggedResult, TimeInForce,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::quota::QuotaHolder;
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
 use super::{EventHandler, Order, OrderKey, ReferenceBook, require};
@@ -20,6 +21,7 @@ pub(super) struct Extension {
     order_counts: HashMap<ReplicaId, u32>,
     leases: HashMap<ClientId, Lease>,
     notes: HashMap<ReplicaId, HashMap<(ClientId, SessionId), ClientTag>>,
+    tag_bytes: HashMap<ReplicaId, HashMap<ClientId, u64>>,
 }
 
 impl Extension {
@@ -31,18 +33,55 @@ impl Extension {
         self.orders.contains_key(&key)
     }
 
+    pub fn get_tag_bytes(&self, holder: QuotaHolder) -> u64 {
+        let (QuotaHolder::Firm(firm) | QuotaHolder::Client(firm, _)) = holder;
+        let Some(clients) = self.tag_bytes.get(&firm) else {
+            return 0;
+        };
+        match holder {
+            QuotaHolder::Firm(_) => clients.values().sum(),
+            QuotaHolder::Client(_, client) => clients.get(&client).copied().unwrap_or(0),
+        }
+    }
+
+    fn get_tag_bytes_mut(&mut self, firm: ReplicaId, client: ClientId) -> &mut u64 {
+        let clients = self.tag_bytes.entry(firm).or_default();
+        clients.entry(client).or_default()
+    }
+
+    /// An empty `note` removes the session's note.
+    fn set_note(&mut self, firm: ReplicaId, key: (ClientId, SessionId), note: ClientTag) {
+        let length = note.as_bytes().len() as u64;
+        let notes = self.notes.entry(firm).or_default();
+        let previous = notes.remove(&key).unwrap_or_default();
+        notes.extend((length > 0).then_some((key, note)));
+
+        let tag_bytes = self.get_tag_bytes_mut(firm, key.0);
+        *tag_bytes = *tag_bytes + length - previous.as_bytes().len() as u64;
+    }
+
+    pub fn remove_client(&mut self, firm: ReplicaId, client: ClientId) {
+        self.leases.remove(&client);
+        let notes = self.notes.entry(firm).or_default();
+        for key in Vec::from_iter(notes.keys().copied().filter(|key| key.0 == client)) {
+            self.set_note(firm, key, ClientTag::default());
+        }
+    }
+
     fn find_order(&self, key: OrderKey) -> Option<TaggedOrder> {
         self.orders.get(&key).map(|(_, order)| order.clone())
     }
 
     fn insert_order(&mut self, key: OrderKey, firm: ReplicaId, order: TaggedOrder) {
         *self.order_counts.entry(firm).or_default() += 1;
+        *self.get_tag_bytes_mut(firm, key.client) += order.annotation.tag.as_bytes().len() as u64;
         self.orders.insert(key, (firm, order));
     }
 
     fn remove_order(&mut self, key: OrderKey) -> Option<(ReplicaId, TaggedOrder)> {
         let (firm, order) = self.orders.remove(&key)?;
         *self.order_counts.entry(firm).or_default() -= 1;
+        *self.get_tag_bytes_mut(firm, key.client) -= order.annotation.tag.as_bytes().len() as u64;
         Some((firm, order))
     }
 
@@ -220,8 +259,10 @@ impl ReferenceBook {
         operation: &ExtendedOperation,
         emit: &mut impl EventHandler,
     ) -> OperationResult {
-        self.dispatch_extended(context, operation, emit)
-            .unwrap_or_else(OperationResult::Rejected)
+        self.begin_operation(context);
+        let result = self.dispatch_extended(context, operation, emit);
+        self.free_symbols();
+        result.unwrap_or_else(OperationResult::Rejected)
     }
 
     fn dispatch_extended(
@@ -290,12 +331,15 @@ impl ReferenceBook {
                 return Ok(OperationResult::Note(note.cloned().unwrap_or_default()));
             }
             ExtendedOperation::SetNote { session, note, .. } => {
-                notes.remove(&(context.client, session));
-                if note != ClientTag::default() {
-                    let has_capacity = notes.len() < NOTES_PER_FIRM_MAX as usize;
-                    require(has_capacity, RejectReason::NoteLimit)?;
-                    notes.insert((context.client, session), note);
-                }
+                let key = (context.client, session);
+                let previous = notes.get(&key).cloned();
+                let has_capacity = previous.is_some() || notes.len() < NOTES_PER_FIRM_MAX as usize;
+                self.check_tag_quotas(context, &previous.unwrap_or_default(), &note)?;
+                require(
+                    has_capacity || note == ClientTag::default(),
+                    RejectReason::NoteLimit,
+                )?;
+                self.extension.set_note(context.firm, key, note);
             }
             ExtendedOperation::Mark(value) => {
                 emit(Audience::Client(context.client), EventKind::Marker(value));
@@ -312,6 +356,7 @@ impl ReferenceBook {
         mut annotation: Annotation,
     ) -> Result<TaggedOrder, RejectReason> {
         self.extension.check_capacity(context.firm)?;
+        self.check_tag_quotas(context, &ClientTag::default(), &annotation.tag)?;
         let order = self.find_order(key).ok_or(RejectReason::UnknownOrder)?;
         require(!self.extension.has_order(key), RejectReason::TagMismatch)?;
         require(
@@ -372,6 +417,12 @@ impl ReferenceBook {
             && order.time_in_force == TimeInForce::Gtc
         {
             self.extension.check_capacity(context.firm)?;
+            self.check_tag_quotas(context, &ClientTag::default(), &tag)?;
+        }
+        if let Operation::Replace(_) = operation
+            && let Some(target) = target_key.and_then(|key| self.extension.find_order(key))
+        {
+            self.check_tag_quotas(context, &target.annotation.tag, &tag)?;
         }
 
         let tagged_post_only = Some(request.replaces_as_post_only);

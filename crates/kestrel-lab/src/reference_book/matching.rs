@@ -26,6 +26,7 @@ impl ReferenceBook {
         let number = self.allocate_number();
         let order = Order {
             key: OrderKey::new(context, new.client_order_id),
+            firm: context.firm,
             symbol: new.symbol,
             side: new.side,
             price: new.price.unwrap_or(if new.side == Side::Buy {
@@ -56,9 +57,10 @@ impl ReferenceBook {
                 RejectReason::BookFull,
             )?;
             self.check_symbol_capacity(order.symbol)?;
+            self.check_order_quotas(context, &order)?;
         }
         self.check_post_only(&order)?;
-        if new.time_in_force == TimeInForce::Fok && !self.can_fill_completely(&order)? {
+        if new.time_in_force == TimeInForce::Fok && !self.can_fill_completely(context, &order)? {
             return Ok(OperationResult::Accepted(OrderResult {
                 canceled_quantity: new.quantity,
                 ..Default::default()
@@ -115,6 +117,7 @@ impl ReferenceBook {
         if is_removal {
             return self.cancel_order(context, original_key.id, emit);
         }
+        self.check_move_quota(context, &original, &order)?;
         self.check_post_only(&order)?;
 
         self.remove_order(original_key);
@@ -185,23 +188,32 @@ impl ReferenceBook {
         )
     }
 
-    fn can_fill_completely(&self, taker: &Order) -> Result<bool, RejectReason> {
+    fn can_fill_completely(&self, context: &Context, taker: &Order) -> Result<bool, RejectReason> {
         let mut total_quantity = 0;
         let is_covered = self.iter_crossed_levels(taker).any(|level| {
             total_quantity += level.quantity;
             total_quantity >= u128::from(taker.open_quantity)
         });
-        if !is_covered || taker.self_trade_prevention == SelfTradePrevention::Off {
-            return Ok(is_covered);
+        if !is_covered {
+            return Ok(false);
         }
+
+        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
         let mut unfilled_quantity = taker.open_quantity;
         for (index, key) in self
             .iter_crossed_levels(taker)
             .flat_map(|level| level.queue.values())
             .enumerate()
         {
-            require(index < FOK_SCAN_ORDERS_MAX, RejectReason::FokScanLimit)?;
-            if !key.has_same_session(&taker.key) {
+            require(
+                !has_prevention || index < FOK_SCAN_ORDERS_MAX,
+                RejectReason::FokScanLimit,
+            )?;
+            require(
+                (index as u64) < self.get_fill_limit(context),
+                RejectReason::FillQuota,
+            )?;
+            if !has_prevention || !key.has_same_session(&taker.key) {
                 let maker = self.find_order(*key).expect("a queued order is resting");
                 unfilled_quantity = unfilled_quantity.saturating_sub(maker.open_quantity);
                 if unfilled_quantity == 0 {
@@ -224,6 +236,7 @@ impl ReferenceBook {
     ) -> OperationResult {
         let initial_quantity = taker.open_quantity;
         let mut previous_maker: Option<Order> = None;
+        let mut maker_count = 0;
         while let Some(mut maker) = self.find_maker(&taker).filter(|_| taker.open_quantity > 0) {
             let is_own_order = maker.key.has_same_session(&taker.key);
             let prevention = if is_own_order {
@@ -231,7 +244,10 @@ impl ReferenceBook {
             } else {
                 SelfTradePrevention::Off
             };
-            if prevention == SelfTradePrevention::CancelIncoming {
+            maker_count += 1;
+            if prevention == SelfTradePrevention::CancelIncoming
+                || maker_count > self.get_fill_limit(context)
+            {
                 may_rest = false;
                 break;
             }

@@ -6,6 +6,7 @@
 mod extended;
 mod matching;
 mod queries;
+mod quotas;
 #[cfg(test)]
 mod tests;
 
@@ -18,10 +19,12 @@ use kestrel_book::{
     Quantity, RejectReason, Request, SelfTradePrevention, Side, Symbol,
 };
 
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
+use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
 use self::extended::Extension;
+use self::quotas::Holdings;
 
 /// Receives each event of an operation with its audience. The event's position is that of the operation.
 pub trait EventHandler: FnMut(Audience, EventKind) {}
@@ -52,6 +55,7 @@ impl OrderKey {
 #[derive(Clone, Copy, Debug)]
 struct Order {
     key: OrderKey,
+    firm: ReplicaId,
     symbol: Symbol,
     side: Side,
     price: Price,
@@ -119,6 +123,12 @@ pub struct ReferenceBook {
     order_count: u32,
     last_number: u64,
     extension: Extension,
+    rules_version: RulesVersion,
+    holdings: HashMap<ReplicaId, Holdings>,
+    firm_quotas: HashMap<ReplicaId, Quotas>,
+    client_quotas: HashMap<ClientId, Quotas>,
+    /// The symbols that the current operation may have left unused.
+    changed_symbols: Vec<Symbol>,
 }
 
 impl ReferenceBook {
@@ -135,6 +145,11 @@ impl ReferenceBook {
             order_count: 0,
             last_number: 0,
             extension: Extension::default(),
+            rules_version: RulesVersion::INITIAL,
+            holdings: HashMap::default(),
+            firm_quotas: HashMap::default(),
+            client_quotas: HashMap::default(),
+            changed_symbols: Vec::new(),
         }
     }
 
@@ -163,11 +178,14 @@ impl ReferenceBook {
         operation: &Operation,
         emit: &mut impl EventHandler,
     ) -> OperationResult {
-        if self.extension.has_orders() {
+        self.begin_operation(context);
+        let result = if self.extension.has_orders() {
             self.execute_with_updates(context, operation, emit)
         } else {
             self.execute_basic(context, operation, None, emit)
-        }
+        };
+        self.free_symbols();
+        result
     }
 
     /// Emits no order update. `tagged_post_only` is set for a tagged operation, and applies to a replace.
@@ -301,6 +319,7 @@ impl ReferenceBook {
             self.find_market(symbol)?;
         }
         self.check_symbol_capacity(symbol)?;
+        self.changed_symbols.push(symbol);
         let market = self.markets.entry(symbol).or_default();
         market.is_halted = is_halted.unwrap_or(market.is_halted);
         emit(
@@ -362,6 +381,10 @@ impl ReferenceBook {
             .insert(order.entry_number, order.key.id);
         account.order_count += 1;
         self.order_count += 1;
+        self.holdings
+            .entry(order.firm)
+            .or_default()
+            .add_order(&order);
     }
 
     fn remove_order(&mut self, key: OrderKey) -> Option<Order> {
@@ -371,6 +394,10 @@ impl ReferenceBook {
         session.ids_by_entry.remove(&order.entry_number);
         account.order_count -= 1;
         self.order_count -= 1;
+        self.holdings
+            .entry(order.firm)
+            .or_default()
+            .remove_order(&order);
         let market = self
             .markets
             .get_mut(&order.symbol)
@@ -384,6 +411,9 @@ impl ReferenceBook {
         level.quantity -= u128::from(order.open_quantity);
         if level.queue.is_empty() {
             levels.remove(&rank);
+        }
+        if levels.is_empty() {
+            self.changed_symbols.push(order.symbol);
         }
         Some(order)
     }

@@ -6,11 +6,11 @@ use kestrel_protocol::engine::{
     AdminOperation, CLOSED_SESSIONS_MAX, QuorumChange, SignatureEvidence,
 };
 use kestrel_protocol::ids::{ClientId, RulesVersion, Sequence, SessionId};
-use kestrel_protocol::quota::{Resource, UNLIMITED};
+use kestrel_protocol::quota::{QuotaHolder, Resource, UNLIMITED};
 use kestrel_protocol::state_machine::{Authority, Context};
 
 use super::approvals::Subject;
-use super::registry::{Client, Registry};
+use super::registry::{BookChange, Client, Registry};
 
 impl Registry {
     /// Applies the operation of `sender` in the batch at `sequence`, and returns the operation of the book that it
@@ -41,7 +41,10 @@ impl Registry {
                 self.register_client(sender, client, key)
             }
             AdminOperation::RevokeClient { client } if is_own_client(client) => {
-                self.get_client(client).is_revoked = true
+                self.get_client(client).is_revoked = true;
+                if sender.rules_version > RulesVersion::INITIAL {
+                    self.book_change = Some(BookChange::ReleaseClient(firm, client));
+                }
             }
             AdminOperation::ExecuteForClient {
                 client,
@@ -99,8 +102,14 @@ impl Registry {
                 value,
             } if is_own_client(client) => {
                 let firm_quota = self.firms[firm.to_index()].quotas[resource];
-                if value == UNLIMITED || value <= firm_quota {
-                    self.get_client(client).quotas[resource] = value;
+                if resource.applies_to_clients()
+                    && resource.check_quota(value).is_ok()
+                    && (value == UNLIMITED || value <= firm_quota)
+                {
+                    let quotas = &mut self.get_client(client).quotas;
+                    quotas[resource] = value;
+                    let holder = QuotaHolder::Client(firm, client);
+                    self.book_change = Some(BookChange::SetQuotas(holder, *quotas));
                 }
             }
             AdminOperation::CloseSessions {
@@ -190,7 +199,11 @@ impl Registry {
                 firm,
                 resource,
                 value,
-            } => self.firms[firm.to_index()].quotas[resource] = value,
+            } => {
+                let quotas = &mut self.firms[firm.to_index()].quotas;
+                quotas[resource] = value;
+                self.book_change = Some(BookChange::SetQuotas(QuotaHolder::Firm(firm), *quotas));
+            }
             QuorumChange::Suspend(client) => self.get_client(client).is_suspended = true,
             QuorumChange::Reinstate(client) => {
                 let client = self.get_client(client);

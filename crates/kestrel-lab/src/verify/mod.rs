@@ -112,7 +112,7 @@ pub fn verify_histories(arguments: &VerifyArguments) -> anyhow::Result<Verdict> 
         .min(PARTITION_COUNT_MAX);
     let (mut rules, mut book) = (
         SessionRules::new(&config.cluster),
-        PartitionedBook::new(&config.book, partition_count),
+        PartitionedBook::new(&config.cluster, &config.book, partition_count),
     );
     let result = check_final_order(
         FinalOrder::new(&directory, &config.cluster),

@@ -1,7 +1,7 @@
 //! Replays order flow on several reference books in parallel, each with its own symbols.
 //!
-//! Symbols interact only through client order ids, which are unique per session, and through the limits on orders and
-//! symbols. The replay stops with [`NotSeparable`] before any result could differ from that of one book.
+//! Symbols interact only through client order ids, which are unique per session, and through the limits and quotas on
+//! orders, levels and symbols. The replay stops with [`NotSeparable`] before any result could differ from that of one book.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -9,10 +9,12 @@ use std::thread;
 
 use foldhash::HashMap;
 use kestrel_book::{BookConfiguration, ClientOrderId, Operation, OperationResult, Request, Symbol};
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::quota::{QuotaHolder, Quotas};
 
 use super::final_order::FinalOrder;
-use super::sessions::{AdmittedRequest, Execution, SessionRules, Step};
+use super::sessions::{AdmittedRequest, Execution, SessionRules, Step, create_book};
 use crate::reference_book::ReferenceBook;
 
 /// More partitions gain nothing, because the busiest symbol of the reference flow has a fifth of the requests.
@@ -98,6 +100,9 @@ pub(super) struct PartitionedBook {
     books: Vec<ReferenceBook>,
     /// Below this total of resting orders, neither the book's limit nor a client's refuses an order.
     order_capacity: usize,
+    /// Below this many resting orders, no quota on orders or levels refuses an order of a firm.
+    firm_order_capacity: u64,
+    firm_count: usize,
 }
 
 /// Freeing millions of orders takes seconds on one thread.
@@ -111,13 +116,24 @@ impl Drop for PartitionedBook {
     }
 }
 
-/// One partition's results of one chunk, and its number of resting orders afterwards.
-type PartitionOutput = (Vec<OperationResult>, u32);
+/// One partition's results of one chunk, and each firm's number of resting orders afterwards.
+type PartitionOutput = (Vec<OperationResult>, Vec<u64>);
+
+fn count_firm_orders(book: &ReferenceBook, firm_count: usize) -> Vec<u64> {
+    let holders = (0..firm_count as u16).map(|firm| QuotaHolder::Firm(ReplicaId(firm)));
+    Vec::from_iter(holders.map(|holder| book.get_usage(holder).resting_orders))
+}
 
 impl PartitionedBook {
-    pub fn new(configuration: &BookConfiguration, partition_count: usize) -> Self {
-        let symbol_capacity =
-            (configuration.symbols_max as usize).saturating_sub(configuration.symbols.len());
+    pub fn new(
+        cluster: &Cluster,
+        configuration: &BookConfiguration,
+        partition_count: usize,
+    ) -> Self {
+        let quotas = cluster.genesis.quotas.unwrap_or(Quotas::UNLIMITED);
+        let symbol_capacity = (configuration.symbols_max as usize)
+            .saturating_sub(configuration.symbols.len())
+            .min(quotas.symbols as usize);
         Self {
             router: Router {
                 partition_count,
@@ -125,7 +141,9 @@ impl PartitionedBook {
                 symbols: HashMap::default(),
                 orders: HashMap::default(),
             },
-            books: vec![ReferenceBook::new(configuration.clone()); partition_count],
+            books: vec![create_book(cluster, configuration.clone()); partition_count],
+            firm_order_capacity: quotas.resting_orders.min(quotas.price_levels),
+            firm_count: cluster.get_replica_count(),
             order_capacity: configuration
                 .orders_max
                 .min(configuration.default_limits.open_orders_max)
@@ -151,7 +169,9 @@ impl PartitionedBook {
             let result = order.replay_batches(|batch| {
                 rules.admit_batch(batch, &mut |step| match step {
                     Step::Request(request) => chunk.push(request),
-                    Step::Administration(..) => drop(sender.send(Err(NotSeparable))),
+                    Step::Administration(..) | Step::Change(_) => {
+                        drop(sender.send(Err(NotSeparable)))
+                    }
                 });
                 if chunk.len() >= CHUNK_LENGTH {
                     drop(sender.send(Ok(std::mem::replace(
@@ -176,17 +196,23 @@ impl PartitionedBook {
         mut chunks: impl Iterator<Item = Chunk> + Send,
         handle_execution: &mut dyn FnMut(&Execution),
     ) -> Result<(), NotSeparable> {
-        let mut order_count = self.count_orders() as usize;
+        let firm_count = self.firm_count;
+        let count_orders = |book| count_firm_orders(book, firm_count);
+        let mut order_counts = Vec::from_iter(self.books.iter().map(count_orders));
         let Self {
             router,
             books,
             order_capacity,
+            firm_order_capacity,
+            ..
         } = self;
         thread::scope(|scope| {
             let spawn_partition = |(partition, book)| {
                 let (input_sender, inputs) = mpsc::channel();
                 let (output_sender, outputs) = mpsc::channel();
-                scope.spawn(move || run_partition(partition, book, inputs, output_sender));
+                scope.spawn(move || {
+                    run_partition(partition, book, firm_count, inputs, output_sender)
+                });
                 (input_sender, outputs)
             };
             // The bound on `routed_chunks` also bounds these channels.
@@ -205,7 +231,14 @@ impl PartitionedBook {
             });
             for routed in routed_chunks {
                 let (requests, partitions) = &*routed?;
-                if order_count + requests.len() > *order_capacity {
+                let sum_firm = |firm| order_counts.iter().map(|counts| counts[firm]).sum::<u64>();
+                let firm_counts = Vec::from_iter((0..firm_count).map(sum_firm));
+                let added_count = requests.len() as u64;
+                if firm_counts.iter().sum::<u64>() + added_count > *order_capacity as u64
+                    || firm_counts
+                        .iter()
+                        .any(|count| count + added_count > *firm_order_capacity)
+                {
                     return Err(NotSeparable);
                 }
                 let outputs = outputs
@@ -213,7 +246,7 @@ impl PartitionedBook {
                     .map(|output| output.recv().expect("a partition answers each chunk"));
                 let (mut results, counts): (Vec<_>, Vec<_>) =
                     outputs.map(|it| (it.0.into_iter(), it.1)).unzip();
-                order_count = counts.iter().sum::<u32>() as usize;
+                order_counts = counts;
                 for (request, partition) in requests.iter().zip(partitions) {
                     let result = results[usize::from(*partition)]
                         .next()
@@ -229,6 +262,7 @@ impl PartitionedBook {
 fn run_partition(
     partition: u8,
     book: &mut ReferenceBook,
+    firm_count: usize,
     inputs: Receiver<RoutedChunk>,
     outputs: mpsc::Sender<PartitionOutput>,
 ) {
@@ -241,20 +275,22 @@ fn run_partition(
         let results = requests
             .map(|(request, _)| request.execute_on(book, &mut |_, _| {}))
             .collect();
-        drop(outputs.send((results, book.get_order_count())));
+        drop(outputs.send((results, count_firm_orders(book, firm_count))));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use kestrel_book::{NewOrder, Price, Quantity, Replacement, Side};
+    use kestrel_protocol::crypto::Ed25519Verifier;
+    use kestrel_protocol::ids::RulesVersion;
     use kestrel_protocol::ids::{Epoch, Position, Timestamp};
-    use kestrel_protocol::ids::{ReplicaId, RulesVersion};
     use kestrel_protocol::state_machine::{Authority, Context};
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::engine_bench::create_cluster;
 
     /// Few ids, symbols and prices, so that ids repeat, orders cross and limits are reached.
     fn draw_request(random: &mut SmallRng, position: u64) -> AdmittedRequest {
@@ -329,8 +365,18 @@ mod tests {
             let requests: Vec<_> = (0..20)
                 .map(|position| draw_request(&mut random, position))
                 .collect();
-            let (mut single, mut result_count) = (ReferenceBook::new(configuration.clone()), 0);
-            let mut partitioned = PartitionedBook::new(&configuration, 3);
+            let mut genesis = create_cluster(Default::default()).genesis.clone();
+            genesis.quotas = Some(Quotas {
+                resting_orders: random.gen_range(2..60),
+                price_levels: random.gen_range(2..60),
+                symbols: random.gen_range(2..9),
+                fills_per_order: random.gen_range(1..4),
+                ..Quotas::UNLIMITED
+            });
+            let cluster = Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap();
+            let mut single = create_book(&cluster, configuration.clone());
+            let mut result_count = 0;
+            let mut partitioned = PartitionedBook::new(&cluster, &configuration, 3);
             let result = partitioned.execute_chunks(
                 requests.chunks(2).map(|it| Ok(it.to_vec())),
                 &mut |execution| {

@@ -12,7 +12,7 @@ use kestrel_protocol::engine::{REFUSAL_DELAY_US, RESERVE_DIVISOR, RESERVED_SESSI
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp,
 };
-use kestrel_protocol::quota::Quotas;
+use kestrel_protocol::quota::{QuotaHolder, Quotas};
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
 use kestrel_protocol::state_machine::Context;
 
@@ -73,6 +73,14 @@ pub(super) struct Registry {
     pub clients: HashMap<ClientId, Client>,
     pub firms: Vec<Firm>,
     pub approvals: Approvals,
+    /// What the latest administrative operation has changed for the book.
+    pub book_change: Option<BookChange>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum BookChange {
+    SetQuotas(QuotaHolder, Quotas),
+    ReleaseClient(ReplicaId, ClientId),
 }
 
 fn is_reserved_session(context: &Context) -> bool {
@@ -103,6 +111,7 @@ impl Registry {
             clients,
             firms: vec![firm; cluster.get_replica_count()],
             approvals: Approvals::new(cluster),
+            book_change: None,
         }
     }
 

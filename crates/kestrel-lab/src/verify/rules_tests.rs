@@ -31,9 +31,10 @@ fn checker_and_engine_execute_the_same_requests_under_both_rules_versions() {
             });
             let mut actual = Vec::new();
             rules.admit_batch(&batch, &mut |step| {
-                actual.push(match step {
-                    Step::Request(request) => request.context,
-                    Step::Administration(context, _) => context,
+                actual.extend(match step {
+                    Step::Request(request) => Some(request.context),
+                    Step::Administration(context, _) => Some(context),
+                    Step::Change(_) => None,
                 });
             });
             assert_eq!(actual, expected, "seed {seed}, batch {index}");

@@ -9,11 +9,12 @@ use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Epoch, Position, RulesVersion, SessionId};
+use kestrel_protocol::quota::{QuotaHolder, Quotas};
 use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 use serde::{Deserialize, Serialize};
 
-use super::registry::Registry;
+use super::registry::{BookChange, Registry};
 use crate::reference_book::{EventHandler, ReferenceBook};
 
 /// One request that consumed a position.
@@ -83,6 +84,17 @@ pub(super) enum Step<'a> {
     Request(AdmittedRequest),
     /// An encoded operation that a firm or a quorum of firms has triggered. It has no position.
     Administration(Context, &'a [u8]),
+    Change(BookChange),
+}
+
+/// Returns an empty book with the quotas of the genesis.
+pub(super) fn create_book(cluster: &Cluster, configuration: BookConfiguration) -> ReferenceBook {
+    let mut book = ReferenceBook::new(configuration);
+    let quotas = cluster.genesis.quotas.unwrap_or(Quotas::UNLIMITED);
+    for firm in cluster.iter_replicas() {
+        book.set_quotas(QuotaHolder::Firm(firm), quotas);
+    }
+    book
 }
 
 pub(super) struct SessionRules {
@@ -160,13 +172,14 @@ impl SessionRules {
                 }))
             }
             Action::Administer(bytes) => {
-                let (context, operation) = self.registry.administer(
+                let triggered = self.registry.administer(
                     &self.cluster,
                     batch.get_sequence(),
                     &context,
                     codec::decode(bytes).ok()?,
-                )?;
-                Some(Step::Administration(context, operation))
+                );
+                let step = triggered.map(|(context, bytes)| Step::Administration(context, bytes));
+                step.or(self.registry.book_change.take().map(Step::Change))
             }
             _ => None,
         }
@@ -184,7 +197,7 @@ impl ReferenceEngine {
     pub fn new(cluster: &Arc<Cluster>, configuration: BookConfiguration) -> Self {
         Self {
             rules: SessionRules::new(cluster),
-            book: ReferenceBook::new(configuration),
+            book: create_book(cluster, configuration),
             client_log: None,
         }
     }
@@ -220,6 +233,10 @@ impl ReferenceEngine {
             }
             Step::Administration(context, operation) => {
                 drop(book.execute_encoded(&context, operation, &mut |_, _| {}))
+            }
+            Step::Change(BookChange::SetQuotas(holder, quotas)) => book.set_quotas(holder, quotas),
+            Step::Change(BookChange::ReleaseClient(firm, client)) => {
+                book.release_client(firm, client)
             }
         });
     }

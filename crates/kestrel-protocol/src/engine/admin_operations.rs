@@ -6,7 +6,7 @@ use super::approvals::APPROVALS_PER_FIRM_MAX;
 use super::{QuorumChange, SignatureEvidence};
 use crate::crypto::PublicKey;
 use crate::ids::{ClientId, ReplicaId, RulesVersion, Sequence, SessionId};
-use crate::quota::{InvalidQuota, Quotas, ReachedLimit, Resource, Usage};
+use crate::quota::{BookUsage, InvalidQuota, Quotas, ReachedLimit, Resource, Usage};
 
 /// Encode it with [`crate::codec::encode`]. The encoding must fit `OPERATION_BYTES_MAX`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +110,7 @@ pub enum AdminResult {
     Quotas {
         quotas: Quotas,
         usage: Usage,
+        book_usage: BookUsage,
     },
     SessionsClosed {
         count: u32,

@@ -7,7 +7,7 @@ use super::{AdminError, AdminOperation, AdminResult};
 use crate::codec;
 use crate::crypto::{Digest, Domain, PublicKey};
 use crate::ids::{ClientId, ReplicaId, SessionId};
-use crate::quota::{ReachedLimit, Resource, UNLIMITED};
+use crate::quota::{QuotaHolder, ReachedLimit, Resource, UNLIMITED};
 use crate::state_machine::{Authority, EventSink, StateMachine};
 
 fn compute_operation_digest(operation: &[u8]) -> Digest {
@@ -152,10 +152,17 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     }
 
     pub(super) fn revoke_client(&mut self, index: ClientIndex) {
-        if !self.state.clients[index].registration.is_revoked {
+        let registration = self.state.clients[index].registration;
+        if !registration.is_revoked {
             self.state.clients.set_revoked(index, true);
             self.undo.record_change(Change::ClientRevoked(index));
+            self.state.apply_client_quotas(index);
             self.publish_client(index);
+        }
+
+        if !self.state.configuration.has_initial_rules() {
+            let state_machine = &mut self.state.state_machine;
+            state_machine.release_client(registration.firm, registration.id);
         }
     }
 
@@ -167,7 +174,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         value: u64,
     ) -> Result<AdminResult, AdminError> {
         let index = self.find_own_client(firm, client)?;
-        if resource == Resource::Clients {
+        if !resource.applies_to_clients() {
             return Err(AdminError::NotClientQuota(resource));
         }
         resource.check_quota(value)?;
@@ -177,6 +184,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         }
 
         self.update_client(index, |state| state.quotas[resource] = value);
+        self.state.apply_client_quotas(index);
         if resource == Resource::LogBytesPerSecond {
             self.publish_client(index);
         }
@@ -188,16 +196,19 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         firm: ReplicaId,
         client: Option<ClientId>,
     ) -> Result<AdminResult, AdminError> {
+        let state_machine = &self.state.state_machine;
         let Some(client) = client else {
             return Ok(AdminResult::Quotas {
                 quotas: *self.state.configuration.get_quotas(firm),
                 usage: *self.state.clients.get_firm_usage(firm),
+                book_usage: state_machine.get_usage(QuotaHolder::Firm(firm)),
             });
         };
         let client = &self.state.clients[self.find_own_client(firm, client)?];
         Ok(AdminResult::Quotas {
             quotas: client.state.quotas,
             usage: client.usage,
+            book_usage: state_machine.get_usage(client.registration.to_holder()),
         })
     }
 

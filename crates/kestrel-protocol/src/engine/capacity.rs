@@ -8,8 +8,8 @@ use super::State;
 use super::clients::ClientIndex;
 use super::execution::Executor;
 use super::sessions::SessionIndex;
-use crate::ids::SessionId;
-use crate::quota::{Quotas, ReachedLimit, Resource, Usage};
+use crate::ids::{ReplicaId, SessionId};
+use crate::quota::{QuotaHolder, Quotas, ReachedLimit, Resource, Usage};
 use crate::request::{Action, Request, SessionError};
 use crate::state_machine::{EventSink, StateMachine};
 
@@ -34,7 +34,27 @@ pub(super) enum Admission {
     Refuse(ReachedLimit),
 }
 
-impl<S> State<S> {
+impl<S: StateMachine> State<S> {
+    /// Passes every firm's quotas to the state machine.
+    pub(super) fn apply_firm_quotas(&mut self) {
+        for (index, firm) in (0..).zip(&self.configuration.firms) {
+            let holder = QuotaHolder::Firm(ReplicaId(index));
+            self.state_machine.set_quotas(holder, &firm.quotas);
+        }
+    }
+
+    /// Passes a client's quotas to the state machine. A revoked client needs none.
+    pub(super) fn apply_client_quotas(&mut self, index: ClientIndex) {
+        let client = &self.clients[index];
+        let quotas = if client.registration.is_revoked {
+            &Quotas::UNLIMITED
+        } else {
+            &client.state.quotas
+        };
+        self.state_machine
+            .set_quotas(client.registration.to_holder(), quotas);
+    }
+
     fn is_reserved_session(&self, client: ClientIndex, session: SessionId) -> bool {
         session.0 < RESERVED_SESSION_COUNT && self.clients[client].registration.is_firm_key()
     }

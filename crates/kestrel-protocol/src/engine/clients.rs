@@ -10,7 +10,7 @@ use super::configuration::Configuration;
 use crate::cluster::Cluster;
 use crate::crypto::PublicKey;
 use crate::ids::{ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp};
-use crate::quota::{Quotas, UNLIMITED, Usage};
+use crate::quota::{QuotaHolder, Quotas, UNLIMITED, Usage};
 
 /// Index of a client in order of registration.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,10 @@ impl Registration {
             key,
             is_revoked: false,
         }
+    }
+
+    pub fn to_holder(self) -> QuotaHolder {
+        QuotaHolder::Client(self.firm, self.id)
     }
 
     pub fn is_firm_key(&self) -> bool {

@@ -30,7 +30,7 @@ pub use self::admin_operations::{AdminError, AdminOperation, AdminResult};
 use self::approvals::Approvals;
 pub use self::approvals::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX};
 pub use self::capacity::{REFUSAL_DELAY_US, RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
-use self::clients::ClientRegistry;
+use self::clients::{ClientIndex, ClientRegistry};
 pub use self::clients::{ClientProfile, ClientStatus};
 pub use self::configuration::{Configuration, FirmConfiguration};
 pub use self::lifecycle::CLOSED_SESSIONS_MAX;
@@ -193,7 +193,12 @@ impl<S: StateMachine> Engine<S> {
         Ok(Self::from_state(cluster, state, mode))
     }
 
-    fn from_state(cluster: Arc<Cluster>, state: State<S>, mode: Mode) -> Self {
+    fn from_state(cluster: Arc<Cluster>, mut state: State<S>, mode: Mode) -> Self {
+        state.apply_firm_quotas();
+        for index in 0..state.clients.get_count() as u32 {
+            state.apply_client_quotas(ClientIndex(index));
+        }
+
         let undo = UndoLog::new(mode);
         Self {
             cluster,

@@ -133,7 +133,10 @@ impl<S: StateMachine> Engine<S> {
         for _ in 0..header.session_count {
             restore_session(&mut snapshot, version, &mut clients, &mut sessions)?;
         }
-        let state_machine = S::restore(snapshot, mode)?;
+        let state_machine = {
+            let find_firm = |id| Some(clients[clients.find_index(id)?].registration.firm);
+            S::restore(snapshot, mode, &find_firm)?
+        };
         let state = State {
             configuration,
             counters: header.counters,

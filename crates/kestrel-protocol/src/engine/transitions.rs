@@ -33,6 +33,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         let previous = Box::new(self.state.configuration.clone());
         self.undo.record_change(Change::Configuration(previous));
         update(&mut self.state.configuration);
+        self.state.apply_firm_quotas();
     }
 
     /// The initial rules let a firm register a key for which anyone can sign.

@@ -182,7 +182,7 @@ impl<S: StateMachine> Engine<S> {
     }
 }
 
-impl<S> State<S> {
+impl<S: StateMachine> State<S> {
     fn revert_caching(&mut self, session: SessionIndex) {
         let outcome = self.sessions.pop_newest(session);
         self.clients
@@ -211,9 +211,18 @@ impl<S> State<S> {
                 self.sessions[session].nonce = previous_nonce;
             }
             Change::ClientRegistered => self.clients.pop_client(),
-            Change::ClientRevoked(client) => self.clients.set_revoked(client, false),
-            Change::ClientUpdated(client, previous) => self.clients[client].state = *previous,
-            Change::Configuration(previous) => self.configuration = *previous,
+            Change::ClientRevoked(client) => {
+                self.clients.set_revoked(client, false);
+                self.apply_client_quotas(client);
+            }
+            Change::ClientUpdated(client, previous) => {
+                self.clients[client].state = *previous;
+                self.apply_client_quotas(client);
+            }
+            Change::Configuration(previous) => {
+                self.configuration = *previous;
+                self.apply_firm_quotas();
+            }
             Change::Approval(change) => self.approvals.revert_change(*change),
         }
     }

@@ -21,7 +21,9 @@ use kestrel_protocol::message::client::{ReceiptPart, Reply, ReplyHeader, ToClien
 use kestrel_protocol::message::consensus::{LocalCommit, Statement};
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::signed::Signed;
-use kestrel_protocol::state_machine::{Context, EventSink, Mode, NoEvents, StateMachine, UndoMark};
+use kestrel_protocol::state_machine::{
+    Context, EventSink, FindFirm, Mode, NoEvents, StateMachine, UndoMark,
+};
 
 pub const SESSION: SessionId = SessionId(5);
 pub const MILLISECOND: Duration = Duration::from_millis(1);
@@ -62,7 +64,7 @@ impl StateMachine for Echo {
 
     fn write_snapshot(&self, _: &mut Vec<u8>) {}
 
-    fn restore(_: &[u8], _: Mode) -> Result<Self, DecodeError> {
+    fn restore(_: &[u8], _: Mode, _: &FindFirm<'_>) -> Result<Self, DecodeError> {
         Ok(Self)
     }
 }

@@ -16,7 +16,7 @@ use kestrel_protocol::ids::{
 use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
 use kestrel_protocol::state_machine::{
-    Authority, Context, EventSink, Mode, NoEvents, StateMachine, UndoMark,
+    Authority, Context, EventSink, FindFirm, Mode, NoEvents, StateMachine, UndoMark,
 };
 use serde::{Deserialize, Serialize};
 
@@ -95,7 +95,7 @@ impl StateMachine for Recorder {
         codec::encode_into(&self.calls, output);
     }
 
-    fn restore(snapshot: &[u8], _: Mode) -> Result<Self, DecodeError> {
+    fn restore(snapshot: &[u8], _: Mode, _: &FindFirm<'_>) -> Result<Self, DecodeError> {
         Ok(Self {
             calls: codec::decode(snapshot)?,
             ..Self::default()

@@ -22,7 +22,9 @@ use kestrel_protocol::record::Record;
 
 use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
-use kestrel_protocol::state_machine::{Context, EventSink, Mode, NoEvents, StateMachine, UndoMark};
+use kestrel_protocol::state_machine::{
+    Context, EventSink, FindFirm, Mode, NoEvents, StateMachine, UndoMark,
+};
 use kestrel_storage::{Disk, Opened, Output, StorageError, StorageOptions, Store};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -70,7 +72,7 @@ impl StateMachine for Recorder {
         output.extend(&self.0);
     }
 
-    fn restore(snapshot: &[u8], _: Mode) -> Result<Self, DecodeError> {
+    fn restore(snapshot: &[u8], _: Mode, _: &FindFirm<'_>) -> Result<Self, DecodeError> {
         Ok(Self(snapshot.to_vec()))
     }
 }

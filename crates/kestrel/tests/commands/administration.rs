@@ -37,6 +37,40 @@ fn create_order(id: u64) -> Operation {
 }
 
 #[test]
+fn quotas_of_the_book_refuse_only_their_holder_and_never_a_cancel() {
+    let fixture = Fixture::create_cluster(4).start();
+    approve_as_quorum(
+        &fixture,
+        "quotas resting_orders=3 price_levels=1 --of-firms 0",
+    );
+    fixture.expect_failure(
+        "firm set-quotas 0 price_levels=1 --firm 0",
+        "applies to firms only",
+    );
+
+    fixture.run("firm set-quotas 0 resting_orders=2 --firm 0");
+    fixture.run("order buy ACME 5 --price 10");
+    fixture.expect_failure(
+        "order buy ACME 5 --price 11",
+        "the firm has reached its quota price_levels",
+    );
+    fixture.run("order buy ACME 5 --price 10");
+    fixture.expect_failure(
+        "order buy ACME 5 --price 10",
+        "the client has reached its quota resting_orders",
+    );
+    fixture.run("order buy ACME 5 --price 11 --client 1");
+
+    approve_as_quorum(&fixture, "quotas resting_orders=1 --of-firms 0");
+    assert_eq!(
+        fixture.read_json("firm quotas --firm 0")["resting_orders"],
+        json!({"used": 2, "quota": 1})
+    );
+    fixture.run("order mass-cancel");
+    fixture.run("order buy ACME 5 --price 12");
+}
+
+#[test]
 fn quorum_sets_a_quota_which_the_firm_divides_and_closing_sessions_frees() {
     let fixture = Fixture::create_cluster(4).start();
     let report = approve_as_quorum(&fixture, "quotas standard sessions=4 --of-firms 0");

@@ -73,29 +73,36 @@ pub fn show_quotas(
     client: Option<ClientId>,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    let (quotas, usage) =
-        match execute_admin_operation(connection, &AdminOperation::GetQuotas(client))? {
-            AdminResult::Quotas { quotas, usage } => (quotas, usage),
-            result => bail!("unexpected result {result:?}"),
-        };
+    let result = execute_admin_operation(connection, &AdminOperation::GetQuotas(client))?;
+    let AdminResult::Quotas {
+        quotas,
+        usage,
+        book_usage,
+    } = result
+    else {
+        bail!("unexpected result {result:?}");
+    };
+    let get_amount = |resource| {
+        usage
+            .get_amount(resource)
+            .or(book_usage.get_amount(resource))
+    };
     let resources = (Resource::ALL.into_iter())
-        .filter(|resource| client.is_none() || *resource != Resource::Clients);
+        .filter(|resource| client.is_none() || resource.applies_to_clients());
 
     if is_json {
         let fields = resources.map(|resource| {
             let quota = Some(quotas[resource]).filter(|quota| *quota != UNLIMITED);
             (
                 resource.to_string(),
-                json!({"used": usage.get_amount(resource), "quota": quota}),
+                json!({"used": get_amount(resource), "quota": quota}),
             )
         });
         return print_line!("{}", serde_json::Value::from_iter(fields));
     }
 
     let rows = resources.map(|resource| {
-        let amount = usage
-            .get_amount(resource)
-            .map_or("-".to_owned(), |amount| amount.to_string());
+        let amount = get_amount(resource).map_or("-".to_owned(), |amount| amount.to_string());
         vec![resource.to_string(), amount, format_quota(quotas[resource])]
     });
     let columns = [
