@@ -241,6 +241,30 @@ fn promise_checker_catches_contradictions() {
 }
 
 #[test]
+fn promise_checker_accepts_a_late_vote_for_an_uncertified_history_only_as_the_first_confirm_vote() {
+    for confirmed_indexes in [&[1][..], &[], &[0, 1]] {
+        let mut fixture = Fixture::create_after_vote();
+        fixture
+            .tree
+            .record_certificate(View(0), fixture.get_point(0))
+            .unwrap();
+        for index in confirmed_indexes {
+            let record = Record::Confirmed(fixture.create_statement(*index));
+            fixture.promises.record_append(&record).unwrap();
+        }
+        fixture
+            .promises
+            .record_sync(WritePosition(2 + confirmed_indexes.len() as u64));
+
+        let late_vote = PeerMessage::Vote(fixture.sign(Vote(fixture.create_statement(1))));
+        assert_eq!(
+            fixture.send_message(late_vote).is_ok(),
+            confirmed_indexes == [1]
+        );
+    }
+}
+
+#[test]
 fn promise_checker_catches_unbounded_speculation_and_reports() {
     let mut fixture = Fixture::create_after_vote();
     let window = fixture.cluster.get_limits().speculation_window as usize;

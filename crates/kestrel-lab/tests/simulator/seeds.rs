@@ -122,7 +122,7 @@ fn same_seed_gives_the_same_trace() {
 fn seeds_that_once_failed_pass() {
     let transfer_livelock = [1393, 4256, 11823, 15032, 16046];
     let client_deadlocks = [13365, 19869, 1085330];
-    let checker_errors = [1308, 1847, 3640, 4088, 8229, 18918, 31242];
+    let checker_errors = [1308, 1847, 3640, 4088, 8229, 18918, 31242, 31031232];
     for seed in [&transfer_livelock[..], &client_deadlocks, &checker_errors].concat() {
         run_passing_seed(seed);
     }

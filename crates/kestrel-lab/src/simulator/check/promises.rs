@@ -52,6 +52,8 @@ pub struct PromiseChecker {
     orders: SignedChains,
     /// Votes, local commits and confirm votes of one view lie on one chain, unless another one has been certified.
     endorsements: SignedChains,
+    /// The first confirm vote of each view that has been synced.
+    confirmed_points: BTreeMap<View, HistoryPoint>,
     /// The highest view, certificate and vote that any disk of this replica has synced while it was not fenced.
     highest_marks: (View, Rank, Rank),
     highest_vote: Rank,
@@ -74,6 +76,7 @@ impl PromiseChecker {
             final_sequence: Sequence(0),
             orders: SignedChains::default(),
             endorsements: SignedChains::default(),
+            confirmed_points: BTreeMap::new(),
 
             highest_marks: Default::default(),
             highest_vote: Rank::default(),
@@ -128,6 +131,12 @@ impl PromiseChecker {
 
         self.certified_statements
             .insert(certified.get_rank(), *certified);
+
+        if let Some(confirmed) = self.synced.confirmed {
+            self.confirmed_points
+                .entry(confirmed.view)
+                .or_insert(confirmed.point);
+        }
 
         if !self.synced.is_fenced {
             self.highest_marks = (
@@ -267,6 +276,19 @@ impl PromiseChecker {
         else {
             return Ok(());
         };
+        // A confirm vote waits for its sync, so the votes on another, certified start history can overtake it.
+        let is_overtaken_confirmation = self.confirmed_points.get(&statement.view)
+            == Some(&statement.point)
+            && tree
+                .get_certified_point(statement.view)
+                .is_some_and(|certified| {
+                    tree.are_on_one_chain(certified, previous)
+                        && !tree.are_on_one_chain(certified, statement.point)
+                });
+        if is_overtaken_confirmation {
+            return Ok(());
+        }
+
         // After an equivocation, the earlier chain can no longer be certified once another one is.
         let follows_certificate =
             tree.get_certified_point(statement.view)
