@@ -5,7 +5,7 @@ use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
 use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas};
 use kestrel_protocol::state_machine::{
-    Audience, Authority, Context, EventSink, FindFirm, Mode, StateMachine, UndoMark,
+    Audience, Authority, Context, EventSink, FindFirm, Mode, StateMachine, UndoMark, WorkClass,
 };
 
 use crate::encoding::{decode_operation, encode_event, encode_result, encode_update};
@@ -23,6 +23,8 @@ pub struct Book {
     pub(crate) configuration: BookConfiguration,
     pub(crate) store: Store,
     pub(crate) undo_log: UndoLog,
+    /// Those of the latest operation.
+    pub(crate) work_units: u64,
     chains: Chains,
     /// Reused by each [`Call`].
     event_buffer: Vec<u8>,
@@ -78,6 +80,7 @@ impl Book {
             configuration,
             store,
             undo_log: UndoLog::new(mode),
+            work_units: 0,
             chains: Chains::default(),
             event_buffer: Vec::new(),
         }
@@ -132,6 +135,7 @@ impl Book {
             self.adopt_rules(context.rules_version);
         }
 
+        self.work_units = 0;
         let mut call = Call {
             context,
             sink,
@@ -157,7 +161,10 @@ impl Book {
     ) -> OperationResult {
         match Request::decode(bytes, context.rules_version) {
             Some(Request::Extended(operation)) => self.apply_extended(context, &operation, sink),
-            _ => OperationResult::Rejected(RejectReason::Malformed),
+            _ => {
+                self.work_units = 0;
+                OperationResult::Rejected(RejectReason::Malformed)
+            }
         }
     }
 
@@ -387,6 +394,15 @@ impl StateMachine for Book {
             None => self.execute_extended(context, bytes, events),
         };
         encode_result(outcome, result);
+    }
+
+    fn classify_work(&self, context: &Context, operation: &[u8]) -> WorkClass {
+        self.classify_request(context, operation)
+    }
+
+    #[inline(always)]
+    fn get_work_units(&self) -> u64 {
+        self.work_units
     }
 
     fn set_quotas(&mut self, holder: QuotaHolder, quotas: &Quotas) {

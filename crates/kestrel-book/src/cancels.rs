@@ -4,7 +4,9 @@ use kestrel_memory::Slot;
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use crate::book::{Book, Call};
+use crate::firm_counts::FirmIndex;
 use crate::matching::summarize_order;
+use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, Order, Owner, SESSION_LIST};
 use crate::{
     CancelCause, CancelReason, Cancellation, ClientOrderId, EventKind, MASS_CANCEL_ORDERS_MAX,
@@ -37,6 +39,24 @@ impl Book {
         ))
     }
 
+    /// Returns false if the counts of the session or of its firm show that no order of `owner` matches.
+    pub(crate) fn may_match(
+        &self,
+        owner: Owner,
+        firm: FirmIndex,
+        symbol: Option<Symbol>,
+        side: Option<Side>,
+    ) -> bool {
+        let listing = symbol.map(|symbol| self.store.find_listing(symbol));
+        let may_match_side = |candidate: Side| {
+            let is_held = |slot| self.store.holds_side(slot, candidate, firm);
+            side.is_none_or(|side| side == candidate)
+                && listing.is_none_or(|slot| slot.is_some_and(is_held))
+                && self.store.count_session_orders(owner, Some(candidate)) > 0
+        };
+        Side::ALL.into_iter().any(may_match_side)
+    }
+
     /// Cancels the orders that match `symbol` and `side`, from `start` on in the list of the calling session. Returns
     /// their count, and the first order that it did not examine.
     pub(crate) fn cancel_session_orders(
@@ -47,6 +67,12 @@ impl Book {
         start: Option<ClientOrderId>,
     ) -> Result<(u32, Option<ClientOrderId>), RejectReason> {
         let mut slot = self.find_list_start(call.get_owner(), start)?;
+        let firm = to_firm_index(call.context.firm);
+        if !self.store.has_initial_rules() && !self.may_match(call.get_owner(), firm, symbol, side)
+        {
+            return Ok((0, None));
+        }
+
         let mut canceled_count = 0;
         for _ in 0..MASS_CANCEL_ORDERS_MAX {
             let Some(order) = self.store.orders.get(slot) else {
@@ -55,6 +81,7 @@ impl Book {
             let next_slot = order.links[SESSION_LIST].next;
             let level = order.containers[LEVEL_LIST];
             self.store.prefetch_removal(next_slot);
+            self.work_units += 1;
 
             let key = self.store.levels[level].get_key();
             if symbol.is_none_or(|symbol| symbol == key.symbol)
@@ -67,6 +94,7 @@ impl Book {
             slot = next_slot;
         }
 
+        self.work_units += u64::from(canceled_count);
         let next_order = self.store.orders.get(slot);
         let next = next_order.map(|order| order.client_order_id);
         Ok((canceled_count, next))
@@ -99,6 +127,7 @@ impl Book {
             self.cancel_unsolicited(call, slot, CancelReason::Firm);
             self.emit_depth(call, level);
             canceled_count += 1;
+            self.work_units += 2;
         }
         OperationResult::MassCanceled {
             canceled_count,

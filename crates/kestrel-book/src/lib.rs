@@ -13,6 +13,7 @@ mod configuration;
 mod csv_field;
 mod encoding;
 mod event;
+mod fill_or_kill;
 mod firm_counts;
 mod leases;
 mod listing;
@@ -32,6 +33,7 @@ mod tagged;
 mod undo;
 mod update;
 mod values;
+pub mod work;
 
 pub use book::Book;
 pub use configuration::{BookConfiguration, ClientLimits};

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::book::Book;
 use crate::store::{Owner, SESSION_LIST};
+use crate::work::RESULT_ENTRY_WORK_UNITS;
 use crate::{
     Annotation, ClientOrderId, ExtendedOperation, OperationResult, OrderState, RejectReason,
 };
@@ -59,7 +60,7 @@ impl Book {
     }
 
     pub(crate) fn read_page(
-        &self,
+        &mut self,
         owner: Owner,
         start: Option<ClientOrderId>,
     ) -> Result<OperationResult, RejectReason> {
@@ -72,23 +73,26 @@ impl Book {
             });
         });
 
+        self.work_units += RESULT_ENTRY_WORK_UNITS * orders.len() as u64;
         let next = self.find_order_id(next_slot);
         Ok(OperationResult::Page { orders, next })
     }
 
     pub(crate) fn read_page_starts(
-        &self,
+        &mut self,
         owner: Owner,
         start: Option<ClientOrderId>,
     ) -> Result<OperationResult, RejectReason> {
         let mut slot = self.find_list_start(owner, start)?;
+        let mut order_count = 0;
         let starts = std::iter::from_fn(|| {
-            slot = self.walk_page(slot, |_| {});
+            slot = self.walk_page(slot, |_| order_count += 1);
             self.find_order_id(slot)
         });
-        Ok(OperationResult::PageStarts(
-            starts.take(PAGE_STARTS_MAX).collect(),
-        ))
+        let starts = starts.take(PAGE_STARTS_MAX).collect();
+
+        self.work_units += order_count;
+        Ok(OperationResult::PageStarts(starts))
     }
 }
 

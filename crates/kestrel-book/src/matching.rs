@@ -2,16 +2,15 @@
 //! first change.
 
 use kestrel_memory::Slot;
-use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use crate::accounts::Account;
 use crate::book::{Book, Call};
 use crate::quotas::to_firm_index;
-use crate::store::{LEVEL_LIST, LevelKey, Order, compute_rank};
+use crate::store::{LEVEL_LIST, Level, LevelKey, Order, compute_rank};
 use crate::{
-    CancelReason, ClientLimits, DepthUpdate, EventKind, Execution, FOK_SCAN_ORDERS_MAX, Liquidity,
-    NewOrder, OrderResult, Quantity, RejectReason, SelfTradePrevention, Side, TimeInForce, Trade,
+    CancelReason, ClientLimits, DepthUpdate, EventKind, Execution, Liquidity, NewOrder,
+    OrderResult, Price, Quantity, RejectReason, SelfTradePrevention, Side, TimeInForce, Trade,
 };
 
 #[inline(always)]
@@ -25,6 +24,19 @@ pub(crate) struct Reach {
     pub listing: Slot,
     pub maker_side: Side,
     pub limit_rank: u64,
+}
+
+impl Reach {
+    /// `price` is `None` for a market order.
+    #[inline(always)]
+    pub fn new(listing: Slot, taker_side: Side, price: Option<Price>) -> Self {
+        let maker_side = taker_side.get_opposite();
+        Self {
+            listing,
+            maker_side,
+            limit_rank: price.map_or(u64::MAX, |price| compute_rank(maker_side, price)),
+        }
+    }
 }
 
 impl Book {
@@ -102,13 +114,7 @@ impl Book {
             firm,
             ..Order::UNLINKED
         };
-        let maker_side = side.get_opposite();
-        let limit_rank = price.map_or(u64::MAX, |price| compute_rank(maker_side, price));
-        let reach = listing.map(|listing| Reach {
-            listing,
-            maker_side,
-            limit_rank,
-        });
+        let reach = listing.map(|listing| Reach::new(listing, side, price));
         if let Some(reach) = reach.filter(|&reach| self.get_best_level(reach).is_some()) {
             require(!is_post_only, RejectReason::WouldTrade)?;
             if request.time_in_force != TimeInForce::Fok
@@ -150,56 +156,13 @@ impl Book {
         self.store.listings[reach.listing].get_best_within(reach.maker_side, reach.limit_rank)
     }
 
-    /// Returns whether [`Self::match_order`] would fill all of `taker`.
-    fn can_fill_completely(&mut self, taker: &Order, reach: Reach) -> Result<bool, RejectReason> {
-        let Reach {
-            listing,
-            maker_side,
-            limit_rank,
-        } = reach;
-        let (levels, ladder) = (
-            &self.store.levels,
-            &self.store.listings[listing].ladders[maker_side as usize],
-        );
-        let iter_levels = |start_rank| {
-            ladder
-                .range(start_rank..=limit_rank)
-                .map(|(&rank, &slot)| (rank, levels[slot].quantity))
-        };
-        if !self.store.spans.has_quantity(
-            (listing, maker_side),
-            limit_rank,
-            taker.open_quantity.into(),
-            iter_levels,
-        ) {
-            return Ok(false);
-        }
-        let fill_limit = self.get_fill_limit(taker);
-        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
-        if !has_prevention && fill_limit == UNLIMITED {
-            return Ok(true);
-        }
-        let queues = ladder
-            .range(..=limit_rank)
-            .map(|(_, &slot)| levels[slot].queue.first);
-        let mut missing_quantity = taker.open_quantity;
-        for (index, maker) in queues
-            .flat_map(|first| self.store.iter_list(LEVEL_LIST, first))
-            .enumerate()
-        {
-            require(
-                index < FOK_SCAN_ORDERS_MAX || !has_prevention,
-                RejectReason::FokScanLimit,
-            )?;
-            require((index as u64) < fill_limit, RejectReason::FillQuota)?;
-            if maker.owner != taker.owner || !has_prevention {
-                missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
-            }
-            if missing_quantity == 0 || is_stopped_by(taker, maker) {
-                break;
-            }
-        }
-        Ok(missing_quantity == 0)
+    /// Iterates over the levels in `reach`, best first.
+    pub(crate) fn iter_levels(&self, reach: Reach) -> impl Iterator<Item = (Slot, &Level)> {
+        let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
+        let levels = ladder.iter();
+        levels
+            .take_while(move |(rank, _)| **rank <= reach.limit_rank)
+            .map(|(_, &slot)| (slot, &self.store.levels[slot]))
     }
 
     /// Trades `taker` against the orders in `reach`. Its open quantity becomes what may still rest.
@@ -231,6 +194,7 @@ impl Book {
                 }
 
                 remaining_fill_count -= 1;
+                self.work_units += 1;
                 if maker.owner == taker.owner
                     && taker.self_trade_prevention != SelfTradePrevention::Off
                 {
@@ -327,7 +291,7 @@ impl Book {
 }
 
 #[inline]
-fn is_stopped_by(taker: &Order, maker: &Order) -> bool {
+pub(crate) fn is_stopped_by(taker: &Order, maker: &Order) -> bool {
     maker.owner == taker.owner && taker.self_trade_prevention == SelfTradePrevention::CancelIncoming
 }
 

@@ -7,6 +7,7 @@ use kestrel_protocol::ids::Position;
 
 use crate::book::Book;
 use crate::store::{LEVEL_LIST, LevelKey, Order, Owner, SESSION_LIST, compute_rank};
+use crate::work::RESULT_ENTRY_WORK_UNITS;
 use crate::{
     ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult,
     OrderState, Price, Quantity, RejectReason, RestingOrder, Side, Symbol, TimeInForce,
@@ -46,27 +47,28 @@ impl Book {
     }
 
     pub(crate) fn list_orders(
-        &self,
+        &mut self,
         owner: Owner,
         start: Option<ClientOrderId>,
     ) -> Result<OperationResult, RejectReason> {
         let mut list = self
             .store
             .iter_list(SESSION_LIST, self.find_list_start(owner, start)?);
-        let orders = list
+        let orders: Vec<_> = list
             .by_ref()
             .take(ORDER_PAGE_SIZE)
             .map(|order| self.describe_order(order))
             .collect();
-        Ok(OperationResult::Orders {
-            orders,
-            next: list.next().map(|order| order.client_order_id),
-        })
+        let next = list.next().map(|order| order.client_order_id);
+        drop(list);
+
+        self.work_units += RESULT_ENTRY_WORK_UNITS * orders.len() as u64;
+        Ok(OperationResult::Orders { orders, next })
     }
 
     /// `cursors` is indexed by [`Side`].
     pub(crate) fn read_depth(
-        &self,
+        &mut self,
         position: Position,
         symbol: Symbol,
         cursors: [Option<Price>; 2],
@@ -92,6 +94,7 @@ impl Book {
         let ((bids, has_more_bids), (asks, has_more_asks)) =
             (read_side(Side::Buy), read_side(Side::Sell));
         let is_halted = listing.is_some_and(|listing| listing.is_halted);
+        self.work_units += RESULT_ENTRY_WORK_UNITS * (bids.len() + asks.len()) as u64;
         Ok(OperationResult::Depth(Box::new(Depth {
             position,
             is_halted,

@@ -6,7 +6,7 @@ use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use crate::book::{Book, Call};
 use crate::matching::{Reach, require, summarize_order};
-use crate::store::{LEVEL_LIST, LevelKey, Order, SESSION_LIST, compute_rank};
+use crate::store::{LEVEL_LIST, LevelKey, Order, SESSION_LIST};
 use crate::{DepthUpdate, EventKind, OrderResult, Price, Quantity, RejectReason, Replacement};
 
 impl Book {
@@ -124,12 +124,7 @@ impl Book {
         let level = order.containers[LEVEL_LIST];
         let key = self.store.levels[level].get_key();
         let listing = self.store.levels[level].listing;
-        let maker_side = key.side.get_opposite();
-        let reach = Reach {
-            listing,
-            maker_side,
-            limit_rank: compute_rank(maker_side, price),
-        };
+        let reach = Reach::new(listing, key.side, Some(price));
         self.check_move_quota(order, LevelKey { price, ..key })?;
         require(
             !order.is_post_only || self.get_best_level(reach).is_none(),

@@ -340,6 +340,8 @@ fn read_levels(
         |store, level, slot, ends| {
             store.count_order(level, store.orders[slot].firm);
             let level = &mut store.levels[level];
+            let session = store.orders[slot].containers[SESSION_LIST];
+            store.sessions[session].order_counts[level.side as usize] += 1;
             level.queue = ends;
             level.quantity += u128::from(store.orders[slot].open_quantity);
         },

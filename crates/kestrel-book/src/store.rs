@@ -155,6 +155,8 @@ pub struct Session {
     pub owner: Owner,
     pub account: Slot,
     pub orders: Ends,
+    /// Indexed by [`Side`].
+    pub order_counts: [u32; 2],
 }
 
 /// A listed symbol. The fields before `ladders` are all that most orders read, and share the first cache line.
@@ -414,6 +416,13 @@ impl Store {
         usage.symbols -= u64::from(has_left_symbol);
     }
 
+    /// Returns the number of the session's orders on `side`, or on both sides.
+    pub fn count_session_orders(&self, owner: Owner, side: Option<Side>) -> usize {
+        let session = self.find_session(owner);
+        let counts = session.map_or([0; 2], |slot| self.sessions[slot].order_counts);
+        side.map_or(counts[0] + counts[1], |side| counts[side as usize]) as usize
+    }
+
     /// Adds a session without orders.
     pub fn add_session(&mut self, owner: Owner) -> Slot {
         let account = self.accounts.update_account(owner.client, |account| {
@@ -423,6 +432,7 @@ impl Store {
             owner,
             account,
             orders: NO_ENDS,
+            order_counts: [0; 2],
         });
         self.session_index.insert(self.hash_session(owner), slot);
         slot
@@ -461,8 +471,9 @@ impl Store {
             slot,
         );
         self.count_order(level, order.firm);
+        self.sessions[session].order_counts[key.side as usize] += 1;
         self.accounts.clients[self.sessions[session].account].order_count += 1;
-        self.add_level_quantity(level, order.open_quantity.into());
+        self.add_level_quantity(level, order.open_quantity.into(), 1);
         slot
     }
 
@@ -487,8 +498,9 @@ impl Store {
             order.links[SESSION_LIST],
         );
         self.uncount_order(level, order.firm);
+        self.sessions[session].order_counts[self.levels[level].side as usize] -= 1;
         self.accounts.clients[self.sessions[session].account].order_count -= 1;
-        self.add_level_quantity(level, -i128::from(order.open_quantity));
+        self.add_level_quantity(level, -i128::from(order.open_quantity), -1);
         if self.levels[level].order_count == 0 {
             self.remove_level(level);
         }
@@ -521,7 +533,7 @@ impl Store {
             ..previous
         };
         let change = i128::from(open_quantity) - i128::from(previous.open_quantity);
-        self.add_level_quantity(previous.containers[LEVEL_LIST], change);
+        self.add_level_quantity(previous.containers[LEVEL_LIST], change, 0);
     }
 
     /// Sets or removes the annotation of the resting order at `slot`, and returns the previous one.
@@ -549,16 +561,21 @@ impl Store {
         previous
     }
 
+    /// `order_count_change` has been applied to the level, and is for its span.
     #[inline(always)]
-    fn add_level_quantity(&mut self, slot: Slot, change: i128) {
+    fn add_level_quantity(&mut self, slot: Slot, change: i128, order_count_change: i64) {
         let level = &mut self.levels[slot];
         level.quantity = level
             .quantity
             .checked_add_signed(change)
             .expect("a level holds the quantity of its orders");
         let Level { side, price, .. } = *level;
-        self.spans
-            .add_quantity((level.listing, side), compute_rank(side, price), change);
+        self.spans.add_change(
+            (level.listing, side),
+            compute_rank(side, price),
+            change,
+            order_count_change,
+        );
     }
 
     /// Iterates from `first` to the end of one of its lists.

@@ -13,7 +13,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::request::RESULT_BYTES_MAX;
 use kestrel_protocol::state_machine::{
-    Audience, Authority, Context, EventSink, Mode, StateMachine,
+    Audience, Authority, Context, EventSink, FREE_WORK_UNITS, Mode, StateMachine, WorkClass,
 };
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -80,6 +80,14 @@ impl Books {
         let mut prepared = Default::default();
         Book::prepare(context.client, context.session, &bytes, &mut prepared);
         self.book.prefetch(std::slice::from_ref(&prepared));
+        let class = self.book.classify_work(&context, &bytes);
+        if let Some(request) = Request::decode(&bytes, context.rules_version) {
+            assert_eq!(
+                class,
+                self.reference.classify_work(&context, &request),
+                "{request:?}"
+            );
+        }
         self.book
             .execute_prepared(&context, &bytes, &prepared, &mut result, &mut events);
         assert!(result.len() <= RESULT_BYTES_MAX, "{request:?}");
@@ -94,6 +102,11 @@ impl Books {
             (&expected, &expected_events),
             "{request:?}"
         );
+
+        let work_units = self.book.get_work_units();
+        assert_eq!(work_units, self.reference.get_work_units(), "{request:?}");
+        let is_ordinary = class == WorkClass::Ordinary && context.authority == Authority::Client;
+        assert!(!is_ordinary || work_units <= FREE_WORK_UNITS, "{request:?}");
         (expected, events)
     }
 

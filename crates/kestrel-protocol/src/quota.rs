@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::ENVELOPE_BYTES_MAX;
 use crate::ids::{ClientId, ReplicaId};
+use crate::state_machine::STALL_WORK_UNITS;
 
 /// A quota that is never reached. It is the largest TOML integer.
 pub const UNLIMITED: u64 = i64::MAX as u64;
@@ -287,4 +288,8 @@ pub enum ReachedLimit {
     ClientQuota(Resource, u64),
     #[error("the firm has reached its quota {0} ({1}), which a quorum of firms sets")]
     FirmQuota(Resource, u64),
+    #[error(
+        "the firm has used its share of execution with a large sweep; an order that could reach over {STALL_WORK_UNITS} orders is refused for another {0} ms"
+    )]
+    WorkShare(u64),
 }

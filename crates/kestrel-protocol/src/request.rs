@@ -24,6 +24,13 @@ pub struct Request<'a> {
     pub action: Action<'a>,
 }
 
+impl Request<'_> {
+    #[inline(always)]
+    pub fn has_expired(&self, batch_timestamp: Timestamp) -> bool {
+        self.expiry.is_some_and(|expiry| batch_timestamp > expiry)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Action<'a> {
     /// Executes an operation of the state machine.
@@ -81,9 +88,11 @@ pub enum Outcome<'a> {
     /// The encoded cached outcome of the request number, which is not known to belong to this request's operation.
     /// It answers a `Void`, and a retry of a request that executed under the initial rules. It makes no receipt.
     Unbound(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// Not executed, and final: the unacknowledged results of the client or its firm have stayed at a limit.
+    /// Not executed, and final: the client or its firm has stayed at a limit on unacknowledged results or on work.
     OverLimit(ReachedLimit),
     Closed,
+    /// Not executed, because the client has used its share of execution. It may execute later.
+    Throttled,
 }
 
 impl Outcome<'_> {

@@ -77,6 +77,21 @@ pub enum Mode {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct UndoMark(pub u64);
 
+/// The work that every request may do without a charge. One unit is about one record that it changes, or 0.15 us.
+pub const FREE_WORK_UNITS: u64 = 8;
+/// The work beyond which one request delays the other clients noticeably, by over a millisecond.
+pub const STALL_WORK_UNITS: u64 = 8192;
+
+/// What is known of an operation's work before it executes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WorkClass {
+    /// At most [`FREE_WORK_UNITS`]. It is never throttled.
+    Ordinary,
+    Costly,
+    /// It may change more than [`STALL_WORK_UNITS`] records.
+    Stalling,
+}
+
 /// Returns the firm of a registered client.
 pub type FindFirm<'a> = dyn Fn(ClientId) -> Option<ReplicaId> + 'a;
 
@@ -124,6 +139,16 @@ pub trait StateMachine: Sized + Send + 'static {
         events: &mut impl EventSink,
     ) {
         self.execute(context, operation, result, events);
+    }
+
+    /// Classifies `operation` in the current state, in about the time of an ordinary operation.
+    fn classify_work(&self, _context: &Context, _operation: &[u8]) -> WorkClass {
+        WorkClass::Ordinary
+    }
+
+    /// Returns the work units of the operation that has executed last. They depend only on the replicated state.
+    fn get_work_units(&self) -> u64 {
+        0
     }
 
     /// Replaces the quotas of `holder`, which begin as [`Quotas::UNLIMITED`] and apply from rules version 2 on. They are

@@ -1,6 +1,7 @@
 //! The operations of rules version 2. The updates of tagged orders are derived from the events of the basic operations.
 
 use foldhash::HashMap;
+use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
     Annotation, CancelCause, ClientOrderId, ClientTag, EventKind, ExtendedOperation,
     LISTED_ANNOTATION_BYTES, LISTED_ORDER_BYTES, Lease, Liquidity, ListedOrder, NOTES_PER_FIRM_MAX,
@@ -300,6 +301,7 @@ impl ReferenceBook {
             }
             ExtendedOperation::ListPage { session, start } => {
                 let (orders, next) = self.read_page(context, session, start)?;
+                self.work_units += RESULT_ENTRY_WORK_UNITS * orders.len() as u64;
                 return Ok(OperationResult::Page { orders, next });
             }
             ExtendedOperation::ListPageStarts { session, start } => {
@@ -501,15 +503,18 @@ impl ReferenceBook {
     }
 
     fn read_page_starts(
-        &self,
+        &mut self,
         context: &Context,
         session: SessionId,
         mut start: Option<ClientOrderId>,
     ) -> Result<OperationResult, RejectReason> {
         let mut starts = Vec::new();
-        while starts.len() < PAGE_STARTS_MAX
-            && let (_, Some(next)) = self.read_page(context, session, start)?
-        {
+        while starts.len() < PAGE_STARTS_MAX {
+            let (orders, next) = self.read_page(context, session, start)?;
+            self.work_units += orders.len() as u64;
+            let Some(next) = next else {
+                break;
+            };
             starts.push(next);
             start = Some(next);
         }

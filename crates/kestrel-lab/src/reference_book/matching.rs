@@ -12,19 +12,9 @@ use super::{
     EventHandler, Level, Order, OrderKey, ReferenceBook, emit_cancellation, get_level_rank, require,
 };
 
-impl ReferenceBook {
-    pub(super) fn enter_order(
-        &mut self,
-        context: &Context,
-        new: &NewOrder,
-        emit: &mut impl EventHandler,
-    ) -> Result<OperationResult, RejectReason> {
-        let may_rest = new.price.is_some() && new.time_in_force == TimeInForce::Gtc;
-        require(new.price != Some(Price(0)), RejectReason::InvalidPrice)?;
-        require(new.quantity.0 > 0, RejectReason::InvalidQuantity)?;
-        require(may_rest || !new.is_post_only, RejectReason::InvalidPostOnly)?;
-        let number = self.allocate_number();
-        let order = Order {
+impl Order {
+    pub(super) fn from_new_order(context: &Context, new: &NewOrder, number: u64) -> Self {
+        Self {
             key: OrderKey::new(context, new.client_order_id),
             firm: context.firm,
             symbol: new.symbol,
@@ -40,7 +30,22 @@ impl ReferenceBook {
             self_trade_prevention: new.self_trade_prevention,
             entry_number: number,
             priority_number: number,
-        };
+        }
+    }
+}
+
+impl ReferenceBook {
+    pub(super) fn enter_order(
+        &mut self,
+        context: &Context,
+        new: &NewOrder,
+        emit: &mut impl EventHandler,
+    ) -> Result<OperationResult, RejectReason> {
+        let may_rest = new.price.is_some() && new.time_in_force == TimeInForce::Gtc;
+        require(new.price != Some(Price(0)), RejectReason::InvalidPrice)?;
+        require(new.quantity.0 > 0, RejectReason::InvalidQuantity)?;
+        require(may_rest || !new.is_post_only, RejectReason::InvalidPostOnly)?;
+        let order = Order::from_new_order(context, new, self.allocate_number());
         self.check_unused_id(order.key)?;
         self.check_admission(&order)?;
         if may_rest {
@@ -60,6 +65,9 @@ impl ReferenceBook {
             self.check_order_quotas(context, &order)?;
         }
         self.check_post_only(&order)?;
+        if new.time_in_force == TimeInForce::Fok {
+            self.work_units += self.count_check_units(context, &order);
+        }
         if new.time_in_force == TimeInForce::Fok && !self.can_fill_completely(context, &order)? {
             return Ok(OperationResult::Accepted(OrderResult {
                 canceled_quantity: new.quantity,
@@ -164,7 +172,7 @@ impl ReferenceBook {
     }
 
     /// Iterates over the opposite levels within the price of `taker`, best first.
-    fn iter_crossed_levels(&self, taker: &Order) -> impl Iterator<Item = &Level> {
+    pub(super) fn iter_crossed_levels(&self, taker: &Order) -> impl Iterator<Item = &Level> {
         let side = taker.side.get_opposite();
         let rank_max = get_level_rank(side, taker.price.0);
         let levels = self
@@ -188,13 +196,17 @@ impl ReferenceBook {
         )
     }
 
-    fn can_fill_completely(&self, context: &Context, taker: &Order) -> Result<bool, RejectReason> {
+    /// Returns whether the orders within the price of `taker`, its own included, hold its quantity.
+    pub(super) fn is_covered(&self, taker: &Order) -> bool {
         let mut total_quantity = 0;
-        let is_covered = self.iter_crossed_levels(taker).any(|level| {
+        self.iter_crossed_levels(taker).any(|level| {
             total_quantity += level.quantity;
             total_quantity >= u128::from(taker.open_quantity)
-        });
-        if !is_covered {
+        })
+    }
+
+    fn can_fill_completely(&self, context: &Context, taker: &Order) -> Result<bool, RejectReason> {
+        if !self.is_covered(taker) {
             return Ok(false);
         }
 
@@ -257,6 +269,7 @@ impl ReferenceBook {
             {
                 self.emit_depth(&previous, emit);
             }
+            self.work_units += 1;
             self.remove_order(maker.key);
             if prevention == SelfTradePrevention::CancelResting {
                 emit_cancellation(context, &maker, CancelReason::SelfTradePrevention, emit);

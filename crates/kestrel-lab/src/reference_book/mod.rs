@@ -9,10 +9,12 @@ mod queries;
 mod quotas;
 #[cfg(test)]
 mod tests;
+mod work;
 
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
+use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
     BookConfiguration, CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel,
     DepthUpdate, EventKind, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, OrderResult, Price,
@@ -105,6 +107,8 @@ fn get_level_rank(side: Side, price: u64) -> u64 {
 struct Session {
     orders: HashMap<ClientOrderId, Order>,
     ids_by_entry: BTreeMap<u64, ClientOrderId>,
+    /// Indexed by [`Side`].
+    order_counts: [u32; 2],
 }
 
 #[derive(Clone, Default)]
@@ -129,6 +133,7 @@ pub struct ReferenceBook {
     client_quotas: HashMap<ClientId, Quotas>,
     /// The symbols that the current operation may have left unused.
     changed_symbols: Vec<Symbol>,
+    work_units: u64,
 }
 
 impl ReferenceBook {
@@ -150,6 +155,7 @@ impl ReferenceBook {
             firm_quotas: HashMap::default(),
             client_quotas: HashMap::default(),
             changed_symbols: Vec::new(),
+            work_units: 0,
         }
     }
 
@@ -168,7 +174,10 @@ impl ReferenceBook {
         match Request::decode(bytes, context.rules_version) {
             Some(Request::Basic(operation)) => self.execute(context, &operation, emit),
             Some(Request::Extended(operation)) => self.execute_extended(context, &operation, emit),
-            None => OperationResult::Rejected(RejectReason::Malformed),
+            None => {
+                self.work_units = 0;
+                OperationResult::Rejected(RejectReason::Malformed)
+            }
         }
     }
 
@@ -236,7 +245,14 @@ impl ReferenceBook {
             Operation::HaltSymbol(symbol) => self.update_symbol(symbol, Some(true), emit),
             Operation::ResumeSymbol(symbol) => self.update_symbol(symbol, Some(false), emit),
         };
-        result.unwrap_or_else(OperationResult::Rejected)
+        let result = result.unwrap_or_else(OperationResult::Rejected);
+        let entry_count = match &result {
+            OperationResult::Orders { orders, .. } => orders.len(),
+            OperationResult::Depth(depth) => depth.bids.len() + depth.asks.len(),
+            _ => 0,
+        };
+        self.work_units += RESULT_ENTRY_WORK_UNITS * entry_count as u64;
+        result
     }
 
     fn cancel_order(
@@ -265,6 +281,11 @@ impl ReferenceBook {
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
         let (mut orders, next) = self.get_page(context, start, MASS_CANCEL_ORDERS_MAX)?;
+        if context.rules_version > RulesVersion::INITIAL && !self.may_match(context, symbol, side) {
+            return Ok(self.cancel_orders(context, &[], None, CancelReason::MassCancel, emit));
+        }
+
+        self.work_units += orders.len() as u64;
         orders.retain(|order| {
             symbol.is_none_or(|it| it == order.symbol) && side.is_none_or(|it| it == order.side)
         });
@@ -286,6 +307,7 @@ impl ReferenceBook {
         let page: Vec<Order> = orders.by_ref().take(MASS_CANCEL_ORDERS_MAX).collect();
         let next = orders.next().map(|order| order.key.id);
         drop(orders);
+        self.work_units += page.len() as u64;
         self.cancel_orders(context, &page, next, CancelReason::Firm, emit)
     }
 
@@ -297,6 +319,7 @@ impl ReferenceBook {
         reason: CancelReason,
         emit: &mut impl EventHandler,
     ) -> OperationResult {
+        self.work_units += orders.len() as u64;
         for order in orders {
             self.remove_order(order.key);
             emit_cancellation(context, order, reason, emit);
@@ -379,6 +402,7 @@ impl ReferenceBook {
         session
             .ids_by_entry
             .insert(order.entry_number, order.key.id);
+        session.order_counts[order.side as usize] += 1;
         account.order_count += 1;
         self.order_count += 1;
         self.holdings
@@ -392,6 +416,7 @@ impl ReferenceBook {
         let session = account.sessions.get_mut(&key.session)?;
         let order = session.orders.remove(&key.id)?;
         session.ids_by_entry.remove(&order.entry_number);
+        session.order_counts[order.side as usize] -= 1;
         account.order_count -= 1;
         self.order_count -= 1;
         self.holdings

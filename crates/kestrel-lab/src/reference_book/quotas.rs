@@ -16,6 +16,7 @@ pub(super) struct Holdings {
     order_count: u64,
     levels: HashMap<(Symbol, Side, Price), u32>,
     symbols: HashMap<Symbol, u32>,
+    sides: HashMap<(Symbol, Side), u32>,
 }
 
 fn decrement_count<Key: Eq + Hash>(counts: &mut HashMap<Key, u32>, key: Key) {
@@ -31,12 +32,18 @@ impl Holdings {
         self.order_count += 1;
         *self.levels.entry(order.get_level()).or_default() += 1;
         *self.symbols.entry(order.symbol).or_default() += 1;
+        *self.sides.entry((order.symbol, order.side)).or_default() += 1;
     }
 
     pub fn remove_order(&mut self, order: &Order) {
         self.order_count -= 1;
         decrement_count(&mut self.levels, order.get_level());
         decrement_count(&mut self.symbols, order.symbol);
+        decrement_count(&mut self.sides, (order.symbol, order.side));
+    }
+
+    pub fn has_side(&self, symbol: Symbol, side: Side) -> bool {
+        self.sides.contains_key(&(symbol, side))
     }
 }
 
@@ -175,6 +182,7 @@ impl ReferenceBook {
 
     /// Notes the rules of the next operation. The first under version 2 frees every unused symbol.
     pub(super) fn begin_operation(&mut self, context: &Context) {
+        self.work_units = 0;
         if context.rules_version > self.rules_version {
             self.rules_version = context.rules_version;
             self.changed_symbols.extend(self.markets.keys());

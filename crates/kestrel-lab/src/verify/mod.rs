@@ -5,6 +5,8 @@
 
 mod administration;
 mod approvals;
+#[cfg(test)]
+mod book_rules_tests;
 mod checker;
 mod final_order;
 mod incremental;
@@ -17,6 +19,7 @@ mod sessions;
 #[cfg(test)]
 mod tests;
 mod verdict;
+mod work;
 
 use std::path::PathBuf;
 use std::thread;

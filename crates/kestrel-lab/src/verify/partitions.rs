@@ -1,7 +1,7 @@
 //! Replays order flow on several reference books in parallel, each with its own symbols.
 //!
 //! Symbols interact only through client order ids, which are unique per session, and through the limits and quotas on
-//! orders, levels and symbols. The replay stops with [`NotSeparable`] before any result could differ from that of one book.
+//! orders, levels and symbols, and through the shares of work. The replay stops with [`NotSeparable`] before any result could differ from that of one book.
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
@@ -12,9 +12,12 @@ use kestrel_book::{BookConfiguration, ClientOrderId, Operation, OperationResult,
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_protocol::quota::{QuotaHolder, Quotas};
+use kestrel_protocol::state_machine::WorkClass;
 
 use super::final_order::FinalOrder;
-use super::sessions::{AdmittedRequest, Execution, SessionRules, Step, create_book};
+use super::registry::Admission;
+use super::sessions::{AdmittedRequest, BookEffect, Execution, SessionRules, Step, create_book};
+use super::work::WorkRules;
 use crate::reference_book::ReferenceBook;
 
 /// More partitions gain nothing, because the busiest symbol of the reference flow has a fifth of the requests.
@@ -103,6 +106,7 @@ pub(super) struct PartitionedBook {
     /// Below this many resting orders, no quota on orders or levels refuses an order of a firm.
     firm_order_capacity: u64,
     firm_count: usize,
+    work_rules: WorkRules,
 }
 
 /// Freeing millions of orders takes seconds on one thread.
@@ -117,7 +121,13 @@ impl Drop for PartitionedBook {
 }
 
 /// One partition's results of one chunk, and each firm's number of resting orders afterwards.
-type PartitionOutput = (Vec<OperationResult>, Vec<u64>);
+type PartitionOutput = (Vec<PartitionResult>, Vec<u64>);
+
+struct PartitionResult {
+    class: WorkClass,
+    result: OperationResult,
+    work_units: u64,
+}
 
 fn count_firm_orders(book: &ReferenceBook, firm_count: usize) -> Vec<u64> {
     let holders = (0..firm_count as u16).map(|firm| QuotaHolder::Firm(ReplicaId(firm)));
@@ -144,6 +154,7 @@ impl PartitionedBook {
             books: vec![create_book(cluster, configuration.clone()); partition_count],
             firm_order_capacity: quotas.resting_orders.min(quotas.price_levels),
             firm_count: cluster.get_replica_count(),
+            work_rules: WorkRules::default(),
             order_capacity: configuration
                 .orders_max
                 .min(configuration.default_limits.open_orders_max)
@@ -167,12 +178,13 @@ impl PartitionedBook {
         let admit_requests = move || {
             let mut chunk = Vec::new();
             let result = order.replay_batches(|batch| {
-                rules.admit_batch(batch, &mut |step| match step {
-                    Step::Request(request) => chunk.push(request),
-                    Step::Administration(..) | Step::Change(_) => {
-                        drop(sender.send(Err(NotSeparable)))
-                    }
-                });
+                rules.admit_batch(
+                    batch,
+                    &mut |step: Step<'_>, _: Option<BookEffect<'_>>| match step {
+                        Step::Request(request) => chunk.push(request),
+                        Step::Administration { .. } => drop(sender.send(Err(NotSeparable))),
+                    },
+                );
                 if chunk.len() >= CHUNK_LENGTH {
                     drop(sender.send(Ok(std::mem::replace(
                         &mut chunk,
@@ -204,6 +216,7 @@ impl PartitionedBook {
             books,
             order_capacity,
             firm_order_capacity,
+            work_rules,
             ..
         } = self;
         thread::scope(|scope| {
@@ -248,9 +261,20 @@ impl PartitionedBook {
                     outputs.map(|it| (it.0.into_iter(), it.1)).unzip();
                 order_counts = counts;
                 for (request, partition) in requests.iter().zip(partitions) {
-                    let result = results[usize::from(*partition)]
+                    let PartitionResult {
+                        class,
+                        result,
+                        work_units,
+                    } = results[usize::from(*partition)]
                         .next()
                         .expect("each request has a result");
+                    let context = &request.context;
+                    if work_rules.decide_admission(request.conditions, context, class)
+                        != Admission::Admitted
+                    {
+                        return Err(NotSeparable);
+                    }
+                    work_rules.charge_work(context, work_units);
                     handle_execution(&request.to_execution(result));
                 }
             }
@@ -273,7 +297,15 @@ fn run_partition(
             .zip(&chunk.1)
             .filter(|(_, other)| **other == partition);
         let results = requests
-            .map(|(request, _)| request.execute_on(book, &mut |_, _| {}))
+            .map(|(request, _)| {
+                let class = request.classify_work(book);
+                let (result, work_units) = request.execute_on(book, &mut |_, _| {});
+                PartitionResult {
+                    class,
+                    result,
+                    work_units,
+                }
+            })
             .collect();
         drop(outputs.send((results, count_firm_orders(book, firm_count))));
     }
@@ -347,6 +379,7 @@ mod tests {
         AdmittedRequest {
             context,
             epoch: Epoch(1),
+            conditions: Default::default(),
             request: Some(Request::Basic(operation)),
         }
     }
@@ -382,7 +415,9 @@ mod tests {
                 &mut |execution| {
                     assert_eq!(
                         execution.result,
-                        requests[result_count].execute_on(&mut single, &mut |_, _| {}),
+                        requests[result_count]
+                            .execute_on(&mut single, &mut |_, _| {})
+                            .0,
                         "{seed}"
                     );
                     result_count += 1;

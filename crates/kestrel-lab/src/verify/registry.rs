@@ -1,7 +1,7 @@
 //! Plain rules for clients and sessions: which requests consume their numbers, and which of those execute.
 //!
 //! The limits on bytes of results are not modelled, because the book runs later and in parallel. Only a client or a
-//! firm that leaves megabytes of results unacknowledged, or asks for them in one batch, reaches them.
+//! firm that leaves megabytes of results unacknowledged reaches them.
 
 use foldhash::HashMap;
 use kestrel_book::Operation;
@@ -172,8 +172,14 @@ impl Registry {
         };
     }
 
-    /// Applies `request`, and returns whether it consumes its request number without being refused.
-    pub fn admit_request(&mut self, context: &Context, request: &Request<'_>) -> bool {
+    /// Applies `request`, and returns whether it consumes its request number without being refused. `admit_work` decides
+    /// on a request for whose outcome there is room.
+    pub fn admit_request(
+        &mut self,
+        context: &Context,
+        request: &Request<'_>,
+        admit_work: impl FnOnce() -> Admission,
+    ) -> bool {
         if let Action::Open { .. } = request.action {
             self.open_session(context, request.epoch);
             return false;
@@ -219,13 +225,16 @@ impl Registry {
             (client.unacknowledged_count, client_limit),
             (firm.unacknowledged_count, firm.quotas.cached_results),
         ];
-        let admission = decide_admission(
+        let mut admission = decide_admission(
             context,
             request,
             caches,
             cached_count,
             &mut client.blocked_since,
         );
+        if admission == Admission::Admitted {
+            admission = admit_work();
+        }
         if admission != Admission::Deferred {
             session.last_number += 1;
             client.unacknowledged_count += 1;
@@ -236,7 +245,7 @@ impl Registry {
 }
 
 #[derive(PartialEq)]
-enum Admission {
+pub(super) enum Admission {
     Admitted,
     Deferred,
     Refused,

@@ -11,7 +11,7 @@ use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Mode, NoEvents};
 
 use self::generator::{Generator, create_small_cluster};
-use super::sessions::{SessionRules, Step};
+use super::sessions::{BookEffect, SessionRules, Step};
 
 #[test]
 fn checker_and_engine_execute_the_same_requests_under_both_rules_versions() {
@@ -30,13 +30,14 @@ fn checker_and_engine_execute_the_same_requests_under_both_rules_versions() {
                 expected.extend(observed.applied.map(|applied| applied.context));
             });
             let mut actual = Vec::new();
-            rules.admit_batch(&batch, &mut |step| {
-                actual.extend(match step {
-                    Step::Request(request) => Some(request.context),
-                    Step::Administration(context, _) => Some(context),
-                    Step::Change(_) => None,
+            let mut collect_context = |step: Step<'_>, effect: Option<BookEffect<'_>>| {
+                actual.extend(match (step, effect) {
+                    (Step::Request(request), _) => Some(request.context),
+                    (_, Some(BookEffect::Operation(context, _))) => Some(context),
+                    _ => None,
                 });
-            });
+            };
+            rules.admit_batch(&batch, &mut collect_context);
             assert_eq!(actual, expected, "seed {seed}, batch {index}");
         }
     }

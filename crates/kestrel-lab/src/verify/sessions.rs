@@ -8,13 +8,15 @@ use kestrel_book::{
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
+use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::{ClientId, Epoch, Position, RulesVersion, SessionId};
 use kestrel_protocol::quota::{QuotaHolder, Quotas};
 use kestrel_protocol::request::{Action, Request};
-use kestrel_protocol::state_machine::{Audience, Authority, Context};
+use kestrel_protocol::state_machine::{Audience, Authority, Context, WorkClass};
 use serde::{Deserialize, Serialize};
 
-use super::registry::{BookChange, Registry};
+use super::registry::{Admission, BookChange, Registry};
+use super::work::{BatchConditions, ContentionTracker, WorkRules};
 use crate::reference_book::{EventHandler, ReferenceBook};
 
 /// One request that consumed a position.
@@ -42,23 +44,33 @@ pub struct ClientLog {
 pub(super) struct AdmittedRequest {
     pub context: Context,
     pub epoch: Epoch,
+    pub conditions: BatchConditions,
     /// `None` if the operation is malformed.
     pub request: Option<BookRequest>,
 }
 
 impl AdmittedRequest {
+    pub fn classify_work(&self, book: &ReferenceBook) -> WorkClass {
+        let request = self.request.as_ref();
+        request.map_or(WorkClass::Ordinary, |request| {
+            book.classify_work(&self.context, request)
+        })
+    }
+
+    /// Returns the result and the work units.
     pub fn execute_on(
         &self,
         book: &mut ReferenceBook,
         emit: &mut impl EventHandler,
-    ) -> OperationResult {
-        match &self.request {
+    ) -> (OperationResult, u64) {
+        let result = match &self.request {
             Some(BookRequest::Basic(operation)) => book.execute(&self.context, operation, emit),
             Some(BookRequest::Extended(operation)) => {
                 book.execute_extended(&self.context, operation, emit)
             }
-            None => OperationResult::Rejected(RejectReason::Malformed),
-        }
+            None => return (OperationResult::Rejected(RejectReason::Malformed), 0),
+        };
+        (result, book.get_work_units())
     }
 
     pub fn to_execution(&self, result: OperationResult) -> Execution {
@@ -79,12 +91,37 @@ impl AdmittedRequest {
     }
 }
 
-/// Work for the book.
+/// A request that executes if its share of work allows it.
 pub(super) enum Step<'a> {
     Request(AdmittedRequest),
+    Administration {
+        sender: Context,
+        conditions: BatchConditions,
+        encoded: &'a [u8],
+    },
+}
+
+/// What an administrative operation does to the book.
+pub(super) enum BookEffect<'a> {
     /// An encoded operation that a firm or a quorum of firms has triggered. It has no position.
-    Administration(Context, &'a [u8]),
+    Operation(Context, &'a [u8]),
     Change(BookChange),
+}
+
+/// The book and the shares of work.
+pub(super) trait StepHandler {
+    fn admit_step(&mut self, _step: &Step<'_>) -> Admission {
+        Admission::Admitted
+    }
+
+    fn execute_step(&mut self, step: Step<'_>, effect: Option<BookEffect<'_>>);
+}
+
+/// A function throttles nothing.
+impl<F: FnMut(Step<'_>, Option<BookEffect<'_>>)> StepHandler for F {
+    fn execute_step(&mut self, step: Step<'_>, effect: Option<BookEffect<'_>>) {
+        self(step, effect);
+    }
 }
 
 /// Returns an empty book with the quotas of the genesis.
@@ -101,6 +138,7 @@ pub(super) struct SessionRules {
     cluster: Arc<Cluster>,
     rules_version: RulesVersion,
     registry: Registry,
+    contention: ContentionTracker,
     next_position: u64,
 }
 
@@ -110,11 +148,12 @@ impl SessionRules {
             cluster: Arc::clone(cluster),
             rules_version: RulesVersion::INITIAL,
             registry: Registry::new(cluster),
+            contention: ContentionTracker::default(),
             next_position: 0,
         }
     }
 
-    pub fn admit_batch(&mut self, batch: &Batch, handle_step: &mut impl FnMut(Step<'_>)) {
+    pub fn admit_batch(&mut self, batch: &Batch, handler: &mut impl StepHandler) {
         let rules_version = batch
             .kind
             .get_rules_version()
@@ -125,26 +164,31 @@ impl SessionRules {
         }
         self.rules_version = rules_version;
         self.registry.approvals.set_time(batch.timestamp);
+        if rules_version > RulesVersion::INITIAL {
+            self.contention.note_batch(batch);
+        }
 
         for envelope in &batch.envelopes {
             let is_known =
                 |request: &Request<'_>| request.action.get_first_rules_version() <= rules_version;
             for request in envelope.iter_requests().take_while(is_known) {
-                if let Some(step) = self.admit_request(envelope.get_client(), &request, batch) {
-                    handle_step(step);
-                }
+                self.admit_request(envelope.get_client(), &request, batch, handler);
             }
         }
     }
 
-    fn admit_request<'a>(
+    fn admit_request(
         &mut self,
         client: ClientId,
-        request: &Request<'a>,
+        request: &Request<'_>,
         batch: &Batch,
-    ) -> Option<Step<'a>> {
+        handler: &mut impl StepHandler,
+    ) {
+        let Some(firm) = self.registry.clients.get(&client).map(|client| client.firm) else {
+            return;
+        };
         let context = Context {
-            firm: self.registry.clients.get(&client)?.firm,
+            firm,
             rules_version: self.rules_version,
             client,
             session: request.session,
@@ -152,37 +196,53 @@ impl SessionRules {
             position: Position(self.next_position),
             timestamp: batch.timestamp,
         };
-        let is_admitted = self.registry.admit_request(&context, request);
-        if !is_admitted
-            || request
-                .expiry
-                .is_some_and(|expiry| batch.timestamp > expiry)
-        {
-            return None;
-        }
 
-        match request.action {
-            Action::Execute(bytes) => {
-                self.next_position += 1;
-
-                Some(Step::Request(AdmittedRequest {
-                    context,
-                    epoch: request.epoch,
-                    request: BookRequest::decode(bytes, self.rules_version),
-                }))
-            }
-            Action::Administer(bytes) => {
-                let triggered = self.registry.administer(
-                    &self.cluster,
-                    batch.get_sequence(),
-                    &context,
-                    codec::decode(bytes).ok()?,
-                );
-                let step = triggered.map(|(context, bytes)| Step::Administration(context, bytes));
-                step.or(self.registry.book_change.take().map(Step::Change))
-            }
+        let conditions = self.contention.conditions;
+        let is_expired = (request.expiry).is_some_and(|expiry| batch.timestamp > expiry);
+        let step = match request.action {
+            _ if is_expired => None,
+            Action::Execute(bytes) => Some(Step::Request(AdmittedRequest {
+                context,
+                epoch: request.epoch,
+                conditions,
+                request: BookRequest::decode(bytes, self.rules_version),
+            })),
+            Action::Administer(encoded) => Some(Step::Administration {
+                sender: context,
+                conditions,
+                encoded,
+            }),
             _ => None,
+        };
+        let admit_work =
+            || (step.as_ref()).map_or(Admission::Admitted, |step| handler.admit_step(step));
+        if !self.registry.admit_request(&context, request, admit_work) {
+            return;
         }
+
+        match step {
+            Some(step @ Step::Request(_)) => {
+                self.next_position += 1;
+                handler.execute_step(step, None);
+            }
+            Some(step @ Step::Administration { encoded, .. }) => {
+                handler.execute_step(step, self.administer(&context, batch, encoded));
+            }
+            None => {}
+        }
+    }
+
+    fn administer<'a>(
+        &mut self,
+        sender: &Context,
+        batch: &Batch,
+        encoded: &'a [u8],
+    ) -> Option<BookEffect<'a>> {
+        let operation = codec::decode(encoded).ok()?;
+        let registry = &mut self.registry;
+        let triggered = registry.administer(&self.cluster, batch.get_sequence(), sender, operation);
+        let effect = triggered.map(|(context, bytes)| BookEffect::Operation(context, bytes));
+        effect.or(registry.book_change.take().map(BookEffect::Change))
     }
 }
 
@@ -190,6 +250,7 @@ impl SessionRules {
 pub(super) struct ReferenceEngine {
     rules: SessionRules,
     book: ReferenceBook,
+    work_rules: WorkRules,
     pub client_log: Option<ClientLog>,
 }
 
@@ -198,6 +259,7 @@ impl ReferenceEngine {
         Self {
             rules: SessionRules::new(cluster),
             book: create_book(cluster, configuration),
+            work_rules: WorkRules::default(),
             client_log: None,
         }
     }
@@ -207,37 +269,85 @@ impl ReferenceEngine {
     }
 
     pub fn execute_batch(&mut self, batch: &Batch, handle_execution: &mut impl FnMut(&Execution)) {
-        let Self {
-            rules,
-            book,
-            client_log,
-        } = self;
-        rules.admit_batch(batch, &mut |step| match step {
-            Step::Request(request) => {
-                let mut log_event = |audience, event| {
-                    if let Some(log) = client_log
-                        .as_mut()
-                        .filter(|log| audience == Audience::Client(log.client))
-                    {
-                        log.events.push(event);
-                    }
-                };
-                let execution = request.to_execution(request.execute_on(book, &mut log_event));
-                handle_execution(&execution);
-                if let Some(log) = client_log
-                    .as_mut()
-                    .filter(|log| log.client == execution.client)
-                {
-                    log.executions.push(execution);
-                }
+        let mut handler = BookHandler {
+            book: &mut self.book,
+            work_rules: &mut self.work_rules,
+            client_log: self.client_log.as_mut(),
+            handle_execution,
+        };
+        self.rules.admit_batch(batch, &mut handler);
+    }
+}
+
+struct BookHandler<'a> {
+    book: &'a mut ReferenceBook,
+    work_rules: &'a mut WorkRules,
+    client_log: Option<&'a mut ClientLog>,
+    handle_execution: &'a mut dyn FnMut(&Execution),
+}
+
+impl BookHandler<'_> {
+    fn execute_request(&mut self, request: &AdmittedRequest) {
+        let mut log_event = |audience, event| {
+            let log = self.client_log.as_mut();
+            if let Some(log) = log.filter(|log| audience == Audience::Client(log.client)) {
+                log.events.push(event);
             }
-            Step::Administration(context, operation) => {
-                drop(book.execute_encoded(&context, operation, &mut |_, _| {}))
+        };
+        let (result, work_units) = request.execute_on(self.book, &mut log_event);
+        self.work_rules.charge_work(&request.context, work_units);
+
+        let execution = request.to_execution(result);
+        (self.handle_execution)(&execution);
+        let log = self.client_log.as_mut();
+        if let Some(log) = log.filter(|log| log.client == execution.client) {
+            log.executions.push(execution);
+        }
+    }
+
+    /// Returns the work units.
+    fn apply_effect(&mut self, effect: BookEffect<'_>) -> u64 {
+        match effect {
+            BookEffect::Operation(context, operation) => {
+                (self.book).execute_encoded(&context, operation, &mut |_, _| {});
+                return self.book.get_work_units();
             }
-            Step::Change(BookChange::SetQuotas(holder, quotas)) => book.set_quotas(holder, quotas),
-            Step::Change(BookChange::ReleaseClient(firm, client)) => {
-                book.release_client(firm, client)
+            BookEffect::Change(BookChange::SetQuotas(holder, quotas)) => {
+                self.book.set_quotas(holder, quotas)
             }
-        });
+            BookEffect::Change(BookChange::ReleaseClient(firm, client)) => {
+                self.book.release_client(firm, client)
+            }
+        }
+        0
+    }
+}
+
+impl StepHandler for BookHandler<'_> {
+    fn admit_step(&mut self, step: &Step<'_>) -> Admission {
+        let (conditions, context, class) = match step {
+            Step::Request(request) => (
+                request.conditions,
+                &request.context,
+                request.classify_work(self.book),
+            ),
+            Step::Administration {
+                sender, conditions, ..
+            } => (*conditions, sender, WorkClass::Costly),
+        };
+        self.work_rules.decide_admission(conditions, context, class)
+    }
+
+    fn execute_step(&mut self, step: Step<'_>, effect: Option<BookEffect<'_>>) {
+        match step {
+            Step::Request(request) => self.execute_request(&request),
+            Step::Administration {
+                sender, encoded, ..
+            } => {
+                let book_units = effect.map_or(0, |effect| self.apply_effect(effect));
+                let work_units = AdminOperation::compute_work_units(encoded) + book_units;
+                self.work_rules.charge_work(&sender, work_units);
+            }
+        }
     }
 }

@@ -257,3 +257,54 @@ fn client_that_gives_each_replica_another_envelope_cannot_depose_the_primary() {
         Ok(())
     });
 }
+
+/// Runs `scenario` with an envelope of 12 KB, most of whose requests the engine throttles.
+fn run_with_throttled_body(scenario: impl Fn(&mut World, &[u8]) -> CheckResult) {
+    run_configured_scenario(
+        |configuration| {
+            configuration.limits = Limits::default();
+            configuration.log_quota = 1 << 30;
+            configuration.client_count = 2;
+        },
+        |world| {
+            world.exempt_client(1);
+            prepare_large_reply(world)?;
+            scenario(world, &encode_request(21, Action::Void).repeat(2000))
+        },
+    );
+}
+
+#[test]
+fn primary_pauses_a_throttled_client() {
+    run_with_throttled_body(|world, body| {
+        let byte_count = measure_ordered_bytes(world, |world, _| {
+            send_envelope(world, FLOODER, world.get_primary(), body.to_vec());
+        })?;
+        // It offers 18 MB.
+        assert!((5 << 20..7 << 20).contains(&byte_count), "{byte_count}");
+        Ok(())
+    });
+}
+
+#[test]
+fn pause_of_a_watched_client_is_not_blamed_and_hides_no_censorship() {
+    run_with_throttled_body(|world, body| {
+        measure_ordered_bytes(world, |world, _| send_to_all(world, FLOODER, body))?;
+
+        let view = world.get_view();
+        let primary = world.get_primary();
+        drop_packets(world, move |packet| {
+            let is_forward = matches!(packet.payload, Payload::Peer(PeerMessage::Forward { .. }));
+            packet.target == Endpoint::Node(primary) && is_forward
+        });
+        for _ in 0..500 {
+            world.submit_request(0);
+            send_to_all(world, FLOODER, body);
+            world.run_for(to_duration(2))?;
+            if world.get_view() > view {
+                return Ok(());
+            }
+        }
+        panic!("the primary that ignores the forwards of a paused client was not replaced");
+    });
+}

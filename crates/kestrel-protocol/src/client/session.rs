@@ -83,6 +83,8 @@ pub(super) struct Session {
     pub slots: VecDeque<Slot>,
     /// The next number to transmit. A loss moves it back.
     pub cursor: u64,
+    /// Requests that may be in flight. A throttled request halves it, and each completion adds one.
+    pub in_flight_max: u32,
     /// The highest number for which the replicas may hold a result.
     pub sent_through: u64,
     /// The application no longer needs the results up to this number.
@@ -111,6 +113,7 @@ impl Session {
             first_number: 1,
             slots: VecDeque::new(),
             cursor: 1,
+            in_flight_max: u32::MAX,
             sent_through: 0,
             acknowledged: 0,
             acknowledged_sent: 0,
@@ -156,10 +159,18 @@ impl Session {
         self.sent_through - self.acknowledged_sent
     }
 
-    /// Returns whether the request at the cursor exists and fits `session_window`.
+    /// Returns whether the request at the cursor exists and fits `session_window` and `in_flight_max`.
     pub fn has_sendable_request(&self, session_window: u32) -> bool {
         self.cursor < self.get_next_number()
             && self.cursor <= self.acknowledged + u64::from(session_window)
+            && self.cursor < self.first_number + u64::from(self.in_flight_max)
+    }
+
+    /// Lowers `in_flight_max`, because the requests behind the throttled request `number` were sent in vain.
+    pub fn note_throttled(&mut self, number: u64) {
+        if let Some(unexecuted_count @ 1..) = self.cursor.checked_sub(number) {
+            self.in_flight_max = unexecuted_count.div_ceil(2) as u32;
+        }
     }
 
     /// Moves the cursor back to `number`, or to the first undelivered request.
@@ -249,6 +260,7 @@ impl Session {
             .token;
         let (session, number) = (self.id, RequestNumber(self.first_number));
         self.first_number += 1;
+        self.in_flight_max = self.in_flight_max.saturating_add(1);
         self.cursor = self.cursor.max(self.first_number);
         environment.handle_event(match self.phase {
             Phase::Recovering => Event::Recovered {

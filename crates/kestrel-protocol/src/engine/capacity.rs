@@ -31,6 +31,7 @@ const CACHED_BYTES_MIN: u64 = 64 << 10;
 pub(super) enum Admission {
     Execute,
     Defer,
+    Throttle,
     Refuse(ReachedLimit),
 }
 
@@ -147,7 +148,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         if state.clients[client].state.blocked_since.is_some() {
             self.update_client(client, |state| state.blocked_since = None);
         }
-        Admission::Execute
+        self.admit_work(client, request)
     }
 
     #[cold]
@@ -183,7 +184,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         let is_overdue =
             blocked_since.is_some_and(|since| now.0.abs_diff(since.0) >= REFUSAL_DELAY_US);
         if has_reserve && is_exempt {
-            Admission::Execute
+            self.admit_work(client, request)
         } else if has_reserve && is_overdue {
             Admission::Refuse(limit)
         } else {

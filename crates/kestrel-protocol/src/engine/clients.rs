@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::CachedOutcome;
 use super::configuration::Configuration;
+use super::work::ClientWork;
 use crate::cluster::Cluster;
 use crate::crypto::PublicKey;
 use crate::ids::{ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp};
@@ -58,6 +59,7 @@ pub(super) struct ClientState {
     pub closed_number: RequestNumber,
     /// When a full cache first deferred one of its requests, unless one has found room since.
     pub blocked_since: Option<Timestamp>,
+    pub work: ClientWork,
 }
 
 impl Default for ClientState {
@@ -69,6 +71,7 @@ impl Default for ClientState {
             closed_epoch: Epoch(0),
             closed_number: RequestNumber(0),
             blocked_since: None,
+            work: ClientWork::default(),
         }
     }
 }

@@ -5,6 +5,7 @@ use super::encoding::{decode_request, encode_executed};
 use super::reply::ReplyWriter;
 use super::sessions::SessionHint;
 use super::undo::{Change, UndoLog};
+use super::work::BatchWork;
 use super::{AdminResult, Applied, ClientProfile, Engine, Execution, RequestOutcome, State};
 use crate::batch::Batch;
 use crate::cluster::Cluster;
@@ -59,7 +60,12 @@ pub(super) struct Executor<'a, S: StateMachine, E> {
     /// The result of the latest administrative operation of the state machine.
     pub result: Vec<u8>,
     pub changed_clients: Vec<ClientProfile>,
+    pub work: BatchWork,
+    /// The work of the administrative operation that is executing.
+    pub admin_work_units: u64,
 
+    /// The indexes of the envelopes for [`Execution::throttled_envelopes`].
+    throttled_indexes: Vec<usize>,
     events: &'a mut E,
     /// The operations of the current group.
     operations: [S::Prepared; GROUP_SIZE],
@@ -90,13 +96,21 @@ impl<S: StateMachine> Engine<S> {
             replies: &mut self.reply_writer,
             result: Vec::new(),
             changed_clients: Vec::new(),
+            work: BatchWork::default(),
+            admin_work_units: 0,
+            throttled_indexes: Vec::new(),
             events,
             operations: std::array::from_fn(|_| S::Prepared::default()),
             applied: None,
         };
         let is_checkpoint = executor.begin_batch(batch);
         executor.execute_requests(batch, observer);
+        let throttled = executor.throttled_indexes.iter();
+        let throttled = throttled.map(|index| &batch.envelopes[*index]);
         let mut execution = Execution {
+            throttled_envelopes: throttled
+                .map(|envelope| (envelope.get_client(), envelope.get_size()))
+                .collect(),
             changed_clients: executor.changed_clients,
             is_checkpoint,
             ..Execution::default()
@@ -226,36 +240,38 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         }
     }
 
+    #[cold]
+    pub fn throttle_request(&mut self, step: &Step<'a>) {
+        self.replies.write_outcome(&Outcome::Throttled);
+        if self.work.is_contended && self.throttled_indexes.last() != Some(&step.envelope_index) {
+            self.throttled_indexes.push(step.envelope_index);
+        }
+    }
+
     #[inline(always)]
-    fn begin_operation(
-        &mut self,
-        (client, session): (ClientIndex, SessionId),
+    pub fn create_context(
+        &self,
+        client: ClientIndex,
+        session: SessionId,
         authority: Authority,
-        operation: &'a [u8],
     ) -> Context {
-        let (position, timestamp) = (
-            self.state.counters.next_position,
-            self.state.counters.timestamp,
-        );
         let registration = &self.state.clients[client].registration;
-        let context = Context {
+        Context {
             client: registration.id,
             firm: registration.firm,
             rules_version: self.state.configuration.rules_version,
             session,
             authority,
-            position,
-            timestamp,
-        };
-        self.applied = Some((context, operation));
-        context
+            position: self.state.counters.next_position,
+            timestamp: self.state.counters.timestamp,
+        }
     }
 
     /// Executes the `operation` of `step` at the next position, consumes that position and writes the outcome.
     #[inline(always)]
     pub fn execute_operation(&mut self, step: &Step<'a>, client: ClientIndex, operation: &'a [u8]) {
-        let context =
-            self.begin_operation((client, step.request.session), Authority::Client, operation);
+        let context = self.create_context(client, step.request.session, Authority::Client);
+        self.applied = Some((context, operation));
         self.state.counters.next_position = context.position.next();
         let prepared = &self.operations[step.operation_index];
         encode_executed(context.position, self.replies.get_output(), |result| {
@@ -267,6 +283,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 self.events,
             );
         });
+        self.charge_work(client, self.state.state_machine.get_work_units());
     }
 
     pub fn update_client(&mut self, index: ClientIndex, update: impl FnOnce(&mut ClientState)) {
@@ -290,11 +307,13 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         authority: Authority,
         operation: &'a [u8],
     ) -> AdminResult {
-        let context = self.begin_operation((client, session), authority, operation);
+        let context = self.create_context(client, session, authority);
+        self.applied = Some((context, operation));
         self.result.clear();
         self.state
             .state_machine
             .execute(&context, operation, &mut self.result, self.events);
+        self.admin_work_units += self.state.state_machine.get_work_units();
         debug_assert!(
             self.result.len() <= RESULT_BYTES_MAX,
             "the result exceeds RESULT_BYTES_MAX"

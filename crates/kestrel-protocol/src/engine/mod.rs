@@ -21,6 +21,7 @@ mod sessions;
 mod snapshot;
 mod transitions;
 mod undo;
+pub mod work;
 
 use std::sync::Arc;
 
@@ -38,6 +39,7 @@ pub use self::quorum_changes::{QuorumChange, SignatureEvidence};
 use self::reply::ReplyWriter;
 use self::sessions::{Session, SessionIndex, SessionTable};
 use self::undo::UndoLog;
+use self::work::WorkShares;
 use crate::batch::{Batch, HistoryPoint};
 use crate::cluster::{Cluster, Limits};
 use crate::codec::DecodeError;
@@ -60,6 +62,8 @@ pub struct Execution {
     pub results_digest: Digest,
     /// The new profile of each client that this batch registered or changed, in order of the changes.
     pub changed_clients: Vec<ClientProfile>,
+    /// The client and the size of each envelope with a throttled request, unless its client was alone.
+    pub throttled_envelopes: Vec<(ClientId, usize)>,
     /// A checkpoint is due after this batch.
     pub is_checkpoint: bool,
 }
@@ -143,6 +147,7 @@ struct State<S> {
     clients: ClientRegistry,
     sessions: SessionTable,
     approvals: Approvals,
+    work_shares: WorkShares,
     state_machine: S,
 }
 
@@ -188,6 +193,7 @@ impl<S: StateMachine> Engine<S> {
             clients: ClientRegistry::from_genesis(&cluster),
             sessions: SessionTable::default(),
             approvals: Approvals::new(cluster.get_replica_count()),
+            work_shares: WorkShares::default(),
             state_machine: S::create(&cluster.genesis.application, mode)?,
         };
         Ok(Self::from_state(cluster, state, mode))

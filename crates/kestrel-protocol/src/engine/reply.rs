@@ -6,7 +6,9 @@ use bytes::Bytes;
 
 use super::ClientReply;
 use crate::batch::Batch;
+use crate::cluster::REPLICA_COUNT_MAX;
 use crate::envelope::Envelope;
+use crate::ids::ReplicaId;
 use crate::message::client::ReplyBody;
 use crate::request::Outcome;
 
@@ -14,6 +16,9 @@ use crate::request::Outcome;
 const OUTCOME_BYTES_PER_ENVELOPE_BYTE: usize = 16;
 /// Further outcome bytes that the envelopes of one batch share.
 const SHARED_OUTCOME_BYTES: usize = 4 << 20;
+/// From rules version 2 on, the part of those that one firm may use for cached outcomes. New results are bounded by the
+/// shares of work, so no firm can use up the shared bytes.
+const FIRM_REPEATED_BYTES: usize = 64 << 10;
 
 /// The encoded outcomes of one batch, in request order.
 ///
@@ -27,6 +32,8 @@ pub(super) struct ReplyWriter {
     /// The length of `outcomes` at which the current envelope's own budget ends.
     own_budget_end: usize,
     shared_budget: usize,
+    /// Indexed by firm: the cached outcomes that it has received beyond its envelopes' own budgets.
+    repeated_bytes: [usize; REPLICA_COUNT_MAX],
 }
 
 impl ReplyWriter {
@@ -35,6 +42,7 @@ impl ReplyWriter {
         self.envelopes.clear();
         self.own_budget_end = 0;
         self.shared_budget = SHARED_OUTCOME_BYTES;
+        self.repeated_bytes.fill(0);
     }
 
     /// Directs the following outcomes to the envelope with `envelope_index`.
@@ -65,6 +73,15 @@ impl ReplyWriter {
     #[inline]
     pub fn has_budget(&self) -> bool {
         self.outcomes.len() < self.own_budget_end + self.shared_budget
+    }
+
+    /// Returns whether the current envelope, which is of `firm`, may receive a cached outcome of `length` bytes.
+    pub fn try_charge_repetition(&mut self, firm: ReplicaId, length: usize) -> bool {
+        if self.outcomes.len() < self.own_budget_end {
+            return true;
+        }
+        self.repeated_bytes[firm.to_index()] += length;
+        self.repeated_bytes[firm.to_index()] <= FIRM_REPEATED_BYTES && self.has_budget()
     }
 
     /// Returns the offset of the next outcome.

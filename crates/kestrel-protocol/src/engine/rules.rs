@@ -3,12 +3,12 @@
 //! Every change of a session is conditional on a counter that the change advances: the epoch, the next request number
 //! or `acknowledged_through`. A replayed request therefore changes no session.
 
-use super::AdminResult;
 use super::cache::RequestIdentity;
 use super::capacity::Admission;
 use super::clients::ClientIndex;
 use super::execution::{Executor, Step};
 use super::sessions::SessionIndex;
+use super::{AdminOperation, AdminResult};
 
 use crate::codec;
 use crate::ids::RequestNumber;
@@ -94,6 +94,10 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 self.replies.write_outcome(&Outcome::RetryLater);
                 return Ok(());
             }
+            Admission::Throttle => {
+                self.throttle_request(step);
+                return Ok(());
+            }
         }
 
         // An administrative operation can close other sessions, which moves this one in the table.
@@ -168,8 +172,12 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             _ if original == RequestIdentity::compute_fingerprint(step.request.action) => false,
             _ => return Err(SessionError::OperationMismatch),
         };
-        if !self.replies.has_budget() {
+        let firm = self.state.clients[session.client].registration.firm;
+        let has_initial_rules = self.state.configuration.has_initial_rules();
+        if has_initial_rules && !self.replies.has_budget() {
             self.replies.write_outcome(&Outcome::RetryLater);
+        } else if !has_initial_rules && !self.replies.try_charge_repetition(firm, outcome.len()) {
+            self.throttle_request(step);
         } else if is_bound {
             self.replies.write_encoded(outcome);
         } else {
@@ -182,20 +190,20 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     #[inline(always)]
     fn perform_action(&mut self, step: &Step<'a>, client: ClientIndex) {
         let request = &step.request;
-        let is_expired = request
-            .expiry
-            .is_some_and(|expiry| self.state.counters.timestamp > expiry);
+        let is_expired = request.has_expired(self.state.counters.timestamp);
         match request.action {
             Action::Execute(_) | Action::Administer(_) if is_expired => {
                 self.replies.write_outcome(&Outcome::Expired)
             }
             Action::Execute(operation) => self.execute_operation(step, client, operation),
             Action::Administer(operation) => {
+                self.admin_work_units = AdminOperation::compute_work_units(operation);
                 let result = self
                     .administer(client, request.session, operation)
                     .unwrap_or_else(AdminResult::Refused);
                 self.replies
                     .write_outcome(&Outcome::Administered(&codec::encode(&result)));
+                self.charge_work(client, self.admin_work_units);
             }
             Action::Void => self.replies.write_outcome(&Outcome::Voided),
             Action::Acknowledge | Action::Open { .. } | Action::Close => {

@@ -1,7 +1,7 @@
 //! The snapshot format.
 //!
 //! In order: the version, a [`Header`], each session as a [`SessionHeader`] followed by its cached outcomes, and the
-//! state machine's own snapshot. In version 2, the [`Configuration`] and each [`ClientState`] follow the header.
+//! state machine's own snapshot. In version 2, the [`Configuration`], the [`WorkShares`] and each [`ClientState`] follow the header.
 //!
 //! A state with the initial rules is written in version 1, whose bytes quorums have signed.
 
@@ -13,6 +13,7 @@ use super::approvals::Approvals;
 use super::cache::RequestIdentity;
 use super::clients::{ClientIndex, ClientRegistry, ClientState, Registration};
 use super::sessions::{Session, SessionTable};
+use super::work::WorkShares;
 use super::{Configuration, Counters, Engine, State};
 use crate::cluster::{Cluster, check_limits};
 use crate::codec::{self, DecodeError};
@@ -69,6 +70,7 @@ impl<S: StateMachine> Engine<S> {
             codec::encode_into(&(INITIAL_VERSION, header), output);
         } else {
             codec::encode_into(&(CURRENT_VERSION, header, &state.configuration), output);
+            codec::encode_into(&state.work_shares, output);
             for client in state.clients.iter_clients() {
                 codec::encode_into(&client.state, output);
             }
@@ -122,11 +124,12 @@ impl<S: StateMachine> Engine<S> {
                 "the engine snapshot belongs to another cluster",
             ));
         }
-        let configuration = if version == INITIAL_VERSION {
-            Configuration::from_genesis(&cluster.genesis)
-        } else {
-            restore_configuration(&mut snapshot, &cluster)?
-        };
+        let mut configuration = Configuration::from_genesis(&cluster.genesis);
+        let mut work_shares = WorkShares::default();
+        if version != INITIAL_VERSION {
+            configuration = restore_configuration(&mut snapshot, &cluster)?;
+            work_shares = codec::decode_prefix(&mut snapshot)?;
+        }
 
         let mut clients = restore_clients(&mut snapshot, version, &header.clients, &cluster)?;
         let mut sessions = SessionTable::default();
@@ -143,6 +146,7 @@ impl<S: StateMachine> Engine<S> {
             clients,
             sessions,
             approvals: header.approvals,
+            work_shares,
             state_machine,
         };
         Ok(Self::from_state(cluster, state, mode))

@@ -3,6 +3,7 @@
 use super::configuration::Configuration;
 use super::execution::Executor;
 use super::undo::Change;
+use super::work::BatchWork;
 use crate::batch::Batch;
 use crate::ids::Timestamp;
 use crate::state_machine::{EventSink, StateMachine};
@@ -26,6 +27,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         }
 
         let state = &mut *self.state;
+        self.work = BatchWork::new(state, batch);
         state.counters.advance(batch, &state.configuration.limits)
     }
 
@@ -59,5 +61,6 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         self.state
             .approvals
             .step_time_back(counters.timestamp, timestamp, self.undo);
+        self.reset_work_shares();
     }
 }

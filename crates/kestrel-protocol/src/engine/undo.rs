@@ -8,6 +8,7 @@ use super::approvals::ApprovalChange;
 use super::cache::{CachedOutcome, InlineOutcome};
 use super::clients::{ClientIndex, ClientState};
 use super::sessions::{Session, SessionIndex};
+use super::work::WorkShares;
 use super::{Configuration, Counters, Engine, State};
 use crate::ids::Sequence;
 use crate::state_machine::{Mode, StateMachine, UndoMark};
@@ -46,6 +47,7 @@ pub(super) enum Change {
 #[derive(Clone, Copy)]
 struct Frame {
     counters: Counters,
+    work_shares: WorkShares,
     /// Number of entries recorded before the batch, discarded ones included.
     entry_count: u64,
     change_count: u64,
@@ -77,6 +79,7 @@ impl UndoLog {
     fn create_frame<S: StateMachine>(&self, state: &State<S>) -> Frame {
         Frame {
             counters: state.counters,
+            work_shares: state.work_shares,
             entry_count: self.entries.get_mark(),
             change_count: self.changes.get_mark(),
             released_count: self.released_outcomes.get_mark(),
@@ -156,6 +159,7 @@ impl<S: StateMachine> Engine<S> {
         }
         self.state.state_machine.roll_back(frame.state_machine_mark);
         self.state.counters = frame.counters;
+        self.state.work_shares = frame.work_shares;
     }
 
     /// Discards the undo entries of the executed batches through `sequence`.

@@ -261,7 +261,12 @@ impl Node {
     pub fn handle_executed(&mut self, result: ExecutionResult) {
         match &result {
             ExecutionResult::ExecutedBatch { execution, .. } => {
-                self.charge_replies(&execution.replies)
+                self.charge_replies(&execution.replies);
+                if self.consensus.can_vote_on_proposals() && self.consensus.is_primary() {
+                    let now = self.outbox.now.monotonic;
+                    self.proposer
+                        .pause_clients(&execution.throttled_envelopes, now);
+                }
             }
             ExecutionResult::InstalledCheckpoint { .. } => self.extend_log_preference(),
         }
@@ -316,6 +321,7 @@ impl Node {
         let is_ledger_full = self.outbox.get_ledger_bytes() >= self.capacity.ledger_bytes_max;
         let deadlines = [
             self.get_batch_deadline(),
+            self.proposer.get_resume_deadline(),
             self.get_sync_deadline(),
             self.outbox.get_deadline(),
             self.fetcher.get_deadline(),

@@ -180,6 +180,7 @@ impl Node {
     }
 
     pub(super) fn poll_proposal(&mut self) {
+        self.proposer.resume_clients(self.outbox.now.monotonic);
         while self
             .get_batch_deadline()
             .is_some_and(|deadline| deadline <= self.outbox.now.monotonic)

@@ -22,6 +22,8 @@ use crate::trace::{Stage, Trace};
 /// The primary accepts this multiple of the burst that a correct backup allows itself. That covers the forwards which
 /// the backup has yet to charge, and those that the network delivers together.
 const FORWARD_BURST_FACTOR: u32 = 8;
+/// A client is paused for the time that each of its throttled envelopes takes at this rate.
+const THROTTLED_BYTES_PER_SECOND: u64 = 2 << 20;
 /// Traces per batch.
 const TRACE_COUNT_MAX: usize = 16;
 
@@ -95,6 +97,23 @@ impl Proposer {
         now: Duration,
     ) {
         self.quotas.charge_reply(client, account, reply_bytes, now);
+    }
+
+    /// Rule F6: pauses the clients of [`crate::engine::Execution::throttled_envelopes`]. A forward overrides the pause,
+    /// so the backups need not know of it.
+    pub fn pause_clients(&mut self, throttled_envelopes: &[(ClientId, usize)], now: Duration) {
+        for &(client, byte_count) in throttled_envelopes {
+            let duration = compute_byte_cost(byte_count, THROTTLED_BYTES_PER_SECOND);
+            self.queue.pause_client(client, duration, now);
+        }
+    }
+
+    pub fn get_resume_deadline(&self) -> Option<Duration> {
+        self.queue.get_resume_deadline()
+    }
+
+    pub fn resume_clients(&mut self, now: Duration) {
+        self.queue.resume_clients(now);
     }
 
     /// Rule F2: puts a forwarded envelope into the next batch, at the expense of the backup that has sent it.

@@ -1,7 +1,8 @@
 //! The primary's queue: first in, first out for each client, with an equal share of bytes between firms, and between the
-//! clients of a firm.
+//! clients of a firm. A client whose requests the engine throttles is paused, except for its forwarded envelopes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use foldhash::HashMap;
 
@@ -32,6 +33,13 @@ struct ClientQueue {
     /// What is left of the current turn. A large envelope leaves a debt, which later turns repay.
     credit_bytes: isize,
     is_in_round: bool,
+    paused_until: Option<Duration>,
+}
+
+impl ClientQueue {
+    fn is_ready(&self) -> bool {
+        !self.submissions.is_empty() && self.paused_until.is_none()
+    }
 }
 
 #[derive(Default)]
@@ -54,6 +62,10 @@ pub(super) struct FairQueue {
     /// The index of the firm whose turn it is.
     firm_index: usize,
     queued_bytes: usize,
+    /// The paused clients, by the end of their pause.
+    pauses: BTreeSet<(Duration, ClientId)>,
+    /// The part of `queued_bytes` in their queues.
+    paused_bytes: usize,
 }
 
 /// The envelopes that have been taken for one batch.
@@ -86,11 +98,50 @@ impl FairQueue {
                 .collect(),
             firm_index: 0,
             queued_bytes: 0,
+            pauses: BTreeSet::new(),
+            paused_bytes: 0,
         }
     }
 
+    /// Returns the size of the envelopes that the next batches can take.
     pub fn get_queued_bytes(&self) -> usize {
-        self.queued_bytes
+        self.queued_bytes - self.paused_bytes
+    }
+
+    /// Takes nothing from the queue of `client` for `duration`, after any earlier pause.
+    pub fn pause_client(&mut self, client: ClientId, duration: Duration, now: Duration) {
+        let queue = self.clients.entry(client).or_default();
+        if let Some(deadline) = queue.paused_until {
+            self.pauses.remove(&(deadline, client));
+        } else {
+            self.paused_bytes += queue.queued_bytes;
+        }
+
+        let deadline = queue.paused_until.unwrap_or(now) + duration;
+        queue.paused_until = Some(deadline);
+        self.pauses.insert((deadline, client));
+    }
+
+    pub fn get_resume_deadline(&self) -> Option<Duration> {
+        self.pauses.first().map(|(deadline, _)| *deadline)
+    }
+
+    /// Ends the pauses that are over at `now`.
+    pub fn resume_clients(&mut self, now: Duration) {
+        while let Some(&(deadline, client)) = self.pauses.first()
+            && deadline <= now
+        {
+            self.pauses.pop_first();
+            let queue = self.clients.entry(client).or_default();
+            queue.paused_until = None;
+            self.paused_bytes -= queue.queued_bytes;
+            if let Some(first) = queue.submissions.front()
+                && !std::mem::replace(&mut queue.is_in_round, true)
+            {
+                let firm = &mut self.firms[first.account.firm.to_index()];
+                firm.round.push_back(client);
+            }
+        }
     }
 
     pub fn has_capacity(&self, client: ClientId, firm: ReplicaId) -> bool {
@@ -114,7 +165,9 @@ impl FairQueue {
         let client = submission.get_client();
         let firm = &mut self.firms[submission.account.firm.to_index()];
         let queue = self.clients.entry(client).or_default();
-        if !std::mem::replace(&mut queue.is_in_round, true) {
+        if queue.paused_until.is_some() {
+            self.paused_bytes += size;
+        } else if !std::mem::replace(&mut queue.is_in_round, true) {
             firm.round.push_back(client);
         }
 
@@ -168,6 +221,9 @@ impl FairQueue {
             self.promoted.push_back((sender, submission));
         }
         queue.queued_bytes -= promoted_bytes;
+        if queue.paused_until.is_some() {
+            self.paused_bytes -= promoted_bytes;
+        }
         self.promoted_bytes[sender.to_index()] += promoted_bytes;
         Some(promoted_bytes)
     }
@@ -203,7 +259,7 @@ impl FairQueue {
     }
 
     fn take_fair_shares(&mut self, draft: &mut BatchDraft) {
-        while self.firms.iter().any(|firm| firm.queued_bytes > 0)
+        while self.firms.iter().any(|firm| !firm.round.is_empty())
             && self.take_firm_turn(draft).is_some()
         {
             self.firm_index = (self.firm_index + 1) % self.firms.len();
@@ -228,7 +284,7 @@ impl FairQueue {
             if queue.credit_bytes <= 0 {
                 queue.credit_bytes += QUANTUM_BYTES;
             }
-            while queue.credit_bytes > 0 && firm.credit_bytes > 0 && !queue.submissions.is_empty() {
+            while queue.credit_bytes > 0 && firm.credit_bytes > 0 && queue.is_ready() {
                 let size = draft.take_first(&mut queue.submissions)?;
                 queue.credit_bytes -= size as isize;
                 queue.queued_bytes -= size;
@@ -236,7 +292,7 @@ impl FairQueue {
                 firm.queued_bytes -= size;
             }
 
-            if queue.submissions.is_empty() {
+            if !queue.is_ready() {
                 queue.credit_bytes = queue.credit_bytes.min(0);
                 queue.is_in_round = false;
                 firm.round.pop_front();

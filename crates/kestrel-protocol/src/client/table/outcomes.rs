@@ -53,6 +53,10 @@ impl SessionTable {
                 self.flush_acknowledgements(None);
                 self.handle_loss(entry, evidence.envelope, false);
             }
+            (Outcome::Throttled, _) => {
+                session.note_throttled(entry.number);
+                self.handle_loss(entry, evidence.envelope, false);
+            }
             (Outcome::Closed, _) => self.fail_session(index, SessionError::Closed, environment),
             (Outcome::Refused(error), _) => self.handle_refusal(index, error, environment),
             _ => {}

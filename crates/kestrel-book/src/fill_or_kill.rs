@@ -1,0 +1,129 @@
+//! Decides whether a `fok` order can fill, from the totals of spans and levels wherever its session has no order.
+
+use kestrel_protocol::quota::UNLIMITED;
+
+use crate::book::Book;
+use crate::matching::{Reach, is_stopped_by, require};
+use crate::spans::Totals;
+use crate::store::{LEVEL_LIST, Order};
+use crate::work::{Demand, ORDINARY_ORDER_COUNT, compute_sum_work_units};
+use crate::{FOK_SCAN_ORDERS_MAX, RejectReason, SelfTradePrevention};
+
+/// The progress of a check through the makers, best first.
+struct Scan {
+    /// The number of makers beyond which the order is refused, and the reason.
+    limit: (u64, RejectReason),
+    order_count: u64,
+    missing_quantity: u128,
+    own_quantity: u128,
+    work_units: u64,
+}
+
+impl Book {
+    /// Returns whether [`Self::match_order`] would fill all of `taker`.
+    pub(crate) fn can_fill_completely(
+        &mut self,
+        taker: &Order,
+        reach: Reach,
+    ) -> Result<bool, RejectReason> {
+        if !self.is_ordinary(Demand::new(taker, reach)) {
+            let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
+            self.work_units += compute_sum_work_units(ladder.len());
+        }
+        let quantity = u128::from(taker.open_quantity);
+        let totals = self.sum_levels(reach, |totals| totals.quantity >= quantity);
+        if totals.quantity < quantity {
+            return Ok(false);
+        }
+
+        let fill_limit = self.get_fill_limit(taker);
+        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        let limit = if has_prevention && fill_limit >= FOK_SCAN_ORDERS_MAX as u64 {
+            (FOK_SCAN_ORDERS_MAX as u64, RejectReason::FokScanLimit)
+        } else if fill_limit < UNLIMITED {
+            (fill_limit, RejectReason::FillQuota)
+        } else {
+            return Ok(true);
+        };
+
+        let mut scan = Scan {
+            limit,
+            order_count: 0,
+            missing_quantity: quantity,
+            own_quantity: 0,
+            work_units: 0,
+        };
+        let result = self.scan_makers(taker, reach, &mut scan);
+        self.work_units += scan.work_units;
+        result
+    }
+
+    fn sum_levels(&self, reach: Reach, is_enough: impl Fn(Totals) -> bool) -> Totals {
+        let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
+        let iter_levels = |start_rank| {
+            let levels = ladder.range(start_rank..=reach.limit_rank);
+            levels.map(|(&rank, &slot)| (rank, Totals::from_level(&self.store.levels[slot])))
+        };
+        let ladder_id = (reach.listing, reach.maker_side);
+        (self.store.spans).sum_levels(ladder_id, reach.limit_rank, is_enough, iter_levels)
+    }
+
+    /// Returns the own quantity up to which `taker` can fill. It is unbounded where the scan could end at its limit,
+    /// which must then still be the result.
+    fn compute_spare_quantity(&self, taker: &Order, reach: Reach, order_count_max: u64) -> u128 {
+        let totals = self.sum_levels(reach, |totals| totals.order_count > order_count_max);
+        if totals.order_count > order_count_max {
+            return u128::MAX;
+        }
+        totals.quantity - u128::from(taker.open_quantity)
+    }
+
+    fn scan_makers(
+        &self,
+        taker: &Order,
+        reach: Reach,
+        scan: &mut Scan,
+    ) -> Result<bool, RejectReason> {
+        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        let (order_count_max, reason) = scan.limit;
+        let mut spare_quantity = None;
+        for (slot, level) in self.iter_levels(reach) {
+            let may_have_own_order = has_prevention && self.store.holds_level(slot, taker.firm);
+            let order_count = scan.order_count + u64::from(level.order_count);
+            if !may_have_own_order && order_count <= order_count_max {
+                scan.work_units += 1;
+                scan.order_count = order_count;
+                scan.missing_quantity = scan.missing_quantity.saturating_sub(level.quantity);
+                if scan.missing_quantity == 0 {
+                    return Ok(true);
+                }
+                continue;
+            }
+
+            for maker in self.store.iter_list(LEVEL_LIST, level.queue.first) {
+                require(scan.order_count < order_count_max, reason)?;
+                scan.work_units += 1;
+                scan.order_count += 1;
+
+                let quantity = u128::from(maker.open_quantity);
+                if has_prevention && maker.owner == taker.owner {
+                    scan.own_quantity += quantity;
+                } else {
+                    scan.missing_quantity = scan.missing_quantity.saturating_sub(quantity);
+                }
+                if scan.missing_quantity == 0 || is_stopped_by(taker, maker) {
+                    return Ok(scan.missing_quantity == 0);
+                }
+
+                let compute_spare = || self.compute_spare_quantity(taker, reach, order_count_max);
+                if scan.own_quantity > 0
+                    && scan.order_count > ORDINARY_ORDER_COUNT as u64
+                    && scan.own_quantity > *spare_quantity.get_or_insert_with(compute_spare)
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,164 @@
+//! The work units of the operations and their classes, as `docs/trading.md` defines them.
+
+use kestrel_book::work::{CLASSIFIED_LEVEL_COUNT, ORDINARY_ORDER_COUNT, compute_sum_work_units};
+use kestrel_book::{
+    ExtendedOperation, FOK_SCAN_ORDERS_MAX, Operation, Request, SelfTradePrevention, Side, Symbol,
+};
+use kestrel_protocol::quota::UNLIMITED;
+use kestrel_protocol::state_machine::{Context, STALL_WORK_UNITS, WorkClass};
+
+use super::{Level, Order, OrderKey, ReferenceBook};
+
+impl ReferenceBook {
+    /// Returns the work units of the operation that has executed last.
+    pub fn get_work_units(&self) -> u64 {
+        self.work_units
+    }
+
+    pub fn classify_work(&self, context: &Context, request: &Request) -> WorkClass {
+        let is_listing = matches!(request, Request::Extended(extended) if matches!(
+            **extended,
+            ExtendedOperation::ListPage { .. } | ExtendedOperation::ListPageStarts { .. }
+        ));
+        let is_costly = match request.get_operation() {
+            Some(Operation::New(order)) => {
+                return self.classify_taker(&Order::from_new_order(context, &order, 0));
+            }
+            Some(Operation::Replace(replacement)) => {
+                let key = OrderKey::new(context, replacement.original_client_order_id);
+                let Some(mut order) = self.find_order(key) else {
+                    return WorkClass::Ordinary;
+                };
+                let included = order.cumulative_quantity * u64::from(replacement.includes_fills);
+                order.open_quantity = replacement.quantity.0.saturating_sub(included);
+                order.price = replacement.price;
+                return self.classify_taker(&order);
+            }
+            Some(Operation::MassCancel { symbol, side, .. }) => {
+                let session = self.find_session(context.client, context.session);
+                session.is_some_and(|session| session.orders.len() > ORDINARY_ORDER_COUNT)
+                    && self.may_match(context, symbol, side)
+            }
+            Some(Operation::ListOrders { .. } | Operation::GetDepth { .. }) => true,
+            _ => is_listing,
+        };
+
+        if is_costly {
+            WorkClass::Costly
+        } else {
+            WorkClass::Ordinary
+        }
+    }
+
+    /// Returns whether the session has an order on a selected side, on which its firm has one in `symbol`.
+    pub(super) fn may_match(
+        &self,
+        context: &Context,
+        symbol: Option<Symbol>,
+        side: Option<Side>,
+    ) -> bool {
+        let Some(session) = self.find_session(context.client, context.session) else {
+            return false;
+        };
+        let holdings = &self.holdings[&context.firm];
+        let sides = side.map_or(Side::ALL.to_vec(), |side| vec![side]);
+        sides.into_iter().any(|side| {
+            session.order_counts[side as usize] > 0
+                && symbol.is_none_or(|symbol| holdings.has_side(symbol, side))
+        })
+    }
+
+    fn iter_queue(&self, level: &Level) -> impl Iterator<Item = Order> {
+        let keys = level.queue.values();
+        keys.map(|key| self.find_order(*key).expect("a queued order is resting"))
+    }
+
+    fn classify_taker(&self, taker: &Order) -> WorkClass {
+        let cancels_resting = taker.self_trade_prevention == SelfTradePrevention::CancelResting;
+        let makers = (self.iter_crossed_levels(taker)).flat_map(|level| self.iter_queue(level));
+        let makers = Vec::from_iter(makers.take(ORDINARY_ORDER_COUNT + 1));
+        let tradable = (makers.iter().take(ORDINARY_ORDER_COUNT))
+            .filter(|maker| !cancels_resting || !maker.key.has_same_session(&taker.key));
+        let quantity: u128 = tradable.map(|maker| u128::from(maker.open_quantity)).sum();
+        if makers.len() <= ORDINARY_ORDER_COUNT || quantity >= taker.open_quantity.into() {
+            return WorkClass::Ordinary;
+        }
+
+        let mut missing_quantity = u128::from(taker.open_quantity);
+        let levels = self.iter_crossed_levels(taker).take_while(|level| {
+            let is_reached = cancels_resting || missing_quantity > 0;
+            missing_quantity = missing_quantity.saturating_sub(level.quantity);
+            is_reached
+        });
+        let order_counts = levels.map(|level| level.queue.len() as u64);
+        let order_counts = Vec::from_iter(order_counts.take(CLASSIFIED_LEVEL_COUNT + 1));
+        let has_few_orders = order_counts.len() <= CLASSIFIED_LEVEL_COUNT
+            && order_counts.iter().sum::<u64>() <= STALL_WORK_UNITS;
+        if has_few_orders || (!cancels_resting && taker.open_quantity <= STALL_WORK_UNITS) {
+            WorkClass::Costly
+        } else {
+            WorkClass::Stalling
+        }
+    }
+
+    /// Returns the units of the check whether the `fok` order `taker` can fill.
+    pub(super) fn count_check_units(&self, context: &Context, taker: &Order) -> u64 {
+        let mut units = 0;
+        if self.classify_taker(taker) != WorkClass::Ordinary {
+            let levels = &self.markets[&taker.symbol].sides[taker.side.get_opposite() as usize];
+            units += compute_sum_work_units(levels.len());
+        }
+
+        let mut limit = self.get_fill_limit(context);
+        if taker.self_trade_prevention != SelfTradePrevention::Off {
+            limit = limit.min(FOK_SCAN_ORDERS_MAX as u64);
+        }
+        if limit < UNLIMITED && self.is_covered(taker) {
+            units += self.count_scan_units(taker, limit);
+        }
+        units
+    }
+
+    /// Each order counts until the result is known. A level without an order of the firm counts once, within `limit`.
+    fn count_scan_units(&self, taker: &Order, limit: u64) -> u64 {
+        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        let levels = Vec::from_iter(self.iter_crossed_levels(taker).take(limit as usize + 1));
+        let total_count: usize = levels.iter().map(|level| level.queue.len()).sum();
+        let mut possible_quantity: u128 = levels.iter().map(|level| level.quantity).sum();
+        let required_quantity = u128::from(taker.open_quantity);
+
+        let mut units = 0;
+        let mut order_count = 0;
+        let mut quantity = 0;
+        for level in levels {
+            let has_own_firm = self.iter_queue(level).any(|order| order.firm == taker.firm);
+            let is_skipped = !(has_prevention && has_own_firm)
+                && order_count + level.queue.len() as u64 <= limit;
+            units += u64::from(is_skipped);
+
+            for maker in self.iter_queue(level) {
+                if order_count == limit {
+                    return units;
+                }
+                order_count += 1;
+                units += u64::from(!is_skipped);
+
+                if !has_prevention || !maker.key.has_same_session(&taker.key) {
+                    quantity += u128::from(maker.open_quantity);
+                } else if taker.self_trade_prevention == SelfTradePrevention::CancelIncoming {
+                    return units;
+                } else {
+                    possible_quantity -= u128::from(maker.open_quantity);
+                }
+                let is_hopeless = !is_skipped
+                    && order_count > ORDINARY_ORDER_COUNT as u64
+                    && total_count as u64 <= limit
+                    && possible_quantity < required_quantity;
+                if quantity >= required_quantity || is_hopeless {
+                    return units;
+                }
+            }
+        }
+        units
+    }
+}
