@@ -18,3 +18,4 @@ archive=$("$repository/scripts/build-release.sh" "$scratch")
 sha256sum --check "$archive.sha256"
 tar --extract --file "$archive"
 "${archive%.tar.gz}/bin/kestrel" demo
+"$repository/scripts/check-portability.sh" "${archive%.tar.gz}/bin/kestrel"

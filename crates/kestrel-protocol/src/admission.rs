@@ -12,7 +12,7 @@ use crate::engine::{ClientProfile, ClientStatus};
 use crate::envelope::Submission;
 use crate::identity::Identity;
 use crate::ids::{ClientId, ReplicaId, View};
-use crate::message::client::{Overload, ToClient};
+use crate::message::client::{Overload, SubmitHints, ToClient};
 use crate::node::Rejection;
 use crate::token_bucket::TokenBucket;
 
@@ -77,6 +77,7 @@ pub struct AdmittedSubmission {
     pub(crate) view: View,
     pub(crate) submission: Submission,
     pub(crate) account: LogAccount,
+    pub(crate) lacks_fast_path: bool,
     pub(crate) trace: Option<AdmissionTimes>,
 }
 
@@ -206,7 +207,7 @@ impl Admission {
         &mut self,
         view: View,
         submission: Submission,
-        is_traced: bool,
+        hints: SubmitHints,
         now: Duration,
         unverified: &mut UnverifiedSubmissions,
     ) -> Result<(), Refusal> {
@@ -247,7 +248,7 @@ impl Admission {
         }
         submission.check_format(cluster)?;
 
-        let trace = is_traced.then_some(AdmissionTimes {
+        let trace = hints.is_traced.then_some(AdmissionTimes {
             received_at: now,
             verified_at: now,
         });
@@ -255,6 +256,7 @@ impl Admission {
             view,
             submission,
             account: LogAccount::from_profile(&entry.profile),
+            lacks_fast_path: hints.lacks_fast_path,
             trace,
         };
         unverified

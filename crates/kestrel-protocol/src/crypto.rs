@@ -5,10 +5,10 @@ use std::fmt;
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
+pub use crate::verifier::Ed25519Verifier;
 
 /// Separates the inputs of each hash, MAC and signature by message type. The values are part of the formats.
 #[derive(Clone, Copy, Debug)]
@@ -143,28 +143,6 @@ pub struct SignatureCheck<'a> {
 pub trait Verifier: Send + Sync {
     /// Returns whether every signature is valid. The verdict on a signature does not depend on the others.
     fn verify_all(&self, checks: &[SignatureCheck<'_>]) -> bool;
-}
-
-/// Ed25519 verification under ZIP 215, which gives single and batched verification one rule.
-pub struct Ed25519Verifier;
-
-impl Verifier for Ed25519Verifier {
-    fn verify_all(&self, checks: &[SignatureCheck<'_>]) -> bool {
-        if let [check] = checks {
-            return VerificationKey::try_from(check.key.signing)
-                .and_then(|key| key.verify(&check.signature.0.into(), &check.digest.0))
-                .is_ok();
-        }
-        let mut verifier = batch::Verifier::new();
-        for check in checks {
-            verifier.queue((
-                VerificationKeyBytes::from(check.key.signing),
-                check.signature.0.into(),
-                &check.digest.0,
-            ));
-        }
-        verifier.verify(rand_zebra::rng()).is_ok()
-    }
 }
 
 /// An Ed25519 key and an X25519 key, both derived from one seed.

@@ -34,4 +34,5 @@ pub mod stream;
 pub mod token_bucket;
 pub mod trace;
 pub mod varint;
+mod verifier;
 mod weak_keys;

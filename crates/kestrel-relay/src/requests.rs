@@ -94,14 +94,14 @@ impl Relay {
             }
             ToReplica::Submit {
                 view,
-                is_traced,
+                hints,
                 submission,
             } => {
                 let primary = self.cluster.get_primary(view);
                 if recipients.contains(primary) {
                     downstream.submitted_at.get_or_insert(now);
                 }
-                if is_traced && downstream.attached.contains(primary) {
+                if hints.is_traced && downstream.attached.contains(primary) {
                     downstream.begin_trace(&submission.envelope, now);
                     self.upstreams[primary.to_index()].traced_tokens.push(token);
                 }
@@ -113,7 +113,16 @@ impl Relay {
     }
 
     fn get_coalescing_interval(&self) -> Duration {
-        COALESCING_MAX.min(self.latency * COALESCING_PERCENT / 100)
+        static P: std::sync::LazyLock<(u32, u32)> = std::sync::LazyLock::new(|| {
+            (
+                kestrel_protocol::node::pacing::knob("K_RELAY", COALESCING_PERCENT),
+                kestrel_protocol::node::pacing::knob(
+                    "K_RELAY_MAX",
+                    COALESCING_MAX.as_micros() as u32,
+                ),
+            )
+        });
+        Duration::from_micros(P.1.into()).min(self.latency * P.0 / 100)
     }
 
     /// Queues `frame` for the `recipients` that have accepted the client. A request waits for it at `urgent_recipients`.

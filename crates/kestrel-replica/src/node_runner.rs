@@ -50,6 +50,7 @@ struct Inbox {
 struct Followup {
     has_log_write: bool,
     has_peer_messages: bool,
+    has_proposals: bool,
     has_execution_tasks: bool,
     has_client_output: bool,
     has_ledger_tasks: bool,
@@ -172,6 +173,14 @@ impl Followup {
         if self.has_log_write {
             shared.log.notify();
         }
+        // The primary needs this replica's notice to close the next batch. The other peers can wait for the replies.
+        let is_inline = self.has_client_output
+            && client_writes == ClientWrites::InlineIfIdle
+            && shared.log.is_empty();
+        if is_inline && !self.has_proposals {
+            shared.peers.flush_primary(shared);
+            shared.clients.send_output(true, shared.start_time);
+        }
         if self.has_peer_messages {
             shared.peers.flush_all(shared);
         }
@@ -179,7 +188,6 @@ impl Followup {
             shared.executor.notify();
         }
         if self.has_client_output {
-            let is_inline = client_writes == ClientWrites::InlineIfIdle && shared.log.is_empty();
             shared.clients.send_output(is_inline, shared.start_time);
         }
         if self.has_ledger_tasks {
@@ -375,6 +383,7 @@ impl NodeAccess<'_> {
                 .metrics
                 .record_result("client", self.core.node.handle_submission(submission)),
             Traffic::ToPeer(peer, message) => {
+                self.followup.has_proposals |= matches!(message, PeerMessage::Proposal(_));
                 shared.peers.queue_message(peer, message, self.now);
                 self.followup.has_peer_messages = true;
             }

@@ -96,6 +96,7 @@ pub(crate) struct ReplicaPlacements {
     pub consensus: Placement,
     pub log: Placement,
     pub clients: Placement,
+    pub executor: Placement,
     /// For the threads that no request waits for.
     pub bulk: Placement,
 }
@@ -168,23 +169,35 @@ impl CpuLayout {
             Some([first, second]) => (vec![first], vec![second], self.shared.clone()),
             None => Default::default(),
         };
+        let layout = std::env::var("K_PLACE").unwrap_or("a,b,s,s,s".into());
+        let roles: Vec<Vec<usize>> = layout
+            .split(',')
+            .map(|role| {
+                let third: Vec<usize> = shared.get(replica_index).copied().into_iter().collect();
+                let rest = shared.get(7..).unwrap_or_default().to_vec();
+                role.chars()
+                    .flat_map(|letter| match letter {
+                        'a' => consensus.clone(),
+                        'b' => log.clone(),
+                        'c' => third.clone(),
+                        'r' => rest.clone(),
+                        's' => shared.clone(),
+                        'd' if !shared.is_empty() => self.dedicated.clone(),
+                        _ => Vec::new(),
+                    })
+                    .collect()
+            })
+            .collect();
+        let place = |index: usize, has_short_slice| Placement {
+            cpus: roles[index].clone(),
+            has_short_slice,
+        };
         ReplicaPlacements {
-            consensus: Placement {
-                cpus: consensus,
-                has_short_slice: true,
-            },
-            log: Placement {
-                cpus: log,
-                has_short_slice: true,
-            },
-            clients: Placement {
-                cpus: shared.clone(),
-                has_short_slice: true,
-            },
-            bulk: Placement {
-                cpus: shared,
-                has_short_slice: false,
-            },
+            consensus: place(0, true),
+            log: place(1, true),
+            executor: place(2, false),
+            clients: place(3, true),
+            bulk: place(4, false),
         }
     }
 

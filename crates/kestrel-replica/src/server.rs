@@ -85,7 +85,12 @@ impl ServerOptions {
             disk: Arc::new(RealDisk::new(directory.get_data_directory(id))),
             storage,
             streams,
-            timing: Timing::default(),
+            timing: Timing {
+                rotation_interval: std::time::Duration::from_secs(
+                    kestrel_protocol::node::pacing::knob("K_ROT", 8).into(),
+                ),
+                ..Timing::default()
+            },
             client_thread_count: (thread::available_parallelism()?.get() / 2)
                 .clamp(1, CLIENT_THREAD_COUNT_MAX),
             is_pinning_enabled: settings.pin_threads,
@@ -114,7 +119,10 @@ impl Server {
             ..
         } = options;
         let (connector_poll, peers_poll) = (Poll::new()?, Poll::new()?);
-        let client_thread_count = options.client_thread_count.clamp(1, u32::BITS as usize);
+        let client_thread_count =
+            (kestrel_protocol::node::pacing::knob("K_THREADS", options.client_thread_count as u32)
+                as usize)
+                .clamp(1, u32::BITS as usize);
         let client_polls = (0..client_thread_count)
             .map(|_| Poll::new())
             .collect::<Result<Vec<_>, _>>()?;
@@ -213,7 +221,7 @@ impl Server {
         server.spawn("background", &placements.bulk, move |shared| {
             background::run(shared, background)
         })?;
-        server.spawn("executor", &placements.clients, move |shared| {
+        server.spawn("executor", &placements.executor, move |shared| {
             executor::run(shared, executor);
             Ok(())
         })?;

@@ -34,6 +34,7 @@ impl Fork {
                 batch: real,
                 macs,
                 traces,
+                expects_fast_path,
             }) => {
                 if !self.substitutes.contains_key(&real.get_point()) {
                     let mut content = BatchContent::clone(&real);
@@ -68,6 +69,7 @@ impl Fork {
                     batch,
                     macs,
                     traces,
+                    expects_fast_path,
                 })
             }
             PeerMessage::OrderHeader(order) if order.signer == context.id => {

@@ -6,7 +6,7 @@ use kestrel_protocol::admission::{Refusal, UnverifiedSubmissions};
 use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::executor::ExecutionTask;
 use kestrel_protocol::ids::{ClientId, Now, View};
-use kestrel_protocol::message::client::{ToClient, ToReplica};
+use kestrel_protocol::message::client::{SubmitHints, ToClient, ToReplica};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::node::Rejection;
 use kestrel_protocol::state_machine::NoEvents;
@@ -199,10 +199,12 @@ impl Driver<'_> {
             // A relay can pass on an envelope of any client, so the source of the packet is not checked.
             (
                 Payload::ToReplica(ToReplica::Submit {
-                    view, submission, ..
+                    view,
+                    submission,
+                    hints,
                 }),
                 _,
-            ) => self.admit_submission(now, view, submission),
+            ) => self.admit_submission(now, view, submission, hints),
             _ => Ok(()),
         };
 
@@ -222,13 +224,14 @@ impl Driver<'_> {
         now: Now,
         view: View,
         submission: Submission,
+        hints: SubmitHints,
     ) -> Result<(), Rejection> {
         let client = submission.envelope.get_client();
         let mut unverified = UnverifiedSubmissions::default();
         let result = self.process.admission.admit_submission(
             view,
             submission,
-            false,
+            hints,
             now.monotonic,
             &mut unverified,
         );

@@ -119,7 +119,7 @@ pub(super) fn corrupt_message(
         );
         ToReplica::Submit {
             view,
-            is_traced: false,
+            hints: Default::default(),
             submission: attach_macs(envelope, client, context),
         }
     };
@@ -153,7 +153,7 @@ pub(super) fn corrupt_message(
             let envelope = Envelope::from((header, real.get_body().clone(), signature));
             ToReplica::Submit {
                 view,
-                is_traced: false,
+                hints: Default::default(),
                 submission: attach_macs(envelope, client, context),
             }
         }
@@ -167,7 +167,7 @@ pub(super) fn corrupt_message(
             });
             ToReplica::Submit {
                 view,
-                is_traced: false,
+                hints: Default::default(),
                 submission: Submission::new(real.clone(), macs.collect()),
             }
         }

@@ -2,8 +2,14 @@
 
 use std::time::Duration;
 
+use super::Path;
+
 /// Length of each of the two periods over which the lowest latency is taken. They span several primaries.
 const MINIMUM_PERIOD: Duration = Duration::from_secs(10);
+/// A client reports the lack of the fast path after this many replies on the commit path, which one stall of a replica
+/// does not cause.
+const COMMIT_COUNT_MIN: u32 = 32;
+const PATH_MEMORY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tuning {
@@ -34,8 +40,8 @@ impl Default for Tuning {
             backlog_max: 1 << 17,
             // About 20,000 orders: 20 ms of 1,000,000 requests/s from one client.
             in_flight_bytes_max: 1 << 20,
-            coalescing_percent: 25,
-            coalescing_max: Duration::from_millis(2),
+            coalescing_percent: crate::node::pacing::knob("K_COAL", 25),
+            coalescing_max: Duration::from_micros(crate::node::pacing::knob("K_CMAX", 2000).into()),
 
             timeout_min: Duration::from_millis(50),
             probe_interval_max: Duration::from_millis(400),
@@ -44,6 +50,30 @@ impl Default for Tuning {
             // A standalone acknowledgement costs a request in the log, and most sessions send again sooner.
             acknowledgement_delay: Duration::from_secs(10),
         }
+    }
+}
+
+/// How the latest replies have completed.
+#[derive(Default)]
+pub(super) struct PathHistory {
+    /// Consecutive completions on the commit path, each within `PATH_MEMORY` of the one before it.
+    commit_count: u32,
+    completed_at: Duration,
+}
+
+impl PathHistory {
+    pub fn record_completion(&mut self, now: Duration, path: Path) {
+        let is_continued = path == Path::Commit && now <= self.completed_at + PATH_MEMORY;
+        self.commit_count = if is_continued {
+            self.commit_count.saturating_add(1)
+        } else {
+            0
+        };
+        self.completed_at = now;
+    }
+
+    pub fn lacks_fast_path(&self, now: Duration) -> bool {
+        self.commit_count >= COMMIT_COUNT_MIN && now <= self.completed_at + PATH_MEMORY
     }
 }
 
@@ -98,8 +128,7 @@ impl Latency {
     /// clients send fewer envelopes to a primary that cannot verify them all (journal/network.md).
     pub fn get_small_envelope_interval(&self, tuning: &Tuning) -> Duration {
         let queueing_delay = self.get_smoothed().saturating_sub(self.get_minimum());
-        let interval =
-            (queueing_delay * 2 * tuning.coalescing_percent / 100).min(tuning.timeout_min / 2);
+        let interval = (queueing_delay * *SMALL / 100).min(tuning.timeout_min / 2);
         interval.max(self.get_coalescing_interval(tuning))
     }
 
@@ -109,3 +138,5 @@ impl Latency {
             .max(tuning.slow_latency_min)
     }
 }
+static SMALL: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| crate::node::pacing::knob("K_SMALL", 50));

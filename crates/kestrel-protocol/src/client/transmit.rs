@@ -13,7 +13,7 @@ use super::session::Entry;
 use super::table::Draft;
 use super::{Client, ClientEnvironment, ReplicaSet};
 use crate::envelope::{Envelope, EnvelopeHeader, Submission};
-use crate::message::client::ToReplica;
+use crate::message::client::{SubmitHints, ToReplica};
 
 /// Commands that are sent without further coalescing. They reduce a signature's cost to 50 ns per request.
 const COALESCED_COUNT_MAX: usize = 512;
@@ -166,7 +166,10 @@ impl Client {
         };
         let message = ToReplica::Submit {
             view: self.view.unwrap_or_default(),
-            is_traced: self.should_trace_envelope(),
+            hints: SubmitHints {
+                is_traced: self.should_trace_envelope(),
+                lacks_fast_path: self.paths.lacks_fast_path(now),
+            },
             submission,
         };
         environment.send_to_replicas(recipients, &message);
@@ -246,7 +249,7 @@ impl Client {
             backups,
             &ToReplica::Submit {
                 view,
-                is_traced: false,
+                hints: SubmitHints::default(),
                 submission: sent.submission.clone(),
             },
         );

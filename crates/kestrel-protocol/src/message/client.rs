@@ -31,7 +31,7 @@ pub enum ToReplica {
     /// An envelope for the primary of `view`. Any other replica that receives it watches the primary order it (rule F2).
     Submit {
         view: View,
-        is_traced: bool,
+        hints: SubmitHints,
         submission: Submission,
     },
     /// An encoded request to the event streams, with a MAC of domain `FromClient`.
@@ -41,6 +41,14 @@ pub enum ToReplica {
         mac: Mac,
     },
     StatusRequest,
+}
+
+/// What a client says about an envelope. It is not authenticated, and affects no result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubmitHints {
+    pub is_traced: bool,
+    /// The client's recent envelopes have all completed on the commit path (rule C3).
+    pub lacks_fast_path: bool,
 }
 
 /// Proves possession of a client's key on one link.

@@ -95,9 +95,21 @@ impl Vote {
     }
 }
 
-/// States that the signer's votes up to this rank are durable. It paces the primary, and exposes an old disk (rule R2).
+/// States that the signer's vote for the history is durable. It paces the primary, and exposes an old disk (rule R2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stored(pub Rank);
+pub struct Stored {
+    pub view: View,
+    pub point: HistoryPoint,
+}
+
+impl Stored {
+    pub fn get_rank(&self) -> Rank {
+        Rank {
+            view: self.view,
+            sequence: self.point.sequence,
+        }
+    }
+}
 
 /// States that the signer durably holds a certificate of this view that covers the history (rule O4).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

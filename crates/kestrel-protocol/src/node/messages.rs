@@ -61,13 +61,15 @@ impl Node {
             _ if !self.startup.is_answered() => return Err(Rejection::Starting),
 
             PeerMessage::Proposal(proposal) => {
+                let expects_fast_path = proposal.expects_fast_path;
                 self.consensus
-                    .handle_proposal(sender, proposal, received_at, outbox)?
+                    .handle_proposal(sender, proposal, received_at, outbox)?;
+                self.fast_path.note_proposal(expects_fast_path);
             }
             PeerMessage::OrderHeader(order) => self.handle_order_header(sender, order)?,
             PeerMessage::Vote(vote) => self.handle_vote(sender, vote)?,
             PeerMessage::Stored(stored) => {
-                self.check_statement(sender, &stored, stored.body.0.view)?;
+                self.check_statement(sender, &stored, stored.body.view)?;
                 self.peers.note_stored(stored);
             }
             PeerMessage::LocalCommit(local_commit) => {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change and the gate |
 //! | `proposer`, `queue`, `quota` | Admits envelopes at the primary, and shares the log fairly |
-//! | `pacing` | Decides when a batch closes and when the log syncs |
+//! | `pacing`, `fast_path` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
 //! | `fetch`, `transfer`, `startup`, `checkpoint` | Bring the replica up to date |
 //! | `messages`, `poll`, `serve`, `heartbeat` | Route messages and timers to those parts, and answer peers |
@@ -16,6 +16,7 @@ mod checkpoint;
 mod consensus;
 mod detector;
 mod evidence;
+mod fast_path;
 mod fetch;
 mod forward;
 mod health;
@@ -45,6 +46,7 @@ use self::checkpoint::Checkpoints;
 use self::consensus::Consensus;
 pub use self::consensus::selection;
 use self::detector::{FailureDetector, Observation};
+use self::fast_path::FastPathMonitor;
 use self::fetch::Fetcher;
 use self::health::Health;
 use self::ordered::OrderedEnvelopes;
@@ -120,6 +122,7 @@ pub struct Node {
     consensus: Consensus,
     proposer: Proposer,
     pacer: Pacer,
+    fast_path: FastPathMonitor,
     peers: Peers,
     detector: FailureDetector,
     watcher: Watcher,
@@ -163,6 +166,7 @@ impl Node {
             outbox: Outbox::new(identity.clone()),
             proposer: Proposer::new(&cluster),
             pacer: Pacer::new(timing, cluster.get_quorum_size()),
+            fast_path: FastPathMonitor::new(now.monotonic),
             peers: Peers::new(&identity),
             detector: FailureDetector::new(Arc::clone(&cluster), timing, consensus.get_view()),
             watcher: Watcher::new(Arc::clone(&cluster), directory.clone()),
@@ -222,6 +226,9 @@ impl Node {
             && admitted.view > view
             && admitted.view.0 - view.0 <= cycle_length;
         if is_early || (self.consensus.is_primary() && admitted.submission.is_verified()) {
+            if admitted.lacks_fast_path {
+                self.fast_path.note_client_report(now);
+            }
             let target_view = if is_early { admitted.view } else { view };
             return self
                 .proposer
@@ -312,6 +319,7 @@ impl Node {
             self.advance_consensus();
         }
         self.poll_sync();
+        self.consensus.sign_held_statements(&mut self.outbox);
         self.outbox.release_due_messages();
     }
 
@@ -323,6 +331,7 @@ impl Node {
             self.get_batch_deadline(),
             self.proposer.get_resume_deadline(),
             self.get_sync_deadline(),
+            self.pacer.get_quorum_deadline(),
             self.outbox.get_deadline(),
             self.fetcher.get_deadline(),
             self.watcher.get_deadline(),

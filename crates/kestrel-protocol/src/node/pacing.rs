@@ -1,12 +1,13 @@
-//! When a batch closes and when the log syncs (journal/pacing.md).
+//! When a batch closes, when the log syncs, and how much work goes into the commit path (journal/pacing.md).
 //!
-//! Both follow from durations that the node measures, so that the same defaults suit a shared disk and a network.
+//! All of it follows from durations that the node measures, so that the same defaults suit a shared disk and a network.
 
 use std::time::Duration;
 
 use super::Timing;
-use super::consensus::{PendingWrites, SyncTimes};
+use super::consensus::{PendingWrites, QuorumWork, SyncTimes};
 use super::detector::Observation;
+use super::peers::Peers;
 use crate::message::consensus::Rank;
 
 /// A batch closes at this size without waiting. It executes in about the time of a sync, so that a client with a backlog
@@ -17,6 +18,8 @@ pub(super) const BATCH_BYTES_TARGET: usize = 64 << 10;
 pub(super) const UNEXECUTED_COUNT_MAX: usize = 1;
 /// A record that nothing waits for is synced after this long.
 const BACKGROUND_SYNC_DELAY: Duration = Duration::from_millis(50);
+/// In the lazy mode, a quorum waits at most this long for a convenient moment.
+const LAZY_QUORUM_DELAY: Duration = Duration::from_millis(4);
 
 pub fn knob(name: &str, default: u32) -> u32 {
     std::env::var(name)
@@ -25,22 +28,25 @@ pub fn knob(name: &str, default: u32) -> u32 {
         .unwrap_or(default)
 }
 
-/// An exponentially weighted mean that one outlier moves only a little.
+/// An exponentially weighted mean.
 #[derive(Clone, Copy, Default)]
-struct SmoothedDuration(Duration);
+pub(super) struct SmoothedDuration(Duration);
 
 impl SmoothedDuration {
-    fn add_sample(&mut self, sample: Duration) {
-        let sample = if self.0.is_zero() {
-            sample
-        } else {
-            sample.min(4 * self.0)
-        };
-        self.0 = if self.0.is_zero() {
-            sample
-        } else {
-            (15 * self.0 + sample) / 16
-        };
+    pub fn get(self) -> Duration {
+        self.0
+    }
+
+    pub fn add_sample(&mut self, sample: Duration) {
+        self.0 = (7 * self.0 + sample) / 8;
+    }
+
+    /// Adds `sample` such that one outlier moves the mean only a little.
+    fn add_bounded_sample(&mut self, sample: Duration) {
+        if self.0.is_zero() {
+            self.0 = sample;
+        }
+        self.add_sample(sample.min(2 * self.0));
     }
 }
 
@@ -51,13 +57,17 @@ pub(super) struct Pacer {
     interval_percent: u32,
     interval_min: Duration,
     commit_percent: u32,
+    forced_mode: u32,
+    expects_fast_path: bool,
     sync_duration: SmoothedDuration,
-    /// From this replica's vote to the certificate.
+    /// In the eager mode, from this replica's vote to the certificate.
     certificate_delay: SmoothedDuration,
     vote_interval: SmoothedDuration,
     voted_at: Duration,
     /// The vote whose certificate is being timed.
     timed_vote: Option<(Rank, Duration)>,
+    /// Since when a quorum of votes or local commits has waited in the lazy mode.
+    quorum_since: Option<Duration>,
 }
 
 impl Pacer {
@@ -74,26 +84,30 @@ impl Pacer {
             interval_percent: knob("K_INTERVAL", 10000),
             interval_min: Duration::from_micros(knob("K_MIN", 0).into()),
             commit_percent: knob("K_COMMIT", 100),
+            forced_mode: knob("K_MODE", 0),
             sync_duration: SmoothedDuration::default(),
             certificate_delay: SmoothedDuration::default(),
             vote_interval: SmoothedDuration::default(),
             voted_at: Duration::ZERO,
             timed_vote: None,
+            expects_fast_path: true,
+            quorum_since: None,
         }
     }
 
     pub fn note_sync(&mut self, times: SyncTimes) {
         self.sync_duration
-            .add_sample(times.finished_at - times.requested_at);
+            .add_bounded_sample(times.finished_at - times.requested_at);
     }
 
     pub fn note_vote(&mut self, rank: Rank, now: Duration) {
         let interval = now - std::mem::replace(&mut self.voted_at, now);
         self.vote_interval
-            .add_sample(interval.min(4 * self.timing.batch_interval_max));
-        if self
-            .timed_vote
-            .is_none_or(|(timed, _)| timed.view < rank.view)
+            .add_bounded_sample(interval.min(4 * self.timing.batch_interval_max));
+        if !self.expects_fast_path
+            && self
+                .timed_vote
+                .is_none_or(|(timed, _)| timed.view < rank.view)
         {
             self.timed_vote = Some((rank, now));
         }
@@ -103,8 +117,70 @@ impl Pacer {
         if let Some((timed, voted_at)) = self.timed_vote.take_if(|(timed, _)| *timed <= rank)
             && timed.view == rank.view
         {
-            self.certificate_delay.add_sample(now - voted_at);
+            self.certificate_delay.add_bounded_sample(now - voted_at);
         }
+    }
+
+    pub fn set_fast_path_expectation(&mut self, is_expected: bool) {
+        self.expects_fast_path = match self.forced_mode {
+            1 => true,
+            2 => false,
+            _ => is_expected,
+        };
+    }
+
+    /// Returns what the commit path adds to the replies of a quorum: a message and a sync.
+    pub fn estimate_commit_cost(&self, peers: &Peers) -> Duration {
+        self.sync_duration.0 + peers.get_round_trip() / 2
+    }
+
+    /// Returns whether quorums are verified only for some batches. That pays while no client waits for them, and batches
+    /// follow each other so closely that the verification would delay them.
+    fn is_lazy(&self, observation: Observation<'_>) -> bool {
+        let Observation {
+            now,
+            consensus,
+            peers,
+        } = observation;
+        self.expects_fast_path
+            && self
+                .predict_next_vote()
+                .is_some_and(|next_vote| now < next_vote)
+            && self.sync_duration.0 + peers.get_round_trip() < self.timing.batch_interval_max
+            && consensus.can_vote_on_proposals()
+            && consensus.get_suspicion().is_none()
+    }
+
+    /// Returns which quorums to verify now. In the lazy mode that is best done at the start of a sync, when no proposal
+    /// or reply waits for the node.
+    pub fn choose_quorum_work(&mut self, observation: Observation<'_>) -> QuorumWork {
+        let Observation { now, consensus, .. } = observation;
+        let is_lazy = self.is_lazy(observation);
+        let since = self.quorum_since.take().unwrap_or(now);
+        if !is_lazy || now >= since + LAZY_QUORUM_DELAY {
+            return QuorumWork::All;
+        }
+
+        self.quorum_since = consensus.has_unverified_quorum().then_some(since);
+        let is_sync_young = consensus
+            .get_log()
+            .get_sync_start()
+            .is_some_and(|start| now - start < self.sync_duration.0 / 4);
+        if is_sync_young {
+            QuorumWork::CommonSequences
+        } else {
+            QuorumWork::None
+        }
+    }
+
+    pub fn note_quorum_verified(&mut self, now: Duration) {
+        self.quorum_since = self.quorum_since.map(|_| now);
+    }
+
+    pub fn get_quorum_deadline(&self) -> Option<Duration> {
+        let next_vote = self.predict_next_vote().unwrap_or_default();
+        self.quorum_since
+            .map(|since| next_vote.min(since + LAZY_QUORUM_DELAY))
     }
 
     /// Returns when the next batch is expected at the latest, or `None` unless batches follow each other closely.
@@ -136,7 +212,7 @@ impl Pacer {
         if queued_bytes >= BATCH_BYTES_TARGET || self.voted_at <= consensus.get_view_start() {
             return Some(self.voted_at);
         }
-        if peers.count_stored(tip) >= self.stored_count {
+        if peers.find_stored_rank(self.stored_count) >= tip {
             return Some(self.voted_at + self.interval_min);
         }
         let interval = (self.sync_duration.0 * self.interval_percent / 100).max(self.interval_min);
@@ -147,21 +223,24 @@ impl Pacer {
     pub fn get_sync_deadline(
         &self,
         pending: &PendingWrites,
-        is_tip_certified: bool,
+        observation: Observation<'_>,
     ) -> Option<Duration> {
         let record_since = pending.record_since?;
         if pending.has_urgent_record {
             return Some(record_since);
         }
 
+        let consensus = observation.consensus;
+        let is_tip_certified = consensus.get_certified().point == consensus.get_tip();
         match (pending.vote_since, pending.certificate_since) {
-            (Some(vote_since), _) if is_tip_certified => Some(vote_since),
             (Some(vote_since), _) => {
                 let is_certificate_quick =
                     self.certificate_delay.0 < self.sync_duration.0 * self.wait_percent / 100;
+                let awaits_certificate =
+                    !self.expects_fast_path && is_certificate_quick && !is_tip_certified;
                 Some(
                     vote_since
-                        + if is_certificate_quick {
+                        + if awaits_certificate {
                             2 * self.certificate_delay.0
                         } else {
                             Duration::ZERO
@@ -169,11 +248,13 @@ impl Pacer {
                 )
             }
             (None, Some(certificate_since)) => {
-                let next_vote = self.predict_next_vote().filter(|_| self.commit_percent > 0);
-                Some(next_vote.map_or(certificate_since, |next_vote| {
-                    next_vote
-                        .min(certificate_since + self.sync_duration.0 * self.commit_percent / 100)
-                }))
+                let delay_max = if !self.is_lazy(observation) {
+                    self.sync_duration.0 * self.commit_percent / 100
+                } else {
+                    LAZY_QUORUM_DELAY
+                };
+                let next_vote = self.predict_next_vote().unwrap_or_default();
+                Some(next_vote.clamp(certificate_since, certificate_since + delay_max))
             }
             (None, None) => Some(record_since + BACKGROUND_SYNC_DELAY),
         }

@@ -8,6 +8,7 @@ use crate::identity::Identity;
 use crate::ids::{Now, ReplicaId};
 use crate::message::consensus::{LocalCommit, Rank, Statement, Stored, ViewChange, Vote};
 use crate::message::peer::{Heartbeat, LatestMessages};
+use crate::message::relay::PerReplica;
 use crate::signed::Signed;
 use crate::token_bucket::{TokenBucket, compute_byte_cost};
 
@@ -204,7 +205,7 @@ impl Peers {
         keep_highest(
             &mut self.get_peer_mut(stored.signer).latest.stored,
             stored,
-            |stored| stored.0,
+            Stored::get_rank,
         );
     }
 
@@ -225,13 +226,22 @@ impl Peers {
         }
     }
 
-    /// Returns how many replicas, this one included, have reported their votes up to `rank` as durable.
-    pub fn count_stored(&self, rank: Rank) -> usize {
-        let notices = self
-            .entries
-            .iter()
-            .filter_map(|peer| peer.latest.stored.as_ref());
-        notices.filter(|stored| stored.body.0 >= rank).count()
+    /// Returns the highest rank up to which `replica_count` replicas, this one included, have reported their votes as durable.
+    pub fn find_stored_rank(&self, replica_count: usize) -> Rank {
+        let get_rank = |peer: &Peer| {
+            peer.latest
+                .stored
+                .map(|stored| stored.body.get_rank())
+                .unwrap_or_default()
+        };
+        let mut ranks: PerReplica<_> = self.entries.iter().map(get_rank).collect();
+        *ranks
+            .select_nth_unstable(self.entries.len() - replica_count)
+            .1
+    }
+
+    pub fn find_quorum_stored_rank(&self) -> Rank {
+        self.find_stored_rank(self.quorum_size)
     }
 
     /// Starts a probe with an accepted certificate, unless one is running.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Node;
 use super::consensus::{EndedView, Notice};
 use super::detector::Observation;
+use super::fast_path::FastPathMonitor;
 use super::fetch::FetchConditions;
 use super::forward::Excuse;
 use super::pacing::{BATCH_BYTES_TARGET, UNEXECUTED_COUNT_MAX};
@@ -25,12 +26,27 @@ impl Node {
         loop {
             self.handle_own_messages();
             if self.startup.is_answered() {
-                self.consensus.advance(&mut self.outbox);
+                let observation = Observation {
+                    now: self.outbox.now.monotonic,
+                    consensus: &self.consensus,
+                    peers: &self.peers,
+                };
+                if self.consensus.is_primary() {
+                    let replica_count = self.identity.cluster.get_replica_count();
+                    self.fast_path.poll(
+                        observation,
+                        replica_count,
+                        self.pacer.estimate_commit_cost(&self.peers),
+                    );
+                }
+                let work = self.pacer.choose_quorum_work(observation);
+                self.consensus.advance(work, &mut self.outbox);
                 self.advance_membership();
             }
             self.handle_notices();
             self.consensus.release_answers(&mut self.outbox);
             self.poll_proposal();
+            self.consensus.sign_held_statements(&mut self.outbox);
 
             if self.outbox.loopback.is_empty() {
                 return;
@@ -74,12 +90,16 @@ impl Node {
                         view: self.consensus.get_view(),
                         sequence: self.consensus.get_tip().sequence,
                     };
+                    let is_complete = self.peers.iter_others().all(|(_, peer)| peer.is_connected);
+                    self.pacer
+                        .set_fast_path_expectation(is_complete && self.fast_path.is_expected());
                     self.pacer.note_vote(rank, now);
                 }
                 Notice::Certified { statement, voters } => {
                     self.peers
                         .note_certificate(statement, voters, now, &self.timing);
                     self.pacer.note_certificate(statement.get_rank(), now);
+                    self.pacer.note_quorum_verified(now);
                 }
                 Notice::Finalized(view) => self.detector.note_progress(view, now, &self.peers),
                 Notice::ViewEnded(ended) => self.begin_view(ended),
@@ -139,6 +159,7 @@ impl Node {
         self.detector.note_view_end(ended, observation);
         let should_skip_view = self.detector.should_skip_view(observation);
 
+        self.fast_path = FastPathMonitor::new(self.outbox.now.monotonic);
         self.reset_watches();
         if !self.consensus.is_primary() && self.proposer.get_view() <= self.consensus.get_view() {
             self.proposer = Proposer::new(&self.identity.cluster);
@@ -187,6 +208,7 @@ impl Node {
         {
             self.proposer.close_batch(
                 self.get_batch_bytes_max(),
+                self.fast_path.is_expected(),
                 &mut self.consensus,
                 &mut self.outbox,
             );
@@ -196,8 +218,7 @@ impl Node {
 
     pub(super) fn get_sync_deadline(&self) -> Option<Duration> {
         let pending = self.consensus.get_log().get_pending_writes()?;
-        let is_tip_certified = self.consensus.get_certified().point == self.consensus.get_tip();
-        self.pacer.get_sync_deadline(pending, is_tip_certified)
+        self.pacer.get_sync_deadline(pending, self.observe())
     }
 
     pub(super) fn poll_sync(&mut self) {

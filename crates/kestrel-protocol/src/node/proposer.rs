@@ -176,6 +176,7 @@ impl Proposer {
                 view: self.view,
                 submission,
                 account: LogAccount::from_profile(&profile),
+                lacks_fast_path: false,
                 trace: None,
             },
         );
@@ -186,6 +187,7 @@ impl Proposer {
     pub fn close_batch(
         &mut self,
         bytes_max: usize,
+        expects_fast_path: bool,
         consensus: &mut Consensus,
         outbox: &mut Outbox,
     ) {
@@ -206,6 +208,7 @@ impl Proposer {
                 .map(|admitted| admitted.submission)
                 .collect(),
             traces,
+            expects_fast_path,
             outbox,
         );
     }

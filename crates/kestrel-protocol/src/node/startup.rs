@@ -164,8 +164,11 @@ impl Startup {
         {
             self.fence_if_own(vote, vote.body.0.view, consensus, outbox);
         }
-        if let Some(stored) = latest.stored.filter(|stored| stored.body.0 > vote_mark) {
-            self.fence_if_own(&stored, stored.body.0.view, consensus, outbox);
+        if let Some(stored) = latest
+            .stored
+            .filter(|stored| stored.body.get_rank() > vote_mark)
+        {
+            self.fence_if_own(&stored, stored.body.view, consensus, outbox);
         }
 
         let proven_commit = progress

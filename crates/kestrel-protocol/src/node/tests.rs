@@ -240,6 +240,7 @@ fn create_submission(client: u32, nonce: u64, size: usize) -> AdmittedSubmission
             client_bytes_per_second: u64::MAX,
             firm_bytes_per_second: None,
         },
+        lacks_fast_path: false,
         trace: None,
     }
 }

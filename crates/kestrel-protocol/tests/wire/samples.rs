@@ -135,7 +135,10 @@ fn create_peer_messages() -> Vec<PeerMessage> {
         commit_proof: Some(proof),
         checkpoint_proof: Some(checkpoint_proof.clone()),
     };
-    let stored = sign(Stored(STATEMENT.get_rank()));
+    let stored = sign(Stored {
+        view: STATEMENT.view,
+        point: STATEMENT.point,
+    });
     let signed_by_asker = LatestMessages {
         vote: Some(vote),
         stored: Some(stored),
@@ -148,6 +151,7 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             batch: batch.clone(),
             macs: vec![MAC],
             traces: vec![(CLIENT, create_trace())],
+            expects_fast_path: true,
         }),
         PeerMessage::OrderHeader(order),
         PeerMessage::Vote(vote),
@@ -249,7 +253,10 @@ fn create_frames_to_replica() -> Vec<ToReplica> {
         ToReplica::Detach { client: CLIENT },
         ToReplica::Submit {
             view: VIEW,
-            is_traced: true,
+            hints: kestrel_protocol::message::client::SubmitHints {
+                is_traced: true,
+                lacks_fast_path: false,
+            },
             submission: create_submission(),
         },
         ToReplica::Stream {

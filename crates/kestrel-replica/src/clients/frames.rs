@@ -25,7 +25,7 @@ impl ClientThread<'_> {
             ToReplica::Detach { client } => self.connections.detach(token, client),
             ToReplica::Submit {
                 view,
-                is_traced,
+                hints,
                 submission,
             } => {
                 let client = submission.envelope.get_client();
@@ -35,7 +35,7 @@ impl ClientThread<'_> {
                 let result = self.connections.admission.admit_submission(
                     view,
                     submission,
-                    is_traced,
+                    hints,
                     now,
                     &mut self.unverified,
                 );

@@ -235,25 +235,32 @@ impl PeerLinks {
             .push((message, now));
     }
 
-    /// Writes the queued messages, first to the primary, which needs them to close the next batch. A full backlog
-    /// closes a link, and its peer later fetches.
+    /// Writes the queued messages, first to the primary.
     pub fn flush_all(&self, shared: &Shared) {
         let primary_index = usize::from(self.primary.load(Ordering::Relaxed));
         for index in (primary_index..self.slots.len()).chain(0..primary_index) {
-            let slot = &self.slots[index];
-            if slot.outgoing.lock().is_empty() {
-                continue;
-            }
-
-            // The messages are taken under the connection's lock, so that two threads cannot reorder them.
-            let peer = ReplicaId(index as u16);
-            let mut connection = slot.connection.lock();
-            let messages = mem::take(&mut *slot.outgoing.lock());
-            for (message, queued_at) in messages {
-                connection.encode_message(peer, message, queued_at, shared);
-            }
-            connection.flush(peer, shared);
+            self.flush_link(ReplicaId(index as u16), shared);
         }
+    }
+
+    pub fn flush_primary(&self, shared: &Shared) {
+        self.flush_link(ReplicaId(self.primary.load(Ordering::Relaxed)), shared);
+    }
+
+    /// A full backlog closes the link, and its peer later fetches.
+    fn flush_link(&self, peer: ReplicaId, shared: &Shared) {
+        let slot = &self.slots[peer.to_index()];
+        if slot.outgoing.lock().is_empty() {
+            return;
+        }
+
+        // The messages are taken under the connection's lock, so that two threads cannot reorder them.
+        let mut connection = slot.connection.lock();
+        let messages = mem::take(&mut *slot.outgoing.lock());
+        for (message, queued_at) in messages {
+            connection.encode_message(peer, message, queued_at, shared);
+        }
+        connection.flush(peer, shared);
     }
 }
 

@@ -168,7 +168,7 @@ impl<'a> RawClient<'a> {
         });
         ToReplica::Submit {
             view: View(REPLICA.0.into()),
-            is_traced: false,
+            hints: Default::default(),
             submission: Submission::new(envelope.clone(), macs.collect()),
         }
     }

@@ -214,7 +214,7 @@ impl PromiseChecker {
                 );
             }
             PeerMessage::Vote(vote) => self.check_vote(&vote.body.0, tree)?,
-            PeerMessage::Stored(stored) => self.check_durable_vote(stored.body.0)?,
+            PeerMessage::Stored(stored) => self.check_durable_vote(stored.body.get_rank())?,
             PeerMessage::LocalCommit(local_commit) => {
                 self.check_local_commit(local_commit.body.0.get_rank())?;
                 self.check_endorsement(&local_commit.body.0, tree)?;

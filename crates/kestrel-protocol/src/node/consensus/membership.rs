@@ -37,6 +37,8 @@ impl Consensus {
     pub fn set_fence(&mut self, outbox: &mut Outbox) {
         self.log.append(Record::Fenced(true), outbox);
         self.replies = Default::default();
+        self.current.unsigned_votes.clear();
+        self.current.unsigned_notice = None;
         self.current.unsigned_commits.clear();
         outbox.report_event(Event::Fenced);
     }

@@ -67,6 +67,15 @@ pub(super) struct EndedView {
     pub was_active: bool,
 }
 
+/// Which quorums of votes and local commits to verify.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum QuorumWork {
+    None,
+    /// Every commit proof, and the certificates at the sequences that all replicas have in common.
+    CommonSequences,
+    All,
+}
+
 /// Whether this process may sign protocol messages, the fence aside.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Participation {
@@ -91,6 +100,10 @@ struct ViewState {
     local_commits: Collector<LocalCommit>,
     /// A verified certificate whose history this replica does not hold yet.
     pending_certificate: Option<Certificate>,
+    /// Votes that are still to be signed.
+    unsigned_votes: Vec<HistoryPoint>,
+    /// Likewise the notice that follows the running sync, with its write.
+    unsigned_notice: Option<(HistoryPoint, WritePosition)>,
     /// Certified histories whose local commit waits for their results, each with the write of its certificate.
     unsigned_commits: VecDeque<(HistoryPoint, WritePosition)>,
     timeouts: BTreeMap<ReplicaId, Signed<Timeout>>,
@@ -109,6 +122,7 @@ pub(super) struct Consensus {
     chain: Chain,
     replies: ReplyQueue,
     participation: Participation,
+
     /// The view that this process started in. An earlier process may have sent orders and votes in it that the log
     /// lacks (rules O2 and O3).
     start_view: View,
@@ -147,6 +161,7 @@ impl Consensus {
             ),
             replies: ReplyQueue::default(),
             participation: Participation::Starting,
+
             current: ViewState::default(),
             pending_proof: None,
             notices: VecDeque::new(),
@@ -155,25 +170,38 @@ impl Consensus {
     }
 
     /// Votes, certifies and finalizes as far as the held batches allow. Each step can open the window for another.
-    pub fn advance(&mut self, outbox: &mut Outbox) {
+    pub fn advance(&mut self, work: QuorumWork, outbox: &mut Outbox) {
         while !self.is_congested(outbox) {
             self.restore_voted_chain(outbox);
             self.send_new_view(outbox);
             self.confirm_start_history(outbox);
             self.vote_on_held_batches(outbox);
 
-            let has_certified = self.advance_certificate(outbox);
-            let has_finalized = self.advance_finality(outbox);
+            let has_certified = self.advance_certificate(work, outbox);
+            let has_finalized = self.advance_finality(work, outbox);
             if !has_certified && !has_finalized {
                 return;
             }
         }
     }
 
+    /// Signs the queued statements. That is best done while a sync runs.
+    pub fn sign_held_statements(&mut self, outbox: &mut Outbox) {
+        if self.is_voting() {
+            self.sign_votes(outbox);
+            self.sign_local_commits(outbox);
+        }
+    }
+
+    /// Returns whether a quorum of votes or of local commits waits for its verification.
+    pub fn has_unverified_quorum(&self) -> bool {
+        self.current.votes.get_highest_candidate().is_some()
+            || self.current.local_commits.get_highest_candidate().is_some()
+    }
+
     /// Sends the replies and local commits whose execution has finished and whose writes are durable.
     pub fn release_answers(&mut self, outbox: &mut Outbox) {
         if self.is_voting() {
-            self.sign_local_commits(outbox);
             let synced = self.log.get_synced_position();
             self.replies
                 .release_messages(synced, self.get_view(), &self.identity, outbox);
@@ -187,8 +215,8 @@ impl Consensus {
             .get_pending_writes()
             .is_some_and(|pending| pending.vote_since.is_some());
         self.log.request_sync(outbox);
-        if has_votes && self.is_voting() {
-            self.send_stored_notice(outbox);
+        if has_votes && self.is_active() {
+            self.current.unsigned_notice = Some((self.get_tip(), self.log.get_promise_position()));
         }
     }
 

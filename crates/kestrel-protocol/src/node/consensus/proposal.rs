@@ -59,6 +59,7 @@ impl Consensus {
         &mut self,
         submissions: Vec<Submission>,
         traces: Vec<(ClientId, Trace)>,
+        expects_fast_path: bool,
         outbox: &mut Outbox,
     ) {
         assert!(
@@ -96,6 +97,7 @@ impl Consensus {
                 batch: Arc::clone(&batch),
                 macs,
                 traces: traces.clone(),
+                expects_fast_path,
             };
             self.send_in_view(Target::One(backup), PeerMessage::Proposal(proposal), outbox);
         }
@@ -114,6 +116,8 @@ impl Consensus {
         );
         self.chain.tree.insert(Arc::clone(&batch));
         self.cast_vote(batch, outbox);
+        // The vote shares the packets of the proposal.
+        self.sign_votes(outbox);
     }
 
     pub fn handle_proposal(
@@ -128,6 +132,7 @@ impl Consensus {
             batch,
             macs,
             traces,
+            ..
         } = proposal;
         self.check_order_sender(sender, &order)?;
         if batch.parent != order.body.parent

@@ -157,7 +157,7 @@ impl Consensus {
         }
     }
 
-    /// Writes and executes `batch`. The vote leaves at once, and the replies once the write is durable.
+    /// Writes and executes `batch`. The replies leave once the write is durable, and the vote may leave before.
     pub(super) fn cast_vote(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
         let header = ReplyHeader {
             view: self.get_view(),
@@ -181,21 +181,25 @@ impl Consensus {
         );
         self.issue_batch(batch, outbox);
 
-        let vote = self.identity.sign(Vote::new(header.view, header.point));
-        self.send_in_view(Target::All, PeerMessage::Vote(vote), outbox);
+        self.current.unsigned_votes.push(header.point);
         self.notices.push_back(Notice::Voted);
     }
 
-    /// Tells the replicas which votes the sync that has just been requested makes durable.
-    pub(super) fn send_stored_notice(&mut self, outbox: &mut Outbox) {
-        let stored = self
-            .identity
-            .sign(Stored(self.get_durable_state().get_vote_mark()));
-        let target = Target::AllDeferred {
-            prompt: self.get_primary(),
-        };
-        self.log
-            .send_after_promises(target, PeerMessage::Stored(stored), outbox);
+    pub(super) fn sign_votes(&mut self, outbox: &mut Outbox) {
+        let view = self.get_view();
+        for point in std::mem::take(&mut self.current.unsigned_votes) {
+            let vote = self.identity.sign(Vote::new(view, point));
+            self.send_in_view(Target::All, PeerMessage::Vote(vote), outbox);
+        }
+
+        if let Some((point, position)) = self.current.unsigned_notice.take() {
+            let stored = self.identity.sign(Stored { view, point });
+            let target = Target::AllDeferred {
+                prompt: self.get_primary(),
+            };
+            self.log
+                .send_after(position, target, PeerMessage::Stored(stored), outbox);
+        }
     }
 
     /// Appends a held batch to the log, unless it is there.
