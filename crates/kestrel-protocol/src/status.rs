@@ -57,4 +57,6 @@ pub struct ReplicaStatus {
     pub certified_sequence: Sequence,
     pub final_sequence: Sequence,
     pub stable_sequence: Sequence,
+    /// Peers may hold events that the replica lacks, so no other disk should be replaced yet. The server sets it.
+    pub is_fetching_events: bool,
 }

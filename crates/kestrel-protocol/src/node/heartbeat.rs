@@ -124,6 +124,7 @@ impl Node {
             .or_else(|| self.startup.describe_wait(consensus))
             .or_else(|| self.describe_view_wait());
         ReplicaStatus {
+            is_fetching_events: false,
             id: self.identity.id,
             state,
             waiting_for,

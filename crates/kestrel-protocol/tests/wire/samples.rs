@@ -270,6 +270,7 @@ fn create_frames_to_replica() -> Vec<ToReplica> {
 
 fn create_frames_from_replica() -> Vec<FromReplica<'static>> {
     let status = ReplicaStatus {
+        is_fetching_events: true,
         id: REPLICA,
         state: ReplicaState::Fenced,
         waiting_for: Some("peers".to_owned()),

@@ -53,7 +53,8 @@ impl ClientThread<'_> {
                 mac,
             } => self.handle_stream_request(token, client, request, mac, now)?,
             ToReplica::StatusRequest => {
-                let status = Box::new(self.shared.status.lock().clone());
+                let mut status = Box::new(self.shared.status.lock().clone());
+                status.is_fetching_events = !self.shared.streams.is_backfilled();
                 self.connections
                     .queue_for_link(token, &FromReplica::Status(status));
             }

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Wait up to this long for a successful exit before reporting
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "watch")]
     wait: Option<Duration>,
-    /// Succeed only if every replica is active
+    /// Succeed only if every replica is active and holds its events
     #[arg(long, conflicts_with = "watch")]
     all: bool,
 }
@@ -45,8 +45,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         config.cluster.get_quorum_size()
     };
+    let is_met = |status: &ClusterStatus| {
+        status.count_active() >= required_count
+            && !(arguments.all && is_any_fetching_events(status))
+    };
     loop {
-        let status = wait_for_status(&config, required_count, arguments.wait.unwrap_or_default());
+        let status = wait_for_status(&config, is_met, arguments.wait.unwrap_or_default());
         let printed = if arguments.json {
             print_line!("{}", create_json(&config, &status))
         } else {
@@ -73,6 +77,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 "--all is not met: {}",
                 status.describe_quorum()
             );
+            ensure!(
+                is_met(&status),
+                "--all is not met: a replica is still fetching events from its peers"
+            );
             return printed;
         }
         printed?;
@@ -80,10 +88,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-/// Queries until `required_count` replicas are active and no view change is under way, or until `timeout`.
+fn is_any_fetching_events(status: &ClusterStatus) -> bool {
+    status
+        .replicas
+        .iter()
+        .flatten()
+        .any(|replica| replica.is_fetching_events)
+}
+
+/// Queries until the status satisfies `is_met` and no view change is under way, or until `timeout`.
 fn wait_for_status(
     config: &ClusterConfig,
-    required_count: usize,
+    is_met: impl Fn(&ClusterStatus) -> bool,
     timeout: Duration,
 ) -> ClusterStatus {
     let deadline = Instant::now() + timeout;
@@ -96,7 +112,7 @@ fn wait_for_status(
             .next()
             .is_some()
             && now < *view_change_deadline.get_or_insert(now + VIEW_CHANGE_TIMEOUT);
-        if !is_changing_view && (status.count_active() >= required_count || now >= deadline) {
+        if !is_changing_view && (is_met(&status) || now >= deadline) {
             return status;
         }
         thread::sleep(RETRY_INTERVAL);
@@ -160,6 +176,11 @@ fn format_report(config: &ClusterConfig, status: &ClusterStatus) -> String {
                     .waiting_for
                     .as_ref()
                     .map(|need| format!("waiting for {need}"))
+                    .or_else(|| {
+                        replica
+                            .is_fetching_events
+                            .then(|| "fetching events".to_owned())
+                    })
                     .unwrap_or_default()
             }
             Err(error) => {

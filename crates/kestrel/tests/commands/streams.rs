@@ -155,11 +155,7 @@ fn replacing_every_disk_in_turn_loses_no_fill() {
         (0..4).for_each(|id| fixture.start_replica(id));
         fixture.wait_for_all();
         let log_name = format!("replica-{id}/test.log");
-        wait_until("the replica has skipped batches", || {
-            fixture
-                .read_file(&log_name)
-                .contains("the event history has a gap")
-        });
+        assert_contains(&fixture.read_file(&log_name), "fetched events from peers");
     }
 
     for topic in ["executions", "trades"] {
