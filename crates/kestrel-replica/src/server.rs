@@ -141,8 +141,9 @@ impl Server {
             &directory,
             &metrics,
         )?);
+        let start_time = Instant::now();
         let stream_clients = Arc::clone(&clients);
-        let send = move |messages| stream_clients.send_stream_messages(messages);
+        let send = move |messages| stream_clients.send_stream_messages(messages, start_time);
         let start_streams = || {
             StreamService::start(
                 Arc::clone(&options.disk),
@@ -176,7 +177,6 @@ impl Server {
             .iter()
             .for_each(|reason| tracing::warn!(%reason, "the replica starts fenced"));
 
-        let start_time = Instant::now();
         let (node, executor) = Node::new(node_options, state, read_clocks(start_time));
         let shared = Arc::new(Shared {
             identity,

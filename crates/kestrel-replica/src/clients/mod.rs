@@ -10,12 +10,11 @@ use std::time::Duration;
 
 use kestrel_protocol::admission::UnverifiedSubmissions;
 use kestrel_protocol::codec;
-use kestrel_protocol::message::client::ToClient;
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token};
 use parking_lot::MutexGuard;
 
-use self::connections::{Connections, split_link_id};
+use self::connections::Connections;
 use self::queues::Command;
 pub use self::queues::{ClientOutput, ClientQueues};
 use crate::error::ServerError;
@@ -97,17 +96,6 @@ impl ClientThread<'_> {
             Command::Link(link) => self
                 .readable
                 .push_back(self.connections.insert(*link, registry, now)),
-            Command::Stream(messages) => {
-                for message in messages {
-                    let (_, token) = split_link_id(message.link);
-                    self.connections.queue_for_client(
-                        message.client,
-                        &ToClient::Stream(message.payload),
-                        Some(token),
-                        now,
-                    );
-                }
-            }
         }
     }
 

@@ -32,11 +32,12 @@ const OUTPUT_BYTES_MAX: usize = 32 << 20;
 pub enum ClientOutput {
     Messages(ClientMessages),
     View(View),
+    /// For the links of one thread. The subscriptions' windows bound them.
+    Stream(Vec<StreamMessage>),
 }
 
 pub(super) enum Command {
     Link(Box<Link>),
-    Stream(Vec<StreamMessage>),
 }
 
 #[derive(Default)]
@@ -62,6 +63,18 @@ impl ThreadQueue {
             match &*entry {
                 ClientOutput::Messages(messages) => {
                     connections.queue_messages(messages, start_time.elapsed())
+                }
+                ClientOutput::Stream(messages) => {
+                    for message in messages {
+                        let (_, token) = split_link_id(message.link);
+                        let payload = ToClient::Stream(message.payload.clone());
+                        connections.queue_for_client(
+                            message.client,
+                            &payload,
+                            Some(token),
+                            start_time.elapsed(),
+                        );
+                    }
                 }
                 ClientOutput::View(view) => connections.announce_view(*view, start_time.elapsed()),
             }
@@ -175,14 +188,28 @@ impl ClientQueues {
         }
     }
 
-    /// Passes each message to the thread that serves its link. The subscriptions' windows bound them.
-    pub fn send_stream_messages(&self, mut messages: Vec<StreamMessage>) {
+    /// Writes a few messages from the calling thread, which saves the client threads' wake-ups. It never waits for a
+    /// client thread.
+    pub fn send_stream_messages(&self, mut messages: Vec<StreamMessage>, start_time: Instant) {
+        let byte_count: usize = messages.iter().map(|message| message.payload.len()).sum();
+        let is_inline = messages.len() <= INLINE_LINK_COUNT_MAX && byte_count <= INLINE_BYTES_MAX;
+
         for (thread_index, thread) in self.threads.iter().enumerate() {
             let is_own =
                 |message: &mut StreamMessage| split_link_id(message.link).0 == thread_index;
             let own_messages: Vec<_> = messages.extract_if(.., is_own).collect();
-            if !own_messages.is_empty() {
-                thread.mailbox.send(Command::Stream(own_messages));
+            if own_messages.is_empty() {
+                continue;
+            }
+
+            thread
+                .output
+                .lock()
+                .entries
+                .push(Arc::new(ClientOutput::Stream(own_messages)));
+            match is_inline.then(|| thread.connections.try_lock()).flatten() {
+                Some(mut connections) => thread.send_output(&mut connections, start_time),
+                None => thread.mailbox.wake(),
             }
         }
     }
