@@ -148,14 +148,23 @@ impl Shared {
             .observe((self.start_time.elapsed() - started_at).as_secs_f64());
     }
 
-    /// Passes verified envelopes to the node. It runs the node only if that could close a batch.
-    pub fn submit_envelopes(&self, submissions: Vec<AdmittedSubmission>) {
+    /// Passes verified envelopes to the node, and has it run if that could close a batch. A caller that `has_backlog`, or
+    /// that would wait for the lock, leaves that to the peers thread.
+    pub fn submit_envelopes(&self, submissions: Vec<AdmittedSubmission>, has_backlog: bool) {
         let byte_count: usize = submissions.iter().map(AdmittedSubmission::get_size).sum();
         let mut inbox = self.node.inbox.lock();
         inbox.submissions.extend(submissions);
         inbox.free_bytes = inbox.free_bytes.saturating_sub(byte_count);
-        if inbox.free_bytes == 0 {
-            drop(inbox);
+        if inbox.free_bytes > 0 {
+            return;
+        }
+        drop(inbox);
+
+        static DELEG: std::sync::LazyLock<u32> =
+            std::sync::LazyLock::new(|| kestrel_protocol::node::pacing::knob("K_DELEG", 1));
+        if *DELEG == 2 || (*DELEG == 1 && (has_backlog || self.node.core.is_locked())) {
+            self.peers.mailbox.wake();
+        } else {
             self.run_node(ClientWrites::Delegated, |_| ());
         }
     }

@@ -35,11 +35,12 @@ impl Placement {
         } else {
             sched_setaffinity(None, &set)
         };
-        let slice_result = if self.has_short_slice {
-            request_short_slice()
-        } else {
-            Ok(())
-        };
+        let slice_result =
+            if self.has_short_slice && kestrel_protocol::node::pacing::knob("K_SLICE", 1) == 1 {
+                request_short_slice()
+            } else {
+                Ok(())
+            };
         if let Err(error) = affinity_result.map_err(io::Error::from).and(slice_result) {
             tracing::debug!(%error, placement = ?self, "the kernel refused a thread placement");
         }

@@ -118,6 +118,7 @@ impl ClientThread<'_> {
         }
 
         let shared = self.shared;
+        let has_backlog = !self.readable.is_empty();
         let invalid_clients = MutexGuard::unlocked(&mut self.connections, || {
             let verdicts = self
                 .unverified
@@ -126,7 +127,7 @@ impl ClientThread<'_> {
                 .metrics
                 .authentication_seconds
                 .observe((shared.start_time.elapsed() - received_at).as_secs_f64());
-            shared.submit_envelopes(verdicts.admitted);
+            shared.submit_envelopes(verdicts.admitted, has_backlog);
             verdicts.invalid_clients
         });
 

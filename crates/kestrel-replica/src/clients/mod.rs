@@ -23,7 +23,7 @@ use crate::shared::Shared;
 /// Frames that one link may deliver before the next link's turn.
 const FRAMES_PER_TURN_MAX: usize = 16;
 /// Frames per iteration. A larger group is cheaper per signature, and delays its first envelope longer.
-const FRAMES_PER_ITERATION_MAX: usize = 48;
+const FRAMES_PER_ITERATION_MAX: usize = 64;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 struct ClientThread<'a> {
