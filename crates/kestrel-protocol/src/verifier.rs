@@ -11,8 +11,9 @@ pub struct Ed25519Verifier;
 
 impl Verifier for Ed25519Verifier {
     fn verify_all(&self, checks: &[SignatureCheck<'_>]) -> bool {
+        // A single signature would pay for eight.
         #[cfg(kestrel_ifma)]
-        if ifma::is_available() {
+        if checks.len() > 1 && ifma::is_available() {
             let mut chunks = checks.chunks(kestrel_ifma::CHUNK_SIZE_MAX);
             return chunks.all(|chunk| ifma::verify_strictly(chunk) || verify_with_cofactor(chunk));
         }
