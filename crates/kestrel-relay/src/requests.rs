@@ -15,8 +15,8 @@ use crate::relay::Relay;
 /// Frames that one client link may deliver before the next link's turn.
 const FRAMES_PER_ROUND_MAX: usize = 32;
 /// Writes to the primary are this share of the smoothed latency apart, and at most `COALESCING_MAX`.
-const COALESCING_PERCENT: u32 = 10;
-const COALESCING_MAX: Duration = Duration::from_millis(1);
+const COALESCING_PERCENT: u32 = 15;
+const COALESCING_MAX: Duration = Duration::from_millis(2);
 /// No request waits for a copy to a backup, so writes of those are further apart.
 const COPY_COALESCING_INTERVAL: Duration = Duration::from_millis(4);
 

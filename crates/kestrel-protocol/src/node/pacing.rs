@@ -56,7 +56,7 @@ pub(super) struct Pacer {
     wait_percent: u32,
     interval_percent: u32,
     interval_min: Duration,
-    commit_percent: u32,
+
     forced_mode: u32,
     expects_fast_path: bool,
     sync_duration: SmoothedDuration,
@@ -83,7 +83,7 @@ impl Pacer {
             wait_percent: knob("K_WAIT", 100),
             interval_percent: knob("K_INTERVAL", 10000),
             interval_min: Duration::from_micros(knob("K_MIN", 0).into()),
-            commit_percent: knob("K_COMMIT", 100),
+
             forced_mode: knob("K_MODE", 0),
             sync_duration: SmoothedDuration::default(),
             certificate_delay: SmoothedDuration::default(),
@@ -248,13 +248,8 @@ impl Pacer {
                 )
             }
             (None, Some(certificate_since)) => {
-                let delay_max = if !self.is_lazy(observation) {
-                    self.sync_duration.0 * self.commit_percent / 100
-                } else {
-                    LAZY_QUORUM_DELAY
-                };
                 let next_vote = self.predict_next_vote().unwrap_or_default();
-                Some(next_vote.clamp(certificate_since, certificate_since + delay_max))
+                Some(next_vote.clamp(certificate_since, certificate_since + LAZY_QUORUM_DELAY))
             }
             (None, None) => Some(record_since + BACKGROUND_SYNC_DELAY),
         }
