@@ -1,11 +1,13 @@
 //! Digests, message authentication codes and signatures.
 
 use std::fmt;
+use std::hash::Hasher as _;
 
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use serde::{Deserialize, Serialize};
+use siphasher::sip128::{Hasher128 as _, SipHasher24};
 
 use crate::codec;
 pub use crate::verifier::Ed25519Verifier;
@@ -46,21 +48,18 @@ pub struct Digest(#[serde(with = "serde_bytes")] pub [u8; 32]);
 impl Digest {
     /// Hashes the concatenation of `parts`. At most one part may have a variable length.
     pub fn from_parts(domain: Domain, parts: &[&[u8]]) -> Self {
-        Self(finish_hash(&mut blake3::Hasher::new(), domain, parts))
+        let mut hasher = blake3::Hasher::new();
+        for part in parts {
+            hasher.update(part);
+        }
+        // The domain comes last, so that a long first part stays aligned with BLAKE3's SIMD chunks.
+        Self(hasher.update(&[domain as u8]).finalize().into())
     }
 
     /// Hashes the encoding of `value`.
     pub fn from_value<T: Serialize + ?Sized>(domain: Domain, value: &T) -> Self {
         Self::from_parts(domain, &[&codec::encode(value)])
     }
-}
-
-/// The domain comes last, so that a long first part stays aligned with BLAKE3's SIMD chunks.
-fn finish_hash(hasher: &mut blake3::Hasher, domain: Domain, parts: &[&[u8]]) -> [u8; 32] {
-    for part in parts {
-        hasher.update(part);
-    }
-    hasher.update(&[domain as u8]).finalize().into()
 }
 
 impl fmt::Display for Digest {
@@ -75,7 +74,8 @@ impl fmt::Debug for Digest {
     }
 }
 
-/// A keyed BLAKE3 tag, truncated to 128 bits. Comparison takes constant time.
+/// A tag of SipHash-2-4 with 128 bits of output, which is several times as fast as BLAKE3 on the short inputs of a request.
+/// Comparison takes constant time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Mac(#[serde(with = "serde_bytes")] pub [u8; 16]);
 
@@ -89,18 +89,23 @@ impl Eq for Mac {}
 
 /// The symmetric key that one client shares with one replica.
 #[derive(Clone)]
-pub struct MacKey([u8; 32]);
+pub struct MacKey([u8; 16]);
 
 impl MacKey {
     /// Derives the key from a shared secret and a `context` that names the cluster, the client and the replica.
     pub fn derive(shared_secret: &[u8; 32], context: &[u8]) -> Self {
-        Self(Digest::from_parts(Domain::MacKey, &[shared_secret, context]).0)
+        let digest = Digest::from_parts(Domain::MacKey, &[shared_secret, context]);
+        Self(*digest.0.first_chunk().expect("a digest has 32 bytes"))
     }
 
     /// Authenticates the concatenation of `parts`. At most one part may have a variable length.
     pub fn compute_mac(&self, domain: Domain, parts: &[&[u8]]) -> Mac {
-        let hash = finish_hash(&mut blake3::Hasher::new_keyed(&self.0), domain, parts);
-        Mac(*hash.first_chunk().expect("a hash has 32 bytes"))
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        for part in parts {
+            hasher.write(part);
+        }
+        hasher.write(&[domain as u8]);
+        Mac(hasher.finish128().as_bytes())
     }
 }
 

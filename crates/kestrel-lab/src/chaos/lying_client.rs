@@ -96,7 +96,7 @@ impl<'a> RawClient<'a> {
                 .collect();
             let frame = codec::encode(&ToReplica::Submit {
                 view: self.view,
-                is_traced: false,
+                hints: Default::default(),
                 submission: Submission::new(envelope, macs),
             });
 

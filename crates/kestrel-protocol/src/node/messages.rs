@@ -208,6 +208,7 @@ impl Node {
         if !self.consensus.is_primary() {
             return Err(Rejection::WrongSender);
         }
+        self.index_ordered_batches();
         self.proposer.handle_forward(
             forward,
             &self.identity.cluster,

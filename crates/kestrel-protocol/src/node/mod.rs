@@ -62,6 +62,7 @@ pub use self::timing::Timing;
 use self::transfer::Transfer;
 use self::watch::Watcher;
 use crate::admission::AdmittedSubmission;
+use crate::batch::Batch;
 use crate::checkpoint::Manifest;
 use crate::directory::ClientDirectory;
 use crate::effect::{Effect, SyncedPosition};
@@ -127,6 +128,8 @@ pub struct Node {
     detector: FailureDetector,
     watcher: Watcher,
     ordered: OrderedEnvelopes,
+    /// The batches that `ordered` lacks until the next poll, and whether each was proposed in the current view.
+    unindexed_batches: Vec<(Arc<Batch>, bool)>,
     quota_auditor: QuotaAuditor,
     health: Health,
     fetcher: Fetcher,
@@ -171,6 +174,7 @@ impl Node {
             detector: FailureDetector::new(Arc::clone(&cluster), timing, consensus.get_view()),
             watcher: Watcher::new(Arc::clone(&cluster), directory.clone()),
             ordered: OrderedEnvelopes::default(),
+            unindexed_batches: Vec::new(),
             quota_auditor: QuotaAuditor::new(&cluster),
             health: Health::default(),
             fetcher: Fetcher::default(),
@@ -312,6 +316,7 @@ impl Node {
         self.poll_startup();
         self.poll_heartbeat();
         self.advance_consensus();
+        self.index_ordered_batches();
 
         if self.startup.is_answered() {
             self.poll_catch_up();

@@ -58,6 +58,7 @@ pub(super) struct Pacer {
     interval_min: Duration,
 
     forced_mode: u32,
+    may_be_lazy: bool,
     expects_fast_path: bool,
     sync_duration: SmoothedDuration,
     /// In the eager mode, from this replica's vote to the certificate.
@@ -85,6 +86,7 @@ impl Pacer {
             interval_min: Duration::from_micros(knob("K_MIN", 0).into()),
 
             forced_mode: knob("K_MODE", 0),
+            may_be_lazy: knob("K_LAZY", 0) == 1,
             sync_duration: SmoothedDuration::default(),
             certificate_delay: SmoothedDuration::default(),
             vote_interval: SmoothedDuration::default(),
@@ -142,7 +144,8 @@ impl Pacer {
             consensus,
             peers,
         } = observation;
-        self.expects_fast_path
+        self.may_be_lazy
+            && self.expects_fast_path
             && self
                 .predict_next_vote()
                 .is_some_and(|next_vote| now < next_vote)

@@ -14,7 +14,7 @@ use super::proposer::Proposer;
 use super::quota::{CHARGED_REPLY_BYTES_MIN, QuotaAuditor};
 use super::watch::{WatchConditions, Watcher};
 use crate::admission::LogAccount;
-use crate::batch::Batch;
+
 use crate::effect::{Effect, Suspicion};
 use crate::engine::ClientReply;
 use crate::message::consensus::Rank;
@@ -84,7 +84,12 @@ impl Node {
         let now = self.outbox.now.monotonic;
         while let Some(notice) = self.consensus.take_notice() {
             match notice {
-                Notice::Ordered(batch) => self.note_ordered_batch(&batch),
+                Notice::Ordered(batch) => {
+                    // A replica that catches up also executes the batches of earlier views.
+                    let is_of_current_view = self.consensus.is_active()
+                        && batch.get_sequence() > self.consensus.get_certified().point.sequence;
+                    self.unindexed_batches.push((batch, is_of_current_view));
+                }
                 Notice::Voted => {
                     let rank = Rank {
                         view: self.consensus.get_view(),
@@ -111,19 +116,18 @@ impl Node {
         }
     }
 
-    fn note_ordered_batch(&mut self, batch: &Batch) {
-        self.ordered.insert_batch(batch);
-        self.watcher.note_ordered_batch(batch, &self.ordered);
-
-        // A replica that catches up also executes the batches of earlier views.
-        let is_of_current_view = self.consensus.is_active()
-            && batch.get_sequence() > self.consensus.get_certified().point.sequence;
-        if is_of_current_view
-            && !self.consensus.is_primary()
-            && !self.quota_auditor.charge_batch(batch, &self.directory)
-        {
-            self.consensus
-                .halt_view(Suspicion::InvalidProposal, &mut self.outbox);
+    /// Does the work per envelope that neither the sync nor the vote has to wait for.
+    pub(super) fn index_ordered_batches(&mut self) {
+        for (batch, is_of_current_view) in std::mem::take(&mut self.unindexed_batches) {
+            self.ordered.insert_batch(&batch);
+            self.watcher.note_ordered_batch(&batch, &self.ordered);
+            if is_of_current_view
+                && !self.consensus.is_primary()
+                && !self.quota_auditor.charge_batch(&batch, &self.directory)
+            {
+                self.consensus
+                    .halt_view(Suspicion::InvalidProposal, &mut self.outbox);
+            }
         }
     }
 
@@ -175,6 +179,7 @@ impl Node {
     fn reset_watches(&mut self) {
         self.watcher = Watcher::new(Arc::clone(&self.identity.cluster), self.directory.clone());
         self.ordered.clear();
+        self.unindexed_batches.clear();
     }
 
     /// Tells the clients to resend to the new primary, which queues their envelopes during the view change.
