@@ -57,7 +57,7 @@ pub fn send_envelope(world: &mut World, client: ClientId, node: usize, body: Vec
         target: Endpoint::Node(node),
         payload: Payload::ToReplica(ToReplica::Submit {
             view: world.get_view(),
-            is_traced: false,
+            hints: Default::default(),
             submission,
         }),
     });
