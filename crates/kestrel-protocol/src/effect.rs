@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::batch::FinalRun;
+use crate::batch::{Batch, FinalRun};
 use crate::checkpoint::StableCheckpoint;
 use crate::executor::ExecutionTask;
 use crate::ids::{ClientId, ReplicaId, Sequence, View, WritePosition};
@@ -109,6 +109,9 @@ pub struct ClientMessages {
 pub enum LedgerTask {
     /// The next final batches. Recovery repeats the runs after the restored checkpoint.
     Finalize(Arc<FinalRun>),
+    /// The next batch, which every replica holds durably. It will be final (rule O10), so its events need not wait for
+    /// its `Finalize`.
+    ApplyUnanimous(Arc<Batch>),
     /// A stored checkpoint has become stable.
     MarkStable(Arc<StableCheckpoint>),
     /// State transfer has fetched this checkpoint. The next run follows it.

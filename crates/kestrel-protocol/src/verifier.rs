@@ -1,11 +1,23 @@
 //! Ed25519 verification under ZIP 215, which gives single and batched verification one rule.
 //!
-//! `ed25519-zebra` implements that rule. With AVX-512 IFMA, `kestrel-ifma` checks a stricter one in a quarter of the time.
-//! So it runs first, and only what it refuses needs the slower verdict (journal/signature-verification.md).
+//! `ed25519-zebra` implements that rule. The equation without the cofactor implies it, and has faster implementations:
+//! `kestrel-ifma` on processors with AVX-512 IFMA, and `ed25519-dalek`, which takes decompressed keys. So one of those
+//! runs first, and only what it refuses needs the slower verdict (journal/signature-verification.md).
 
+use std::cell::RefCell;
+
+use ed25519_dalek::{Verifier as _, VerifyingKey};
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use foldhash::HashMap;
 
 use crate::crypto::{SignatureCheck, Verifier};
+
+/// Decompressed keys per thread, about 2 MiB. A full cache is emptied.
+const CACHED_KEY_COUNT_MAX: usize = 8192;
+
+thread_local! {
+    static DECOMPRESSED_KEYS: RefCell<HashMap<[u8; 32], VerifyingKey>> = RefCell::default();
+}
 
 pub struct Ed25519Verifier;
 
@@ -17,7 +29,7 @@ impl Verifier for Ed25519Verifier {
             let mut chunks = checks.chunks(kestrel_ifma::CHUNK_SIZE_MAX);
             return chunks.all(|chunk| ifma::verify_strictly(chunk) || verify_with_cofactor(chunk));
         }
-        verify_with_cofactor(checks)
+        verify_without_cofactor(checks) || verify_with_cofactor(checks)
     }
 }
 
@@ -41,6 +53,39 @@ mod ifma {
         assert!(is_available(), "the caller has checked is_available");
         // SAFETY: the processor has the target features of the function.
         unsafe { kestrel_ifma::verify_strictly(&checks) }
+    }
+}
+
+fn decompress_key(bytes: &[u8; 32]) -> Option<VerifyingKey> {
+    DECOMPRESSED_KEYS.with_borrow_mut(|keys| {
+        if let Some(key) = keys.get(bytes) {
+            return Some(*key);
+        }
+
+        let key = VerifyingKey::from_bytes(bytes).ok()?;
+        if keys.len() >= CACHED_KEY_COUNT_MAX {
+            keys.clear();
+        }
+        keys.insert(*bytes, key);
+        Some(key)
+    })
+}
+
+fn verify_without_cofactor(checks: &[SignatureCheck<'_>]) -> bool {
+    let keys: Option<Vec<_>> = checks
+        .iter()
+        .map(|check| decompress_key(&check.key.signing))
+        .collect();
+    let Some(keys) = keys else { return false };
+    let messages: Vec<&[u8]> = checks.iter().map(|check| &check.digest.0[..]).collect();
+    let signatures: Vec<_> = checks
+        .iter()
+        .map(|check| check.signature.0.into())
+        .collect();
+
+    match &keys[..] {
+        [key] => key.verify(messages[0], &signatures[0]).is_ok(),
+        _ => ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok(),
     }
 }
 
@@ -127,12 +172,14 @@ mod tests {
         let signed: Vec<_> = (0..140).map(create_signed).collect();
         let mut checks: Vec<_> = signed.iter().map(create_check).collect();
         assert!(Ed25519Verifier.verify_all(&checks));
+        assert!(verify_without_cofactor(&checks));
         #[cfg(kestrel_ifma)]
         assert!(!ifma::is_available() || ifma::verify_strictly(&checks[..43]));
 
         for index in 0..checks.len() {
             checks[index].digest = Digest([8; 32]);
             assert!(!Ed25519Verifier.verify_all(&checks), "index {index}");
+            assert!(!verify_without_cofactor(&checks[index / 8 * 8..=index]));
             checks[index].digest = DIGEST;
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_protocol::batch::FinalRun;
+use kestrel_protocol::batch::{Batch, FinalRun};
 use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::engine::Engine;
 use kestrel_protocol::ids::Sequence;
@@ -23,6 +23,10 @@ pub struct Ledger<S: StateMachine> {
     store: Store,
     shared: Arc<Shared>,
     engine: Engine<S>,
+    /// The last final batch. The engine can be past it, on batches that will be final.
+    final_sequence: Sequence,
+    /// The snapshots of batches that the engine has executed and that are not yet archived.
+    snapshots: Vec<Snapshot>,
 }
 
 impl<S: StateMachine> Ledger<S> {
@@ -30,7 +34,9 @@ impl<S: StateMachine> Ledger<S> {
         Self {
             store: store.clone(),
             shared,
+            final_sequence: engine.get_point().sequence,
             engine,
+            snapshots: Vec::new(),
         }
     }
 
@@ -49,13 +55,16 @@ impl<S: StateMachine> Ledger<S> {
     pub fn run_task(&mut self, task: LedgerTask, events: &mut impl EventSink) -> Result<()> {
         match task {
             LedgerTask::Finalize(run) => self.finalize_run(run, events),
+            LedgerTask::ApplyUnanimous(batch) => self.execute_batch(&batch, events),
             LedgerTask::MarkStable(stable) => self.push_write_task(WriteTask::MarkStable(stable)),
             LedgerTask::Install {
                 checkpoint,
                 snapshot,
             } => {
                 let point = checkpoint.manifest.point;
-                if point.sequence > self.engine.get_point().sequence {
+                if point.sequence > self.final_sequence {
+                    self.final_sequence = point.sequence;
+                    self.snapshots.clear();
                     self.engine =
                         Engine::restore(self.store.cluster.clone(), &snapshot, Mode::Final)?;
                     self.push_snapshot(Snapshot {
@@ -89,7 +98,7 @@ impl<S: StateMachine> Ledger<S> {
     }
 
     fn finalize_run(&mut self, run: Arc<FinalRun>, events: &mut impl EventSink) {
-        let first_sequence = self.engine.get_point().sequence.next();
+        let first_sequence = self.final_sequence.next();
         let snapshots = self.execute_run(&run, events);
         self.archive_run(run, first_sequence, !snapshots.is_empty());
         for snapshot in snapshots {
@@ -104,7 +113,7 @@ impl<S: StateMachine> Ledger<S> {
         origin: Origin,
         events: &mut impl EventSink,
     ) {
-        let first_sequence = self.engine.get_point().sequence.next();
+        let first_sequence = self.final_sequence.next();
         let snapshot = self.execute_run(&run, events).pop();
         if origin == Origin::Log {
             self.archive_run(run, first_sequence, snapshot.is_some());
@@ -115,27 +124,31 @@ impl<S: StateMachine> Ledger<S> {
         }
     }
 
-    /// Executes the batches of `run` that are new, and returns the snapshots that are due after them.
+    /// Executes the batches of `run` that are new, and returns the snapshots that are due within it.
     fn execute_run(&mut self, run: &FinalRun, events: &mut impl EventSink) -> Vec<Snapshot> {
-        let first_sequence = self.engine.get_point().sequence.next();
-        let mut snapshots = Vec::new();
-        for batch in run
-            .batches
-            .iter()
-            .filter(|batch| batch.get_sequence() >= first_sequence)
-        {
-            if self.engine.execute(batch, events).is_checkpoint {
-                let mut bytes = std::mem::take(&mut self.shared.lock().snapshot_buffer);
-                bytes.clear();
-                self.engine.write_snapshot(&mut bytes);
-                snapshots.push(Snapshot {
-                    point: batch.get_point(),
-                    bytes,
-                    stable: None,
-                });
-            }
+        for batch in &run.batches {
+            self.execute_batch(batch, events);
         }
-        snapshots
+
+        self.final_sequence = self.final_sequence.max(run.get_last_sequence());
+        let is_final = |snapshot: &mut Snapshot| snapshot.point.sequence <= self.final_sequence;
+        self.snapshots.extract_if(.., is_final).collect()
+    }
+
+    /// Executes `batch` unless the engine is past it.
+    fn execute_batch(&mut self, batch: &Batch, events: &mut impl EventSink) {
+        if batch.get_sequence() > self.engine.get_point().sequence
+            && self.engine.execute(batch, events).is_checkpoint
+        {
+            let mut bytes = std::mem::take(&mut self.shared.lock().snapshot_buffer);
+            bytes.clear();
+            self.engine.write_snapshot(&mut bytes);
+            self.snapshots.push(Snapshot {
+                point: batch.get_point(),
+                bytes,
+                stable: None,
+            });
+        }
     }
 
     /// Queues the batches of `run` from `first_sequence` for the archive.

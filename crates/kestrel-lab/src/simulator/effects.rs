@@ -122,6 +122,12 @@ impl Driver<'_> {
                     .promises
                     .record_finality(run.get_last_sequence());
             }
+            LedgerTask::ApplyUnanimous(batch) => {
+                self.context.agreement.record_batch(batch);
+                self.context
+                    .agreement
+                    .bind_history(batch.get_point(), "is unanimous")?;
+            }
             LedgerTask::Install { checkpoint, .. } => {
                 self.machine.has_installed_checkpoint = true;
                 self.context

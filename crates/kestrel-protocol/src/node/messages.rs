@@ -71,6 +71,8 @@ impl Node {
             PeerMessage::Stored(stored) => {
                 self.check_statement(sender, &stored, stored.body.view)?;
                 self.peers.note_stored(stored);
+                self.consensus
+                    .apply_unanimous(self.peers.iter_stored(), &mut self.outbox);
             }
             PeerMessage::LocalCommit(local_commit) => {
                 self.check_statement(sender, &local_commit, local_commit.body.0.view)?;

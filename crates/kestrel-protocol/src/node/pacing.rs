@@ -86,7 +86,7 @@ impl Pacer {
             interval_min: Duration::from_micros(knob("K_MIN", 0).into()),
 
             forced_mode: knob("K_MODE", 0),
-            may_be_lazy: knob("K_LAZY", 0) == 1,
+            may_be_lazy: knob("K_LAZY", 1) == 1,
             sync_duration: SmoothedDuration::default(),
             certificate_delay: SmoothedDuration::default(),
             vote_interval: SmoothedDuration::default(),

@@ -228,16 +228,19 @@ impl Peers {
 
     /// Returns the highest rank up to which `replica_count` replicas, this one included, have reported their votes as durable.
     pub fn find_stored_rank(&self, replica_count: usize) -> Rank {
-        let get_rank = |peer: &Peer| {
-            peer.latest
-                .stored
-                .map(|stored| stored.body.get_rank())
-                .unwrap_or_default()
-        };
-        let mut ranks: PerReplica<_> = self.entries.iter().map(get_rank).collect();
+        let get_rank =
+            |notice: Option<Stored>| notice.map(|notice| notice.get_rank()).unwrap_or_default();
+        let mut ranks: PerReplica<_> = self.iter_stored().map(get_rank).collect();
         *ranks
             .select_nth_unstable(self.entries.len() - replica_count)
             .1
+    }
+
+    /// Iterates over each replica's latest notice of a durable vote, this one's included.
+    pub fn iter_stored(&self) -> impl Iterator<Item = Option<Stored>> {
+        self.entries
+            .iter()
+            .map(|peer| peer.latest.stored.map(|stored| stored.body))
     }
 
     pub fn find_quorum_stored_rank(&self) -> Rank {

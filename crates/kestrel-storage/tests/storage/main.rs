@@ -13,3 +13,4 @@ mod record_log;
 mod recycling;
 mod repair;
 mod salvage;
+mod unanimous;

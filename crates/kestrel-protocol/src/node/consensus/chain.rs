@@ -8,7 +8,7 @@ use crate::batch_tree::{BatchTree, PathError};
 use crate::checkpoint::StableCheckpoint;
 use crate::cluster::Limits;
 use crate::crypto::Digest;
-use crate::effect::Effect;
+use crate::effect::{Effect, LedgerTask};
 use crate::engine::ClientProfile;
 use crate::executor::ExecutionTask;
 use crate::ids::{ClientId, Sequence, Timestamp};
@@ -48,6 +48,8 @@ pub(in crate::node) struct Chain {
     outstanding_sizes: VecDeque<usize>,
     outstanding_bytes: usize,
     recent_runs: RecentRuns,
+    /// The ledger has been given the batches up to this one, or up to the final one.
+    unanimous_sequence: Sequence,
 }
 
 impl Chain {
@@ -65,6 +67,7 @@ impl Chain {
             speculative_bytes: 0,
             outstanding_sizes: VecDeque::new(),
             outstanding_bytes: 0,
+            unanimous_sequence: Sequence(0),
             recent_runs,
         }
     }
@@ -242,6 +245,20 @@ impl Chain {
         run
     }
 
+    /// Gives the ledger the issued batches up to `sequence` that it lacks.
+    pub(super) fn apply_unanimous(&mut self, sequence: Sequence, outbox: &mut Outbox) {
+        let applied_sequence = self.unanimous_sequence.max(self.final_point.sequence);
+        for new_sequence in applied_sequence.next().0..=sequence.0 {
+            let index = self
+                .find_index(Sequence(new_sequence))
+                .expect("the batches up to sequence are issued");
+            outbox.submit_ledger_task(LedgerTask::ApplyUnanimous(Arc::clone(
+                &self.issued[index].batch,
+            )));
+        }
+        self.unanimous_sequence = applied_sequence.max(sequence);
+    }
+
     pub(super) fn take_settled_batch(&mut self) -> Option<SettledBatch> {
         let final_sequence = self.final_point.sequence;
         let is_settled = |issued: &mut IssuedBatch| {
@@ -271,6 +288,7 @@ impl Chain {
         self.final_timestamp = None;
         self.tree.drop_through(self.final_point.sequence);
         self.issued.clear();
+        self.unanimous_sequence = Sequence(0);
         self.speculative_bytes = 0;
         self.recent_runs = RecentRuns::new(limits);
         outbox

@@ -11,7 +11,7 @@ use crate::checkpoint::StableCheckpoint;
 use crate::effect::{Event, LedgerTask, Suspicion};
 use crate::executor::ExecutionResult;
 use crate::ids::Sequence;
-use crate::message::consensus::{CommitProof, LocalCommit};
+use crate::message::consensus::{CommitProof, LocalCommit, Stored};
 use crate::message::peer::Progress;
 use crate::node::Rejection;
 use crate::node::outbox::Outbox;
@@ -117,6 +117,22 @@ impl Consensus {
         outbox.submit_ledger_task(LedgerTask::Finalize(run));
         self.notices.push_back(Notice::Finalized(statement.view));
         None
+    }
+
+    /// Rule O10: applies the history that the latest `notices` of all replicas cover, if they are of the current view.
+    pub fn apply_unanimous(
+        &mut self,
+        notices: impl Iterator<Item = Option<Stored>>,
+        outbox: &mut Outbox,
+    ) {
+        let get_sequence = |notice: Option<Stored>| {
+            let notice = notice.filter(|notice| {
+                notice.view == self.get_view() && self.chain.is_issued(&notice.point)
+            });
+            notice.map_or(Sequence(0), |notice| notice.point.sequence)
+        };
+        let sequence = notices.map(get_sequence).min().unwrap_or_default();
+        self.chain.apply_unanimous(sequence, outbox);
     }
 
     /// Publishes the clients of the batches that are final and executed, and compares their results with the proofs.
