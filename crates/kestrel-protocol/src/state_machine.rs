@@ -53,7 +53,15 @@ pub trait EventSink {
     /// Called by the engine after the events of that batch. If `is_checkpoint`, a restart may not execute this batch
     /// or an earlier one again.
     fn end_batch(&mut self, _timestamp: Timestamp, _is_checkpoint: bool) {}
+
+    /// Returns the write that must finish before the latest checkpoint is stored, if there is one.
+    fn take_pending_write(&mut self) -> Option<PendingWrite> {
+        None
+    }
 }
+
+/// Blocks until a write has finished.
+pub type PendingWrite = Box<dyn FnOnce() + Send>;
 
 /// Discards events.
 pub struct NoEvents;

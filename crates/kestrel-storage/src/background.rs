@@ -219,6 +219,10 @@ impl Background {
                 self.shared.lock().queued_bytes -= run.get_size();
                 Ok(())
             }
+            WriteTask::AwaitEvents(wait_for_write) => {
+                wait_for_write();
+                Ok(())
+            }
             WriteTask::Checkpoint(snapshot) => {
                 // Recovery does not repeat the runs before a checkpoint, so they must be durable first.
                 self.archive.sync_runs(Source::Ledger)?;

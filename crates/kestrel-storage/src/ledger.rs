@@ -140,6 +140,10 @@ impl<S: StateMachine> Ledger<S> {
         if batch.get_sequence() > self.engine.get_point().sequence
             && self.engine.execute(batch, events).is_checkpoint
         {
+            if let Some(write) = events.take_pending_write() {
+                self.push_write_task(WriteTask::AwaitEvents(write));
+            }
+
             let mut bytes = std::mem::take(&mut self.shared.lock().snapshot_buffer);
             bytes.clear();
             self.engine.write_snapshot(&mut bytes);

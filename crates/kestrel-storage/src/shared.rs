@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::StableCheckpoint;
+use kestrel_protocol::state_machine::PendingWrite;
 
 use kestrel_protocol::message::consensus::Equivocation;
 
@@ -20,6 +21,8 @@ pub(crate) enum WriteTask {
         run: Arc<FinalRun>,
         has_checkpoint: bool,
     },
+    /// The events before a checkpoint must be durable before it, because recovery does not repeat them.
+    AwaitEvents(PendingWrite),
     Checkpoint(Snapshot),
     MarkStable(Arc<StableCheckpoint>),
     StoreEvidence(Box<Equivocation>),

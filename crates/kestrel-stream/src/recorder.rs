@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 
 use kestrel_protocol::ids::{Sequence, Timestamp};
-use kestrel_protocol::state_machine::{Audience, EventSink};
+use kestrel_protocol::state_machine::{Audience, EventSink, PendingWrite};
 use kestrel_protocol::stream::{Cursor, SEGMENT_EVENT_COUNT};
 
+use crate::history::IndexWrite;
 use crate::state::{Phase, Shared, State};
 
 pub(crate) type OpenState = Box<dyn FnOnce() -> State + Send>;
@@ -28,6 +29,8 @@ pub struct EventRecorder {
     /// The audience and the length of each event of the current segment. The state is locked only to add a whole one.
     events: Vec<(Audience, usize)>,
     payloads: Vec<u8>,
+    /// The write that the latest checkpoint has begun.
+    index_write: Option<IndexWrite>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -59,6 +62,7 @@ impl EventRecorder {
             is_replaying: false,
             events: Vec::new(),
             payloads: Vec::new(),
+            index_write: None,
             threads,
         }
     }
@@ -146,8 +150,12 @@ impl EventSink for EventRecorder {
         }
 
         if is_checkpoint && !self.is_replaying {
-            self.update_state(|state| state.history.write_index())
-                .wait_for_completion();
+            self.index_write = Some(self.update_state(|state| state.history.write_index()));
         }
+    }
+
+    fn take_pending_write(&mut self) -> Option<PendingWrite> {
+        let write = self.index_write.take()?;
+        Some(Box::new(move || write.wait_for_completion()))
     }
 }

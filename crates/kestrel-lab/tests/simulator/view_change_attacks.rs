@@ -493,12 +493,18 @@ fn late_certificate_of_a_prefix_does_not_erase_a_fast_completion() {
         for packet in first_votes {
             world.inject_packet(packet);
         }
-        world.run_for(to_duration(5))?;
+        world.wait_until("the first batch is certified everywhere", |world| {
+            (0..world.get_node_count()).all(|node| {
+                world
+                    .get_synced_state(node)
+                    .get_certified()
+                    .point
+                    .sequence
+                    .next()
+                    == completed.sequence
+            })
+        })?;
         let state = world.get_synced_state(0);
-        assert_eq!(
-            state.get_certified().point.sequence.next(),
-            completed.sequence
-        );
         assert_eq!(state.tip, completed);
         crash_all_nodes(world)
     });

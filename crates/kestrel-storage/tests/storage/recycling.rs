@@ -26,9 +26,9 @@ fn measure_log(world: &World) -> usize {
 #[test]
 fn log_stops_growing_without_a_checkpoint() {
     let mut world = start_load_without_checkpoints(0);
-    world.run_for(Duration::from_secs(1)).unwrap();
+    world.run_for(Duration::from_secs(2)).unwrap();
     let early_bytes = measure_log(&world);
-    world.run_for(Duration::from_secs(4)).unwrap();
+    world.run_for(Duration::from_secs(8)).unwrap();
     assert!(measure_log(&world) < early_bytes * 5 / 4);
     assert_eq!(world.get_count(Counter::CheckpointStable), 0);
 }

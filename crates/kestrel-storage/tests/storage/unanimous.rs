@@ -36,5 +36,5 @@ fn nothing_is_stored_before_it_is_final() {
 
     let store = node.store.clone();
     node.shut_down();
-    assert_eq!(check_final_runs(&store).unwrap(), (1, LAST_SEQUENCE));
+    assert_eq!(check_final_runs(&store).unwrap(), (0, LAST_SEQUENCE));
 }

@@ -224,6 +224,9 @@ impl Fixture {
                     (self.get_timestamp)(sequence),
                     sequence % CHECKPOINT_INTERVAL == 0,
                 );
+                if let Some(wait_for_write) = recorder.take_pending_write() {
+                    wait_for_write();
+                }
             }
         }
     }
