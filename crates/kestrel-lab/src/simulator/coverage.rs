@@ -31,6 +31,7 @@ pub enum Counter {
     Rejected(RejectionKind),
     Congested,
     FullSpeculationWindow,
+    UnanimousBatch,
     StoredEvidence,
     Backfilled,
     ReadBackfilledArchive,

@@ -127,6 +127,7 @@ impl Driver<'_> {
                 self.context
                     .agreement
                     .bind_history(batch.get_point(), "is unanimous")?;
+                self.context.coverage.increment(Counter::UnanimousBatch);
             }
             LedgerTask::Install { checkpoint, .. } => {
                 self.machine.has_installed_checkpoint = true;

@@ -10,6 +10,7 @@ mod lying_clients;
 mod lying_primaries;
 mod mutated_messages;
 mod network_faults;
+mod pacing;
 mod quotas;
 mod raw_client;
 mod restarts;
