@@ -2,13 +2,14 @@
 
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::codec;
 use kestrel_protocol::crypto::PublicKey;
 use kestrel_protocol::engine::AdminOperation::*;
 use kestrel_protocol::engine::{
     APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult, ClientStatus,
 };
-use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId};
-use kestrel_protocol::request::{Action, Outcome, SessionError};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
 use kestrel_protocol::state_machine::Authority;
 
 use crate::fixture::*;
@@ -229,6 +230,30 @@ fn pending_approvals_are_bounded_per_firm() {
         administer_as_firm(&mut fixture, 0, APPROVAL),
         create_pending(0, &[0])
     );
+}
+
+#[test]
+fn flood_of_administration_is_throttled_only_for_its_firm_and_only_until_repaid() {
+    let mut fixture = Fixture::new(Limits::default());
+    let encoded = codec::encode(&APPROVAL);
+    let mut is_throttled = |timestamp, firm, number| {
+        fixture.timestamp = timestamp;
+        let request = Request {
+            acknowledged_through: RequestNumber(number - 1),
+            ..create_request(number, Action::Administer(&encoded))
+        };
+        match fixture.execute_requests(get_firm_client(firm), &[request])[0] {
+            Outcome::Throttled => true,
+            Outcome::Administered(_) => false,
+            outcome => panic!("unexpected outcome {outcome:?}"),
+        }
+    };
+
+    let throttled_number = (1..1000).find(|number| is_throttled(1000, 0, *number));
+    assert_eq!(throttled_number, Some(257));
+    assert!(!is_throttled(1000, 1, 1));
+    assert!(is_throttled(1000, 0, 257));
+    assert!(!is_throttled(1000 + RETRY_DELAY_US, 0, 257));
 }
 
 #[test]

@@ -268,6 +268,10 @@ pub fn get_firm_client(firm: u16) -> ClientId {
     ClientId::from_firm(ReplicaId(firm))
 }
 
+/// Batch time after which a throttled request is sent again. It repays the work of any administrative operation.
+pub const RETRY_DELAY_US: u64 = 10_000;
+
+/// Sends a throttled `operation` again, as the client library does.
 pub fn administer_as_client(
     fixture: &mut Fixture,
     client: ClientId,
@@ -278,11 +282,13 @@ pub fn administer_as_client(
         panic!("unexpected outcome {opened:?}")
     };
     let encoded = codec::encode(&operation);
-    match fixture.execute_requests(
-        client,
-        &[create_request(next_number.0, Action::Administer(&encoded))],
-    )[0]
-    {
+    let request = create_request(next_number.0, Action::Administer(&encoded));
+    let mut outcome = fixture.execute_requests(client, &[request])[0];
+    if outcome == Outcome::Throttled {
+        fixture.timestamp += RETRY_DELAY_US;
+        outcome = fixture.execute_requests(client, &[request])[0];
+    }
+    match outcome {
         Outcome::Administered(result) => codec::decode(result).unwrap(),
         outcome => panic!("unexpected outcome {outcome:?}"),
     }
