@@ -11,7 +11,7 @@ use kestrel_protocol::message::peer::PeerMessage;
 
 use crate::support::*;
 
-/// Target T5, in simulated time.
+/// Longest time, in the simulation, for which an unfair primary may stay.
 const REPLACEMENT_TIME_MAX: Duration = to_duration(1000);
 
 /// Makes the primary lie under load, and returns the simulated time until the next view.

@@ -15,7 +15,7 @@ use kestrel_protocol::record::{DurableState, Record};
 use super::agreement::AgreementChecker;
 use super::{CheckResult, require};
 
-/// Target T6: the largest message of a view change.
+/// The largest message of a view change.
 const VIEW_CHANGE_BYTES_MAX: usize = 128 << 10;
 
 /// The longest history of each view that a replica has signed in one kind of statement.
