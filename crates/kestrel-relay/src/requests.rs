@@ -113,16 +113,7 @@ impl Relay {
     }
 
     fn get_coalescing_interval(&self) -> Duration {
-        static P: std::sync::LazyLock<(u32, u32)> = std::sync::LazyLock::new(|| {
-            (
-                kestrel_protocol::node::pacing::knob("K_RELAY", COALESCING_PERCENT),
-                kestrel_protocol::node::pacing::knob(
-                    "K_RELAY_MAX",
-                    COALESCING_MAX.as_micros() as u32,
-                ),
-            )
-        });
-        Duration::from_micros(P.1.into()).min(self.latency * P.0 / 100)
+        COALESCING_MAX.min(self.latency * COALESCING_PERCENT / 100)
     }
 
     /// Queues `frame` for the `recipients` that have accepted the client. A request waits for it at `urgent_recipients`.

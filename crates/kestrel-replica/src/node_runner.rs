@@ -160,9 +160,7 @@ impl Shared {
         }
         drop(inbox);
 
-        static DELEG: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| kestrel_protocol::node::pacing::knob("K_DELEG", 1));
-        if *DELEG == 2 || (*DELEG == 1 && (has_backlog || self.node.core.is_locked())) {
+        if has_backlog || self.node.core.is_locked() {
             self.peers.mailbox.wake();
         } else {
             self.run_node(ClientWrites::Delegated, |_| ());

@@ -35,12 +35,11 @@ impl Placement {
         } else {
             sched_setaffinity(None, &set)
         };
-        let slice_result =
-            if self.has_short_slice && kestrel_protocol::node::pacing::knob("K_SLICE", 1) == 1 {
-                request_short_slice()
-            } else {
-                Ok(())
-            };
+        let slice_result = if self.has_short_slice {
+            request_short_slice()
+        } else {
+            Ok(())
+        };
         if let Err(error) = affinity_result.map_err(io::Error::from).and(slice_result) {
             tracing::debug!(%error, placement = ?self, "the kernel refused a thread placement");
         }
@@ -94,8 +93,9 @@ pub struct CpuLayout {
 
 /// The placements of one replica's threads.
 pub(crate) struct ReplicaPlacements {
+    /// For the peers thread and the log thread.
     pub consensus: Placement,
-    pub log: Placement,
+    /// Only the primary's client threads are busy, and they may need more CPUs than the replicas share.
     pub clients: Placement,
     pub executor: Placement,
     /// For the threads that no request waits for.
@@ -160,45 +160,30 @@ impl CpuLayout {
     pub(crate) fn place_replica(&mut self, replica_index: usize) -> ReplicaPlacements {
         let pair = self
             .dedicated
-            .as_chunks()
+            .as_chunks::<2>()
             .0
             .iter()
             .cycle()
             .nth(replica_index)
             .copied();
-        let (consensus, log, shared) = match pair.filter(|pair| self.reserve_cpus(pair)) {
-            Some([first, second]) => (vec![first], vec![second], self.shared.clone()),
+        let (pair, shared, pairs_and_shared) = match pair.filter(|pair| self.reserve_cpus(pair)) {
+            Some(pair) => (
+                pair.to_vec(),
+                self.shared.clone(),
+                [&self.dedicated[..], &self.shared].concat(),
+            ),
             None => Default::default(),
         };
-        let layout = std::env::var("K_PLACE").unwrap_or("a,b,s,s,s".into());
-        let roles: Vec<Vec<usize>> = layout
-            .split(',')
-            .map(|role| {
-                let third: Vec<usize> = shared.get(replica_index).copied().into_iter().collect();
-                let rest = shared.get(7..).unwrap_or_default().to_vec();
-                role.chars()
-                    .flat_map(|letter| match letter {
-                        'a' => consensus.clone(),
-                        'b' => log.clone(),
-                        'c' => third.clone(),
-                        'r' => rest.clone(),
-                        's' => shared.clone(),
-                        'd' if !shared.is_empty() => self.dedicated.clone(),
-                        _ => Vec::new(),
-                    })
-                    .collect()
-            })
-            .collect();
-        let place = |index: usize, has_short_slice| Placement {
-            cpus: roles[index].clone(),
+
+        let create_placement = |cpus, has_short_slice| Placement {
+            cpus,
             has_short_slice,
         };
         ReplicaPlacements {
-            consensus: place(0, true),
-            log: place(1, true),
-            executor: place(2, false),
-            clients: place(3, true),
-            bulk: place(4, false),
+            consensus: create_placement(pair.clone(), true),
+            executor: create_placement(pair, false),
+            clients: create_placement(pairs_and_shared, true),
+            bulk: create_placement(shared, false),
         }
     }
 
@@ -231,7 +216,8 @@ mod tests {
         let cpus = create_cpus(32);
         let mut layout = CpuLayout::divide(cpus.clone(), 7);
         let last = layout.place_replica(6);
-        assert_eq!([last.consensus.cpus, last.log.cpus].concat(), cpus[12..14]);
+        assert_eq!(last.consensus.cpus, cpus[12..14]);
+        assert_eq!(last.clients.cpus, cpus[..24]);
         assert_eq!(last.bulk.cpus, cpus[14..24]);
         assert_eq!(
             (0..9)
@@ -248,10 +234,10 @@ mod tests {
             CpuLayout::divide(cpus.clone(), 7),
             CpuLayout::divide(cpus.clone(), 7),
         );
-        assert_eq!(first.place_replica(0).consensus.cpus, [cpus[0]]);
+        assert_eq!(first.place_replica(0).consensus.cpus, cpus[..2]);
         assert!(second.place_replica(0).bulk.cpus.is_empty());
         drop(first);
-        assert_eq!(second.place_replica(0).consensus.cpus, [cpus[0]]);
+        assert_eq!(second.place_replica(0).consensus.cpus, cpus[..2]);
     }
 
     #[test]
@@ -259,7 +245,7 @@ mod tests {
         let cpus = create_cpus(22);
         let mut first = CpuLayout::divide(cpus[..21].to_vec(), 7);
         let mut second = CpuLayout::divide(cpus[1..].to_vec(), 7);
-        assert_eq!(first.place_replica(0).log.cpus, [cpus[1]]);
+        assert_eq!(first.place_replica(0).consensus.cpus, cpus[..2]);
         assert!(second.place_replica(0).consensus.cpus.is_empty());
     }
 

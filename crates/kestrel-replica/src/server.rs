@@ -85,12 +85,7 @@ impl ServerOptions {
             disk: Arc::new(RealDisk::new(directory.get_data_directory(id))),
             storage,
             streams,
-            timing: Timing {
-                rotation_interval: std::time::Duration::from_secs(
-                    kestrel_protocol::node::pacing::knob("K_ROT", 8).into(),
-                ),
-                ..Timing::default()
-            },
+            timing: Timing::default(),
             client_thread_count: (thread::available_parallelism()?.get() / 2)
                 .clamp(1, CLIENT_THREAD_COUNT_MAX),
             is_pinning_enabled: settings.pin_threads,
@@ -119,10 +114,7 @@ impl Server {
             ..
         } = options;
         let (connector_poll, peers_poll) = (Poll::new()?, Poll::new()?);
-        let client_thread_count =
-            (kestrel_protocol::node::pacing::knob("K_THREADS", options.client_thread_count as u32)
-                as usize)
-                .clamp(1, u32::BITS as usize);
+        let client_thread_count = options.client_thread_count.clamp(1, u32::BITS as usize);
         let client_polls = (0..client_thread_count)
             .map(|_| Poll::new())
             .collect::<Result<Vec<_>, _>>()?;
@@ -212,7 +204,7 @@ impl Server {
             threads: Vec::new(),
             _layout: layout,
         };
-        server.spawn("log", &placements.log, move |shared| {
+        server.spawn("log", &placements.consensus, move |shared| {
             log_writer::run(shared, log)
         })?;
         server.spawn("ledger", &placements.bulk, move |shared| {

@@ -52,12 +52,6 @@ impl Socket {
                 .with_interval(KEEPALIVE_TIME / 2),
         )?;
         socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
-        if kestrel_protocol::node::pacing::knob("K_RENO", 0) == 1 {
-            socket.set_tcp_congestion(b"reno")?;
-        }
-        if kestrel_protocol::node::pacing::knob("K_NOACK", 0) == 1 {
-            socket.set_tcp_quickack(false)?;
-        }
         Ok(Self {
             stream: Arc::new(stream),
             slot: None,

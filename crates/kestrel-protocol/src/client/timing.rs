@@ -40,9 +40,8 @@ impl Default for Tuning {
             backlog_max: 1 << 17,
             // About 20,000 orders: 20 ms of 1,000,000 requests/s from one client.
             in_flight_bytes_max: 1 << 20,
-            coalescing_percent: crate::node::pacing::knob("K_COAL", 25),
-            coalescing_max: Duration::from_micros(crate::node::pacing::knob("K_CMAX", 2000).into()),
-
+            coalescing_percent: 25,
+            coalescing_max: Duration::from_millis(2),
             timeout_min: Duration::from_millis(50),
             probe_interval_max: Duration::from_millis(400),
             watch_one_in: 64,
@@ -128,7 +127,7 @@ impl Latency {
     /// clients send fewer envelopes to a primary that cannot verify them all (journal/network.md).
     pub fn get_small_envelope_interval(&self, tuning: &Tuning) -> Duration {
         let queueing_delay = self.get_smoothed().saturating_sub(self.get_minimum());
-        let interval = (queueing_delay * *SMALL / 100).min(tuning.timeout_min / 2);
+        let interval = (queueing_delay / 2).min(tuning.timeout_min / 2);
         interval.max(self.get_coalescing_interval(tuning))
     }
 
@@ -138,5 +137,3 @@ impl Latency {
             .max(tuning.slow_latency_min)
     }
 }
-static SMALL: std::sync::LazyLock<u32> =
-    std::sync::LazyLock::new(|| crate::node::pacing::knob("K_SMALL", 50));

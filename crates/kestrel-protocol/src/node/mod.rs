@@ -24,7 +24,7 @@ mod heartbeat;
 mod messages;
 mod ordered;
 mod outbox;
-pub mod pacing;
+mod pacing;
 mod peers;
 mod poll;
 mod proposer;

@@ -21,13 +21,6 @@ const BACKGROUND_SYNC_DELAY: Duration = Duration::from_millis(50);
 /// In the lazy mode, a quorum waits at most this long for a convenient moment.
 const LAZY_QUORUM_DELAY: Duration = Duration::from_millis(4);
 
-pub fn knob(name: &str, default: u32) -> u32 {
-    std::env::var(name)
-        .ok()
-        .and_then(|text| text.parse().ok())
-        .unwrap_or(default)
-}
-
 /// An exponentially weighted mean.
 #[derive(Clone, Copy, Default)]
 pub(super) struct SmoothedDuration(Duration);
@@ -52,13 +45,8 @@ impl SmoothedDuration {
 
 pub(super) struct Pacer {
     timing: Timing,
-    stored_count: usize,
-    wait_percent: u32,
-    interval_percent: u32,
-    interval_min: Duration,
+    quorum_size: usize,
 
-    forced_mode: u32,
-    may_be_lazy: bool,
     expects_fast_path: bool,
     sync_duration: SmoothedDuration,
     /// In the eager mode, from this replica's vote to the certificate.
@@ -74,19 +62,8 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(timing: Timing, quorum_size: usize) -> Self {
         Self {
-            timing: Timing {
-                batch_interval_max: Duration::from_micros(
-                    knob("K_MAX", timing.batch_interval_max.as_micros() as u32).into(),
-                ),
-                ..timing
-            },
-            stored_count: knob("K_STORED", quorum_size as u32) as usize,
-            wait_percent: knob("K_WAIT", 100),
-            interval_percent: knob("K_INTERVAL", 10000),
-            interval_min: Duration::from_micros(knob("K_MIN", 0).into()),
-
-            forced_mode: knob("K_MODE", 0),
-            may_be_lazy: knob("K_LAZY", 1) == 1,
+            timing,
+            quorum_size,
             sync_duration: SmoothedDuration::default(),
             certificate_delay: SmoothedDuration::default(),
             vote_interval: SmoothedDuration::default(),
@@ -124,11 +101,7 @@ impl Pacer {
     }
 
     pub fn set_fast_path_expectation(&mut self, is_expected: bool) {
-        self.expects_fast_path = match self.forced_mode {
-            1 => true,
-            2 => false,
-            _ => is_expected,
-        };
+        self.expects_fast_path = is_expected;
     }
 
     /// Returns what the commit path adds to the replies of a quorum: a message and a sync.
@@ -144,8 +117,7 @@ impl Pacer {
             consensus,
             peers,
         } = observation;
-        self.may_be_lazy
-            && self.expects_fast_path
+        self.expects_fast_path
             && self
                 .predict_next_vote()
                 .is_some_and(|next_vote| now < next_vote)
@@ -212,14 +184,14 @@ impl Pacer {
             view: consensus.get_view(),
             sequence: consensus.get_tip().sequence,
         };
-        if queued_bytes >= BATCH_BYTES_TARGET || self.voted_at <= consensus.get_view_start() {
-            return Some(self.voted_at);
-        }
-        if peers.find_stored_rank(self.stored_count) >= tip {
-            return Some(self.voted_at + self.interval_min);
-        }
-        let interval = (self.sync_duration.0 * self.interval_percent / 100).max(self.interval_min);
-        Some(self.voted_at + interval.min(self.timing.batch_interval_max))
+        let is_due = queued_bytes >= BATCH_BYTES_TARGET
+            || self.voted_at <= consensus.get_view_start()
+            || peers.find_stored_rank(self.quorum_size) >= tip;
+        Some(if is_due {
+            self.voted_at
+        } else {
+            self.voted_at + self.timing.batch_interval_max
+        })
     }
 
     /// Returns when to sync `pending`, if it holds a record.
@@ -237,8 +209,7 @@ impl Pacer {
         let is_tip_certified = consensus.get_certified().point == consensus.get_tip();
         match (pending.vote_since, pending.certificate_since) {
             (Some(vote_since), _) => {
-                let is_certificate_quick =
-                    self.certificate_delay.0 < self.sync_duration.0 * self.wait_percent / 100;
+                let is_certificate_quick = self.certificate_delay.0 < self.sync_duration.0;
                 let awaits_certificate =
                     !self.expects_fast_path && is_certificate_quick && !is_tip_certified;
                 Some(

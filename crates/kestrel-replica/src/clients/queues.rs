@@ -178,7 +178,7 @@ impl ClientQueues {
             if output.entries.is_empty() {
                 continue;
             }
-            let is_inline = is_inline && output.byte_count <= *INLINE;
+            let is_inline = is_inline && output.byte_count <= INLINE_BYTES_MAX;
             drop(output);
 
             match is_inline.then(|| thread.connections.try_lock()).flatten() {
@@ -220,6 +220,3 @@ impl ClientQueues {
         }
     }
 }
-static INLINE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    kestrel_protocol::node::pacing::knob("K_INLINE", INLINE_BYTES_MAX as u32) as usize
-});
