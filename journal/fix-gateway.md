@@ -65,3 +65,25 @@ found one omission, the values of SessionRejectReason. Many engines send extra t
 ClOrdIDs were first keyed by BLAKE3. Hashing and the cache misses in the name trees took about a quarter of the time. Keys that keep
 the last eight bytes in order cut the main thread from 20 to between 15 and 17 us a request, for ClOrdIDs that end in a counter; random
 ones still miss. The release took 14 us. The rest of the profile is flat. These are single runs on an overloaded machine, whose latencies were noise.
+
+## A cluster that loses history
+
+`data recover` can remove batches whose events the gateway has reported. The gateway then kept orders that no longer existed, and
+its cursor was ahead of the cluster, so it skipped new fills without a sign.
+
+| Option | Verdict |
+|---|---|
+| React to `HistoryLost` | Only a running process gets it, and only for its own lost requests. A lost passive fill raises nothing |
+| Compare positions or the lease's renewal count | Other clients' requests pass the old position within milliseconds, and the last second has no renewal |
+| List all orders after every restart and outage | Exact for open orders, but about 24 s for three million, and the cursor is still ahead |
+| **Subscribe at the latest applied event, and compare it** | A history loses only its end, so one event vouches for all earlier ones. It costs one marker and one subscription |
+
+Two cases needed more. A result can be reported before its event, so an early update that remains at a marker also proves a loss. And a
+subscription beyond the cluster's end is silent, so the batch of a marker's reply is compared with the cursor. The stream pauses during
+an outage, or an event of the new history would replace the one to compare.
+
+## A suspended key
+
+Pending requests used to wait, and executed at the reinstatement, perhaps days later. A refusal does not prove that a request has not
+executed, because it may answer a retransmission. A marker would prove it, but a suspended key cannot send one. The batch of the refusal
+serves instead: what is still pending when the stream has passed it never executed.

@@ -90,6 +90,12 @@ impl Connection {
     }
 }
 
+fn close_if_refused(call: &mut SessionCall<'_>, readiness: Readiness) {
+    if let Readiness::Refused(error) = readiness {
+        call.close_with_logout(&format!("The cluster refuses the gateway: {error}"));
+    }
+}
+
 /// What one round has done to a connection.
 pub struct ConnectionUpdate {
     pub connection: ConnectionId,
@@ -275,10 +281,14 @@ impl Acceptor {
             Readiness::Unknown if waiting_time < RECOVERY_TIMEOUT => true,
             Readiness::Unknown => return Err(LogonRefusal::NotRecovered),
             Readiness::Standby => return Err(LogonRefusal::Standby),
+            Readiness::Refused(_) => false,
         };
         connection.is_deferred = is_deferred;
         if !is_deferred {
             connection.start_session();
+        }
+        if let Some(mut call) = connection.call_session(store, now) {
+            close_if_refused(&mut call, readiness);
         }
         Ok(())
     }
@@ -358,12 +368,17 @@ impl Acceptor {
             return false;
         };
 
-        let is_ready = application.get_readiness(store, session.config.id) == Readiness::Ready;
+        let readiness = application.get_readiness(store, session.config.id);
         let is_deferred = connection.is_deferred;
         let Some(mut call) = connection.call_session(store, now) else {
             return false;
         };
-        let may_send = is_ready && is_writable && call.session.is_logged_on();
+        close_if_refused(&mut call, readiness);
+        if let Some(notices) = application.get_notices().filter(|_| is_writable) {
+            call.send_notices(notices);
+        }
+
+        let may_send = readiness == Readiness::Ready && is_writable && call.session.is_logged_on();
         if may_send {
             call.send_queued_messages(MESSAGES_PER_ROUND_MAX);
         }

@@ -5,9 +5,12 @@ use std::time::Duration;
 
 use kestrel_client::SessionId;
 use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::quota::ReachedLimit;
+use kestrel_protocol::request::SessionError;
 
 use crate::dictionary::{Section, get_section};
 use crate::message::{Fields, Message};
+use crate::notices::Notices;
 use crate::session::begin_rejection;
 use crate::store::{Header, SessionStore, Table};
 use crate::{GatewayError, Store, tag};
@@ -24,6 +27,8 @@ pub enum Readiness {
     Unknown,
     /// Another gateway serves the session, so the Logon is refused.
     Standby,
+    /// The cluster refuses the gateway, so the state cannot be verified. The trader gets a Logout with the reason.
+    Refused(SessionError),
 }
 
 /// Receives the application messages of all sessions, each once and in order, and queues answers in the store.
@@ -35,6 +40,11 @@ pub trait Application {
 
     fn get_readiness(&self, _store: &Store, _session: SessionId) -> Readiness {
         Readiness::Ready
+    }
+
+    /// Returns the state of the venue, which every trader is told.
+    fn get_notices(&self) -> Option<&Notices> {
+        None
     }
 
     /// Waits up to `timeout`, or for the waker, and handles the application's own input. `durable_header` is the latest
@@ -62,10 +72,10 @@ pub enum BusinessRejection {
     UnsupportedType,
     #[error("Too many requests or reports are waiting; this request was not sent")]
     NotAvailable,
-    #[error(
-        "The gateway's key is at a limit of unacknowledged results; this request was not completed"
-    )]
-    OverLimit,
+    #[error("This request was not completed: {0}")]
+    OverLimit(ReachedLimit),
+    #[error("This request was not executed: {0}")]
+    SessionRefused(SessionError),
     #[error(
         "This resend was not sent, because the gateway cannot tell whether its original has executed"
     )]
@@ -83,7 +93,7 @@ impl BusinessRejection {
     fn get_code(self) -> u64 {
         match self {
             Self::UnsupportedType => 3,
-            Self::NotAvailable | Self::OverLimit => 4,
+            Self::NotAvailable | Self::OverLimit(_) | Self::SessionRefused(_) => 4,
             Self::UnprovenResend | Self::RepeatedMassCancel | Self::UnknownOutcome => 0,
         }
     }

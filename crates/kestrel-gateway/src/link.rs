@@ -82,6 +82,9 @@ pub trait ClusterLink {
     /// Returns false, and sends nothing, if the session is not open or too many requests are unfinished.
     fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool;
 
+    /// Returns a cursor after the batches that have answered in the latest poll with an answer.
+    fn get_reply_cursor(&self) -> Cursor;
+
     /// Replaces the subscription. `Events` follows as soon as its start is known.
     fn set_subscription(&mut self, start: Option<Start>);
 
@@ -104,6 +107,7 @@ pub struct DriverLink {
     has_reported_start: bool,
     /// The subscriber may hold an update that needs no further input.
     has_buffered_update: bool,
+    reply_cursor: Cursor,
     events: Vec<LinkEvent>,
 }
 
@@ -154,6 +158,7 @@ impl DriverLink {
             subscriber: None,
             has_reported_start: false,
             has_buffered_update: false,
+            reply_cursor: Cursor::GENESIS,
             events: Vec::new(),
         })
     }
@@ -201,7 +206,14 @@ impl DriverLink {
         };
         self.driver
             .poll(timeout, handle_event)
-            .map_err(GatewayError::from_action("wait for the cluster"))
+            .map_err(GatewayError::from_action("wait for the cluster"))?;
+
+        if !self.events.is_empty()
+            && let Some(sequence) = self.driver.get_client(CLIENT_INDEX).take_reply_sequence()
+        {
+            self.reply_cursor = Cursor::from_sequence(sequence.next());
+        }
+        Ok(())
     }
 
     /// Takes at most one update, so that a long replay does not delay the traders' input.
@@ -277,6 +289,10 @@ impl ClusterLink for DriverLink {
         };
         let client = self.driver.get_client(CLIENT_INDEX);
         client.submit(session, command).is_ok()
+    }
+
+    fn get_reply_cursor(&self) -> Cursor {
+        self.reply_cursor
     }
 
     fn set_subscription(&mut self, start: Option<Start>) {

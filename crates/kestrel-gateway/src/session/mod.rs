@@ -90,6 +90,8 @@ pub struct Session {
     probe: DeliveryProbe,
     /// The application messages that arrived while `unsent_reports_max` reports were waiting.
     excess_message_count: usize,
+    /// The version of the notices that the trader has been sent.
+    notice_version: Option<u64>,
 }
 
 impl Session {
@@ -109,6 +111,7 @@ impl Session {
             gap: None,
             probe: DeliveryProbe::default(),
             excess_message_count: 0,
+            notice_version: None,
         }
     }
 

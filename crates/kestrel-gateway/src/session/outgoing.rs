@@ -7,6 +7,7 @@ use kestrel_protocol::ids::{Now, Timestamp};
 use super::message_type::{HEARTBEAT, LOGOUT, REJECT, SEQUENCE_RESET, TEST_REQUEST};
 use super::{Phase, QueuedMessage, SentRun, Session, SessionCall};
 use crate::message::{Fields, Header, Message};
+use crate::notices::Notices;
 use crate::tag::{self, Tag};
 use crate::validation::Violation;
 
@@ -92,6 +93,17 @@ impl SessionCall<'_> {
         self.session.close_connection();
     }
 
+    /// Sends the notices that the trader has not had on this connection.
+    pub fn send_notices(&mut self, notices: &Notices) {
+        let version = Some(notices.get_version());
+        if self.session.is_logged_on() && self.session.notice_version != version {
+            let known_version = std::mem::replace(&mut self.session.notice_version, version);
+            for notice in notices.iter_notices(known_version) {
+                self.send_session_message(notice.message_type, notice.fields.clone());
+            }
+        }
+    }
+
     /// Numbers and sends up to `message_count_max` of the application's messages.
     pub fn send_queued_messages(&mut self, message_count_max: u64) {
         let counters = self.store.counters;
@@ -142,6 +154,8 @@ impl SessionCall<'_> {
             self.session.probe.oldest_report_time = Some(self.now.monotonic);
         }
         self.session.output.needs_sync = true;
+        // The range may hold notices, which are gap-filled.
+        self.session.notice_version = self.session.notice_version.and(Some(0));
 
         let requested_end = if last_number == 0 {
             u64::MAX

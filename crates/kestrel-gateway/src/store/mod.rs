@@ -40,6 +40,17 @@ pub struct Header {
     pub is_moved: bool,
     /// The client's events before it have been applied.
     pub cursor: Option<Cursor>,
+    /// The latest event that has been applied.
+    pub anchor: Option<Anchor>,
+    /// That of the latest lease that the state has held.
+    pub term: u64,
+}
+
+/// Identifies an event. While the cluster's history has it, the history has all earlier events too.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub cursor: Cursor,
+    pub hash: u64,
 }
 
 /// The changes of one round of the gateway. They become durable together or not at all.

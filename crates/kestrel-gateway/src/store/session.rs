@@ -47,6 +47,8 @@ pub struct Counters {
     pub needs_listing: bool,
     /// Some of the session's events were not available, so their reports are missing.
     pub has_missed_events: bool,
+    /// The cause of `has_missed_events` is that the cluster has lost the end of its history.
+    pub has_lost_history: bool,
     /// The session's events before it have been applied, even if the header's cursor is earlier.
     pub applied_cursor: Cursor,
     /// The session's events before it only update the state, because the trader has confirmed their reports.

@@ -14,10 +14,12 @@ use kestrel_book::{
 use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::request::SessionError;
 
-use super::control::{ControlSession, SessionOpener};
+use super::control::{ControlSession, SessionOpener, is_lasting_refusal};
 use super::orders::{OrderEntry, OrderIndex, PendingRequest, SessionOrders};
 use crate::SessionConfig;
+use crate::application::BusinessRejection;
 use crate::link::ClusterLink;
 use crate::store::{SessionStore, Table};
 
@@ -37,6 +39,8 @@ enum Phase {
     },
     /// Waits for the marker with this value.
     Marking(u64),
+    /// A suspended key can send no marker. Waits for the event stream to reach this cursor, which follows the refusal.
+    Draining(Cursor),
     Ready,
 }
 
@@ -66,6 +70,8 @@ pub struct Channel {
     pub index: OrderIndex,
     pub opener: SessionOpener,
     phase: Phase,
+    /// Why the cluster refuses to open the session. Until it opens, requests are rejected.
+    pub refusal: Option<SessionError>,
     /// The stored state is current, so the trader can be served, even while the cluster session is reopened.
     pub is_verified: bool,
     /// The cluster session had requests before it was opened.
@@ -90,6 +96,7 @@ impl Channel {
             index: OrderIndex::build(store),
             opener: SessionOpener::new(store.id),
             phase: Phase::Fencing,
+            refusal: None,
             is_verified: false,
             was_used: false,
             in_flight_keys: VecDeque::new(),
@@ -125,6 +132,28 @@ impl Channel {
         }
     }
 
+    pub fn handle_opened(&mut self, was_used: bool, now: Duration) {
+        self.opener.handle_opened(now);
+        self.was_used = was_used;
+        if self.refusal.take().is_some() {
+            self.restart_recovery();
+        }
+    }
+
+    /// Returns the count of the requests that were in flight.
+    pub fn handle_failure(&mut self, error: SessionError, link: &impl ClusterLink) -> usize {
+        self.opener.handle_failure(link.get_time());
+        let previous_refusal = self.refusal;
+        self.refusal = is_lasting_refusal(error).then_some(error);
+        if previous_refusal != Some(error) || matches!(self.phase, Phase::Fencing) {
+            self.restart_recovery();
+            if error == SessionError::Suspended && self.is_verified {
+                self.phase = Phase::Draining(link.get_reply_cursor());
+            }
+        }
+        std::mem::take(&mut self.in_flight_keys).len()
+    }
+
     /// A removed session is opened only if it has something to send, because another program may have it now.
     fn needs_session(&self, store: &SessionStore) -> bool {
         self.config.is_some()
@@ -138,7 +167,11 @@ impl Channel {
             return true;
         }
         self.opener.open_if_due(link);
-        self.opener.is_open() && self.in_flight_keys.is_empty()
+        // A quota refuses only a session that does not exist.
+        let is_absent = self
+            .refusal
+            .is_some_and(|error| error != SessionError::Suspended);
+        (self.opener.is_open() || is_absent) && self.in_flight_keys.is_empty()
     }
 
     /// Begins the listing or the wait for a marker, if the session is fenced.
@@ -148,6 +181,12 @@ impl Channel {
         link: &mut impl ClusterLink,
         recovery: &mut RecoveryContext<'_>,
     ) {
+        if self.refusal.is_some() {
+            self.opener.open_if_due(link);
+        }
+        if matches!(self.phase, Phase::Draining(cursor) if recovery.cursor >= cursor) {
+            self.resume_requests(store);
+        }
         if !matches!(self.phase, Phase::Fencing) || !self.fence_session(store, link) {
             return;
         }
@@ -234,9 +273,21 @@ impl Channel {
         }
 
         tracing::info!(session = %store.id, "opened a cluster session");
-        self.phase = Phase::Ready;
         self.is_verified = true;
+        self.resume_requests(store);
+    }
+
+    /// No pending request has executed, so each is sent again, or rejected if the session is refused.
+    fn resume_requests(&mut self, store: &mut SessionStore) {
+        self.phase = Phase::Ready;
         self.submit_position = SubmitPosition::default();
+        while let Some(error) = self.refusal
+            && let Some(key) = store.find_first_key(Table::Requests)
+        {
+            let rejection = BusinessRejection::SessionRefused(error);
+            self.get_orders(store)
+                .reject_unexecuted_request(key, rejection);
+        }
     }
 
     /// Submits up to `request_count_max` requests. Returns whether it has stopped at a limit that other sessions share.
@@ -247,6 +298,9 @@ impl Channel {
         term: u64,
         request_count_max: usize,
     ) -> bool {
+        if self.refusal.is_some() {
+            return false;
+        }
         if self.is_ready() && !self.opener.is_open() && self.needs_session(store) {
             self.phase = Phase::Fencing;
         }
@@ -378,9 +432,7 @@ impl RecoveryContext<'_> {
     /// Returns the marker's value. It holds the session, and differs from the values of all recent markers.
     fn send_marker(&mut self, session: SessionId) -> u64 {
         *self.marker_count = self.marker_count.wrapping_add(1);
-        let value = u64::from(*self.marker_count) << u32::BITS | u64::from(session.0);
-        self.control.queue_operation(ExtendedOperation::Mark(value));
-        value
+        self.control.queue_marker(session, *self.marker_count)
     }
 }
 

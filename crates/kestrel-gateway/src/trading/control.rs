@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_book::ExtendedOperation;
 use kestrel_client::{Acknowledgement, SessionId};
+use kestrel_protocol::request::SessionError;
 
 use super::election::CONTROL_SESSION;
 use crate::link::ClusterLink;
@@ -13,6 +14,14 @@ use crate::link::ClusterLink;
 const SUBMITTED_OPERATIONS_MAX: usize = 4096;
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
+
+/// Returns whether `error` refuses a session until an operator acts.
+pub fn is_lasting_refusal(error: SessionError) -> bool {
+    matches!(
+        error,
+        SessionError::Suspended | SessionError::OverQuota(_) | SessionError::TooManySessions
+    )
+}
 
 /// Keeps one cluster session open, and backs off while it keeps failing.
 pub struct SessionOpener {
@@ -88,6 +97,13 @@ impl Default for ControlSession {
 impl ControlSession {
     pub fn queue_operation(&mut self, operation: ExtendedOperation) {
         self.operations.push_back(operation);
+    }
+
+    /// Returns the marker's value. It holds `session`, and `marker_count` makes it differ from recent values.
+    pub fn queue_marker(&mut self, session: SessionId, marker_count: u32) -> u64 {
+        let value = u64::from(marker_count) << u32::BITS | u64::from(session.0);
+        self.queue_operation(ExtendedOperation::Mark(value));
+        value
     }
 
     pub fn send_requests(&mut self, link: &mut impl ClusterLink, term: u64) {

@@ -46,7 +46,10 @@ pub fn is_own_lease(lease: &Lease, header: &Header) -> bool {
     let lineage = LeaseNote::from_lease(lease).lineage;
     let is_holder = lineage.holder != 0
         && [header.lineage.holder, header.previous_holder].contains(&lineage.holder);
-    lease.term == 0 || is_holder && lineage.revision <= header.lineage.revision
+    // The term decreases only if the cluster has lost the end of its history.
+    lease.term == 0
+        || lease.term < header.term
+        || is_holder && lineage.revision <= header.lineage.revision
 }
 
 /// Returns the operation that begins the term after `lease`, for the state directory with `lineage`.
@@ -242,6 +245,7 @@ fn draw_holder(random: &mut StdRng) -> u64 {
 fn begin_term(lease: &Lease, header: &mut Header, random: &mut StdRng) -> Term {
     tracing::info!(term = lease.term, "acquired the lease");
     header.is_moved = false;
+    header.term = lease.term;
     header.previous_holder = header.lineage.holder;
     header.lineage.holder = draw_holder(random);
     Term {

@@ -4,41 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_book::{Event, EventKind, ExtendedOperation, OperationResult, RejectReason};
-use kestrel_client::{Cursor, SessionId, Start};
+use kestrel_client::{Cursor, SessionId};
+use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
 use super::channel::{Channel, RecoveryContext, decode_session_note, get_marker_session};
 use super::control::ControlSession;
 use super::election::{CONTROL_SESSION, LeaseNote, Term};
+use super::stream::{EventStream, HistoryLost};
 use super::updates::get_event_session;
+use crate::application::BusinessRejection;
 use crate::link::{Answer, ClusterLink, LinkEvent};
-use crate::store::Header;
+use crate::store::{Header, Table};
 use crate::{GatewayError, SessionConfig, Store};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Orders of all sessions that are in the client library at once. Their results fit the replicas' cache of one client.
 const IN_FLIGHT_REQUESTS_MAX: usize = 32_768;
-/// A gateway without state replays one to two times this many events for their ClOrdIDs, which takes a few seconds.
-const HISTORY_EVENT_COUNT: usize = 500_000;
-
-/// The start of the recent events.
-struct HistoryWindow {
-    cursor: Option<Cursor>,
-    /// It becomes `cursor` after [`HISTORY_EVENT_COUNT`] further events.
-    next_cursor: Option<Cursor>,
-    event_count: usize,
-}
-
-impl HistoryWindow {
-    fn record_events(&mut self, event_count: usize, end_cursor: Cursor) {
-        self.cursor.get_or_insert(end_cursor);
-        self.event_count += event_count;
-        if self.event_count >= HISTORY_EVENT_COUNT {
-            self.cursor = self.next_cursor.replace(end_cursor).or(self.cursor);
-            self.event_count = 0;
-        }
-    }
-}
 
 pub struct Leader {
     pub term: u64,
@@ -48,11 +30,7 @@ pub struct Leader {
     active_channels: BTreeSet<SessionId>,
     /// The event stream starts when these notes have been read, because they may move its start back.
     unread_note_count: usize,
-    /// The earliest cursor in those notes.
-    note_cursor: Option<Cursor>,
-    /// That of the event stream, once it has started.
-    cursor: Option<Cursor>,
-    history: HistoryWindow,
+    stream: EventStream,
     marker_count: u32,
     in_flight_count: usize,
     /// `None` while a renewal is unanswered.
@@ -66,7 +44,7 @@ impl Leader {
         configs: &[SessionConfig],
         marker_seed: u32,
         store: &mut Store,
-        link: &mut impl ClusterLink,
+        link: &impl ClusterLink,
     ) -> Self {
         let mut configs: BTreeMap<_, _> =
             configs.iter().map(|config| (config.id, config)).collect();
@@ -79,13 +57,7 @@ impl Leader {
             channels: BTreeMap::new(),
             active_channels: ids.clone(),
             unread_note_count: 0,
-            note_cursor: None,
-            cursor: None,
-            history: HistoryWindow {
-                cursor: term.history_cursor,
-                next_cursor: None,
-                event_count: 0,
-            },
+            stream: EventStream::new(term.history_cursor, link.get_time()),
             marker_count: marker_seed,
             in_flight_count: 0,
             renewal_time: Some(Duration::ZERO),
@@ -103,9 +75,6 @@ impl Leader {
             }
         }
 
-        if leader.unread_note_count == 0 {
-            leader.start_stream(store, link);
-        }
         leader
     }
 
@@ -120,28 +89,26 @@ impl Leader {
         Some(channel)
     }
 
-    /// Subscribes at the stored cursor, or earlier if a session is rebuilt.
-    fn start_stream(&mut self, store: &mut Store, link: &mut impl ClusterLink) {
-        let stored_cursor = store.header.cursor;
-        if self.note_cursor.is_some() {
-            for id in store.list_sessions() {
-                let counters = &mut store.change_session(id).counters;
-                if counters.is_tracked {
-                    counters.applied_cursor = counters
-                        .applied_cursor
-                        .max(stored_cursor.unwrap_or_default());
-                }
+    /// Stops the event stream until [`Self::check_history`].
+    pub fn pause_events(&mut self) {
+        self.stream.pause_events();
+    }
+
+    /// Compares what has been reported with the cluster's history.
+    pub fn check_history(&mut self) {
+        self.stream.request_check();
+        for (&id, channel) in &mut self.channels {
+            if channel.refusal.is_none() {
+                channel.restart_recovery();
+                self.active_channels.insert(id);
             }
-            let cursors = [stored_cursor, self.note_cursor, self.history.cursor];
-            store.header.cursor = cursors.into_iter().flatten().min();
         }
-        link.set_subscription(Some(store.header.cursor.map_or(Start::Latest, Start::At)));
     }
 
     /// Returns whether the event stream may advance.
     pub fn reads_events(&self) -> bool {
         let mut channels = self.active_channels.iter().map(|id| &self.channels[id]);
-        !channels.any(Channel::is_listing)
+        self.stream.accepts_events() && !channels.any(Channel::is_listing)
     }
 
     pub fn send_requests(
@@ -154,9 +121,15 @@ impl Leader {
         let is_renewal_due = self.renewal_time.is_some_and(|time| now >= time);
         if is_renewal_due {
             self.renew_lease(&mut store.header, durable_header);
+            self.stream.renew_anchor_if_due(&mut self.control, now);
+        }
+        if self.stream.needs_subscription() && self.unread_note_count == 0 {
+            self.marker_count = self.marker_count.wrapping_add(1);
+            self.stream
+                .subscribe_to_events(store, link, &mut self.control, self.marker_count);
         }
 
-        if let Some(cursor) = self.cursor {
+        if let Some(cursor) = self.stream.get_cursor() {
             let mut recovery = RecoveryContext {
                 control: &mut self.control,
                 term: self.term,
@@ -181,7 +154,7 @@ impl Leader {
                 self.in_flight_count += channel.in_flight_keys.len();
 
                 channel.advance_recovery(session, link, &mut recovery);
-                is_limited || !channel.is_ready()
+                is_limited || !channel.is_ready() || channel.refusal.is_some()
             });
         }
         self.control.send_requests(link, self.term);
@@ -191,7 +164,7 @@ impl Leader {
     fn renew_lease(&mut self, header: &mut Header, durable_header: &Header) {
         let note = LeaseNote {
             lineage: durable_header.lineage,
-            history_cursor: self.history.cursor,
+            history_cursor: self.stream.get_history_cursor(),
         };
         self.control.queue_operation(ExtendedOperation::RenewLease {
             term: self.term,
@@ -205,7 +178,7 @@ impl Leader {
         &mut self,
         event: LinkEvent,
         store: &mut Store,
-        link: &mut impl ClusterLink,
+        link: &impl ClusterLink,
     ) -> Result<(), GatewayError> {
         let now = link.get_time();
         match event {
@@ -218,11 +191,10 @@ impl Leader {
                 next_number,
             } => {
                 if let Some(channel) = self.change_channel(session) {
-                    channel.opener.handle_opened(now);
-                    channel.was_used = next_number.0 > 1;
+                    channel.handle_opened(next_number.0 > 1, now);
                 }
             }
-            LinkEvent::Failed { session, error } => self.handle_failure(session, error, now)?,
+            LinkEvent::Failed { session, error } => self.handle_failure(session, error, link)?,
             LinkEvent::Completed {
                 session,
                 token,
@@ -246,16 +218,17 @@ impl Leader {
                 tracing::warn!(%session, %limit, "the cluster has refused a request");
                 match session {
                     CONTROL_SESSION => self.control.handle_refusal(now),
-                    _ => self.handle_order_refusal(session, store),
+                    _ => self.handle_order_refusal(session, limit, store),
                 }
             }
+            LinkEvent::Events { .. } | LinkEvent::Gap { .. } if !self.stream.accepts_events() => {}
             LinkEvent::Events { events, cursor } => {
-                self.history.record_events(events.len(), cursor);
-                for (event_cursor, event) in events {
-                    self.handle_stream_event(event_cursor, event, store, link);
+                if self
+                    .handle_stream_events(events, cursor, store, link)
+                    .is_err()
+                {
+                    self.handle_history_loss(store);
                 }
-                self.cursor = Some(cursor);
-                store.header.cursor = Some(cursor);
             }
             LinkEvent::Gap { resume } => self.handle_gap(resume, store),
             LinkEvent::Completed { .. }
@@ -269,17 +242,19 @@ impl Leader {
         &mut self,
         session: SessionId,
         error: SessionError,
-        now: Duration,
+        link: &impl ClusterLink,
     ) -> Result<(), GatewayError> {
         GatewayError::check_key(error)?;
         if session == CONTROL_SESSION {
-            self.control.handle_failure(now);
+            self.control.handle_failure(link.get_time());
         } else if let Some(channel) = self.change_channel(session) {
             tracing::warn!(%session, %error, "a cluster session failed; reopening it");
-            channel.opener.handle_failure(now);
-            channel.restart_recovery();
-            let abandoned_count = std::mem::take(&mut channel.in_flight_keys).len();
-            self.in_flight_count -= abandoned_count;
+            self.in_flight_count -= channel.handle_failure(error, link);
+        }
+
+        // The lost requests may have had no event, or may have been reconciled already.
+        if error == SessionError::HistoryLost {
+            self.check_history();
         }
         Ok(())
     }
@@ -288,9 +263,15 @@ impl Leader {
         &mut self,
         result: OperationResult,
         store: &mut Store,
-        link: &mut impl ClusterLink,
+        link: &impl ClusterLink,
     ) {
         match (self.control.take_completed(), result) {
+            (ExtendedOperation::Mark(value), _) => {
+                let check = self
+                    .stream
+                    .check_marker_result(value, link.get_reply_cursor());
+                check.unwrap_or_else(|HistoryLost| self.handle_history_loss(store));
+            }
             (ExtendedOperation::RenewLease { .. }, _) => {
                 self.renewal_time = Some(link.get_time() + RENEWAL_INTERVAL);
             }
@@ -299,13 +280,9 @@ impl Leader {
                     let session = store.change_session(id);
                     session.declare_state_lost();
                     session.counters.reported_cursor = cursor;
-                    self.note_cursor =
-                        Some(self.note_cursor.map_or(cursor, |other| other.min(cursor)));
+                    self.stream.request_rebuild(cursor);
                 }
                 self.unread_note_count -= 1;
-                if self.unread_note_count == 0 {
-                    self.start_stream(store, link);
-                }
             }
             (
                 ExtendedOperation::ListPage { session, .. }
@@ -330,9 +307,7 @@ impl Leader {
     }
 
     fn handle_order_result(&mut self, session: SessionId, answer: Answer, store: &mut Store) {
-        let cursor = self
-            .cursor
-            .expect("orders are sent after the stream has started");
+        let cursor = self.stream.get_cursor();
         self.in_flight_count -= 1;
         let channel = self
             .change_channel(session)
@@ -340,7 +315,8 @@ impl Leader {
         channel.in_flight_keys.pop_front();
 
         match answer.result {
-            OperationResult::Tagged(result) => {
+            // Without a cursor the history is lost, and the listing shows the outcome.
+            OperationResult::Tagged(result) if let Some(cursor) = cursor => {
                 let mut orders = channel.get_orders(store.change_session(session));
                 orders.apply_result(answer.position, result.updates, cursor);
             }
@@ -356,42 +332,58 @@ impl Leader {
     }
 
     /// The request is not sent again, because it would then follow later requests, such as its own cancel.
-    fn handle_order_refusal(&mut self, session: SessionId, store: &mut Store) {
+    fn handle_order_refusal(&mut self, session: SessionId, limit: ReachedLimit, store: &mut Store) {
         self.in_flight_count -= 1;
         let channel = self
             .change_channel(session)
             .expect("it has sent the request");
         if let Some(key) = channel.in_flight_keys.pop_front().flatten() {
             let mut orders = channel.get_orders(store.change_session(session));
-            orders.reject_unexecuted_request(key);
+            orders.reject_unexecuted_request(key, BusinessRejection::OverLimit(limit));
         }
     }
 
-    fn handle_stream_event(
+    fn handle_stream_events(
         &mut self,
-        cursor: Cursor,
-        event: Event,
+        events: Vec<(Cursor, Event)>,
+        end_cursor: Cursor,
         store: &mut Store,
         link: &impl ClusterLink,
-    ) {
-        if let EventKind::Marker(value) = event.kind {
-            let id = get_marker_session(value);
-            if let Some(channel) = self
-                .change_channel(id)
-                .filter(|channel| channel.awaits_marker(value))
+    ) -> Result<(), HistoryLost> {
+        self.stream
+            .record_events(&events, end_cursor, &mut store.header, link.get_time())?;
+        for (cursor, event) in events {
+            if let EventKind::Marker(value) = event.kind {
+                let id = get_marker_session(value);
+                let channel = self.change_channel(id);
+                if let Some(channel) = channel.filter(|channel| channel.awaits_marker(value)) {
+                    let session = store.change_session(id);
+                    // The marker follows the events of all results.
+                    if session.count_rows(Table::EarlyUpdates) > 0 {
+                        return Err(HistoryLost);
+                    }
+                    channel.finish_recovery(session, event.position, link.get_wall_time());
+                }
+            } else if let Some(id) = get_event_session(&event)
+                && let Some(channel) = self.change_channel(id)
             {
-                channel.finish_recovery(
-                    store.change_session(id),
-                    event.position,
-                    link.get_wall_time(),
-                );
+                channel
+                    .get_orders(store.change_session(id))
+                    .apply_event(cursor, event);
             }
-        } else if let Some(id) = get_event_session(&event)
-            && let Some(channel) = self.change_channel(id)
-        {
-            channel
-                .get_orders(store.change_session(id))
-                .apply_event(cursor, event);
+        }
+        Ok(())
+    }
+
+    fn handle_history_loss(&mut self, store: &mut Store) {
+        tracing::error!("the cluster has lost reported events; reading the open orders again");
+        self.stream.reset_cursors(&mut store.header);
+        for (&id, channel) in &mut self.channels {
+            store.change_session(id).declare_history_lost();
+            channel.index.stream_position = None;
+            channel.is_verified = false;
+            channel.restart_recovery();
+            self.active_channels.insert(id);
         }
     }
 
@@ -407,7 +399,6 @@ impl Leader {
             channel.restart_recovery();
             self.active_channels.insert(id);
         }
-        self.cursor = Some(resume);
-        store.header.cursor = Some(resume);
+        self.stream.skip_events(resume, &mut store.header);
     }
 }

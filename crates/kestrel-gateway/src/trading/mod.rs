@@ -4,6 +4,7 @@
 //! outcome and every later change of its order come back as self-contained events. So a gateway that has lost the end of
 //! its log, or all of it, learns from the cluster what has executed.
 
+mod access;
 mod channel;
 mod control;
 mod election;
@@ -13,6 +14,7 @@ mod orders;
 mod rebuild;
 mod reports;
 mod requests;
+mod stream;
 mod terms;
 mod updates;
 
@@ -23,6 +25,7 @@ use kestrel_protocol::ids::Timestamp;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
     RESERVED_SESSIONS, create_acquisition, draw_candidate_session, is_own_lease,
@@ -38,6 +41,7 @@ pub use self::updates::{derive_change, get_event_session};
 use crate::application::Readiness;
 use crate::link::{ClusterLink, LinkEvent};
 use crate::message::Message;
+use crate::notices::{Notices, VenueStatus};
 use crate::store::{Header, SessionStore};
 use crate::{Application, GatewayConfig, GatewayError, SessionConfig, Store};
 
@@ -52,6 +56,9 @@ pub struct Trading<L> {
     takeover_timeout: Duration,
     sessions: Vec<SessionConfig>,
     role: Role,
+    access_monitor: AccessMonitor,
+    access: Access,
+    notices: Notices,
     random: StdRng,
 }
 
@@ -60,6 +67,9 @@ impl<L: ClusterLink> Trading<L> {
     pub fn new(config: &GatewayConfig, link: L, seed: u64) -> Self {
         let takeover_timeout = Duration::from_secs(config.takeover_seconds.into());
         Self {
+            access_monitor: AccessMonitor::new(link.get_time()),
+            access: Access::Available,
+            notices: Notices::default(),
             link,
             client: config.client,
             takeover_timeout,
@@ -75,20 +85,53 @@ impl<L: ClusterLink> Trading<L> {
                 let now = self.link.get_time();
                 if let Some(term) = election.handle_event(event, now, store, &mut self.random)? {
                     let marker_seed = self.random.r#gen();
-                    let leader =
-                        Leader::new(&term, &self.sessions, marker_seed, store, &mut self.link);
+                    let leader = Leader::new(&term, &self.sessions, marker_seed, store, &self.link);
                     self.role = Role::Leader(leader.into());
                 }
             }
             Role::Leader(leader) => {
-                if let Err(error) = leader.handle_event(event, store, &mut self.link) {
-                    self.link.set_subscription(None);
-                    self.role = Role::Candidate(Election::new(self.client, self.takeover_timeout));
-                    return Err(error);
+                match leader.handle_event(event, store, &self.link) {
+                    // The election finds out whether another gateway has the lease, or the cluster has lost this term.
+                    Err(GatewayError::StaleState) => {
+                        self.link.set_subscription(None);
+                        self.role =
+                            Role::Candidate(Election::new(self.client, self.takeover_timeout));
+                    }
+                    result => result?,
                 }
             }
         }
         Ok(())
+    }
+
+    fn update_access(&mut self) {
+        let access = self.access_monitor.get_access(self.link.get_time());
+        let previous = std::mem::replace(&mut self.access, access);
+        if access == previous {
+            return;
+        }
+
+        let (status, text) = match access {
+            Access::Available => (VenueStatus::Open, "The cluster answers".to_owned()),
+            Access::Unanswered => (
+                VenueStatus::Halted,
+                "The gateway reaches no quorum of the cluster; requests wait".to_owned(),
+            ),
+            Access::Refused(error) => (
+                VenueStatus::Halted,
+                format!("The cluster refuses the gateway: {error}"),
+            ),
+        };
+        tracing::warn!(text, "the access to the cluster has changed");
+        self.notices.set_venue_status(status, &text);
+
+        if let Role::Leader(leader) = &mut self.role {
+            if access == Access::Unanswered {
+                leader.pause_events();
+            } else if previous == Access::Unanswered {
+                leader.check_history();
+            }
+        }
     }
 }
 
@@ -112,6 +155,7 @@ impl<L: ClusterLink> Application for Trading<L> {
             message,
             config: channel.config.as_ref().expect("the trader has logged on"),
             term,
+            refusal: channel.refusal,
             now,
         };
 
@@ -134,6 +178,7 @@ impl<L: ClusterLink> Application for Trading<L> {
             {
                 Readiness::Ready
             }
+            _ if let Access::Refused(error) = self.access => Readiness::Refused(error),
             _ if counters
                 .is_some_and(|counters| counters.is_tracked && !counters.needs_listing) =>
             {
@@ -165,10 +210,19 @@ impl<L: ClusterLink> Application for Trading<L> {
             }
         };
 
-        for event in self.link.poll_events(timeout, reads_events)? {
-            self.handle_event(event, store)?;
+        let events = self.link.poll_events(timeout, reads_events)?;
+        let now = self.link.get_time();
+        for event in &events {
+            self.access_monitor.record_event(event, now);
         }
-        Ok(())
+        self.update_access();
+        events
+            .into_iter()
+            .try_for_each(|event| self.handle_event(event, store))
+    }
+
+    fn get_notices(&self) -> Option<&Notices> {
+        Some(&self.notices)
     }
 
     fn get_waker(&self) -> Box<dyn Fn() + Send + Sync> {

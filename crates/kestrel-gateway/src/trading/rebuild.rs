@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_book::{ClientOrderId, ListedOrder, Operation, TaggedOrder};
+use kestrel_client::Cursor;
 use kestrel_protocol::ids::Timestamp;
 
 use super::FixTag;
@@ -20,6 +21,10 @@ const NEWS: u8 = b'B';
 const MISSED_EVENTS_HEADLINE: &str = "Execution reports may be missing";
 const MISSED_EVENTS_TEXT: &str = "The gateway could not read some of the session's events. The \
     status of each open order follows. Reconcile the fills with the venue's trade record.";
+const LOST_HISTORY_HEADLINE: &str = "Reported orders and fills may have been lost";
+const LOST_HISTORY_TEXT: &str = "The venue has lost the end of its history. The status of each \
+    open order follows, and replaces earlier reports. Reconcile the fills with the venue's trade \
+    record.";
 const VANISHED_TEXT: &str =
     "The order is not in the gateway's book, and fills of it may be missing";
 
@@ -31,6 +36,15 @@ impl SessionStore {
         counters.needs_reset = true;
         counters.has_incomplete_history = true;
         counters.resend_end_index = u64::MAX;
+    }
+
+    /// Records that the cluster no longer has some events that have been reported.
+    pub(crate) fn declare_history_lost(&mut self) {
+        self.declare_events_missed();
+        let counters = &mut self.counters;
+        counters.has_lost_history = counters.has_missed_events;
+        counters.applied_cursor = Cursor::default();
+        counters.reported_cursor = Cursor::default();
     }
 
     /// Records that events of the session have been skipped.
@@ -79,10 +93,15 @@ impl SessionOrders<'_> {
     pub fn reconcile_orders(&mut self, listed_ids: &BTreeSet<ClientOrderId>, now: Timestamp) {
         let has_missed_events = std::mem::take(&mut self.store.counters.has_missed_events);
         if has_missed_events {
+            let (headline, text) = if std::mem::take(&mut self.store.counters.has_lost_history) {
+                (LOST_HISTORY_HEADLINE, LOST_HISTORY_TEXT)
+            } else {
+                (MISSED_EVENTS_HEADLINE, MISSED_EVENTS_TEXT)
+            };
             let news = Fields::default()
-                .add_value(tag::HEADLINE, MISSED_EVENTS_HEADLINE)
+                .add_value(tag::HEADLINE, headline)
                 .add_number(tag::LINES_OF_TEXT, 1)
-                .add_value(tag::TEXT, MISSED_EVENTS_TEXT);
+                .add_value(tag::TEXT, text);
             self.store.queue_fields(NEWS, news);
 
             let requests: Vec<_> = self.store.iter_rows::<PendingRequest>(..).collect();
@@ -138,10 +157,10 @@ impl SessionOrders<'_> {
     }
 
     /// Answers the pending request `key`, which the cluster has refused without executing it.
-    pub fn reject_unexecuted_request(&mut self, key: u64) {
+    pub fn reject_unexecuted_request(&mut self, key: u64, rejection: BusinessRejection) {
         if let Some(request) = self.store.find_row::<PendingRequest>(key) {
             self.remove_request(&request.tag, get_subject_id(&request.operation));
-            self.reject_request(&request, Retirement::Refused, BusinessRejection::OverLimit);
+            self.reject_request(&request, Retirement::Refused, rejection);
         }
     }
 

@@ -5,6 +5,7 @@ use kestrel_book::{
     TimeInForce,
 };
 use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::request::SessionError;
 
 use super::FixTag;
 use super::fix_tag::{build_plain_tag, build_request_tag};
@@ -39,6 +40,8 @@ pub struct Request<'a> {
     pub message: &'a Message<'a>,
     pub config: &'a SessionConfig,
     pub term: u64,
+    /// Why the cluster refuses the session, if it does.
+    pub refusal: Option<SessionError>,
     pub now: Timestamp,
 }
 
@@ -104,6 +107,7 @@ impl SessionOrders<'_> {
             None if (is_resend || is_duplicate) && !self.is_provably_new(message) => {
                 BusinessRejection::UnprovenResend
             }
+            _ if let Some(error) = request.refusal => BusinessRejection::SessionRefused(error),
             _ if !self.has_capacity(request.config) => BusinessRejection::NotAvailable,
             _ => return self.admit_request(request, earlier_use.as_ref()),
         };

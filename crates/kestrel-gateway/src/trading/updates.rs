@@ -27,6 +27,8 @@ const EARLY_UPDATES_MAX: usize = 1 << 20;
 #[derive(Serialize, Deserialize)]
 struct EarlyUpdates {
     subject_id: Option<ClientOrderId>,
+    /// It tells them from the updates that a recovered history has at the same position.
+    timestamp: Timestamp,
     update_count: usize,
 }
 
@@ -96,6 +98,7 @@ impl SessionOrders<'_> {
             subject_id.is_some_and(|id| self.index.deferred_requests.contains_key(&id));
         if follows_deferred
             || self.index.stream_position >= Some(position)
+            || self.store.find_last_key(Table::EarlyUpdates) >= Some(position.0)
             || !self.is_next_change(outcome)
             || self.store.count_rows(Table::EarlyUpdates) >= EARLY_UPDATES_MAX
         {
@@ -105,6 +108,7 @@ impl SessionOrders<'_> {
 
         let early_updates = EarlyUpdates {
             subject_id,
+            timestamp: updates[0].timestamp,
             update_count: updates.len(),
         };
         self.store.put_row(position.0, &early_updates);
@@ -154,18 +158,20 @@ impl SessionOrders<'_> {
             other => self.convert_untagged_event(&other),
         };
         if let Some(update) = update
-            && !self.skip_early_update(event.position, &update.change)
+            && !self.skip_early_update(event.position, &update)
         {
             let is_reported = cursor >= self.store.counters.reported_cursor;
             self.apply_update(event.position, update, is_reported.then_some(cursor));
         }
     }
 
-    fn skip_early_update(&mut self, position: Position, change: &OrderChange) -> bool {
+    fn skip_early_update(&mut self, position: Position, update: &OrderUpdate) -> bool {
         let early_updates = self.store.find_row::<EarlyUpdates>(position.0);
-        let subject_id = get_change_subject(change);
-        let Some(mut early_updates) = early_updates.filter(|early| early.subject_id == subject_id)
-        else {
+        let subject_id = get_change_subject(&update.change);
+        let is_same = |early: &EarlyUpdates| {
+            early.subject_id == subject_id && early.timestamp == update.timestamp
+        };
+        let Some(mut early_updates) = early_updates.filter(is_same) else {
             return false;
         };
 

@@ -10,7 +10,7 @@ use kestrel_client::{Acknowledgement, ClientId, Cursor, RequestNumber, SessionId
 use kestrel_gateway::{Answer, ClusterLink, GatewayError, LinkEvent};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Now, Position, ReplicaId, RulesVersion, Sequence};
-use kestrel_protocol::quota::ReachedLimit;
+use kestrel_protocol::quota::{ReachedLimit, Resource};
 use kestrel_protocol::request::SessionError;
 use kestrel_protocol::state_machine::{
     Audience, Authority, Context, EventSink, Mode, StateMachine,
@@ -50,6 +50,8 @@ struct Submission {
 struct Session {
     link_index: usize,
     request_count: u64,
+    /// The length of the history after its latest opening or request.
+    history_length: usize,
 }
 
 #[derive(Default)]
@@ -71,11 +73,17 @@ pub struct Cluster {
     /// The events before this index are no longer served.
     pub first_event_index: usize,
     pub revoked_clients: BTreeSet<ClientId>,
+    pub suspended_clients: BTreeSet<ClientId>,
     /// Opening one of these fails.
     pub refused_sessions: BTreeSet<SessionId>,
-    /// For a session, how many of its next requests are refused at the limit of unacknowledged results.
+    /// The limit that `refusal_counts` names.
+    pub refusal_limit: ReachedLimit,
+    /// For a session, how many of its next requests are refused at a limit.
     pub refusal_counts: BTreeMap<SessionId, u32>,
     book: Book,
+    history: Vec<(Context, Vec<u8>)>,
+    /// The sessions whose next request fails with `HistoryLost`.
+    rolled_back_sessions: BTreeSet<(ClientId, SessionId)>,
     events: PrivateEvents,
     sessions: BTreeMap<(ClientId, SessionId), Session>,
     /// Those of ended processes stay here, and may still execute.
@@ -88,6 +96,10 @@ fn create_cursor(event_index: usize) -> Cursor {
     Cursor::from_sequence(Sequence(event_index as u64 + 1))
 }
 
+fn create_book() -> Book {
+    Book::create(&BookConfiguration::default().encode(), Mode::Final).unwrap()
+}
+
 impl Cluster {
     pub fn new(now: Now, seed: u64) -> Self {
         Self {
@@ -96,9 +108,13 @@ impl Cluster {
             executions: Vec::new(),
             first_event_index: 0,
             revoked_clients: BTreeSet::new(),
+            suspended_clients: BTreeSet::new(),
             refused_sessions: BTreeSet::new(),
+            refusal_limit: ReachedLimit::ResultCount(1),
+            history: Vec::new(),
+            rolled_back_sessions: BTreeSet::new(),
             refusal_counts: BTreeMap::new(),
-            book: Book::create(&BookConfiguration::default().encode(), Mode::Final).unwrap(),
+            book: create_book(),
             events: PrivateEvents::default(),
             sessions: BTreeMap::new(),
             submissions: VecDeque::new(),
@@ -121,7 +137,7 @@ impl Cluster {
         authority: Authority,
         operation: &[u8],
     ) -> Answer {
-        let position = Position(self.executions.len() as u64);
+        let position = Position(self.history.len() as u64);
         let context = Context {
             client,
             firm: ReplicaId(0),
@@ -131,6 +147,17 @@ impl Cluster {
             timestamp: self.now.wall,
             rules_version: RulesVersion::CURRENT,
         };
+        self.apply_operation(context, operation)
+    }
+
+    fn apply_operation(&mut self, context: Context, operation: &[u8]) -> Answer {
+        let Context {
+            client,
+            authority,
+            position,
+            ..
+        } = context;
+        self.history.push((context, operation.to_vec()));
         let mut output = Vec::new();
         self.book
             .execute(&context, operation, &mut output, &mut self.events);
@@ -143,12 +170,40 @@ impl Cluster {
         Answer { position, result }
     }
 
+    pub fn get_history_length(&self) -> usize {
+        self.history.len()
+    }
+
+    /// Keeps only the first `history_length` operations, as `kestrel data recover` can.
+    pub fn truncate_history(&mut self, history_length: usize) {
+        self.book = create_book();
+        self.events.0.clear();
+        self.executions.clear();
+        for (context, operation) in std::mem::take(&mut self.history)
+            .iter()
+            .take(history_length)
+        {
+            self.apply_operation(*context, operation);
+        }
+
+        let sessions = self.sessions.iter();
+        let sessions = sessions.filter(|(_, session)| session.history_length > history_length);
+        self.rolled_back_sessions = sessions.map(|(key, _)| *key).collect();
+    }
+
     /// Has the effect of another program that opens the session.
     pub fn take_session(&mut self, client: ClientId, session: SessionId) {
         self.sessions
             .entry((client, session))
             .or_default()
             .link_index = usize::MAX;
+    }
+
+    /// Loses the undelivered results of `session`.
+    pub fn drop_results(&mut self, session: SessionId) {
+        for results in &mut self.results {
+            results.retain(|event| !matches!(event, LinkEvent::Completed { session: id, .. } if *id == session));
+        }
     }
 
     fn draw_progress(&mut self, percent: u32) -> bool {
@@ -175,10 +230,16 @@ impl Cluster {
         let state = self.sessions.entry((client, session)).or_default();
         let error = match action {
             _ if self.revoked_clients.contains(&client) => SessionError::Revoked,
+            _ if self.suspended_clients.contains(&client) => SessionError::Suspended,
             Action::Open if self.refused_sessions.contains(&session) => {
-                SessionError::TooManySessions
+                SessionError::OverQuota(ReachedLimit::FirmQuota(Resource::Sessions, 1))
+            }
+            Action::Execute { .. } if self.rolled_back_sessions.contains(&(client, session)) => {
+                SessionError::HistoryLost
             }
             Action::Open => {
+                self.rolled_back_sessions.remove(&(client, session));
+                state.history_length = self.history.len();
                 state.link_index = link_index;
                 let next_number = RequestNumber(state.request_count + 1);
                 return LinkEvent::Opened {
@@ -188,9 +249,10 @@ impl Cluster {
             }
             Action::Execute { operation, token } if state.link_index == link_index => {
                 state.request_count += 1;
+                state.history_length = self.history.len() + 1;
                 if let Some(count @ 1..) = self.refusal_counts.get_mut(&session) {
                     *count -= 1;
-                    let limit = ReachedLimit::ResultCount(1);
+                    let limit = self.refusal_limit;
                     return LinkEvent::Refused {
                         session,
                         token,
@@ -286,6 +348,10 @@ impl ClusterLink for Link {
             self.submit_action(session, Action::Execute { operation, token });
         }
         is_open
+    }
+
+    fn get_reply_cursor(&self) -> Cursor {
+        create_cursor(self.cluster.borrow().events.0.len())
     }
 
     fn set_subscription(&mut self, start: Option<Start>) {

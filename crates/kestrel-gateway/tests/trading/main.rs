@@ -3,7 +3,9 @@
 mod cluster;
 mod faults;
 mod fields;
+mod history;
 mod matrices;
 mod recovery;
+mod refusals;
 mod trader;
 mod world;

@@ -12,13 +12,13 @@ use kestrel_protocol::state_machine::Authority;
 use crate::cluster::Pace;
 use crate::world::{ALPHA, BETA, CLIENT, World, get_session_id};
 
-const BUY: &str = "55=X|54=1|40=2|44=10";
+pub const BUY: &str = "55=X|54=1|40=2|44=10";
 /// The trader confirms its reports within this time, and the gateway stores that in the cluster.
-const CONFIRMATION_DURATION: Duration = Duration::from_secs(8);
+pub const CONFIRMATION_DURATION: Duration = Duration::from_secs(8);
 const NEW_CLIENT: ClientId = ClientId(1);
 
 /// Returns a world in which `done` is filled, `rest` has 6 of 10 left, and ALPHA has confirmed all that.
-fn start_with_orders() -> World {
+pub fn start_with_orders() -> World {
     let mut world = World::start();
     world
         .send_message(&format!("D 11=done|{BUY}|38=3"))
@@ -33,12 +33,12 @@ fn start_with_orders() -> World {
     world
 }
 
-fn restart_gateway(world: &mut World) {
+pub fn restart_gateway(world: &mut World) {
     world.kill_gateway(0);
     world.start_gateway(0).unwrap();
 }
 
-fn lose_directory(world: &mut World) {
+pub fn lose_directory(world: &mut World) {
     world.kill_gateway(0);
     world.hosts[0].disk.wipe();
     world.start_gateway(0).unwrap();

@@ -21,6 +21,12 @@ impl Received {
         self.get_value(tag).unwrap().parse().unwrap()
     }
 
+    #[track_caller]
+    pub fn assert_text_contains(&self, expected: &str) {
+        let text = self.get_value(58).unwrap_or_default();
+        assert!(text.contains(expected), "tag 58 of {}", self.0);
+    }
+
     /// A field without a value in `expected` must be absent.
     #[track_caller]
     pub fn assert_fields(&self, expected: &str) {
@@ -49,6 +55,8 @@ pub struct Trader {
     pub output: Vec<u8>,
     /// The application messages and Rejects in sequence, without retransmissions.
     pub inbox: VecDeque<Received>,
+    /// The TradingSessionStatus and SecurityStatus messages.
+    pub notices: VecDeque<Received>,
     pub logout_text: Option<String>,
     pub gap_count: usize,
     sent: Vec<Sent>,
@@ -186,6 +194,7 @@ impl Trader {
             "A" | "0" | "2" => {}
             "1" => self.send_message(&format!("0 112={}", message.get_value(112).unwrap())),
             "4" => self.last_received = message.get_number(36) - 1,
+            "h" | "f" => self.notices.push_back(message),
             _ => self.inbox.push_back(message),
         }
     }

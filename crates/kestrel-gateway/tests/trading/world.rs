@@ -299,6 +299,16 @@ impl World {
         message
     }
 
+    /// Expects the next notice of ALPHA to have the `expected` fields.
+    #[track_caller]
+    pub fn expect_notice(&mut self, expected: &str) -> Received {
+        self.settle();
+        let notice = self.traders[ALPHA].notices.pop_front();
+        let notice = notice.unwrap_or_else(|| panic!("no notice; expected {expected}"));
+        notice.assert_fields(expected);
+        notice
+    }
+
     #[track_caller]
     pub fn expect_silence(&mut self) {
         self.settle();

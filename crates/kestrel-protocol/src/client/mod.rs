@@ -37,7 +37,7 @@ use self::timing::{Latency, PathHistory};
 pub use self::tracing::RequestTrace;
 use crate::cluster::Cluster;
 use crate::crypto::{MacKey, Signer};
-use crate::ids::{ClientId, ReplicaId, RequestNumber, SessionId, View};
+use crate::ids::{ClientId, ReplicaId, RequestNumber, Sequence, SessionId, View};
 use crate::message::client::Overload;
 use crate::request::{OPERATION_BYTES_MAX, SessionError};
 
@@ -96,6 +96,8 @@ pub struct Client {
     unanswered_probe_count: u32,
     latest_probe: EnvelopeIndex,
     highest_completed: EnvelopeIndex,
+    /// See [`Self::take_reply_sequence`].
+    reply_sequence: Option<Sequence>,
 
     /// The latest envelope that was copied to the backups for being slow, and when.
     latest_copy: (EnvelopeIndex, Duration),
@@ -133,6 +135,7 @@ impl Client {
             receipt_parts: ReceiptParts::new(&cluster),
             latency: Latency::default(),
             paths: PathHistory::default(),
+            reply_sequence: None,
             statistics: Statistics::default(),
             announced_views: vec![None; cluster.get_replica_count()],
             view: None,
@@ -230,6 +233,12 @@ impl Client {
     /// Returns the number of unfinished requests.
     pub fn get_backlog(&self) -> usize {
         self.sessions.get_backlog()
+    }
+
+    /// Returns the highest batch that has completed an envelope since the previous call. An event stream that has
+    /// passed it has delivered the events of every outcome so far, refusals included.
+    pub fn take_reply_sequence(&mut self) -> Option<Sequence> {
+        self.reply_sequence.take()
     }
 
     pub fn get_id(&self) -> ClientId {

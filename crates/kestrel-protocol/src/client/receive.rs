@@ -241,6 +241,7 @@ impl Client {
                 .flight
                 .get_mut(index)
                 .expect("every index has an envelope");
+            self.reply_sequence = self.reply_sequence.max(Some(header.point.sequence));
             if sent.submission.envelope.get_header().needs_receipt {
                 sent.reply = Some(Box::new((*header, body.clone(), path)));
                 self.complete_with_receipt(now, index, environment);

@@ -125,6 +125,40 @@ fn gateway_moves_to_a_replacement_key() {
 }
 
 #[test]
+fn running_gateway_reconciles_with_a_cluster_that_has_lost_its_last_batches() {
+    let (mut fixture, port) = start_cluster();
+    let _gateway = start_gateway(&fixture, "gateway", port);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A");
+    trader.send_message(&format!("D 11=kept|{SELL}")).expect_message("150=0");
+    
+    restart_cluster(&mut fixture, &mut trader, "cp --archive data old-data");
+    trader.send_message(&format!("D 11=lost|{SELL}")).expect_message("150=0");
+    fixture.run("order buy KES 4 --price 5 --client 1");
+    trader.expect_message("150=F|11=kept|14=4");
+
+    restart_cluster(&mut fixture, &mut trader, "rm -r data && mv old-data data");
+    trader.expect_message("35=B|148=Reported orders and fills may have been lost");
+    trader.expect_message("150=I|11=kept|14=0|151=10");
+    trader.expect_message("150=3|11=lost");
+    fixture.run("order buy KES 1 --price 5 --client 1");
+    trader.expect_message("150=F|11=kept|14=1");
+}
+
+/// Stops all replicas, runs the shell `script` in the directory of each, and starts them again.
+fn restart_cluster(fixture: &mut Fixture, trader: &mut SocketTrader, script: &str) {
+    (0..4).for_each(|id| fixture.stop_replica(id));
+    trader.expect_notice("35=h|340=1");
+    for id in 0..4 {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]).current_dir(fixture.get_path(&format!("replica-{id}")));
+        assert!(command.status().unwrap().success());
+    }
+    (0..4).for_each(|id| fixture.start_replica(id));
+    trader.expect_notice("35=h|340=2");
+}
+
+#[test]
 fn idle_connections_shut_out_no_trader() {
     const DESCRIPTOR_LIMIT: usize = 128;
     let fixture = Fixture::create_empty();

@@ -254,7 +254,7 @@ impl Session<'_> {
         } else {
             self.expected_number += 1;
             match message.get_type() {
-                b"A" | b"0" | b"2" => {}
+                b"A" | b"0" | b"2" | b"f" | b"h" => {}
                 b"1" => {
                     let id = message.get_value(tag::TEST_REQ_ID).unwrap_or_default();
                     self.send_message(

@@ -31,6 +31,11 @@ static TRADER_PROGRAM: LazyLock<PathBuf> = LazyLock::new(|| {
     path
 });
 
+/// Returns whether `line` is a TradingSessionStatus or a SecurityStatus that has passed validation.
+fn is_notice(line: &str) -> bool {
+    line.starts_with("8=") && (line.contains("|35=h|") || line.contains("|35=f|"))
+}
+
 struct Trader {
     process: Process,
     lines: Receiver<String>,
@@ -90,7 +95,7 @@ impl Trader {
     fn expect_message(&self, expected: &str) -> String {
         let mut lines = std::iter::from_fn(|| self.lines.recv_timeout(TIMEOUT).ok());
         let message = lines
-            .find(|line| line != "logon")
+            .find(|line| line != "logon" && !is_notice(line))
             .expect("a message arrives");
         assert!(!message.starts_with("invalid"), "{message}");
         expected
@@ -216,13 +221,9 @@ fn killed_gateway_neither_loses_nor_doubles_an_order() {
         .expect_message("150=I|39=A");
     drop(gateway);
     let _gateway = start_gateway(&fixture, "gateway", port);
-    assert!(
-        trader
-            .lines
-            .recv_timeout(TIMEOUT)
-            .is_ok_and(|line| line == "logon")
-    );
-    assert!(trader.lines.recv_timeout(Duration::from_secs(2)).is_err());
+    trader.wait_for_line("logon");
+assert_contains(&trader.wait_for_line(""), "|340=1|");
+assert!(trader.lines.recv_timeout(Duration::from_secs(2)).is_err());
     (2..4).for_each(|id| fixture.start_replica(id));
     let messages: Vec<_> = (0..ORDER_COUNT + 2)
         .map(|_| trader.expect_message("49=KESTREL"))

@@ -77,13 +77,23 @@ impl SocketTrader {
         }
     }
 
-    /// Expects the next message other than a TestRequest to have each of the `expected` fields.
+    /// Expects the next message other than a TestRequest or a notice to have each of the `expected` fields.
     #[track_caller]
     pub fn expect_message(&mut self, expected: &str) {
+        self.expect_message_after(&["|35=1|", "|35=h|", "|35=f|"], expected);
+    }
+
+    /// Expects the next message other than a TestRequest to have each of the `expected` fields.
+    #[track_caller]
+    pub fn expect_notice(&mut self, expected: &str) {
+        self.expect_message_after(&["|35=1|"], expected);
+    }
+
+    #[track_caller]
+    fn expect_message_after(&mut self, skipped_types: &[&str], expected: &str) {
+        let is_skipped = |message: &String| skipped_types.iter().any(|field| message.contains(field));
         let mut messages = std::iter::repeat_with(|| self.read_message());
-        let message = messages
-            .find(|message| !message.contains("|35=1|"))
-            .unwrap();
+        let message = messages.find(|message| !is_skipped(message)).unwrap();
         for field in expected.split('|') {
             assert_contains(&message, &format!("|{field}|"));
         }

@@ -1,0 +1,147 @@
+//! What a trader is told while the cluster refuses the gateway's requests or does not answer.
+
+use std::time::Duration;
+
+use kestrel_book::Side;
+use kestrel_protocol::quota::ReachedLimit;
+
+use crate::cluster::Pace;
+use crate::recovery::{BUY, restart_gateway, start_with_orders};
+use crate::world::{ALPHA, CLIENT, World, get_session_id};
+
+/// The gateway tries to open a refused session again within this time.
+const RETRY_DURATION: Duration = Duration::from_secs(11);
+
+#[test]
+fn suspended_key_rejects_orders_for_good_and_still_reports_fills() {
+    let mut world = start_with_orders();
+    world.get_cluster().suspended_clients.insert(CLIENT);
+    for name in ["first", "second"] {
+        world
+            .send_message(&format!("D 11={name}|{BUY}|38=1"))
+            .expect_message(&format!("35=j|379={name}|380=4"))
+            .assert_text_contains("suspended");
+    }
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.expect_message("150=F|11=rest|14=5");
+    world.run_for(RETRY_DURATION);
+    world
+        .expect_notice("35=h|340=1")
+        .assert_text_contains("suspended");
+
+    world.get_cluster().suspended_clients.clear();
+    world.run_for(RETRY_DURATION);
+    world.expect_notice("35=h|340=2");
+    world.expect_silence();
+    assert_eq!(world.count_entries(), 2);
+    world
+        .send_message(&format!("D 11=first|{BUY}|38=1"))
+        .expect_message("150=0");
+}
+
+#[test]
+fn order_that_executed_just_before_a_suspension_is_not_rejected() {
+    let mut world = start_with_orders();
+    world.get_cluster().pace = Pace {
+        result_percent: 0,
+        event_percent: 0,
+        ..Pace::IMMEDIATE
+    };
+    world
+        .send_message(&format!("D 11=executed|{BUY}|38=1"))
+        .expect_silence();
+    world.get_cluster().drop_results(get_session_id(ALPHA));
+    world.get_cluster().suspended_clients.insert(CLIENT);
+    world.get_cluster().pace.result_percent = 100;
+    world
+        .send_message(&format!("D 11=refused|{BUY}|38=1"))
+        .expect_silence();
+
+    world.get_cluster().pace = Pace::IMMEDIATE;
+    world.expect_message("150=0|11=executed");
+    world.expect_message("35=j|379=refused");
+    world.expect_silence();
+}
+
+#[test]
+fn gateway_that_starts_with_a_suspended_key_says_so_at_the_logon() {
+    let mut world = start_with_orders();
+    world.get_cluster().suspended_clients.insert(CLIENT);
+    restart_gateway(&mut world);
+    assert!(!world.try_log_on(ALPHA, 0, false));
+    let text = world.traders[ALPHA].logout_text.clone().unwrap();
+    assert!(text.contains("suspended"), "{text}");
+
+    world.get_cluster().suspended_clients.clear();
+    world.run_for(RETRY_DURATION);
+    world.log_on(ALPHA, false);
+    world
+        .send_message("H 11=rest|54=1")
+        .expect_message("150=I|151=6");
+}
+
+#[test]
+fn session_past_the_quota_rejects_orders_with_the_limit() {
+    let mut world = start_with_orders();
+    world
+        .get_cluster()
+        .take_session(CLIENT, get_session_id(ALPHA));
+    world
+        .get_cluster()
+        .refused_sessions
+        .insert(get_session_id(ALPHA));
+    for name in ["first", "second"] {
+        world
+            .send_message(&format!("D 11={name}|{BUY}|38=1"))
+            .expect_message(&format!("35=j|379={name}|380=4"))
+            .assert_text_contains("quota sessions");
+    }
+
+    restart_gateway(&mut world);
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.log_on(ALPHA, false);
+    world.expect_message("150=F|11=rest|14=5");
+
+    world.get_cluster().refused_sessions.clear();
+    world.run_for(RETRY_DURATION);
+    assert_eq!(world.count_entries(), 2);
+    world
+        .send_message(&format!("D 11=first|{BUY}|38=1"))
+        .expect_message("150=0");
+}
+
+#[test]
+fn order_that_stays_throttled_is_rejected_with_the_limit() {
+    let mut world = World::start();
+    world.get_cluster().refusal_limit = ReachedLimit::WorkShare(250);
+    world
+        .get_cluster()
+        .refusal_counts
+        .insert(get_session_id(ALPHA), 1);
+    world
+        .send_message(&format!("D 11=X|{BUY}|38=1"))
+        .expect_message("35=j|379=X|380=4")
+        .assert_text_contains("share of execution");
+}
+
+#[test]
+fn traders_are_told_of_a_cluster_without_a_quorum_and_of_its_return() {
+    let mut world = start_with_orders();
+    assert_eq!(world.traders[ALPHA].notices.front(), None);
+    world.get_cluster().pace.execution_percent = 0;
+    world.send_message(&format!("D 11=X|{BUY}|38=1"));
+    world.run_for(Duration::from_secs(4));
+    world
+        .expect_notice("35=h|340=1")
+        .assert_text_contains("quorum");
+
+    world.log_on(ALPHA, false);
+    world.expect_notice("35=h|340=1");
+    world.get_cluster().pace = Pace::IMMEDIATE;
+    world.expect_notice("35=h|340=2");
+    world.expect_message("150=0|11=X");
+    world.expect_silence();
+
+    world.log_on(ALPHA, false);
+    assert_eq!(world.traders[ALPHA].notices.front(), None);
+}
