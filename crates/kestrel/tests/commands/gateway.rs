@@ -130,10 +130,14 @@ fn running_gateway_reconciles_with_a_cluster_that_has_lost_its_last_batches() {
     let _gateway = start_gateway(&fixture, "gateway", port);
     let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
     trader.expect_message("35=A");
-    trader.send_message(&format!("D 11=kept|{SELL}")).expect_message("150=0");
-    
+    trader
+        .send_message(&format!("D 11=kept|{SELL}"))
+        .expect_message("150=0");
+
     restart_cluster(&mut fixture, &mut trader, "cp --archive data old-data");
-    trader.send_message(&format!("D 11=lost|{SELL}")).expect_message("150=0");
+    trader
+        .send_message(&format!("D 11=lost|{SELL}"))
+        .expect_message("150=0");
     fixture.run("order buy KES 4 --price 5 --client 1");
     trader.expect_message("150=F|11=kept|14=4");
 
@@ -151,7 +155,9 @@ fn restart_cluster(fixture: &mut Fixture, trader: &mut SocketTrader, script: &st
     trader.expect_notice("35=h|340=1");
     for id in 0..4 {
         let mut command = Command::new("sh");
-        command.args(["-c", script]).current_dir(fixture.get_path(&format!("replica-{id}")));
+        command
+            .args(["-c", script])
+            .current_dir(fixture.get_path(&format!("replica-{id}")));
         assert!(command.status().unwrap().success());
     }
     (0..4).for_each(|id| fixture.start_replica(id));

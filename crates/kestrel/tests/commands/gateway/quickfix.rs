@@ -222,8 +222,8 @@ fn killed_gateway_neither_loses_nor_doubles_an_order() {
     drop(gateway);
     let _gateway = start_gateway(&fixture, "gateway", port);
     trader.wait_for_line("logon");
-assert_contains(&trader.wait_for_line(""), "|340=1|");
-assert!(trader.lines.recv_timeout(Duration::from_secs(2)).is_err());
+    assert_contains(&trader.wait_for_line(""), "|340=1|");
+    assert!(trader.lines.recv_timeout(Duration::from_secs(2)).is_err());
     (2..4).for_each(|id| fixture.start_replica(id));
     let messages: Vec<_> = (0..ORDER_COUNT + 2)
         .map(|_| trader.expect_message("49=KESTREL"))

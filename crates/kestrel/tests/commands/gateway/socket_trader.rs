@@ -91,7 +91,8 @@ impl SocketTrader {
 
     #[track_caller]
     fn expect_message_after(&mut self, skipped_types: &[&str], expected: &str) {
-        let is_skipped = |message: &String| skipped_types.iter().any(|field| message.contains(field));
+        let is_skipped =
+            |message: &String| skipped_types.iter().any(|field| message.contains(field));
         let mut messages = std::iter::repeat_with(|| self.read_message());
         let message = messages.find(|message| !is_skipped(message)).unwrap();
         for field in expected.split('|') {
