@@ -15,6 +15,7 @@ mod encoding;
 mod event;
 mod fill_or_kill;
 mod firm_counts;
+mod labels;
 mod leases;
 mod listing;
 mod matching;
@@ -40,6 +41,7 @@ pub use configuration::{BookConfiguration, ClientLimits};
 pub use event::{
     CancelReason, Cancellation, DepthUpdate, Event, EventKind, Execution, Liquidity, Trade,
 };
+pub use labels::{LabelError, OrderLabels};
 pub use listing::{
     LISTED_ANNOTATION_BYTES, LISTED_ORDER_BYTES, ListedOrder, OrderLister, PAGE_BYTES_MAX,
     PAGE_STARTS_MAX, UnexpectedResult,

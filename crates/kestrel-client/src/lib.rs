@@ -11,6 +11,7 @@ mod driver;
 mod endpoints;
 mod error;
 mod operation;
+mod paging;
 mod response;
 mod results;
 mod route;

@@ -34,6 +34,13 @@ impl Operation for kestrel_book::Operation {
     }
 }
 
+/// Its result is a [`kestrel_book::OperationResult`].
+impl Operation for kestrel_book::ExtendedOperation {
+    fn encode_into(&self, output: &mut Vec<u8>) {
+        output.extend_from_slice(&self.encode());
+    }
+}
+
 /// Its result is a [`kestrel_protocol::engine::AdminResult`].
 impl Operation for AdminOperation<'_> {
     const IS_ADMINISTRATIVE: bool = true;

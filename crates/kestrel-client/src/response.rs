@@ -55,10 +55,20 @@ impl Response {
     pub fn get_order_result(&self) -> Result<OrderResult, Error> {
         match self.decode()? {
             OperationResult::Accepted(quantities) => Ok(quantities),
-            OperationResult::Rejected(reason) => Err(Rejection::Book(reason).into()),
-            _ => Err(self.describe_unexpected(DecodeError::Invalid(
-                "not the result of an order, cancel or replace",
-            ))),
+            OperationResult::Tagged(result) => result
+                .outcome
+                .map_err(|reason| Rejection::Book(reason).into()),
+            result => Err(self.convert_to_error(&result)),
+        }
+    }
+
+    /// Returns the error for a `result` that is not the expected one: the book's refusal, or an unknown outcome.
+    pub(crate) fn convert_to_error(&self, result: &OperationResult) -> Error {
+        match result.get_reject_reason() {
+            Some(reason) => Rejection::Book(reason).into(),
+            None => self.describe_unexpected(DecodeError::Invalid(
+                "the result belongs to another kind of operation",
+            )),
         }
     }
 

@@ -1,0 +1,52 @@
+"""The client of Kestrel. It believes a result or an event only after verifying the replicas' replies.
+
+with kestrel.connect("demo", client_id=0) as client:
+    session = client.open_session(7)
+    result = session.execute(kestrel.NewOrder("ACME", "buy", 100, Decimal("99.50")))
+
+`kestrel.aio` has the same interface for asyncio.
+"""
+
+from . import aio
+from .blocking import Client, Pending, Session, Stream, connect
+from .errors import ConfigurationError, KestrelError, NotSentError, OutcomeUnknownError, RejectedError, StreamError
+from .events import Cancellation, DepthUpdate, Event, Execution, OtherEvent, SymbolStatus, Topic, Trade, Update
+from .operations import Cancel, NewOrder, Operation, PriceLike, Replace, SelfTradePrevention, Side
+from .results import Depth, DepthLevel, Order, OrderResult, Quantities, Response
+
+__all__ = [
+    "Cancel",
+    "Cancellation",
+    "Client",
+    "ConfigurationError",
+    "Depth",
+    "DepthLevel",
+    "DepthUpdate",
+    "Event",
+    "Execution",
+    "KestrelError",
+    "NewOrder",
+    "NotSentError",
+    "Operation",
+    "Order",
+    "OrderResult",
+    "OtherEvent",
+    "OutcomeUnknownError",
+    "Pending",
+    "PriceLike",
+    "Quantities",
+    "RejectedError",
+    "Replace",
+    "Response",
+    "SelfTradePrevention",
+    "Session",
+    "Side",
+    "Stream",
+    "StreamError",
+    "SymbolStatus",
+    "Topic",
+    "Trade",
+    "Update",
+    "aio",
+    "connect",
+]

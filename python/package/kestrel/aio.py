@@ -1,0 +1,137 @@
+"""The asyncio interface. Each name has the meaning that it has in the blocking one.
+
+Canceling a task ends only its wait. Its request may still execute, and no result or event is lost.
+"""
+
+import asyncio
+import math
+from collections.abc import Generator
+from typing import Any, Self
+
+from . import _native
+from ._base import (
+    DEFAULT_REQUEST_TIMEOUT,
+    Acknowledgement,
+    BaseClient,
+    BasePending,
+    BaseSession,
+    BaseStream,
+    Expiry,
+    FilePath,
+    encode_expiry,
+    is_explicit,
+)
+from ._decoding import decode_order, decode_record
+from ._event_loop import await_call
+from .events import Event, Topic, Update
+from .operations import Operation, PriceLike, Side
+from .results import Depth, Order, OrderResult
+
+__all__ = ["Client", "Pending", "Session", "Stream", "connect"]
+
+
+class Pending(BasePending):
+    """A submitted request. `await pending` is `await pending.wait()`."""
+
+    __slots__ = ()
+
+    async def wait(self, timeout: float | None = None) -> OrderResult:  # noqa: ASYNC109
+        """Return the result, or raise `OutcomeUnknownError` after `timeout` seconds. It may be called again."""
+        return OrderResult(*await await_call(self._pending.wait(timeout)))
+
+    def __await__(self) -> Generator[Any, None, OrderResult]:
+        return self.wait().__await__()
+
+
+class Session(BaseSession):
+    """An ordered stream of requests, each of which executes at most once."""
+
+    async def execute(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> OrderResult:
+        """Submit `operation`, and wait up to `request_timeout`. A later result goes to `take_unclaimed`."""
+        return OrderResult(*await await_call(self._session.execute(operation, encode_expiry(expiry), needs_receipt)))
+
+    def submit(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> Pending:
+        """Queue `operation` without waiting. Requests execute in the order of these calls."""
+        return Pending(self._session, self._session.submit(operation, encode_expiry(expiry), needs_receipt))
+
+    async def cancel_orders(self, symbol: str | None = None, side: Side | None = None) -> int:
+        """Cancel the session's resting orders that match, and return their count."""
+        return await await_call(self._session.cancel_orders(symbol, side))
+
+    async def list_orders(self, session_id: int | None = None) -> list[Order]:
+        """Return the resting orders of this session, or of another of the client's, oldest first."""
+        return [decode_order(order) for order in await await_call(self._session.list_orders(session_id))]
+
+    async def get_depth(
+        self, symbol: str, *, bids_below: PriceLike | None = None, asks_above: PriceLike | None = None
+    ) -> Depth:
+        """Return the best price levels, or those beyond the given prices."""
+        result = await await_call(self._session.get_depth(symbol, bids_below, asks_above))
+        return decode_record(Depth, result["Depth"])
+
+    async def close(self) -> None:
+        """Wait for the submitted requests, and remove the session from the cluster. Its resting orders stay."""
+        await await_call(self._session.close())
+
+
+class Stream(BaseStream):
+    """The final events of one topic, in order and without gaps. It has one reader; any task may close it."""
+
+    async def _fetch_update(self, seconds: float) -> bool:
+        # A stream that is catching up never waits, and would otherwise keep the other tasks from running.
+        await asyncio.sleep(0)
+        return self._store_update(await await_call(self._stream.read_update(seconds)))
+
+    async def read_update(self, timeout: float = math.inf) -> Update | None:  # noqa: ASYNC109
+        """Return the next events, or `None` after `timeout` seconds or once the stream is closed."""
+        if self._unread_events or await self._fetch_update(timeout):
+            return self._take_update()
+        return None
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Event:
+        while not self._unread_events:
+            if not await self._fetch_update(math.inf):
+                raise StopAsyncIteration
+        return self._take_event()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+
+class Client(BaseClient):
+    """One client key's connection to the cluster. `connect` creates it."""
+
+    async def open_session(self, session_id: int, *, acknowledgement: Acknowledgement = "on-delivery") -> Session:
+        """Open a session, or resume it and shut out the process that used it before."""
+        return Session(await await_call(self._client.open_session(session_id, is_explicit(acknowledgement))))
+
+    async def subscribe(self, topic: Topic, start: str = "latest") -> Stream:
+        """Follow `topic` from `latest`, `earliest` or a `resume_cursor`."""
+        return Stream(await await_call(self._client.subscribe(topic, start)))
+
+    async def close(self) -> None:
+        """Disconnect. Unfinished requests raise `OutcomeUnknownError`, and the sessions can be resumed."""
+        await await_call(self._client.close())
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+async def connect(
+    directory: FilePath,
+    client_id: int,
+    *,
+    key_file: FilePath | None = None,
+    request_timeout: float = DEFAULT_REQUEST_TIMEOUT,
+) -> Client:
+    """Return a client of the cluster in `directory/cluster.toml`. Another thread reads files and resolves names."""
+    return Client(await asyncio.to_thread(_native.Client, directory, client_id, key_file, request_timeout))

@@ -1,0 +1,126 @@
+"""The blocking interface. Threads may share a client and its sessions, and a waiting call lets the others run."""
+
+import math
+from typing import Self
+
+from . import _native
+from ._base import (
+    DEFAULT_REQUEST_TIMEOUT,
+    Acknowledgement,
+    BaseClient,
+    BasePending,
+    BaseSession,
+    BaseStream,
+    Expiry,
+    FilePath,
+    encode_expiry,
+    is_explicit,
+)
+from ._decoding import decode_order, decode_record
+from .events import Event, Topic, Update
+from .operations import Operation, PriceLike, Side
+from .results import Depth, Order, OrderResult
+
+
+class Pending(BasePending):
+    """A submitted request. Deleting this object does not withdraw it."""
+
+    __slots__ = ()
+
+    def wait(self, timeout: float | None = None) -> OrderResult:
+        """Return the result, or raise `OutcomeUnknownError` after `timeout` seconds. It may be called again.
+
+        The default is the client's `request_timeout`.
+        """
+        return OrderResult(*self._pending.wait(timeout).wait())
+
+
+class Session(BaseSession):
+    """An ordered stream of requests, each of which executes at most once."""
+
+    def execute(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> OrderResult:
+        """Submit `operation`, and wait up to `request_timeout`. A later result goes to `take_unclaimed`."""
+        return OrderResult(*self._session.execute(operation, encode_expiry(expiry), needs_receipt).wait())
+
+    def submit(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> Pending:
+        """Queue `operation` without waiting. It is rejected as `expired` unless it is ordered before `expiry`."""
+        return Pending(self._session, self._session.submit(operation, encode_expiry(expiry), needs_receipt))
+
+    def cancel_orders(self, symbol: str | None = None, side: Side | None = None) -> int:
+        """Cancel the session's resting orders that match, and return their count."""
+        return self._session.cancel_orders(symbol, side).wait()
+
+    def list_orders(self, session_id: int | None = None) -> list[Order]:
+        """Return the resting orders of this session, or of another of the client's, oldest first."""
+        return [decode_order(order) for order in self._session.list_orders(session_id).wait()]
+
+    def get_depth(
+        self, symbol: str, *, bids_below: PriceLike | None = None, asks_above: PriceLike | None = None
+    ) -> Depth:
+        """Return the best price levels, or those beyond the given prices."""
+        return decode_record(Depth, self._session.get_depth(symbol, bids_below, asks_above).wait()["Depth"])
+
+    def close(self) -> None:
+        """Wait for the submitted requests, and remove the session from the cluster. Its resting orders stay."""
+        self._session.close().wait()
+
+
+class Stream(BaseStream):
+    """The final events of one topic, in order and without gaps. It has one reader; any thread may close it."""
+
+    def read_update(self, timeout: float = math.inf) -> Update | None:
+        """Return the next events, or `None` after `timeout` seconds or once the stream is closed."""
+        if self._unread_events or self._store_update(self._stream.read_update(timeout).wait()):
+            return self._take_update()
+        return None
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Event:
+        while not self._unread_events:
+            if not self._store_update(self._stream.read_update(math.inf).wait()):
+                raise StopIteration
+        return self._take_event()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Client(BaseClient):
+    """One client key's connection to the cluster. `connect` creates it."""
+
+    def open_session(self, session_id: int, *, acknowledgement: Acknowledgement = "on-delivery") -> Session:
+        """Open a session, or resume it and shut out the process that used it before."""
+        return Session(self._client.open_session(session_id, is_explicit(acknowledgement)).wait())
+
+    def subscribe(self, topic: Topic, start: str = "latest") -> Stream:
+        """Follow `topic` from `latest`, `earliest` or a `resume_cursor`."""
+        return Stream(self._client.subscribe(topic, start).wait())
+
+    def close(self) -> None:
+        """Disconnect. Unfinished requests raise `OutcomeUnknownError`, and the sessions can be resumed."""
+        self._client.close().wait()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+def connect(
+    directory: FilePath,
+    client_id: int,
+    *,
+    key_file: FilePath | None = None,
+    request_timeout: float = DEFAULT_REQUEST_TIMEOUT,
+) -> Client:
+    """Return a client of the cluster in `directory/cluster.toml`. It connects and reconnects in the background.
+
+    The default `key_file` is `directory/clients/client-ID.key`.
+    """
+    return Client(_native.Client(directory, client_id, key_file, request_timeout))

@@ -1,0 +1,93 @@
+"""The events of streams."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from decimal import Decimal
+from typing import Any, Literal, TypeAlias
+
+from .operations import Side
+from .results import DepthLevel
+
+Topic: TypeAlias = Literal["executions", "trades", "depth"]
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    """The base class. A subscription with `start=resume_cursor` continues after this event."""
+
+    # That of the request which caused it.
+    position: int
+    resume_cursor: str
+
+
+@dataclass(frozen=True, slots=True)
+class Execution(Event):
+    """A fill of one of the client's orders."""
+
+    timestamp: datetime
+    session: int
+    client_order_id: int
+    symbol: str
+    side: Side
+    liquidity: Literal["taker", "maker"]
+    price: Decimal
+    quantity: int
+    leaves_quantity: int
+    cumulative_quantity: int
+
+
+@dataclass(frozen=True, slots=True)
+class Cancellation(Event):
+    """One of the client's orders was canceled by something other than a `Cancel`."""
+
+    timestamp: datetime
+    session: int
+    client_order_id: int
+    symbol: str
+    side: Side
+    price: Decimal
+    canceled_quantity: int
+    cumulative_quantity: int
+    reason: str
+
+
+@dataclass(frozen=True, slots=True)
+class Trade(Event):
+    timestamp: datetime
+    symbol: str
+    taker_side: Side
+    price: Decimal
+    quantity: int
+
+
+@dataclass(frozen=True, slots=True)
+class SymbolStatus(Event):
+    symbol: str
+    is_halted: bool
+
+
+@dataclass(frozen=True, slots=True)
+class DepthUpdate(Event):
+    """The new totals of one price level. They are 0 when it has become empty."""
+
+    symbol: str
+    side: Side
+    level: DepthLevel
+
+
+@dataclass(frozen=True, slots=True)
+class OtherEvent(Event):
+    """An event without a class of its own, such as the `order_update` of an order with a `cl_ord_id`."""
+
+    kind: str
+    content: Any
+
+
+@dataclass(frozen=True, slots=True)
+class Update:
+    """The topic's next events. Without any, it reports progress, which an idle stream does once a second."""
+
+    events: list[Event]
+    resume_cursor: str
+    # The stream is complete up to a batch with this timestamp. It is `None` until the stream has caught up.
+    timestamp: datetime | None
