@@ -109,6 +109,10 @@ fn verify_with_cofactor(checks: &[SignatureCheck<'_>]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use aws_lc_rs::digest::{SHA512, digest};
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+
     use super::*;
     use crate::crypto::{Digest, PublicKey, SecretKey, Signature, Signer};
 
@@ -182,5 +186,100 @@ mod tests {
             assert!(!verify_without_cofactor(&checks[index / 8 * 8..=index]));
             checks[index].digest = DIGEST;
         }
+    }
+
+    /// Returns a signature whose key and commitment have the torsion components with the given indexes. It is valid
+    /// under ZIP 215, and satisfies the equation without the cofactor only if the components cancel.
+    fn create_mixed_order(key_torsion: usize, commitment_torsion: usize) -> (PublicKey, Signature) {
+        let seed = [(8 * key_torsion + commitment_torsion) as u8 + 1; 64];
+        let secret = Scalar::from_bytes_mod_order_wide(&seed);
+        let nonce = secret * secret;
+        let key = (EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[key_torsion]).compress();
+        let commitment =
+            (EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[commitment_torsion]).compress();
+
+        let hash = digest(&SHA512, &[commitment.0, key.0, DIGEST.0].concat());
+        let challenge = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap());
+        let response = nonce + challenge * secret;
+        let signature = [commitment.0, response.to_bytes()].concat();
+        let public_key = PublicKey {
+            signing: key.0,
+            exchange: [0; 32],
+        };
+        (public_key, Signature(signature.try_into().unwrap()))
+    }
+
+    /// Adds the little-endian `addend` and `carry` to the signature's scalar, without a reduction.
+    fn add_to_scalar(signature: &mut Signature, addend: Scalar, mut carry: u16) {
+        for (byte, added) in signature.0[32..].iter_mut().zip(addend.to_bytes()) {
+            carry += u16::from(*byte) + u16::from(added);
+            *byte = carry as u8;
+            carry >>= 8;
+        }
+    }
+
+    /// Asserts the verdict on `signed` alone, and at every lane of a batch, in each implementation.
+    fn assert_verdict(signed: &(PublicKey, Signature), is_valid: bool) {
+        let valid = create_signed(1);
+        let batches = (0..9).map(|index| {
+            let mut checks = vec![create_check(&valid); 9];
+            checks[index] = create_check(signed);
+            checks
+        });
+
+        for checks in batches.chain([vec![create_check(signed)]]) {
+            assert_eq!(Ed25519Verifier.verify_all(&checks), is_valid, "{signed:?}");
+            assert_eq!(verify_with_cofactor(&checks), is_valid, "{signed:?}");
+            assert!(is_valid || !verify_without_cofactor(&checks), "{signed:?}");
+            #[cfg(kestrel_ifma)]
+            assert!(is_valid || !ifma::is_available() || !ifma::verify_strictly(&checks));
+        }
+    }
+
+    #[test]
+    fn every_implementation_gives_the_same_verdict_on_points_of_mixed_order() {
+        for index in 0..64 {
+            let signed = create_mixed_order(index / 8, index % 8);
+            assert_verdict(&signed, true);
+
+            let mut unreduced = signed;
+            add_to_scalar(&mut unreduced.1, -Scalar::ONE, 1);
+            assert_verdict(&unreduced, false);
+
+            let mut negated_commitment = signed;
+            negated_commitment.1.0[31] ^= 0x80;
+            assert_verdict(&negated_commitment, false);
+        }
+    }
+
+    #[test]
+    fn point_outside_the_curve_fails_in_every_implementation() {
+        let mut outside = [0; 32];
+        outside[0] = 2;
+        assert!(decompress_key(&outside).is_none());
+
+        // A vector lane that takes the identity for an invalid point would accept these.
+        let mut identity = [0; 32];
+        identity[0] = 1;
+        for (key, commitment) in [(outside, identity), (identity, outside), (outside, outside)] {
+            let mut signed = (create_signed(1).0, Signature([0; 64]));
+            signed.0.signing = key;
+            signed.1.0[..32].copy_from_slice(&commitment);
+            assert_verdict(&signed, false);
+        }
+    }
+
+    #[test]
+    fn errors_of_two_signatures_do_not_cancel_in_a_batch() {
+        let signed = [Scalar::ONE, -Scalar::ONE].map(|error| {
+            let (key, mut signature) = create_signed(1);
+            let response = Scalar::from_bytes_mod_order(signature.0[32..].try_into().unwrap());
+            signature.0[32..].copy_from_slice((response + error).as_bytes());
+            (key, signature)
+        });
+        let checks: Vec<_> = signed.iter().map(create_check).collect();
+
+        assert!(!Ed25519Verifier.verify_all(&checks));
+        assert!(!verify_without_cofactor(&checks));
     }
 }
