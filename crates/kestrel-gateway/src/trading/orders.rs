@@ -9,7 +9,6 @@ use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::Position;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::FixTag;
 use crate::store::{Row, SessionStore, Table};
@@ -20,19 +19,33 @@ const RETIRED_NAMES_MAX: usize = 250_000;
 /// Stands for a ClOrdID. Unlike the text, it keeps a search within the tree's nodes.
 ///
 /// ClOrdIDs that end in a counter get ascending keys, so their searches stay in cached nodes. Two ClOrdIDs with one key
-/// count as the same, which takes a 64-bit collision between equal suffixes, and affects only their own session.
+/// count as the same, which takes a collision of 128 bits of BLAKE3 between equal suffixes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NameHash {
-    prefix_hash: u64,
+    /// The length and the bytes of a short prefix, or a hash of a longer one.
+    prefix_key: [u64; 2],
     /// The last eight bytes, big-endian.
     suffix: u64,
+}
+
+fn compute_prefix_key(prefix: &[u8], name_length: usize) -> [u64; 2] {
+    let mut bytes = [0; 16];
+    if prefix.len() < bytes.len() {
+        bytes[0] = name_length as u8;
+        bytes[1..=prefix.len()].copy_from_slice(prefix);
+    } else {
+        bytes.copy_from_slice(&blake3::hash(prefix).as_bytes()[..16]);
+    }
+
+    let key = u128::from_le_bytes(bytes);
+    [key as u64, (key >> u64::BITS) as u64]
 }
 
 impl NameHash {
     pub fn from_name(name: &[u8]) -> Self {
         let (prefix, suffix) = name.split_at(name.len().saturating_sub(size_of::<u64>()));
         Self {
-            prefix_hash: xxh3_64_with_seed(prefix, name.len() as u64),
+            prefix_key: compute_prefix_key(prefix, name.len()),
             suffix: suffix
                 .iter()
                 .fold(0, |word, &byte| word << u8::BITS | u64::from(byte)),

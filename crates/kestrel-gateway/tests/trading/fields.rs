@@ -7,6 +7,21 @@ use crate::world::{ALPHA, BETA, World};
 const ORDER: &str = "55=X|54=1|40=2|44=10|38=10";
 
 #[test]
+fn identifiers_that_differ_in_any_byte_or_in_length_name_different_orders() {
+    let mut world = World::start();
+    for length in [7, 8, 9, 23, 24, 25, 64] {
+        for index in 0..=length {
+            let name: String = (0..length)
+                .map(|other| if other == index { 'b' } else { 'a' })
+                .collect();
+            world
+                .send_message(&format!("D 11={name}|55=X|54=1|40=2|44=10|38=1"))
+                .expect_message(&format!("150=0|11={name}"));
+        }
+    }
+}
+
+#[test]
 fn field_that_could_change_the_meaning_is_refused_by_its_tag() {
     let fields = [
         "15=USD",
