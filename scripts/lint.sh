@@ -13,8 +13,10 @@ git ls-files -z '*.yml' | xargs -0 yamllint --strict --config-file .ci/yamllint.
 promtool check rules deploy/alerts.yml
 
 # systemd-analyze requires the program to exist. Without --recursive-errors, it does not fail on an unknown directive.
-sed 's#/usr/local/bin/kestrel#/bin/true#' deploy/kestrel-replica@.service >"$scratch/kestrel-replica@.service"
-systemd-analyze verify --recursive-errors=no "$scratch/kestrel-replica@.service"
+for unit in deploy/*.service; do
+  sed 's#/usr/local/bin/kestrel#/bin/true#' "$unit" >"$scratch/${unit#deploy/}"
+  systemd-analyze verify --recursive-errors=no "$scratch/${unit#deploy/}"
+done
 
 cargo clippy --locked --workspace --all-targets -- -D warnings
 # With the workspace's versions and target directory, only libfuzzer-sys is new.

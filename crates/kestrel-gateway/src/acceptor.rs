@@ -10,7 +10,7 @@ use crate::application::Readiness;
 use crate::authentication::{Authenticator, LogonRefusal};
 use crate::message::{Frame, Message, find_frame};
 use crate::session::{Output, Session, SessionCall, is_session_message};
-use crate::{Application, GatewayConfig, Store};
+use crate::{Application, GatewayConfig, SessionConfig, Store};
 
 /// A connection that has sent no valid Logon by then is closed.
 pub const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
@@ -179,6 +179,25 @@ impl Acceptor {
             }
             self.active_connections.insert(id);
         }
+    }
+
+    /// Replaces the configured sessions, and logs out those that are removed or changed.
+    pub(crate) fn set_sessions(&mut self, sessions: &[SessionConfig], now: Now, store: &mut Store) {
+        self.authenticator.set_sessions(sessions);
+        for (&id, connection) in &mut self.connections {
+            let session = connection.get_session();
+            if session.is_some_and(|session| !self.authenticator.has_session(&session.config)) {
+                if let Some(mut call) = connection.call_session(store, now) {
+                    call.close_with_logout("The session has been removed or reconfigured");
+                }
+                connection.close_connection();
+                self.active_connections.insert(id);
+            }
+        }
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_stopping
     }
 
     pub(crate) fn has_connections(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::message::{Fields, Message};
 use crate::notices::Notices;
 use crate::session::begin_rejection;
 use crate::store::{Header, SessionStore, Table};
-use crate::{GatewayError, Store, tag};
+use crate::{GatewayError, GatewayState, SessionConfig, Store, tag};
 
 const BUSINESS_MESSAGE_REJECT: u8 = b'j';
 
@@ -41,6 +41,13 @@ pub trait Application {
     fn get_readiness(&self, _store: &Store, _session: SessionId) -> Readiness {
         Readiness::Ready
     }
+
+    fn get_state(&self) -> GatewayState {
+        GatewayState::Active
+    }
+
+    /// Replaces the configured sessions.
+    fn set_sessions(&mut self, _sessions: &[SessionConfig], _store: &mut Store) {}
 
     /// Returns the state of the venue, which every trader is told.
     fn get_notices(&self) -> Option<&Notices> {

@@ -45,13 +45,23 @@ pub struct Authenticator {
 
 impl Authenticator {
     pub fn new(config: GatewayConfig) -> Self {
-        let sessions = config.sessions.into_iter();
-        Self {
+        let mut authenticator = Self {
             comp_id: config.comp_id,
-            sessions: sessions
-                .map(|session| (session.comp_id.clone().into_bytes(), session))
-                .collect(),
-        }
+            sessions: BTreeMap::new(),
+        };
+        authenticator.set_sessions(&config.sessions);
+        authenticator
+    }
+
+    pub fn set_sessions(&mut self, sessions: &[SessionConfig]) {
+        let create_entry =
+            |session: &SessionConfig| (session.comp_id.clone().into_bytes(), session.clone());
+        self.sessions = sessions.iter().map(create_entry).collect();
+    }
+
+    /// Returns whether `session` is configured with exactly these settings.
+    pub fn has_session(&self, session: &SessionConfig) -> bool {
+        self.sessions.get(session.comp_id.as_bytes()) == Some(session)
     }
 
     pub fn get_comp_id(&self) -> &str {

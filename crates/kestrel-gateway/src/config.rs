@@ -19,10 +19,12 @@ const GROUP_AND_OTHER_BITS: u32 = 0o077;
 /// Debian gives a group access to TLS keys.
 const OTHER_BITS: u32 = 0o007;
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct GatewayConfig {
     pub listen_address: SocketAddr,
+    /// Serves `/metrics` and `/ready`, without authentication.
+    pub metrics_address: Option<SocketAddr>,
     /// The gateway's SenderCompID.
     pub comp_id: String,
     /// The client whose key signs the orders.
@@ -45,6 +47,7 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             listen_address: ([127, 0, 0, 1], 9878).into(),
+            metrics_address: None,
             comp_id: "KESTREL".into(),
             client: ClientId(0),
             state_directory: "gateway-state".into(),
@@ -58,7 +61,7 @@ impl Default for GatewayConfig {
 }
 
 /// PEM files.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
     pub certificate: PathBuf,
@@ -66,7 +69,7 @@ pub struct TlsConfig {
 }
 
 /// One trader's FIX session.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SessionConfig {
     /// The trader's SenderCompID.

@@ -1,11 +1,14 @@
 //! The threads that do the journal's slow I/O: one syncs, and one recycles segments.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_storage::{Compactor, StorageError, SyncReceipt, SyncTask};
+
+use crate::metrics::{Metrics, Stage};
 
 /// How often spare segments are prepared. One lasts about a second at 50,000 requests/s.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(50);
@@ -22,7 +25,11 @@ pub struct DiskThreads {
 
 impl DiskThreads {
     /// `wake` is called after each sync.
-    pub fn spawn(compactor: Compactor, wake: Box<dyn Fn() + Send + Sync>) -> io::Result<Self> {
+    pub fn spawn(
+        compactor: Compactor,
+        metrics: Arc<Metrics>,
+        wake: Box<dyn Fn() + Send + Sync>,
+    ) -> io::Result<Self> {
         let (sync_tasks, queued_tasks) = mpsc::channel::<SyncTask>();
         let (released_counts, queued_counts) = mpsc::channel();
         let (sync_results, results) = mpsc::channel();
@@ -32,7 +39,9 @@ impl DiskThreads {
             .name("gateway-sync".into())
             .spawn(move || {
                 for task in queued_tasks {
+                    let start_time = Instant::now();
                     _ = sync_results.send(Ok(task.run()));
+                    metrics.record_stage(Stage::Sync, start_time.elapsed());
                     wake();
                 }
             })?;

@@ -24,12 +24,15 @@ const BUSY_MESSAGE_COUNT: u64 = 100;
 pub struct Release {
     pub connection: ConnectionId,
     pub bytes: Vec<u8>,
+    /// The time of the round that produced `bytes`.
+    pub round_time: Duration,
     /// The connection ends after `bytes`.
     pub is_last: bool,
 }
 
 struct HeldOutput {
     record_number: u64,
+    round_time: Duration,
     update: ConnectionUpdate,
 }
 
@@ -128,11 +131,17 @@ impl Gate {
     }
 
     /// Holds the output of the round whose changes end with record `record_number`.
-    pub fn hold_output(&mut self, update: ConnectionUpdate, record_number: u64) {
+    pub fn hold_output(
+        &mut self,
+        update: ConnectionUpdate,
+        record_number: u64,
+        round_time: Duration,
+    ) {
         if update.is_closed || !update.output.bytes.is_empty() {
             let outputs = self.held_outputs.entry(update.connection).or_default();
             outputs.push_back(HeldOutput {
                 record_number,
+                round_time,
                 update,
             });
         }
@@ -170,6 +179,7 @@ impl Gate {
                 releases.push(Release {
                     connection,
                     bytes: held.update.output.bytes,
+                    round_time: held.round_time,
                     is_last: held.update.is_closed,
                 });
             }

@@ -9,8 +9,11 @@ use kestrel_protocol::ids::Now;
 use kestrel_storage::{SyncReceipt, SyncTask};
 
 use crate::gate::{Gate, Release};
-use crate::store::{Header, Journal};
-use crate::{Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, Store};
+use crate::store::{Header, Journal, Table};
+use crate::{
+    Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, GatewayState, GatewayStatus,
+    SessionConfig, Store,
+};
 
 /// Records that no output waits for are synced this often. A longer interval makes each sync larger, which delays the
 /// replicas on a shared disk.
@@ -119,6 +122,29 @@ impl<A: Application> Gateway<A> {
         }
     }
 
+    /// Replaces the configured sessions. Traders whose settings are unchanged stay logged on.
+    pub fn set_sessions(&mut self, sessions: &[SessionConfig], now: Now) {
+        self.acceptor.set_sessions(sessions, now, &mut self.store);
+        self.application.set_sessions(sessions, &mut self.store);
+    }
+
+    /// It takes time for each session.
+    pub fn get_status(&self) -> GatewayStatus {
+        let mut status = GatewayStatus {
+            state: self.application.get_state(),
+            ..GatewayStatus::default()
+        };
+        if self.acceptor.is_stopping() {
+            status.state = GatewayState::Stopping;
+        }
+        for session in self.store.iter_sessions() {
+            status.logged_on_count += usize::from(self.acceptor.is_logged_on(session.id));
+            status.pending_request_count += session.count_rows(Table::Requests);
+            status.unsent_message_count += session.count_unsent_messages();
+        }
+        status
+    }
+
     /// Asks the traders to log out. Continue with rounds until [`Self::is_idle`].
     pub fn begin_stop(&mut self, text: &str, now: Now) {
         self.acceptor.begin_stop(text, now, &mut self.store);
@@ -162,7 +188,7 @@ impl<A: Application> Gateway<A> {
         for update in self.acceptor.take_updates() {
             let session = update.session.map(|session| (update.connection, session));
             output.authenticated.extend(session);
-            self.gate.hold_output(update, record_count);
+            self.gate.hold_output(update, record_count, now.monotonic);
         }
 
         let synced_count = self.journal.as_ref().map_or(0, Journal::get_synced_count);

@@ -1,6 +1,6 @@
 //! The gateway's connection to the cluster: its sessions and its private event stream.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,12 +18,16 @@ use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::stream::{Subscriber, SubscriptionId};
 
 use crate::GatewayError;
+use crate::metrics::{Metrics, Stage};
 use crate::server::read_wall_clock;
 
 /// The driver has one client.
 const CLIENT_INDEX: usize = 0;
 /// Tagged results are larger than the mean that the replicas' cache allows for, so idle sessions release them sooner.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
+
+/// One request in this many is timed.
+const SAMPLE_PERIOD: u64 = 16;
 
 /// The result of a request that consumed a position.
 #[derive(Clone, Debug)]
@@ -108,7 +112,14 @@ pub struct DriverLink {
     /// The subscriber may hold an update that needs no further input.
     has_buffered_update: bool,
     reply_cursor: Cursor,
+    /// The submission times of the unanswered requests that [`Stage::Cluster`] samples.
+    sample_times: BTreeMap<(SessionId, RequestNumber), Instant>,
+    metrics: Arc<Metrics>,
     events: Vec<LinkEvent>,
+}
+
+fn is_sampled(number: RequestNumber) -> bool {
+    number.0 % SAMPLE_PERIOD == 1
 }
 
 fn decode_answer(outcome: Outcome<'_>) -> Option<Answer> {
@@ -136,10 +147,11 @@ fn convert_completion(session: SessionId, token: u64, outcome: Outcome<'_>) -> L
 }
 
 impl DriverLink {
-    pub fn connect(
+    pub(crate) fn connect(
         endpoints: Endpoints,
         client: ClientId,
         key: Arc<dyn Signer>,
+        metrics: Arc<Metrics>,
     ) -> Result<Self, GatewayError> {
         let cluster = endpoints.cluster.clone();
         let mut driver = Driver::new(endpoints)
@@ -159,6 +171,8 @@ impl DriverLink {
             has_reported_start: false,
             has_buffered_update: false,
             reply_cursor: Cursor::GENESIS,
+            sample_times: BTreeMap::new(),
+            metrics,
             events: Vec::new(),
         })
     }
@@ -193,13 +207,22 @@ impl DriverLink {
                     next_number,
                 });
             }
-            Event::Completed(completion) => self.events.push(convert_completion(
-                completion.session,
-                completion.token,
-                completion.outcome,
-            )),
+            Event::Completed(completion) => {
+                let key = (completion.session, completion.number);
+                if is_sampled(completion.number)
+                    && let Some(time) = self.sample_times.remove(&key)
+                {
+                    self.metrics.record_stage(Stage::Cluster, time.elapsed());
+                }
+                self.events.push(convert_completion(
+                    completion.session,
+                    completion.token,
+                    completion.outcome,
+                ));
+            }
             Event::SessionFailed { session, error } => {
                 self.open_sessions.remove(&session);
+                self.sample_times.retain(|(id, _), _| *id != session);
                 self.events.push(LinkEvent::Failed { session, error });
             }
             Event::Abandoned { .. } => {}
@@ -288,7 +311,13 @@ impl ClusterLink for DriverLink {
             options: RequestOptions::default(),
         };
         let client = self.driver.get_client(CLIENT_INDEX);
-        client.submit(session, command).is_ok()
+        let result = client.submit(session, command);
+        if let Ok(number) = result
+            && is_sampled(number)
+        {
+            self.sample_times.insert((session, number), Instant::now());
+        }
+        result.is_ok()
     }
 
     fn get_reply_cursor(&self) -> Cursor {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_client::SessionId;
 use kestrel_transport::{
@@ -21,6 +21,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::acceptor::LOGON_TIMEOUT;
+use crate::metrics::{Metrics, Stage};
 use crate::{ConnectionId, GatewayError, TlsConfig};
 
 /// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds a round. Further input waits in the sockets.
@@ -38,7 +39,11 @@ const KEEPALIVE_PROBE_COUNT: u32 = 3;
 pub enum Input {
     Connected(Writer),
     /// The connection is read further once the permit is dropped.
-    Received(Vec<u8>, OwnedSemaphorePermit),
+    Received {
+        bytes: Vec<u8>,
+        read_time: Instant,
+        permit: OwnedSemaphorePermit,
+    },
     /// The trader sends nothing more. Output can still leave.
     Ended,
     /// The socket is closed.
@@ -47,7 +52,7 @@ pub enum Input {
 
 /// The sending side of a connection. Dropping it ends the connection after the queued output.
 pub struct Writer {
-    chunks: mpsc::UnboundedSender<Vec<u8>>,
+    chunks: mpsc::UnboundedSender<(Vec<u8>, Instant)>,
     unsent_bytes: Arc<AtomicUsize>,
     /// Taken when the connection is authenticated.
     slot: Option<Arc<ConnectionSlot>>,
@@ -61,7 +66,7 @@ impl Writer {
 
     pub fn queue_output(&self, bytes: Vec<u8>) {
         self.unsent_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
-        _ = self.chunks.send(bytes);
+        _ = self.chunks.send((bytes, Instant::now()));
     }
 
     /// Protects the connection from eviction by connections that have not logged on.
@@ -75,6 +80,7 @@ impl Writer {
 pub struct Network {
     pub tls: Option<TlsAcceptor>,
     pub inputs: mpsc::Sender<(ConnectionId, Input)>,
+    pub metrics: Arc<Metrics>,
     pub wake: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -183,9 +189,11 @@ impl Network {
         self.send_input(id, Input::Connected(handle)).await;
 
         let write_output = async {
-            while let Some(chunk) = queued_chunks.recv().await {
+            while let Some((chunk, release_time)) = queued_chunks.recv().await {
                 writer.write_all(&chunk).await?;
                 writer.flush().await?;
+                self.metrics
+                    .record_stage(Stage::OutputQueue, release_time.elapsed());
                 unsent_bytes.fetch_sub(chunk.len(), Ordering::Relaxed);
             }
             writer.shutdown().await
@@ -211,7 +219,11 @@ impl Network {
             match reader.read(&mut buffer).await? {
                 0 => break,
                 length => {
-                    let input = Input::Received(buffer[..length].to_vec(), permit);
+                    let input = Input::Received {
+                        bytes: buffer[..length].to_vec(),
+                        read_time: Instant::now(),
+                        permit,
+                    };
                     self.send_input(id, input).await;
                 }
             }

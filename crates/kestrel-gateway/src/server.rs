@@ -11,7 +11,7 @@ use kestrel_client::{ClientId, Endpoints};
 use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::ids::{Now, Timestamp};
 use kestrel_storage::{Compactor, Disk, RealDisk};
-use kestrel_transport::{ConnectionLimits, bind_socket, raise_descriptor_limit};
+use kestrel_transport::{ConnectionLimits, bind_socket, raise_descriptor_limit, spawn_monitoring};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio_rustls::TlsAcceptor;
 
@@ -19,6 +19,7 @@ use crate::acceptor::TIMER_INTERVAL;
 use crate::disk_threads::DiskThreads;
 use crate::gateway::RoundOutput;
 use crate::link::DriverLink;
+use crate::metrics::{Metrics, Stage};
 use crate::network::{CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, Writer, load_tls};
 use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
@@ -29,10 +30,32 @@ use crate::{
 
 /// The state directory holds the traders' orders.
 const DIRECTORY_MODE: u32 = 0o700;
+/// How often the metrics and the readiness get the status.
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Timestamp(time.as_micros() as u64)
+}
+
+/// What the operator asks of a running [`Server`].
+pub enum ServerCommand {
+    Stop,
+    /// Applies the sessions of this configuration. Its other settings need a restart.
+    Reload(Box<GatewayConfig>),
+}
+
+fn check_session_count(
+    config: &GatewayConfig,
+    limits: ConnectionLimits,
+) -> Result<(), GatewayError> {
+    if config.sessions.len() > limits.authenticated_max {
+        return Err(GatewayError::TooManySessions {
+            session_count: config.sessions.len(),
+            sessions_max: limits.authenticated_max,
+        });
+    }
+    Ok(())
 }
 
 /// The gateway's listening socket.
@@ -43,21 +66,21 @@ struct Port {
 }
 
 impl Port {
-    fn bind(config: &GatewayConfig) -> Result<Self, GatewayError> {
+    /// It also starts to serve `metrics`.
+    fn bind(config: &GatewayConfig, metrics: &Arc<Metrics>) -> Result<Self, GatewayError> {
         raise_descriptor_limit()
             .map_err(GatewayError::from_action("raise the descriptor limit"))?;
         let limits = ConnectionLimits::detect();
-        if config.sessions.len() > limits.authenticated_max {
-            return Err(GatewayError::TooManySessions {
-                session_count: config.sessions.len(),
-                sessions_max: limits.authenticated_max,
-            });
-        }
+        check_session_count(config, limits)?;
 
         let tls = config.tls.as_ref().map(load_tls).transpose()?;
         let address = config.listen_address;
         let listener = bind_socket(address)
             .map_err(GatewayError::from_action(format!("listen on {address}")))?;
+        if let Some(address) = config.metrics_address {
+            spawn_monitoring(address, metrics.clone())
+                .map_err(GatewayError::from_action(format!("listen on {address}")))?;
+        }
         Ok(Self {
             listener,
             limits,
@@ -68,6 +91,8 @@ impl Port {
 
 pub struct Server<A> {
     gateway: Gateway<A>,
+    config: GatewayConfig,
+    metrics: Arc<Metrics>,
     port: Port,
     compactor: Option<Compactor>,
 }
@@ -75,9 +100,12 @@ pub struct Server<A> {
 impl Server<Echo> {
     /// Binds a gateway that sends orders back, and stores nothing.
     pub fn bind_echo(config: GatewayConfig) -> Result<Self, GatewayError> {
+        let metrics = Arc::default();
         Ok(Self {
-            port: Port::bind(&config)?,
-            gateway: Gateway::new(config, Echo::default(), Store::default(), None),
+            port: Port::bind(&config, &metrics)?,
+            gateway: Gateway::new(config.clone(), Echo::default(), Store::default(), None),
+            config,
+            metrics,
             compactor: None,
         })
     }
@@ -90,9 +118,15 @@ impl Server<Trading<DriverLink>> {
         directory: &ClusterDirectory,
         cluster_config: &ClusterConfig,
     ) -> Result<Self, GatewayError> {
+        let metrics = Arc::<Metrics>::default();
         let connect = |client: ClientId| {
             let key = Arc::new(directory.load_client_key(cluster_config, client)?);
-            DriverLink::connect(Endpoints::from_config(cluster_config), client, key)
+            DriverLink::connect(
+                Endpoints::from_config(cluster_config),
+                client,
+                key,
+                metrics.clone(),
+            )
         };
         let link = connect(config.client)?;
 
@@ -109,12 +143,14 @@ impl Server<Trading<DriverLink>> {
         let cluster_id = cluster_config.cluster.id;
         let mut opened = open_state(&disk, cluster_id, JournalOptions::default())?;
 
-        let port = Port::bind(&config)?;
+        let port = Port::bind(&config, &metrics)?;
         convert_state(&mut opened, &*disk, (cluster_id, config.client), connect)?;
 
         let trading = Trading::new(&config, link, rand::random());
         Ok(Self {
-            gateway: Gateway::new(config, trading, opened.store, Some(opened.journal)),
+            gateway: Gateway::new(config.clone(), trading, opened.store, Some(opened.journal)),
+            config,
+            metrics,
             port,
             compactor: Some(opened.compactor),
         })
@@ -122,12 +158,25 @@ impl Server<Trading<DriverLink>> {
 }
 
 impl<A: Application> Server<A> {
-    /// Serves until `is_stop_requested` returns true or something fails. It logs the traders out first, unless the
-    /// failure is the disk's.
-    pub fn run(self, is_stop_requested: impl Fn() -> bool) -> Result<(), GatewayError> {
+    /// Serves until `poll_command`, which is called in every round, returns `Stop`, or something fails. It logs the
+    /// traders out first, unless the failure is the disk's.
+    pub fn run(
+        self,
+        mut poll_command: impl FnMut() -> Option<ServerCommand>,
+    ) -> Result<(), GatewayError> {
+        let initial_config = self.config.clone();
+        let limits = self.port.limits;
         let mut event_loop = self.start_threads()?;
         let mut result = Ok(());
-        while result.is_ok() && !is_stop_requested() {
+        while result.is_ok() {
+            match poll_command() {
+                Some(ServerCommand::Stop) => break,
+                Some(ServerCommand::Reload(config)) => match check_session_count(&config, limits) {
+                    Ok(()) => event_loop.reload_sessions(*config, &initial_config),
+                    Err(error) => tracing::error!(%error, "cannot reload the sessions"),
+                },
+                None => {}
+            }
             result = event_loop.poll_application();
             event_loop.finish_round()?;
         }
@@ -154,7 +203,9 @@ impl<A: Application> Server<A> {
         let application = self.gateway.get_application();
         let disk_threads = self
             .compactor
-            .map(|compactor| DiskThreads::spawn(compactor, application.get_waker()))
+            .map(|compactor| {
+                DiskThreads::spawn(compactor, self.metrics.clone(), application.get_waker())
+            })
             .transpose()
             .map_err(GatewayError::from_action("start the disk threads"))?;
 
@@ -168,6 +219,7 @@ impl<A: Application> Server<A> {
         let network = Network {
             tls,
             inputs: sender,
+            metrics: self.metrics.clone(),
             wake: application.get_waker(),
         };
         network
@@ -182,6 +234,8 @@ impl<A: Application> Server<A> {
             held_permits: BTreeMap::new(),
             start_time: Instant::now(),
             timeout: Duration::ZERO,
+            metrics: self.metrics,
+            next_status_time: Duration::ZERO,
         })
     }
 }
@@ -197,6 +251,8 @@ struct EventLoop<A> {
     start_time: Instant,
     /// How long the next round may wait.
     timeout: Duration,
+    metrics: Arc<Metrics>,
+    next_status_time: Duration,
 }
 
 impl<A: Application> EventLoop<A> {
@@ -210,6 +266,21 @@ impl<A: Application> EventLoop<A> {
     fn poll_application(&mut self) -> Result<(), GatewayError> {
         self.gateway
             .poll_application(self.timeout, self.read_clocks())
+    }
+
+    fn reload_sessions(&mut self, mut config: GatewayConfig, initial_config: &GatewayConfig) {
+        self.gateway
+            .set_sessions(&config.sessions, self.read_clocks());
+        self.timeout = Duration::ZERO;
+        tracing::info!(
+            session_count = config.sessions.len(),
+            "reloaded the sessions"
+        );
+
+        config.sessions.clone_from(&initial_config.sessions);
+        if config != *initial_config {
+            tracing::warn!("settings outside [[session]] have changed, and need a restart");
+        }
     }
 
     /// Runs rounds until every connection has ended and its last output has left. The Logouts time out by themselves.
@@ -251,7 +322,14 @@ impl<A: Application> EventLoop<A> {
             _ if !self.inputs.is_empty() => Duration::ZERO,
             timeout => timeout.unwrap_or(TIMER_INTERVAL),
         };
-        self.handle_output(output);
+        self.handle_output(output, now);
+
+        let duration = self.start_time.elapsed() - now.monotonic;
+        self.metrics.record_stage(Stage::Round, duration);
+        if now.monotonic >= self.next_status_time {
+            self.next_status_time = now.monotonic + STATUS_INTERVAL;
+            self.metrics.set_status(self.gateway.get_status());
+        }
         Ok(())
     }
 
@@ -261,7 +339,13 @@ impl<A: Application> EventLoop<A> {
                 self.connections.insert(id, Some(writer));
                 self.gateway.add_connection(id, now);
             }
-            Input::Received(bytes, permit) => {
+            Input::Received {
+                bytes,
+                read_time,
+                permit,
+            } => {
+                self.metrics
+                    .record_stage(Stage::InputQueue, read_time.elapsed());
                 self.gateway.handle_input(id, &bytes, now);
                 if self.gateway.is_deferred(id) {
                     self.held_permits.entry(id).or_default().push(permit);
@@ -275,7 +359,7 @@ impl<A: Application> EventLoop<A> {
         }
     }
 
-    fn handle_output(&mut self, output: RoundOutput) {
+    fn handle_output(&mut self, output: RoundOutput, now: Now) {
         for (id, session) in output.authenticated {
             if let Some(Some(writer)) = self.connections.get_mut(&id) {
                 writer.mark_authenticated(session);
@@ -298,6 +382,10 @@ impl<A: Application> EventLoop<A> {
                 continue;
             }
 
+            if release.round_time < now.monotonic {
+                self.metrics
+                    .record_stage(Stage::SyncWait, now.monotonic - release.round_time);
+            }
             writer.queue_output(release.bytes);
             if release.is_last {
                 *entry = None;

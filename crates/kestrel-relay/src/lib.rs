@@ -9,8 +9,10 @@
 
 mod answers;
 mod downstream;
+mod metrics;
 mod relay;
 mod requests;
 mod upstream;
 
+pub use metrics::RelayMetrics;
 pub use relay::{Relay, RelayOptions, RelayStatistics};

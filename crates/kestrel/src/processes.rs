@@ -22,22 +22,26 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Length of the end of a log that is searched for its last line.
 const LOG_TAIL_BYTES: u64 = 4096;
 
+/// Returns a flag that each of `signals` sets in place of its default action.
+pub fn register_signals(signals: &[i32]) -> anyhow::Result<Arc<AtomicBool>> {
+    let flag = Arc::new(AtomicBool::new(false));
+    for &signal in signals {
+        signal_hook::flag::register(signal, flag.clone())
+            .context("cannot install a signal handler")?;
+    }
+    Ok(flag)
+}
+
 /// Records SIGINT, SIGTERM and SIGHUP in place of their default action.
 pub struct StopSignal(Arc<AtomicBool>);
 
 impl StopSignal {
     pub fn register() -> anyhow::Result<Self> {
-        let flag = Arc::new(AtomicBool::new(false));
         // SAFETY: `signal` takes no pointer. The old disposition shows whether `nohup` started this process.
         let is_hangup_ignored = unsafe { libc::signal(SIGHUP, libc::SIG_IGN) } == libc::SIG_IGN;
-        for signal in [SIGINT, SIGTERM]
-            .into_iter()
-            .chain((!is_hangup_ignored).then_some(SIGHUP))
-        {
-            signal_hook::flag::register(signal, flag.clone())
-                .context("cannot install a signal handler")?;
-        }
-        Ok(Self(flag))
+        let mut signals = vec![SIGINT, SIGTERM];
+        signals.extend((!is_hangup_ignored).then_some(SIGHUP));
+        register_signals(&signals).map(Self)
     }
 
     pub fn is_received(&self) -> bool {

@@ -100,6 +100,10 @@ impl Store {
             .or_insert_with(|| SessionStore::new(id))
     }
 
+    pub(crate) fn iter_sessions(&self) -> impl Iterator<Item = &SessionStore> {
+        self.sessions.values()
+    }
+
     pub(crate) fn list_sessions(&self) -> Vec<SessionId> {
         self.sessions.keys().copied().collect()
     }

@@ -46,36 +46,51 @@ impl Leader {
         store: &mut Store,
         link: &impl ClusterLink,
     ) -> Self {
-        let mut configs: BTreeMap<_, _> =
-            configs.iter().map(|config| (config.id, config)).collect();
-        let mut ids = BTreeSet::from_iter(store.list_sessions());
-        ids.extend(configs.keys());
-
         let mut leader = Self {
             term: term.number,
             control: ControlSession::default(),
             channels: BTreeMap::new(),
-            active_channels: ids.clone(),
+            active_channels: BTreeSet::new(),
             unread_note_count: 0,
             stream: EventStream::new(term.history_cursor, link.get_time()),
             marker_count: marker_seed,
             in_flight_count: 0,
             renewal_time: Some(Duration::ZERO),
         };
+        leader.set_sessions(configs, store);
+        leader
+    }
+
+    /// Gives each stored or configured session a channel with its settings.
+    pub fn set_sessions(&mut self, configs: &[SessionConfig], store: &mut Store) {
+        let mut configs: BTreeMap<_, _> =
+            configs.iter().map(|config| (config.id, config)).collect();
+        let mut ids = BTreeSet::from_iter(store.list_sessions());
+        ids.extend(configs.keys());
+
         for id in ids {
+            let config = configs.remove(&id).cloned();
+            self.active_channels.insert(id);
+            if let Some(channel) = self.channels.get_mut(&id) {
+                channel.config = config;
+                continue;
+            }
+
             let session = store.change_session(id);
-            let channel = Channel::new(configs.remove(&id).cloned(), session);
-            leader.channels.insert(id, channel);
+            self.channels.insert(id, Channel::new(config, session));
             if !session.counters.is_tracked {
                 session.counters.needs_listing = true;
-                leader.unread_note_count += 1;
-                leader
-                    .control
-                    .queue_operation(ExtendedOperation::GetNote(id));
+                self.unread_note_count += 1;
+                self.control.queue_operation(ExtendedOperation::GetNote(id));
+                if self.stream.accepts_events() {
+                    self.stream.request_check();
+                }
             }
         }
+    }
 
-        leader
+    pub fn has_verified_session(&self) -> bool {
+        self.channels.values().any(|channel| channel.is_verified)
     }
 
     pub fn find_channel(&self, id: SessionId) -> Option<&Channel> {
@@ -129,7 +144,9 @@ impl Leader {
                 .subscribe_to_events(store, link, &mut self.control, self.marker_count);
         }
 
-        if let Some(cursor) = self.stream.get_cursor() {
+        if self.unread_note_count == 0
+            && let Some(cursor) = self.stream.get_cursor()
+        {
             let mut recovery = RecoveryContext {
                 control: &mut self.control,
                 term: self.term,

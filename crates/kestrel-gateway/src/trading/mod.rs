@@ -43,7 +43,7 @@ use crate::link::{ClusterLink, LinkEvent};
 use crate::message::Message;
 use crate::notices::{Notices, VenueStatus};
 use crate::store::{Header, SessionStore};
-use crate::{Application, GatewayConfig, GatewayError, SessionConfig, Store};
+use crate::{Application, GatewayConfig, GatewayError, GatewayState, SessionConfig, Store};
 
 enum Role {
     Candidate(Election),
@@ -219,6 +219,23 @@ impl<L: ClusterLink> Application for Trading<L> {
         events
             .into_iter()
             .try_for_each(|event| self.handle_event(event, store))
+    }
+
+    fn get_state(&self) -> GatewayState {
+        match (&self.role, self.access) {
+            (_, Access::Unanswered) => GatewayState::NoQuorum,
+            (_, Access::Refused(_)) => GatewayState::Refused,
+            (Role::Candidate(election), _) if election.is_standby() => GatewayState::Standby,
+            (Role::Leader(leader), _) if leader.has_verified_session() => GatewayState::Active,
+            _ => GatewayState::Starting,
+        }
+    }
+
+    fn set_sessions(&mut self, sessions: &[SessionConfig], store: &mut Store) {
+        self.sessions = sessions.to_vec();
+        if let Role::Leader(leader) = &mut self.role {
+            leader.set_sessions(sessions, store);
+        }
     }
 
     fn get_notices(&self) -> Option<&Notices> {

@@ -155,6 +155,7 @@ impl EventStream {
             rebuild_cursor.and(self.window.cursor),
         ];
         store.header.cursor = start_cursors.into_iter().flatten().min();
+        self.cursor = self.cursor.and(store.header.cursor);
         link.set_subscription(Some(store.header.cursor.map_or(Start::Latest, Start::At)));
 
         self.state = match anchor {

@@ -395,6 +395,35 @@ fn removed_session_gets_its_fills_when_it_is_back() {
 }
 
 #[test]
+fn reload_removes_and_adds_a_session_and_disturbs_no_other() {
+    for loses_directory in [false, true] {
+        let mut world = start_with_orders();
+        let session = world.hosts[0].config.sessions.remove(ALPHA);
+        world.reload_sessions(0);
+        world.settle();
+        let text = world.traders[ALPHA].logout_text.clone().unwrap();
+        assert!(text.contains("removed"), "{text}");
+        assert!(!world.try_log_on(ALPHA, 0, false));
+        if loses_directory {
+            lose_directory(&mut world);
+            world.log_on(BETA, true);
+        }
+
+        world.traders[BETA].send_message("D 11=b|55=X|54=2|40=2|44=10|38=5");
+        world.expect_message_of(BETA, "150=0");
+        world.expect_message_of(BETA, "150=F");
+        world.hosts[0].config.sessions.push(session);
+        world.reload_sessions(0);
+        world.traders[BETA].send_message("D 11=c|55=Y|54=2|40=2|44=10|38=5");
+        world.log_on(ALPHA, loses_directory);
+        world.expect_message("150=F|11=rest|32=5|151=1");
+        world.expect_silence();
+        world.expect_message_of(BETA, "150=0|11=c");
+        assert_eq!(world.traders[BETA].inbox.front(), None);
+    }
+}
+
+#[test]
 fn reset_repeats_the_reports_that_the_trader_has_not_confirmed() {
     let mut world = start_with_orders();
     world.enter_other_order(Side::Sell, 1, 10);

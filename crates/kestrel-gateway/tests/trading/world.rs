@@ -160,6 +160,17 @@ impl World {
         }
     }
 
+    /// Applies the sessions of the host's configuration to its running gateway.
+    pub fn reload_sessions(&mut self, host_index: usize) {
+        let now = self.get_cluster().now;
+        let host = &mut self.hosts[host_index];
+        host.process
+            .as_mut()
+            .unwrap()
+            .gateway
+            .set_sessions(&host.config.sessions, now);
+    }
+
     pub fn stop_gateway(&mut self, host_index: usize) {
         let now = self.get_cluster().now;
         let process = self.hosts[host_index].process.as_mut().unwrap();

@@ -66,7 +66,7 @@ pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
     let (directory, config) = prepare_process(arguments)?;
     let mut gateway_config = GatewayConfig::load(&arguments.directory.join(GATEWAY_CONFIG_NAME))?;
     gateway_config.listen_address = arguments.listen_address;
-    Ok(Server::bind(gateway_config, &directory, &config)?.run(|| false)?)
+    Ok(Server::bind(gateway_config, &directory, &config)?.run(|| None)?)
 }
 
 /// A relay or gateway process. Dropping it kills the process.

@@ -1,12 +1,14 @@
 //! `kestrel gateway`: FIX 4.4 in front of the client library.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
-use kestrel_gateway::{Application, GatewayConfig, Server};
+use kestrel_gateway::{Application, GatewayConfig, Server, ServerCommand};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::arguments::DirectoryArgument;
 use crate::logging::LogArguments;
-use crate::processes::StopSignal;
+use crate::processes::register_signals;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,17 +31,30 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .get_directory()
         .get_root()
         .join("gateway.toml");
-    let gateway_config = GatewayConfig::load(&arguments.config.unwrap_or(default_path))?;
+    let path = arguments.config.unwrap_or(default_path);
+    let gateway_config = GatewayConfig::load(&path)?;
     if arguments.echo {
-        return run_server(Server::bind_echo(gateway_config)?);
+        return run_server(Server::bind_echo(gateway_config)?, &path);
     }
 
     let (directory, config) = arguments.directory.load()?;
-    run_server(Server::bind(gateway_config, &directory, &config)?)
+    run_server(Server::bind(gateway_config, &directory, &config)?, &path)
 }
 
 /// Until here a signal ends the process at once, which is safe: no trader is logged on, and the start can be repeated.
-fn run_server(server: Server<impl Application>) -> anyhow::Result<()> {
-    let signal = StopSignal::register()?;
-    Ok(server.run(|| signal.is_received())?)
+fn run_server(server: Server<impl Application>, config_path: &Path) -> anyhow::Result<()> {
+    let stop_flag = register_signals(&[SIGINT, SIGTERM])?;
+    let reload_flag = register_signals(&[SIGHUP])?;
+    let poll_command = || {
+        if stop_flag.load(Ordering::Relaxed) {
+            return Some(ServerCommand::Stop);
+        } else if !reload_flag.swap(false, Ordering::Relaxed) {
+            return None;
+        }
+        GatewayConfig::load(config_path)
+            .inspect_err(|error| tracing::error!(%error, "cannot reload the sessions"))
+            .map(|config| ServerCommand::Reload(config.into()))
+            .ok()
+    };
+    Ok(server.run(poll_command)?)
 }

@@ -1,15 +1,18 @@
 //! `kestrel relay`: merges the traffic of many small clients.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use kestrel_relay::{Relay, RelayOptions};
+use kestrel_relay::{Relay, RelayMetrics, RelayOptions};
+use kestrel_transport::spawn_monitoring;
 
 use crate::arguments::DirectoryArgument;
 use crate::logging::LogArguments;
 
 const STATISTICS_INTERVAL: Duration = Duration::from_secs(10);
+const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -18,6 +21,9 @@ pub struct Arguments {
     /// Accept clients here
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7500")]
     listen_address: SocketAddr,
+    /// Serve /metrics and /ready here, without authentication
+    #[arg(long, value_name = "IP:PORT")]
+    metrics_address: Option<SocketAddr>,
     #[command(flatten)]
     log: LogArguments,
 }
@@ -34,8 +40,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
     .with_context(|| format!("cannot listen on {listen_address}"))?;
     tracing::info!(address = %relay.get_address()?, "relaying");
+    let metrics = Arc::new(RelayMetrics::new(&mut relay));
+    if let Some(address) = arguments.metrics_address {
+        spawn_monitoring(address, metrics.clone())
+            .with_context(|| format!("cannot listen on {address}"))?;
+    }
+
     loop {
-        relay.run(STATISTICS_INTERVAL)?;
+        for _ in 0..STATISTICS_INTERVAL.as_millis() / METRICS_INTERVAL.as_millis() {
+            relay.run(METRICS_INTERVAL)?;
+            metrics.copy_values(&mut relay);
+        }
         tracing::info!(client_link_count = relay.get_client_link_count(), statistics = ?relay.get_statistics());
     }
 }

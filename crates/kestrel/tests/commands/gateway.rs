@@ -1,5 +1,6 @@
 //! `kestrel gateway` on real processes.
 
+mod operation;
 mod quickfix;
 mod socket_trader;
 mod upgrade;

@@ -1,0 +1,113 @@
+//! Reloads, readiness and metrics of the gateway and the relay.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use kestrel_config::find_free_ports;
+
+use super::socket_trader::SocketTrader;
+use super::{COMP_IDS, SELL, start_gateway, write_private_file, write_sessions};
+use crate::fixture::{Fixture, assert_contains, wait_until};
+
+/// Returns an empty response while nothing listens on `port`.
+fn send_http_request(port: u16, path: &str) -> String {
+    let mut response = String::new();
+    if let Ok(mut socket) = TcpStream::connect(("127.0.0.1", port)) {
+        write!(socket, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        socket.read_to_string(&mut response).unwrap();
+    }
+    response
+}
+
+fn wait_for_response(port: u16, path: &str, status: u16, expected: &str) {
+    wait_until(&format!("{path} has {expected}"), || {
+        let response = send_http_request(port, path);
+        response.starts_with(&format!("HTTP/1.0 {status}")) && response.contains(expected)
+    });
+}
+
+#[test]
+fn hangup_reloads_the_sessions_and_an_invalid_file_changes_nothing() {
+    let fixture = Fixture::create_cluster(4).start();
+    let port = write_sessions(&fixture, "gateway.toml", "", &["ALPHA"]);
+    let gateway = start_gateway(&fixture, "gateway", port);
+    let mut alpha = SocketTrader::log_on(port, "ALPHA", 1);
+    alpha.expect_message("35=A");
+    let wait_for_log = |expected: &str| {
+        wait_until(expected, || {
+            fixture.read_file("gateway.log").contains(expected)
+        });
+    };
+
+    write_private_file(&fixture, "gateway.toml", "[[session]]");
+    gateway.send_signal(libc::SIGHUP);
+    wait_for_log("cannot reload the sessions");
+
+    write_sessions(&fixture, "gateway.toml", "", &COMP_IDS);
+    gateway.send_signal(libc::SIGHUP);
+    wait_for_log("need a restart");
+    let mut beta = SocketTrader::log_on(port, "BETA", 1);
+    beta.expect_message("35=A");
+    for trader in [&mut alpha, &mut beta] {
+        trader
+            .send_message(&format!("D 11=a|{SELL}"))
+            .expect_message("150=0|34=2");
+    }
+
+    write_sessions(&fixture, "gateway.toml", "", &["BETA"]);
+    gateway.send_signal(libc::SIGHUP);
+    alpha.expect_message("35=5|58=The session has been removed or reconfigured");
+    beta.send_message(&format!("D 11=b|{SELL}"))
+        .expect_message("150=0");
+}
+
+#[test]
+fn readiness_follows_the_lease_and_the_quorum() {
+    let mut fixture = Fixture::create_cluster(4).start();
+    let start_monitored = |name: &str| {
+        let metrics_port = find_free_ports(1).unwrap();
+        let settings =
+            format!("state_directory = '{name}'\nmetrics_address = '127.0.0.1:{metrics_port}'");
+        let port = write_sessions(&fixture, &format!("{name}.toml"), &settings, &COMP_IDS);
+        let gateway = start_gateway(&fixture, &format!("gateway --config {name}.toml"), port);
+        (gateway, port, metrics_port)
+    };
+
+    let (first, port, first_metrics_port) = start_monitored("first");
+    wait_for_response(first_metrics_port, "/ready", 200, "ready");
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A");
+    let expected = "kestrel_gateway_logged_on_sessions 1";
+    wait_for_response(first_metrics_port, "/metrics", 200, expected);
+
+    let (_second, _, metrics_port) = start_monitored("second");
+    wait_for_response(metrics_port, "/ready", 503, "standby");
+    drop(first);
+    wait_for_response(metrics_port, "/ready", 200, "ready");
+
+    (2..4).for_each(|id| fixture.stop_replica(id));
+    wait_for_response(metrics_port, "/ready", 503, "no_quorum");
+    let metrics = send_http_request(metrics_port, "/metrics");
+    assert_contains(&metrics, "kestrel_gateway_state{state=\"no_quorum\"} 1");
+}
+
+#[test]
+fn relay_is_ready_while_it_reaches_a_quorum() {
+    let mut fixture = Fixture::create_cluster(4).start();
+    let port = find_free_ports(2).unwrap();
+    let metrics_port = port + 1;
+    let arguments = format!(
+        "relay --listen-address 127.0.0.1:{port} --metrics-address 127.0.0.1:{metrics_port}"
+    );
+    let _relay = fixture.spawn(&arguments, "relay.log");
+    wait_for_response(
+        metrics_port,
+        "/metrics",
+        200,
+        "kestrel_relay_connected_replicas 4",
+    );
+    wait_for_response(metrics_port, "/ready", 200, "ready");
+
+    (2..4).for_each(|id| fixture.stop_replica(id));
+    wait_for_response(metrics_port, "/ready", 503, "connected to 2 replicas");
+}
