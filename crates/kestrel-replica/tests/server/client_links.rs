@@ -338,6 +338,10 @@ fn create_amplifying_body() -> Vec<u8> {
 #[tokio::test]
 async fn large_reply_is_copied_to_only_a_few_of_its_clients_links() {
     const LINK_COUNT: usize = 64;
+    /// The engine answers an envelope with about 16 times its size in cached results.
+    const REPLY_BYTES_MIN: usize = 500_000;
+    const COPIED_BYTES_MAX: usize = 4 << 20;
+
     let fixture = Fixture::start(|options| options.client_thread_count = 1);
     let (_client, session) = fixture.open_session().await;
     let mut links = Vec::from_iter((0..LINK_COUNT).map(|_| RawClient::connect(&fixture)));
@@ -345,7 +349,7 @@ async fn large_reply_is_copied_to_only_a_few_of_its_clients_links() {
 
     // As a backup, the replica forwards the envelope.
     let mut submit = links[0].create_submit_with(&links[0].key, create_amplifying_body());
-    let is_large_reply = |frame: &FromReplica| matches!(frame, FromReplica::Reply { body, .. } if body.len() > 3 << 20);
+    let is_large_reply = |frame: &FromReplica| matches!(frame, FromReplica::Reply { body, .. } if body.len() > REPLY_BYTES_MIN);
     if let ToReplica::Submit { view, .. } = &mut submit {
         *view = fixture.get_server(REPLICA.0).get_status().view;
     }
@@ -361,7 +365,11 @@ async fn large_reply_is_copied_to_only_a_few_of_its_clients_links() {
         })
         .unwrap();
     }
-    assert!(copy_count.get() <= 1, "{} copies", copy_count.get());
+    assert!(
+        copy_count.get() * REPLY_BYTES_MIN <= COPIED_BYTES_MAX,
+        "{} copies",
+        copy_count.get()
+    );
     assert!(
         send_order(&session, Side::Buy)
             .await

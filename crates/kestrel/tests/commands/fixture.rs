@@ -36,9 +36,21 @@ impl Drop for Process {
     }
 }
 
+/// SIGSTOP takes effect in each thread only once that is scheduled, so for it this waits until all have stopped.
 pub fn send_signal(process_id: u32, signal: i32) {
     // SAFETY: `kill` takes no pointer.
     assert_eq!(unsafe { libc::kill(process_id as libc::pid_t, signal) }, 0);
+    if signal == libc::SIGSTOP {
+        wait_until("every thread has stopped", || is_stopped(process_id));
+    }
+}
+
+fn is_stopped(process_id: u32) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{process_id}/task")).unwrap();
+    threads.all(|thread| {
+        fs::read_to_string(thread.unwrap().path().join("stat"))
+            .is_ok_and(|status| status.contains(") T "))
+    })
 }
 
 /// Returns whether the process exists and is not a zombie.

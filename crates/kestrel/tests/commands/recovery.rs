@@ -266,10 +266,9 @@ fn backup_supplies_what_all_disks_have_lost() {
 }
 
 #[test]
+#[ignore = "needs a writable /dev/shm"]
 fn data_directory_in_memory_is_refused_except_for_development() {
-    let Ok(memory) = tempfile::tempdir_in("/dev/shm") else {
-        return eprintln!("SKIPPED: /dev/shm is not writable");
-    };
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
     let fixture = Fixture::create_empty();
     let run_in_memory = |arguments: &str, directory: &str| {
         let mut command = fixture.create_command(arguments);
