@@ -90,3 +90,16 @@ commit is a loss, and shows no difference.
 - Passing the slots that the prefetch found on to execution, which looks each key up again (about 150 instructions).
 - A ladder that can be prefetched. `BTreeMap` and its allocations take 5 to 10% of the time.
 - Executing symbols on several threads.
+
+## Cost of a mass cancel, at 0cd7bdb
+
+One request cancels at most 1,024 orders, and its time hardly depends on the size of the book. These are the times of the book
+alone, without events, from one run on an AMD EPYC virtual machine:
+
+    cargo run --release -p kestrel-lab --example mass_cancel -- 10240 2048000 20480000
+
+| Resting orders | Requests timed | Median | Longest |
+|---|---|---|---|
+| 10,240 | 10 | 0.18 ms | 0.27 ms |
+| 2,048,000 | 200 | 0.17 ms | 0.50 ms |
+| 20,480,000 | 200 | 0.22 ms | 0.55 ms |

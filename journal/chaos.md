@@ -168,3 +168,19 @@ workload and seed. Rule F3 scales with the round trip by design, and tests that 
 test is now ignored by default and CI runs it alone.
 
 `chaos_run_passes` had also come to share a 2,000-order book with a newer test. It has its 50,000 resting orders again.
+
+## The long run's figures, at 0cd7bdb
+
+These figures are from the long run of `docs/testing.md` on release 0.1.0, with seven replicas and the load on one 32-core virtual machine.
+
+| Figure | Value |
+|---|---|
+| Verdict | No violation |
+| Requests | 272,901,855 completed and as many executed, 900,004 of them through FIX; none refused or unanswered |
+| Rounds | 103, 46 of them with a lying primary |
+| Faults | 247, among them 30 kills of all replicas, 14 wiped and 27 old disks, and 52 kills of the relay or the gateway |
+| Longest gap in completions, outages included | 7.3 s |
+| Longest time from a fence to voting | 8.6 s with an empty disk; 14.7 s for a liar with an old disk |
+| A replica's memory | Median of each 5 minutes: 666 to 764 MiB, without a trend. Highest sample: 1,153 MiB |
+| A replica's disk, without the archive | Median of each 5 minutes: 412 to 628 MiB. Highest sample: 881 MiB |
+| Time from the last round to the verdict | 257 s |

@@ -5,7 +5,7 @@
 With 1,000 client machines at 150 requests/s each, nothing coalesces, and each replica would send 150,000 packets/s. A test
 machine saturates near 40,000.
 
-The choices below come from reasoning, and none of the constants was tuned. `docs/relay.md` compares direct and relayed
+The choices below come from reasoning, and none of the constants was tuned. The last section compares direct and relayed
 clients: across machines, 1,000 clients have p99 1,743 ms direct and 74 ms relayed. `network.md` has the overload that first
 hid that gain.
 
@@ -43,3 +43,29 @@ time a second route to tell that from a slow cluster. This was not built.
 
 One thread was suspected as a bottleneck. With 61 clients and 9,400 requests/s a relay uses 0.27 cores, and its machine's
 network stack another 1.1. Relays share nothing, so more processes do what more threads would.
+
+## Direct against relayed clients, at 0cd7bdb
+
+Both tables are for 150,000 requests/s, with times in milliseconds. Across machines, with
+16 client machines and 16 relays of 2 cores each, 200,000 resting orders and one verified run of 10 s:
+
+| Client keys | Route | p50 | p99 | A backup's packets/s in / out | A backup's cores |
+|---|---|---|---|---|---|
+| 100 | Direct | 21 | 47 | 19,000 / 33,000 | 1.2 |
+| | Relayed | 15 | 43 | 8,000 / 11,000 | 1.1 |
+| 1,000 | Direct | 325 | 1,743 | 39,000 / 46,000 | 1.9 |
+| | Relayed | 34 | 74 | 9,000 / 9,000 | 1.7 |
+
+With 1,000 direct clients the backups also replaced correct primaries several times in the 10 s.
+
+On one 32-core AMD EPYC virtual machine, with 4 relays and 100,000 resting orders. Each cell is the median and the range of
+three alternating, unverified runs of 5 s. The machine's host was heavily loaded, so only the large differences count.
+
+| Client keys | Route | p50 | p99 | Cores per replica |
+|---|---|---|---|---|
+| 16 | Direct | 3.3 (2.4 to 15) | 32 (5.3 to 32) | 1.3 |
+| | Relayed | 3.0 (2.5 to 16) | 24 (5.6 to 41) | 1.2 |
+| 100 | Direct | 9.1 (8.2 to 51) | 106 (77 to 129) | 1.8 |
+| | Relayed | 5.5 (5.0 to 13) | 34 (11 to 79) | 1.5 |
+| 1,000 | Direct | 45 (45 to 78) | 138 (126 to 284) | 2.2 |
+| | Relayed | 25 (20 to 112) | 60 (45 to 336) | 1.9 |
