@@ -40,7 +40,7 @@ tests:
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="0.032768"}', values: 0+100x200 }
       - { series: 'kestrel_stage_seconds_bucket{stage="sync", le="+Inf"}', values: 0+100x200 }
       - { series: kestrel_archive_missing_batches, values: 5x200 }
-      - { series: 'kestrel_suspicions_total{reason="equivocation"}', values: 1x200 }
+      - { series: 'kestrel_events_total{event="halted"}', values: 1x200 }
       - { series: 'kestrel_suspicions_total{reason="censorship"}', values: 0+1x200 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -86,18 +86,22 @@ tests:
         eval_time: 3m
         exp_samples: [{ labels: "{}", value: 1 }]
 
-  - name: equivocation is reported once, whatever the view was timed out for
+  - name: a lie is reported once, whatever the view was timed out for
     interval: 15s
     input_series:
       - { series: 'kestrel_suspicions_total{instance="late", reason="no_progress"}', values: 1x20 }
       - { series: 'kestrel_equivocations_total{instance="late"}', values: 0 1x20 }
-      - { series: 'kestrel_suspicions_total{instance="first", reason="equivocation"}', values: 1x20 }
+      - { series: 'kestrel_suspicions_total{instance="invalid", reason="no_progress"}', values: 1x20 }
+      - { series: 'kestrel_events_total{instance="invalid", event="halted"}', values: _ 1x20 }
+      - { series: 'kestrel_events_total{instance="correct", event="activated"}', values: 1x20 }
+      - { series: 'kestrel_events_total{instance="first", event="halted"}', values: 1x20 }
       - { series: 'kestrel_equivocations_total{instance="first"}', values: 1x20 }
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="KestrelPrimaryLied", alertstate="firing"})
         eval_time: 1m
         exp_samples:
           - { labels: '{instance="first"}', value: 1 }
+          - { labels: '{instance="invalid"}', value: 1 }
           - { labels: '{instance="late"}', value: 1 }
 
   - name: syncs of 17 ms are not slow

@@ -76,11 +76,10 @@ groups:
         annotations:
           summary: Too few peers supply the events that this replica lacks. Replace no other disk meanwhile.
 
-      # A view is timed out for its first reason only, so the evidence is counted too. The alert lasts until a restart.
+      # A replica halts a view at any conflicting or invalid proposal, also after it has timed the view out for another
+      # reason. The alert lasts until a restart.
       - alert: KestrelPrimaryLied
-        expr: >
-          kestrel_equivocations_total > 0
-          or sum without (reason) (kestrel_suspicions_total{reason=~"equivocation|invalid_proposal"}) > 0
+        expr: kestrel_equivocations_total > 0 or sum without (event) (kestrel_events_total{event="halted"}) > 0
         labels: { severity: critical }
         annotations:
           summary: A primary sent conflicting or invalid proposals. Run `kestrel audit export --evidence`.

@@ -184,6 +184,11 @@ pub enum Event {
         view: View,
         reason: Suspicion,
     },
+    /// The primary's proposals conflict or are invalid. Unlike `Suspected`, it also follows another suspicion of the view.
+    Halted {
+        view: View,
+        reason: Suspicion,
+    },
     EnteredView(View),
     Activated(View),
     RolledBack {

@@ -15,6 +15,15 @@ pub fn log_event(event: &Event) {
                 tracing::debug!(event = name, view = view.0, reason, "timed the view out");
             }
         }
+        Event::Halted { view, reason } => {
+            let reason: &str = reason.into();
+            tracing::warn!(
+                event = name,
+                view = view.0,
+                reason,
+                "the primary has lied; stopped voting in its view"
+            );
+        }
         Event::Started => tracing::info!(event = name, "caught up with the peers"),
         Event::EnteredView(view) => tracing::debug!(event = name, view = view.0, "entered a view"),
         Event::Activated(view) => {

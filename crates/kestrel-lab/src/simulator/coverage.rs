@@ -28,6 +28,7 @@ pub enum Counter {
     Fenced,
     Rejoined,
     Suspected(Suspicion),
+    Halted,
     Rejected(RejectionKind),
     Congested,
     FullSpeculationWindow,
@@ -70,6 +71,7 @@ impl Counter {
         Some(match event {
             Event::Started => Self::Started,
             Event::Suspected { reason, .. } => Self::Suspected(*reason),
+            Event::Halted { .. } => Self::Halted,
             Event::EnteredView(_) => Self::EnteredView,
             Event::Activated(_) => Self::Activated,
             Event::RolledBack { .. } => Self::RolledBack,

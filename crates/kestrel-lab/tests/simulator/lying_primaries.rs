@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use kestrel_lab::liars::Misbehaviour;
-use kestrel_lab::simulator::{Counter, Crash, Endpoint, MessageKind, Payload, Violation, World};
+use kestrel_lab::simulator::{
+    Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
+};
+use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::codec;
 use kestrel_protocol::effect::Suspicion;
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::ids::{ReplicaId, RulesVersion};
 use kestrel_protocol::message::peer::PeerMessage;
 
 use crate::support::*;
@@ -152,6 +155,34 @@ fn altered_request_never_executes() {
         to_duration(50),
         &[Suspicion::InvalidProposal],
     );
+}
+
+#[test]
+fn invalid_proposal_is_reported_in_a_view_that_is_already_timed_out() {
+    run_scenario(|world| {
+        complete_requests(world, 1)?;
+        let primary = world.get_primary();
+        let backup = get_backup(world, 1);
+        world.mark_faulty(primary);
+        drop_packets(world, move |packet| {
+            packet.source == Endpoint::Node(primary) && packet.target == Endpoint::Node(backup)
+        });
+        world.wait_until("the backup times the view out", |world| {
+            world.get_count(Counter::Suspected(Suspicion::Unreachable)) > 0
+        })?;
+        world.set_interceptor(|_| Verdict::Deliver);
+
+        let mut content = create_next_batch(world, world.get_wall_time());
+        content.kind = BatchKind::Requests(RulesVersion::INITIAL);
+        inject_proposal(world, &[backup], content);
+        world.run_for(to_duration(20))?;
+        assert_eq!(
+            world.get_count(Counter::Suspected(Suspicion::InvalidProposal)),
+            0
+        );
+        assert_eq!(world.get_count(Counter::Halted), 1);
+        Ok(())
+    });
 }
 
 #[test]

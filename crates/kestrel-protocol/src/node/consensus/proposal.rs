@@ -9,7 +9,7 @@ use super::Consensus;
 use super::replies::ProposalTraces;
 use crate::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
 use crate::crypto::Mac;
-use crate::effect::{LedgerTask, Suspicion};
+use crate::effect::{Event, LedgerTask, Suspicion};
 use crate::envelope::Submission;
 use crate::ids::{ClientId, ReplicaId};
 use crate::message::consensus::{Equivocation, Order, Statement};
@@ -271,6 +271,10 @@ impl Consensus {
 
     /// Stops voting in the current view and times it out.
     pub fn halt_view(&mut self, reason: Suspicion, outbox: &mut Outbox) {
+        if !self.current.is_halted && self.is_voting() {
+            let view = self.get_view();
+            outbox.report_event(Event::Halted { view, reason });
+        }
         self.current.is_halted = true;
         self.suspect_view(reason, outbox);
     }
