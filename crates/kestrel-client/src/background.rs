@@ -32,6 +32,7 @@ pub enum Task {
     Acknowledge(Arc<SharedSession>, RequestNumber),
     SubscribeStream(mpsc::Sender<(ReplicaId, Bytes)>),
     SendStreamRequest(ReplicaId, Bytes),
+    ReportStreamStall,
 }
 
 #[derive(Default)]
@@ -255,6 +256,7 @@ impl Dispatcher {
             }
             Task::Void(..) | Task::Acknowledge(..) | Task::Close(_) => {}
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
+            Task::ReportStreamStall => driver.report_stream_stall(0),
             Task::SendStreamRequest(replica, request) => {
                 driver.send_stream_request(0, replica, request)
             }

@@ -22,6 +22,9 @@ const FRAMES_PER_ROUND_MAX: usize = 256;
 /// Unanswered probes after which a route counts as stalled. The third leaves after about 350 ms, which is longer than
 /// the replacement of a failed primary.
 const STALL_PROBE_COUNT: u32 = 3;
+/// A stalled subscription reports that with each request, once a second. So a report counts for this long, and one on a
+/// younger route may concern the previous route.
+const STREAM_STALL_DURATION: Duration = Duration::from_secs(2);
 /// Time for a candidate to reach a quorum.
 const CANDIDATE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETURN_DELAY_MIN: Duration = Duration::from_secs(1);
@@ -109,6 +112,8 @@ pub struct Connection {
     /// The client's unanswered probes that preceded this route.
     earlier_probe_count: u32,
     route_start_time: Instant,
+    /// The route counts as stalled until then.
+    stream_stall_end: Instant,
     return_time: Option<Instant>,
     return_delay: Duration,
     refused_since: Option<Instant>,
@@ -135,6 +140,7 @@ impl Connection {
             reported: ReplicaSet::default(),
             earlier_probe_count: 0,
             route_start_time: now,
+            stream_stall_end: now,
             return_time: None,
             return_delay: RETURN_DELAY_MIN,
             refused_since: None,
@@ -148,6 +154,12 @@ impl Connection {
             self.route.handle_event(link_index, event);
         } else if let Some((candidate, _)) = &mut self.candidate {
             candidate.handle_event(link_index, event);
+        }
+    }
+
+    pub fn note_stream_stall(&mut self, now: Instant) {
+        if now >= self.route_start_time + STREAM_STALL_DURATION {
+            self.stream_stall_end = now + STREAM_STALL_DURATION;
         }
     }
 
@@ -256,8 +268,9 @@ impl Connection {
         let now = context.now;
         let probe_count = self.client.get_unanswered_probe_count();
         self.earlier_probe_count = self.earlier_probe_count.min(probe_count);
-        let is_unusable =
-            self.route.has_failed || probe_count >= self.earlier_probe_count + STALL_PROBE_COUNT;
+        let is_unusable = self.route.has_failed
+            || probe_count >= self.earlier_probe_count + STALL_PROBE_COUNT
+            || now < self.stream_stall_end;
         if let Some((candidate, deadline)) = &self.candidate
             && (candidate.has_failed || *deadline <= now)
         {
@@ -369,6 +382,7 @@ impl Connection {
         (self.route, self.route_token, self.route_start_time) =
             (candidate, self.route_token ^ TOKENS_PER_ROUTE, now);
         self.earlier_probe_count = self.client.get_unanswered_probe_count();
+        self.stream_stall_end = now;
         self.report_links(clock);
         self.schedule_return(now);
     }

@@ -156,6 +156,11 @@ impl Driver {
         self.waker.clone()
     }
 
+    /// Makes the client with `index` leave its relay, because the requests of one of its subscriptions get no answers.
+    pub fn report_stream_stall(&mut self, index: usize) {
+        self.mark_ready(index).note_stream_stall(Instant::now());
+    }
+
     /// Sends an encoded request to the event streams of `replica`. It is dropped if the link is down.
     pub fn send_stream_request(&mut self, index: usize, replica: ReplicaId, request: Bytes) {
         let connection = self.mark_ready(index);

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Client;
+use crate::background::Task;
 
 /// The final events of one topic, in order and without gaps. It continues across reconnections and replica restarts.
 ///
@@ -101,9 +102,14 @@ impl EventStream {
     }
 
     fn send_requests(&mut self, now: Duration) {
-        self.subscriber.send_requests(now, |replica, request| {
+        let is_stalled = self.subscriber.send_requests(now, |replica, request| {
             self.client.send_stream_request(replica, request)
         });
+        if is_stalled {
+            self.client
+                .get_mailbox()
+                .queue_task(Task::ReportStreamStall);
+        }
     }
 
     /// Waits for a frame or the subscriber's deadline.

@@ -149,9 +149,12 @@ impl Subscriptions {
             return Err(StreamError::UnknownKey);
         }
 
-        subscriber.send_requests(now, |replica, request| {
+        let is_stalled = subscriber.send_requests(now, |replica, request| {
             driver.send_stream_request(handle.client_index, replica, request)
         });
+        if is_stalled {
+            driver.report_stream_stall(handle.client_index);
+        }
         Ok(subscriber.get_next_deadline())
     }
 

@@ -15,7 +15,7 @@ const ACKNOWLEDGEMENT_BYTES: usize = WINDOW_BYTES / 4;
 pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Time until a request is repeated. It doubles with each unanswered one, up to [`RENEWAL_INTERVAL`].
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// After this many unanswered requests, a replica's gap no longer counts: it may have filled the gap since.
+/// After this many unanswered requests, a replica is silent. Its gap no longer counts: it may have filled the gap since.
 const STALE_REQUEST_COUNT: u32 = 4;
 
 /// The timestamp of the last batch before `end`.
@@ -117,7 +117,11 @@ impl Source {
     /// Returns the end of the gap at `cursor`, if the replica has recently reported one.
     pub fn get_gap_end(&self, cursor: Cursor) -> Option<Cursor> {
         let gap = self.gap.as_ref().filter(|gap| gap.contains(&cursor))?;
-        (self.unanswered_count < STALE_REQUEST_COUNT).then_some(gap.end)
+        (!self.is_silent()).then_some(gap.end)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.unanswered_count >= STALE_REQUEST_COUNT
     }
 
     pub fn is_refusing(&self, cursor: Cursor) -> bool {

@@ -365,16 +365,20 @@ impl Subscriber {
         }
     }
 
-    /// Passes each request that is due to `send`, as the content of a `ToReplica::Stream`.
-    pub fn send_requests(&mut self, now: Duration, mut send: impl FnMut(ReplicaId, Bytes)) {
+    /// Passes each request that is due to `send`, as the content of a `ToReplica::Stream`. Returns whether it repeated one
+    /// while more than `f` replicas are silent, which suggests that the route to them has stalled.
+    pub fn send_requests(&mut self, now: Duration, mut send: impl FnMut(ReplicaId, Bytes)) -> bool {
         let cursor = self.get_cursor();
+        let mut has_repeated = false;
         for (id, source) in (0..).zip(&mut self.sources) {
             if source.get_deadline() <= now {
+                has_repeated |= source.is_silent();
                 let request = source.create_request(self.topic, cursor, now);
                 send(ReplicaId(id), codec::encode(&(self.id, request)).into());
             }
         }
         self.request_time = now;
+        has_repeated && self.find_attested(Source::is_silent)
     }
 
     pub fn get_next_deadline(&self) -> Duration {

@@ -14,11 +14,12 @@ use faulty_replica::FloodingReplica;
 use fixture::{Fixture, REPLICA_COUNT, TIMEOUT};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, OperationResult, Quantity, Side};
 use kestrel_client::{
-    Acknowledgement, ClientId, Command, Driver, Endpoints, Event, RequestOptions, SessionId, Tuning,
+    Acknowledgement, Client, ClientId, Command, Driver, Endpoints, Event, Options, RequestOptions,
+    SessionId, Start, Subscriptions, Topic, Tuning,
 };
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::Mac;
+use kestrel_protocol::crypto::{Mac, SecretKey};
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::client::{Attach, AttachError, FromReplica, RouteId, ToReplica};
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
@@ -27,6 +28,8 @@ use kestrel_transport::{BlockingLink, Target};
 use relays::{Fault, start_faulty_relay, start_relay};
 
 const SESSION: SessionId = SessionId(1);
+/// More updates than the messages in flight can yield once a relay stalls.
+const STALL_UPDATE_COUNT: u32 = 4;
 
 /// The only client of its cluster, so that it can predict each position and result.
 struct Trader {
@@ -34,26 +37,25 @@ struct Trader {
     completed_count: u64,
 }
 
-fn create_driver(fixture: &Fixture, relays: &[SocketAddr]) -> Driver {
-    let relays = relays.iter().map(|address| (*address).into()).collect();
-    Driver::new(Endpoints {
-        relays,
+fn create_endpoints(fixture: &Fixture, relays: &[SocketAddr]) -> Endpoints {
+    Endpoints {
+        relays: relays.iter().map(|address| (*address).into()).collect(),
         ..Endpoints::from_config(&fixture.config)
-    })
-    .unwrap()
+    }
+}
+
+fn load_key(fixture: &Fixture) -> Arc<SecretKey> {
+    let key = fixture
+        .directory
+        .load_client_key(&fixture.config, ClientId(0));
+    Arc::new(key.unwrap())
 }
 
 impl Trader {
     /// Its home relay is the first of `relays`.
     fn start(fixture: &Fixture, relays: &[SocketAddr]) -> Self {
-        let mut driver = create_driver(fixture, relays);
-        let key = Arc::new(
-            fixture
-                .directory
-                .load_client_key(&fixture.config, ClientId(0))
-                .unwrap(),
-        );
-        driver.add_client(ClientId(0), key, Tuning::default());
+        let mut driver = Driver::new(create_endpoints(fixture, relays)).unwrap();
+        driver.add_client(ClientId(0), load_key(fixture), Tuning::default());
         driver
             .get_client(0)
             .open_session(SESSION, Acknowledgement::OnDelivery);
@@ -182,6 +184,67 @@ fn trade_through_fault(fault: Fault) -> Option<usize> {
 #[test]
 fn client_leaves_a_relay_that_stalls() {
     assert_eq!(trade_through_fault(Fault::Stall), None);
+}
+
+#[test]
+fn client_that_only_subscribes_stays_at_a_correct_relay_and_leaves_one_that_stalls() {
+    let mut fixture = Fixture::start(|_| {});
+    let relay = start_relay(&fixture, None);
+    let (faulty, active_fault) = start_faulty_relay(&fixture, relay.address);
+    let mut driver = Driver::new(create_endpoints(&fixture, &[faulty.address])).unwrap();
+    driver.add_client(ClientId(0), load_key(&fixture), Tuning::default());
+    let mut subscriptions = Subscriptions::default();
+    subscriptions.subscribe(&driver, 0, Topic::Private, Start::Latest);
+
+    // Returns the client's relay after `update_count` more updates, of which an idle stream has about one a second.
+    let mut wait_for_updates = |mut update_count: u32| {
+        let deadline = Instant::now() + TIMEOUT;
+        while update_count > 0 {
+            assert!(Instant::now() < deadline, "the stream has stalled");
+            let timeout = subscriptions.get_timeout().min(Duration::from_millis(100));
+            let handle_event = |index, event: Event<'_>| {
+                if let Event::Stream { replica, payload } = event {
+                    subscriptions.handle_message(index, replica, &payload);
+                }
+            };
+            driver.poll(timeout, handle_event).unwrap();
+            subscriptions.poll_updates(&mut driver, |_, update| {
+                update.unwrap();
+                update_count = update_count.saturating_sub(1);
+            });
+        }
+        driver.get_relay(0)
+    };
+    wait_for_updates(1);
+    fixture.servers[3] = None;
+    assert_eq!(wait_for_updates(STALL_UPDATE_COUNT), Some(0));
+    active_fault.set(Fault::Stall).unwrap();
+    assert_eq!(wait_for_updates(STALL_UPDATE_COUNT), None);
+}
+
+#[tokio::test]
+async fn event_stream_continues_when_its_relay_stalls() {
+    let fixture = Fixture::start(|_| {});
+    let relay = start_relay(&fixture, None);
+    let (faulty, active_fault) = start_faulty_relay(&fixture, relay.address);
+    let endpoints = create_endpoints(&fixture, &[faulty.address]);
+    let client = Client::connect(
+        endpoints,
+        ClientId(0),
+        load_key(&fixture),
+        Options::default(),
+    )
+    .unwrap();
+    let mut stream = client
+        .subscribe(Topic::Private, Start::Latest)
+        .await
+        .unwrap();
+
+    active_fault.set(Fault::Stall).unwrap();
+    for _ in 0..STALL_UPDATE_COUNT {
+        let update = tokio::time::timeout(TIMEOUT, stream.next()).await;
+        update.expect("the stream has stalled").unwrap();
+    }
 }
 
 #[test]
