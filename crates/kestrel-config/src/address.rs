@@ -43,7 +43,7 @@ impl Address {
         self.host.parse::<IpAddr>().is_err()
     }
 
-    /// Looks the host up, preferring IPv4 as [`Self::get_listen_address`] does. It blocks if the host is a name.
+    /// Looks the host up, preferring IPv4. It blocks if the host is a name.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
         let describe =
             |cause: &dyn fmt::Display| io::Error::other(format!("cannot resolve {self}: {cause}"));
@@ -58,9 +58,10 @@ impl Address {
     pub fn get_listen_address(&self) -> SocketAddr {
         let ip_address = match self.host.parse::<IpAddr>() {
             Ok(ip_address) if ip_address.is_loopback() => ip_address,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            // Others may resolve a host name to either family, and `[::]` serves both.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip_address, self.port)
     }

@@ -83,11 +83,11 @@ fn replicas_share_hosts_and_listen_on_every_interface() {
     let describe = |address: &Address| format!("{address} {}", address.get_listen_address());
     let actual: Vec<_> = config.replica_addresses[..5].iter().map(describe).collect();
     let expected = [
-        "alpha:7400 0.0.0.0:7400",
+        "alpha:7400 [::]:7400",
         "10.0.0.2:7401 0.0.0.0:7401",
         "[::1]:7402 [::1]:7402",
         "localhost:7403 127.0.0.1:7403",
-        "alpha:7404 0.0.0.0:7404",
+        "alpha:7404 [::]:7404",
     ];
     assert_eq!(actual, expected);
 }

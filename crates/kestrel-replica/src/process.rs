@@ -1,6 +1,5 @@
 //! A replica as a process: its signals, its pid file and the reload of its peers' addresses.
 
-use std::net::Ipv6Addr;
 use std::path::Path;
 use std::{fs, process};
 
@@ -22,17 +21,7 @@ pub fn run<S: StateMachine>(
     id: ReplicaId,
     settings: &ReplicaSettings,
 ) -> Result<(), ServerError> {
-    let mut options = ServerOptions::load(directory, id, settings)?;
-
-    // Others may resolve a host name to either family, and `[::]` serves both.
-    let is_host_name = options.replica_addresses[id.to_index()].is_host_name();
-    if is_host_name
-        && settings.listen_address.is_none()
-        && options.listen_address.ip().is_unspecified()
-    {
-        options.listen_address.set_ip(Ipv6Addr::UNSPECIFIED.into());
-    }
-
+    let options = ServerOptions::load(directory, id, settings)?;
     let pid_path = directory.get_pid_path(id);
     let directory = directory.clone();
     let cluster_id = options.cluster.id;

@@ -97,10 +97,6 @@ impl RemoteAddress {
         result.map(drop).map_err(io::Error::other)
     }
 
-    pub fn is_host_name(&self) -> bool {
-        self.lock_state().address.is_host_name()
-    }
-
     /// Directs later attempts to `address`, and returns whether it is a change. Established links stay.
     pub fn set_address(&self, address: Address) -> bool {
         let mut state = self.lock_state();

@@ -1,6 +1,7 @@
 //! The arguments that several commands share.
 
 use std::path::PathBuf;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,4 +87,9 @@ pub fn parse_seconds(text: &str) -> Result<Duration, String> {
     seconds
         .map(Duration::from_secs_f64)
         .ok_or_else(|| format!("expected seconds above 0 and up to {SECONDS_MAX}"))
+}
+
+/// Parses one element of a comma-separated list, without the spaces around it.
+pub fn parse_list_element<T: FromStr>(text: &str) -> Result<T, T::Err> {
+    text.trim().parse()
 }

@@ -10,7 +10,7 @@ use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::quota::Quotas;
 
 use super::keys::read_firm_file;
-use crate::arguments::DirectoryArgument;
+use crate::arguments::{DirectoryArgument, parse_list_element};
 
 /// Revoked clients count toward `clients_per_firm_max`, so it leaves room to replace the keys of a full quota of clients.
 const REGISTRATIONS_PER_FIRM_MAX: u32 = 8 * Quotas::STANDARD.clients as u32;
@@ -23,7 +23,7 @@ pub struct Arguments {
     #[arg(long)]
     name: String,
     /// The symbols that are listed from the start; any other needs the approval of a quorum of firms
-    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',', value_parser = parse_list_element::<Symbol>)]
     symbols: Vec<Symbol>,
     /// Further relays, each with the id of the firm that runs it; a client uses only its own firm's relays
     #[arg(long, value_name = "FIRM=HOST:PORT,...", value_delimiter = ',', value_parser = parse_firm_relay)]

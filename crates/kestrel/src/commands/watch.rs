@@ -8,7 +8,7 @@ use kestrel_client::{
     Client, ClientId, Cursor, Endpoints, EventStream, Options, Start, StreamError, Topic,
 };
 
-use crate::arguments::DirectoryArgument;
+use crate::arguments::{DirectoryArgument, parse_list_element};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
 use crate::output::write_output;
 use crate::symbol_check::check_symbols;
@@ -41,7 +41,7 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "after")]
     from_start: bool,
     /// Print only the events of these symbols; it may be repeated, and letter case is significant
-    #[arg(long = "symbol", value_name = "A,B,...", value_delimiter = ',', value_parser = |text: &str| text.trim().parse::<Symbol>())]
+    #[arg(long = "symbol", value_name = "A,B,...", value_delimiter = ',', value_parser = parse_list_element::<Symbol>)]
     symbols: Vec<Symbol>,
     /// Stop after this many events
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]

@@ -257,6 +257,14 @@ fn firms_assemble_identical_cluster_files() {
         fixture.read_file("0/cluster.toml"),
         fixture.read_file("1/cluster.toml")
     );
+    let mut with_spaces = fixture.create_command(&assemble("spaces", "B", &[0, 1, 2, 3]));
+    let output = with_spaces.args(["--symbols", " B, A "]).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(
+        fixture.read_file("0/cluster.toml"),
+        fixture.read_file("spaces/cluster.toml")
+    );
+
     let digest = fixture.run("cluster digest --dir 0");
     fixture.run(&format!(
         "cluster digest --dir 1 --expect {}",
