@@ -39,6 +39,15 @@ pub(super) fn join_tasks<T>(tasks: Vec<Task<'_, T>>) -> anyhow::Result<Vec<T>> {
         .collect()
 }
 
+/// Stops the clients when it is dropped. Their threads run until then, so a scope that unwinds would wait for ever.
+pub(super) struct StopGuard<'a>(pub &'a Load<'a>);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.stop_clients();
+    }
+}
+
 impl<'a> Load<'a> {
     pub fn new(arguments: &'a Arguments, directory: &Path, relay_address: SocketAddr) -> Self {
         let (clock, shard_count) = (Clock::default(), 1 + u32::from(arguments.relay));

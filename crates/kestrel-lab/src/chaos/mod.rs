@@ -23,7 +23,7 @@ use kestrel_protocol::ids::ClientId;
 use self::cluster::LocalCluster;
 pub use self::injector::Coverage;
 use self::injector::Injector;
-use self::load::{CLIENT_COUNT, Load, join_tasks};
+use self::load::{CLIENT_COUNT, Load, StopGuard, join_tasks};
 pub use self::plan::Fault;
 use self::plan::Planner;
 use self::service::Service;
@@ -160,6 +160,7 @@ fn run_on_cluster(
     verifier.start_client_log(GATEWAY_CLIENT);
     let (mut outcome, mut load_end) = (Outcome::default(), Instant::now());
     thread::scope(|scope| {
+        let stop_guard = StopGuard(load);
         let benches = load.start_benches(scope);
         let traders = load.start_traders(scope, gateway_address);
         let result =
@@ -184,7 +185,7 @@ fn run_on_cluster(
             });
         let result =
             result.and_then(|prune_count| Ok((prune_count, load.check_traders(&mut verifier)?)));
-        load.stop_clients();
+        drop(stop_guard);
         (outcome.prune_count, outcome.fix_request_count) = join_tasks(traders).and(result)?;
         anyhow::Ok(())
     })?;
@@ -228,7 +229,6 @@ fn run_with_monitors(
     run_load: impl FnOnce() -> anyhow::Result<()>,
 ) -> anyhow::Result<usize> {
     let usage_interval = Duration::from_secs(arguments.usage_seconds);
-    // A prune takes effect only if no checkpoint has become stable since the batches were read, so each gets several attempts.
     let prune_interval = Duration::from_secs(arguments.checkpoint_seconds) / 3;
     thread::scope(|scope| {
         let ((usage_sender, usage_stop), (prune_sender, prune_stop)) =
