@@ -19,6 +19,7 @@ for unit in deploy/*.service; do
 done
 
 cargo clippy --locked --workspace --all-targets -- -D warnings
+RUSTDOCFLAGS='--deny warnings' cargo doc --locked --workspace --no-deps
 # With the workspace's versions and target directory, only libfuzzer-sys is new.
 cp Cargo.lock fuzz/
 cargo clippy --manifest-path fuzz/Cargo.toml --target-dir "${CARGO_TARGET_DIR:-target}" -- -D warnings

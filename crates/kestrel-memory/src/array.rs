@@ -15,7 +15,7 @@ pub type Slot = u32;
 /// The absence of a slot.
 pub const NO_SLOT: Slot = Slot::MAX;
 
-/// A growable array. Its first segment doubles up to [`SEGMENT_BYTES`], and further segments have that size.
+/// A growable array. Its first segment doubles up to `SEGMENT_BYTES`, and further segments have that size.
 ///
 /// Invariant: the elements below `length` are initialized, and `length <= capacity`.
 pub struct SegmentedArray<T> {

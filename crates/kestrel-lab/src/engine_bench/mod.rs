@@ -77,7 +77,7 @@ pub fn run_command(arguments: EngineBenchArguments) -> anyhow::Result<()> {
     measure_engine(&arguments, &mut recorder)
 }
 
-/// Executes `batch`, and commits the batch [`COMMIT_LAG_BATCHES`] before it.
+/// Executes `batch`, and commits the batch `COMMIT_LAG_BATCHES` before it.
 pub fn execute_and_commit(
     engine: &mut Engine<Book>,
     batch: &Batch,
