@@ -13,6 +13,7 @@ mapfile -t mutants < <(realpath "$@")
 # A rebuild keeps about six cores busy, and each worker needs 2 GB of disk.
 worker_count=$((($(nproc) + 7) / 8))
 worker_count=$((worker_count < 4 ? worker_count : 4))
+worker_count=$((worker_count < ${#mutants[@]} ? worker_count : ${#mutants[@]}))
 
 # Runs `cargo test` for mutant $1, with the further arguments.
 run_test() {
@@ -22,7 +23,7 @@ run_test() {
 }
 
 check_mutant() {
-  local name failed_count
+  local name failed_count start_time=$SECONDS
   name=$(basename "$1" .patch)
   patch --quiet --strip=1 --no-backup-if-mismatch <"$1"
   run_test "$1" --quiet --no-run 2>../build.log || { cat ../build.log; return 1; }
@@ -30,26 +31,36 @@ check_mutant() {
   patch --quiet --strip=1 --no-backup-if-mismatch --reverse <"$1"
 
   failed_count=$(grep -c '^test .* \.\.\. FAILED$' ../test.log || true)
-  echo "$name: $failed_count tests fail"
+  echo "$name: $failed_count tests fail, $((SECONDS - start_time)) s"
   ((failed_count > 0)) || echo "$name" >>"$work_directory/survivors"
 }
 
+# Builds the dependencies and the unchanged sources once, as the directory of worker 0, and copies that for the others.
+prepare_workers() {
+  local worker source=$work_directory/0/source
+  rm -rf "$work_directory"
+  mkdir -p "$source"
+  git ls-files -z --cached --others --exclude-standard Cargo.toml Cargo.lock crates python |
+    xargs -0 cp --parents --target-directory "$source"
+  (cd "$source" && CARGO_TARGET_DIR=../target cargo test --locked --quiet --no-run --test simulator --test server)
+  for ((worker = 1; worker < worker_count; worker++)); do
+    cp --archive "$work_directory/0" "$work_directory/$worker"
+  done
+}
+
 run_worker() {
-  local index copy=$work_directory/$1/source
-  export CARGO_TARGET_DIR=$work_directory/$1/target
-  rm -rf "$copy"
-  mkdir -p "$copy"
-  cp -r Cargo.toml Cargo.lock crates "$copy"
-  cd "$copy"
+  local index
+  export CARGO_TARGET_DIR=../target
+  cd "$work_directory/$1/source"
   for ((index = $1; index < ${#mutants[@]}; index += worker_count)); do
     check_mutant "${mutants[index]}"
   done
 }
 
-mkdir -p "$work_directory"
+prepare_workers
 : >"$work_directory/survivors"
 workers=()
-for ((worker = 0; worker < worker_count && worker < ${#mutants[@]}; worker++)); do
+for ((worker = 0; worker < worker_count; worker++)); do
   run_worker "$worker" &
   workers+=($!)
 done
@@ -62,4 +73,5 @@ if [[ -s $work_directory/survivors ]]; then
   echo "not caught: $(paste -sd ' ' "$work_directory/survivors")" >&2
   status=1
 fi
+((status != 0)) || rm -rf "$work_directory"
 exit "$status"
