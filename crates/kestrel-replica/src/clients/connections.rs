@@ -12,7 +12,7 @@ use kestrel_protocol::crypto::MacKey;
 use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
 use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::identity::Identity;
-use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{Attach, AttachError, ReplyHeader, RouteId};
 use kestrel_protocol::token_bucket::TokenBucket;
 use kestrel_stream::LinkId;
@@ -53,6 +53,8 @@ pub struct Connection {
     pub link: Link,
     clients: BTreeSet<ClientId>,
     attached_at: Duration,
+    /// That of the first client that has attached and is not revoked.
+    pub firm: Option<ReplicaId>,
     /// The header of the latest reply on this link.
     pub(super) reply_header: Option<ReplyHeader>,
     /// The link is in `Connections::unflushed`.
@@ -134,6 +136,7 @@ impl Connections {
             link,
             clients: BTreeSet::new(),
             attached_at: now,
+            firm: None,
             reply_header: None,
             is_unflushed: false,
         };
@@ -195,6 +198,7 @@ impl Connections {
         connection.clients.insert(attach.client);
         connection.link.set_limits(LinkLimits::SERVER_END);
         if profile.status != ClientStatus::Revoked {
+            connection.firm.get_or_insert(profile.firm);
             connection
                 .link
                 .mark_authenticated(ConnectionOwner::Firm(profile.firm));

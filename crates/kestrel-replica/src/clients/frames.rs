@@ -118,7 +118,7 @@ impl ClientThread<'_> {
         }
 
         let shared = self.shared;
-        let has_backlog = !self.readable.is_empty();
+        let has_backlog = self.readable.has_backlog();
         let invalid_clients = MutexGuard::unlocked(&mut self.connections, || {
             let verdicts = self
                 .unverified

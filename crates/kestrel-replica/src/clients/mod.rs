@@ -4,8 +4,8 @@ mod connections;
 mod frames;
 mod output;
 mod queues;
+mod read_queue;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_protocol::admission::UnverifiedSubmissions;
@@ -17,11 +17,10 @@ use parking_lot::MutexGuard;
 use self::connections::Connections;
 use self::queues::Command;
 pub use self::queues::{ClientOutput, ClientQueues};
+use self::read_queue::ReadQueue;
 use crate::error::ServerError;
 use crate::shared::Shared;
 
-/// Frames that one link may deliver before the next link's turn.
-const FRAMES_PER_TURN_MAX: usize = 16;
 /// Frames per iteration. A larger group is cheaper per signature, and delays its first envelope longer.
 const FRAMES_PER_ITERATION_MAX: usize = 64;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -29,8 +28,7 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 struct ClientThread<'a> {
     shared: &'a Shared,
     connections: MutexGuard<'a, Connections>,
-    /// The links that may have frames to read, next first.
-    readable: VecDeque<Token>,
+    readable: ReadQueue,
     unverified: UnverifiedSubmissions,
 }
 
@@ -39,19 +37,15 @@ pub fn run(shared: &Shared, thread_index: usize, mut poll: Poll) -> Result<(), S
     let mut thread = ClientThread {
         shared,
         connections: queue.connections.lock(),
-        readable: VecDeque::new(),
+        readable: ReadQueue::default(),
         unverified: UnverifiedSubmissions::default(),
     };
     let mut events = Events::with_capacity(1024);
     let mut idle_check_at = IDLE_CHECK_INTERVAL;
 
     while !shared.is_stopping() {
-        let deadline = shared.start_time
-            + if thread.readable.is_empty() {
-                idle_check_at
-            } else {
-                Duration::ZERO
-            };
+        let read_at = thread.readable.get_deadline(shared.start_time.elapsed());
+        let deadline = shared.start_time + read_at.unwrap_or(idle_check_at);
         MutexGuard::unlocked(&mut thread.connections, || {
             queue.mailbox.wait(&mut poll, &mut events, Some(deadline))
         })?;
@@ -84,7 +78,7 @@ impl ClientThread<'_> {
         let had_input = connection.link.has_input();
         connection.link.handle_event(event);
         if !had_input && connection.link.has_input() {
-            self.readable.push_back(event.token());
+            self.readable.push_link(event.token(), connection.firm);
         }
         if connection.link.get_unsent_bytes() > 0 {
             self.connections.mark_unflushed(event.token());
@@ -95,7 +89,7 @@ impl ClientThread<'_> {
         match command {
             Command::Link(link) => self
                 .readable
-                .push_back(self.connections.insert(*link, registry, now)),
+                .push_link(self.connections.insert(*link, registry, now), None),
         }
     }
 
@@ -103,13 +97,15 @@ impl ClientThread<'_> {
         let now = self.shared.start_time.elapsed();
         let mut frame_count = 0;
         while frame_count < FRAMES_PER_ITERATION_MAX
-            && let Some(token) = self.readable.pop_front()
+            && let Some((token, frame_count_max)) = self.readable.take_turn(now)
         {
-            let turn_frame_count = (0..FRAMES_PER_TURN_MAX)
+            let turn_frame_count = (0..frame_count_max)
                 .take_while(|_| self.receive_frame(token, now))
                 .count();
-            if turn_frame_count == FRAMES_PER_TURN_MAX {
-                self.readable.push_back(token);
+            if turn_frame_count == frame_count_max
+                && let Some(connection) = self.connections.links.get(&token)
+            {
+                self.readable.push_link(token, connection.firm);
             }
             frame_count += turn_frame_count;
         }

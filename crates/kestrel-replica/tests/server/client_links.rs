@@ -292,6 +292,26 @@ async fn flood_is_refused_and_other_clients_are_served() {
 }
 
 #[test]
+fn links_without_a_key_share_one_budget_and_do_not_delay_an_attach() {
+    let fixture = Fixture::start(|options| options.client_thread_count = 1);
+    let mut links = Vec::from_iter((0..4).map(|_| RawClient::connect(&fixture)));
+    let mut client = RawClient::connect(&fixture);
+    let start_time = Instant::now();
+    for link in &mut links {
+        (0..5000).for_each(|_| link.send(&ToReplica::Detach { client: CLIENT }));
+        link.send_now(&ToReplica::StatusRequest);
+    }
+
+    client.attach();
+    for link in &mut links {
+        link.receive(|frame| matches!(frame, FromReplica::Status(_)))
+            .unwrap();
+    }
+    // A thread reads 20,000 such frames per second, after a burst of 2,000.
+    assert!(start_time.elapsed() > Duration::from_millis(850));
+}
+
+#[test]
 fn relay_that_collects_attaches_displaces_only_its_own_route() {
     let fixture = Fixture::start(|options| options.client_thread_count = 1);
     let mut links = Vec::from_iter((0..300).map(|_| RawClient::connect(&fixture)));
