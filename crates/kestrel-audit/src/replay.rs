@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_book::Book;
+use kestrel_book::{Book, Event};
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::engine::{Engine, Execution, RequestOutcome};
@@ -39,6 +39,8 @@ pub(crate) struct Recording {
     pub origin_us: u64,
     /// Of the request that is executing.
     first_public_event: Option<Range<usize>>,
+    /// The next depth update is that of an order which no request named, such as an expired one.
+    follows_cancellation: bool,
 }
 
 impl Recording {
@@ -79,7 +81,11 @@ impl EventSink for Recorder<'_> {
         if let Audience::Client(client) = audience {
             let range = recording.append_bytes(event);
             recording.private_events.push((client, range));
-        } else if recording.first_public_event.is_none() {
+            recording.follows_cancellation |= Event::is_cancellation(event);
+        } else if audience == Audience::PublicState
+            && !std::mem::take(&mut recording.follows_cancellation)
+            && recording.first_public_event.is_none()
+        {
             recording.first_public_event = Some(recording.append_bytes(event));
         }
     }

@@ -5,7 +5,8 @@ use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
 use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas};
 use kestrel_protocol::state_machine::{
-    Audience, Authority, Context, EventSink, FindFirm, Mode, StateMachine, UndoMark, WorkClass,
+    Audience, Authority, BatchContext, Context, EventSink, FindFirm, Mode, StateMachine, UndoMark,
+    WorkClass,
 };
 
 use crate::encoding::{decode_operation, encode_event, encode_result, encode_update};
@@ -14,8 +15,8 @@ use crate::store::{Owner, Store};
 use crate::tagged::TaggedCall;
 use crate::undo::UndoLog;
 use crate::{
-    BookConfiguration, Event, EventKind, ExtendedOperation, Operation, OperationResult,
-    OrderUpdate, RejectReason, Request, Symbol, snapshot,
+    BookConfiguration, Event, EventKind, ExtendedOperation, MarketOperation, Operation,
+    OperationResult, OrderUpdate, RejectReason, Request, Symbol, TradeId, snapshot,
 };
 
 /// The order books of all symbols.
@@ -37,6 +38,10 @@ pub(crate) struct Call<'a, Sink> {
     event_buffer: Vec<u8>,
     /// Set while a tagged operation executes.
     pub tagged: Option<Box<TaggedCall>>,
+    /// The fills of the operation so far.
+    pub fill_count: u32,
+    /// Set if the incoming order could still reach an order that awaits removal.
+    pub may_reach_backlog: bool,
 }
 
 impl<Sink: EventSink> Call<'_, Sink> {
@@ -45,6 +50,15 @@ impl<Sink: EventSink> Call<'_, Sink> {
         Owner {
             client: self.context.client,
             session: self.context.session,
+        }
+    }
+
+    /// Returns the id of the latest fill.
+    #[inline(always)]
+    pub fn get_trade_id(&self) -> TradeId {
+        TradeId {
+            position: self.context.position,
+            index: self.fill_count,
         }
     }
 
@@ -103,13 +117,27 @@ impl Book {
 
     /// Executes a decoded operation.
     #[inline(always)]
-    pub fn apply(
+    pub fn apply<Sink: EventSink>(
         &mut self,
         context: &Context,
         operation: &Operation,
-        sink: &mut impl EventSink,
+        sink: &mut Sink,
     ) -> OperationResult {
-        self.run_call(context, sink, |book, call| book.dispatch(call, operation))
+        self.run_call(
+            context,
+            sink,
+            #[inline(always)]
+            |book, call| {
+                if book.store.market.may_have_backlog && context.authority == Authority::Client {
+                    book.remove_reachable_backlog(call, operation);
+                }
+                let result = book.dispatch(call, operation);
+                if book.has_drop_copies::<Sink>() {
+                    book.copy_basic_request(call, operation, &result);
+                }
+                result
+            },
+        )
     }
 
     /// Executes a decoded operation of rules version 2.
@@ -141,6 +169,8 @@ impl Book {
             sink,
             event_buffer: std::mem::take(&mut self.event_buffer),
             tagged: None,
+            fill_count: 0,
+            may_reach_backlog: false,
         };
         let result = execute(self, &mut call).unwrap_or_else(OperationResult::Rejected);
         self.event_buffer = call.event_buffer;
@@ -176,7 +206,13 @@ impl Book {
         let context = call.context;
         let client = context.client;
         match (context.authority, operation) {
-            (Authority::Client, _) | (Authority::Firm(_), ExtendedOperation::Mark(_)) => {}
+            (Authority::Client, _) | (_, ExtendedOperation::Market(_)) => {}
+            (
+                Authority::Firm(_),
+                ExtendedOperation::Mark(_)
+                | ExtendedOperation::ListPage { .. }
+                | ExtendedOperation::ListPageStarts { .. },
+            ) => {}
             _ => return Err(RejectReason::NotAuthorized),
         }
         let current_term = self.store.leases.get_term(client);
@@ -214,6 +250,7 @@ impl Book {
             ExtendedOperation::SetNote { session, note, .. } => {
                 self.write_note(context, *session, note)
             }
+            ExtendedOperation::Market(operation) => self.execute_market_operation(call, operation),
             ExtendedOperation::Mark(value) => {
                 call.emit_event(Audience::Client(client), || EventKind::Marker(*value));
                 Ok(OperationResult::Applied)
@@ -336,21 +373,45 @@ impl StateMachine for Book {
 
     fn is_cancellation(operation: &[u8]) -> bool {
         let request = Request::decode(operation, RulesVersion::CURRENT);
+        let is_withdrawal = matches!(&request, Some(Request::Extended(extended)) if matches!(
+            **extended,
+            ExtendedOperation::Market(
+                MarketOperation::EndSessionLease { .. }
+                    | MarketOperation::SetKillSwitch { is_engaged: true, .. }
+            )
+        ));
         matches!(
             request.and_then(|request| request.get_operation()),
             Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
-        )
+        ) || is_withdrawal
     }
 
     fn create(configuration: &[u8], mode: Mode) -> Result<Self, DecodeError> {
         let mut configuration = BookConfiguration::decode(configuration)?;
-        let mut store = Store::default();
+        let mut store = Store::new(configuration.market.clone().unwrap_or_default());
         for symbol in std::mem::take(&mut configuration.symbols) {
             if store.find_listing(symbol).is_none() {
                 store.add_listing(symbol);
             }
         }
         Ok(Self::from_store(configuration, store, mode))
+    }
+
+    fn begin_batch(&mut self, batch: &BatchContext, events: &mut impl EventSink) {
+        // No part of the step reads the client, the firm or the session.
+        let context = Context {
+            client: ClientId(0),
+            firm: ReplicaId(0),
+            session: SessionId(0),
+            authority: Authority::Quorum,
+            position: batch.position,
+            timestamp: batch.timestamp,
+            rules_version: batch.rules_version,
+        };
+        self.run_call(&context, events, |book, call| {
+            book.advance_time(call, batch.clock_skew_max_us);
+            Ok(OperationResult::Applied)
+        });
     }
 
     fn execute(
@@ -390,8 +451,13 @@ impl StateMachine for Book {
         events: &mut impl EventSink,
     ) {
         let outcome = match &prepared.operation {
-            Some(operation) => self.apply(context, operation, events),
-            None => self.execute_extended(context, bytes, events),
+            Some(operation)
+                if context.rules_version > RulesVersion::INITIAL
+                    || !operation.needs_later_rules() =>
+            {
+                self.apply(context, operation, events)
+            }
+            _ => self.execute_extended(context, bytes, events),
         };
         encode_result(outcome, result);
     }

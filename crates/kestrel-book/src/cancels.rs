@@ -1,13 +1,13 @@
 //! Cancels of one order, of a session's orders and of a client's orders.
 
 use kestrel_memory::Slot;
-use kestrel_protocol::state_machine::{Audience, EventSink};
+use kestrel_protocol::state_machine::EventSink;
 
 use crate::book::{Book, Call};
 use crate::firm_counts::FirmIndex;
 use crate::matching::summarize_order;
 use crate::quotas::to_firm_index;
-use crate::store::{LEVEL_LIST, Order, Owner, SESSION_LIST};
+use crate::store::{LEVEL_LIST, Owner, SESSION_LIST};
 use crate::{
     CancelCause, CancelReason, Cancellation, ClientOrderId, EventKind, MASS_CANCEL_ORDERS_MAX,
     OperationResult, OrderResult, Quantity, RejectReason, Side, Symbol,
@@ -87,8 +87,7 @@ impl Book {
             if symbol.is_none_or(|symbol| symbol == key.symbol)
                 && side.is_none_or(|side| side == key.side)
             {
-                self.cancel_unsolicited(call, slot, CancelReason::MassCancel);
-                self.emit_depth(call, level);
+                self.remove_unsolicited(call, slot, CancelReason::MassCancel);
                 canceled_count += 1;
             }
             slot = next_slot;
@@ -106,26 +105,15 @@ impl Book {
     ) -> OperationResult {
         let client = call.context.client;
         let mut canceled_count = 0;
-        while let Some(&session) = self.store.accounts.find_account(client).sessions.first() {
-            let session = self
-                .store
-                .find_session(Owner { client, session })
-                .expect("the account's session exists");
-            let slot = self.store.sessions[session].orders.first;
-            let Order {
-                client_order_id,
-                containers: [level, _],
-                ..
-            } = self.store.orders[slot];
+        while let Some(slot) = self.find_first_order((client, None)) {
             if canceled_count as usize == MASS_CANCEL_ORDERS_MAX {
                 return OperationResult::MassCanceled {
                     canceled_count,
-                    next: Some(client_order_id),
+                    next: Some(self.store.orders[slot].client_order_id),
                 };
             }
 
-            self.cancel_unsolicited(call, slot, CancelReason::Firm);
-            self.emit_depth(call, level);
+            self.remove_unsolicited(call, slot, CancelReason::Firm);
             canceled_count += 1;
             self.work_units += 2;
         }
@@ -145,7 +133,7 @@ impl Book {
         let order = &self.store.orders[slot];
         let key = self.store.levels[order.containers[LEVEL_LIST]].get_key();
         let timestamp = call.context.timestamp;
-        call.emit_event(Audience::Client(order.owner.client), || {
+        self.emit_order_event(call, order, || {
             EventKind::Cancellation(Cancellation {
                 timestamp,
                 session: order.owner.session,

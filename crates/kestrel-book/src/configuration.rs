@@ -3,10 +3,11 @@
 use kestrel_protocol::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Quantity, Symbol};
+use crate::{MarketRules, Quantity, Symbol};
 
-/// Version of the encoded configuration, and with it of the matching rules, operations, results and events.
-const RULES_VERSION: u8 = 1;
+/// The versions of the encoded configuration: without and with `market`.
+const BASIC_VERSION: u8 = 1;
+const MARKET_VERSION: u8 = 2;
 /// Upper bound of `orders_max` and `symbols_max`, so that a 32-bit hash still separates the entries of an index.
 const CAPACITY_MAX: u32 = 1 << 28;
 
@@ -24,6 +25,9 @@ pub struct BookConfiguration {
     pub orders_max: u32,
     /// The limits of a client until its firm sets others.
     pub default_limits: ClientLimits,
+    /// The initial rules of the venue. Without them it is always open and accepts any price.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub market: Option<MarketRules>,
 }
 
 impl Default for BookConfiguration {
@@ -34,6 +38,7 @@ impl Default for BookConfiguration {
             symbols_max: 1 << 20,
             orders_max: 50_000_000,
             default_limits: ClientLimits::default(),
+            market: None,
         }
     }
 }
@@ -41,17 +46,30 @@ impl Default for BookConfiguration {
 impl BookConfiguration {
     /// Returns the value of `Genesis::application`.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(RULES_VERSION, self))
+        let version = if self.market.is_some() {
+            MARKET_VERSION
+        } else {
+            BASIC_VERSION
+        };
+        codec::encode(&(version, self))
     }
 
     /// Decodes and validates `Genesis::application`.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
-        if codec::decode_prefix::<u8>(&mut bytes)? != RULES_VERSION {
-            return Err(DecodeError::Invalid(
-                "unsupported version of the book configuration",
-            ));
+        let version = codec::decode_prefix::<u8>(&mut bytes)?;
+        let configuration: Self = match version {
+            // The added byte is the encoding of `market: None`.
+            BASIC_VERSION => codec::decode(&[bytes, &[0]].concat())?,
+            MARKET_VERSION => codec::decode(bytes)?,
+            _ => {
+                return Err(DecodeError::Invalid(
+                    "unsupported version of the book configuration",
+                ));
+            }
+        };
+        if let Some(rules) = &configuration.market {
+            rules.validate().map_err(DecodeError::Invalid)?;
         }
-        let configuration: Self = codec::decode(bytes)?;
         if configuration.orders_max > CAPACITY_MAX || configuration.symbols_max > CAPACITY_MAX {
             return Err(DecodeError::Invalid(
                 "orders_max or symbols_max exceeds 2^28",

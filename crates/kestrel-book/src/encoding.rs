@@ -4,6 +4,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::Position;
 use kestrel_protocol::varint::{Reader, write_varint};
 
+use crate::operation::{POST_ONLY_BIT, SHORT_SALE_BIT};
 use crate::{
     ClientOrderId, DepthUpdate, Event, EventKind, NewOrder, Operation, OperationResult,
     OrderUpdate, Price, Quantity, Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
@@ -14,6 +15,7 @@ const NEW_TAG: u8 = 0;
 const CANCEL_TAG: u8 = 1;
 const REPLACE_TAG: u8 = 2;
 const ACCEPTED_TAG: u8 = 0;
+const CANCELLATION_TAG: u8 = 1;
 const DEPTH_TAG: u8 = 3;
 const ORDER_UPDATE_TAG: u8 = 5;
 
@@ -45,6 +47,7 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
     let (tag, client_order_id) = (reader.read_byte()?, ClientOrderId(reader.read_u64()?));
     match tag {
         NEW_TAG => {
+            let flags;
             *output = Some(Operation::New(NewOrder {
                 client_order_id,
                 symbol: Symbol::from_bytes(*reader.read_bytes(8)?.first_chunk()?)?,
@@ -56,7 +59,13 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
                 },
                 quantity: Quantity(reader.read_u64()?),
                 time_in_force: read_variant(reader, &TimeInForce::ALL)?,
-                is_post_only: read_variant(reader, &[false, true])?,
+                is_post_only: {
+                    flags = reader
+                        .read_byte()
+                        .filter(|flags| *flags <= POST_ONLY_BIT | SHORT_SALE_BIT)?;
+                    flags & POST_ONLY_BIT != 0
+                },
+                is_short_sale: flags & SHORT_SALE_BIT != 0,
                 self_trade_prevention: read_variant(reader, &SelfTradePrevention::ALL)?,
             }));
         }
@@ -113,11 +122,21 @@ pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
         write_varint(level.price.0, output);
         write_varint(quantity, output);
         write_varint(level.order_count.into(), output);
+    } else if let EventKind::DropCopy(_) = event.kind {
+        codec::encode_into(event, output);
     } else {
         let mut buffer = [0; Event::ENCODED_BYTES_MAX];
         output.extend_from_slice(
             postcard::to_slice(event, &mut buffer).expect("an event fits in ENCODED_BYTES_MAX"),
         );
+    }
+}
+
+impl Event {
+    /// Returns whether `encoded` is a [`EventKind::Cancellation`], without decoding the rest.
+    pub fn is_cancellation(encoded: &[u8]) -> bool {
+        let mut reader = Reader(encoded);
+        reader.read_u64().is_some() && reader.read_byte() == Some(CANCELLATION_TAG)
     }
 }
 

@@ -5,12 +5,18 @@
 //! cancel emits its cancellation and then a depth update. The updates of tagged orders follow the trade or the
 //! cancellation that they describe.
 
-use kestrel_protocol::ids::{Position, SessionId, Timestamp};
-use serde::{Deserialize, Serialize};
+use std::fmt;
 
-use crate::{ClientOrderId, DepthLevel, OrderUpdate, Price, Quantity, Side, Symbol};
+use kestrel_protocol::ids::{ClientId, Position, SessionId, Timestamp};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// One effect of the operation at `position`.
+use crate::{
+    ClientOrderId, ClientTag, DepthLevel, MarketStatus, Operation, OrderResult, OrderUpdate, Price,
+    Quantity, RejectReason, Side, Symbol,
+};
+
+/// One effect of the operation at `position`. An effect of batch time, or of a firm's operation, has the next position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
     pub position: Position,
@@ -18,10 +24,10 @@ pub struct Event {
 }
 
 impl Event {
-    /// An upper bound of the length of an encoded event other than an `OrderUpdate`.
-    pub const ENCODED_BYTES_MAX: usize = 96;
+    /// An upper bound of the length of an encoded event other than an `OrderUpdate` or a `DropCopy`.
+    pub const ENCODED_BYTES_MAX: usize = 112;
 
-    /// Returns `None` for an `OrderUpdate` and a `Marker`, which only the sender of tagged operations needs.
+    /// Returns `None` for an `OrderUpdate`, and for an event that names no symbol.
     pub fn get_symbol(&self) -> Option<Symbol> {
         match self.kind {
             EventKind::Execution(execution) => Some(execution.symbol),
@@ -29,12 +35,24 @@ impl Event {
             EventKind::Trade(trade) => Some(trade.symbol),
             EventKind::Depth(update) => Some(update.symbol),
             EventKind::SymbolStatus { symbol, .. } => Some(symbol),
-            EventKind::OrderUpdate(_) | EventKind::Marker(_) => None,
+            EventKind::DropCopy(ref copy) => match copy.change {
+                CopiedChange::Request {
+                    operation: Operation::New(order),
+                    ..
+                } => Some(order.symbol),
+                CopiedChange::Request { .. } => None,
+                CopiedChange::Execution(execution) => Some(execution.symbol),
+                CopiedChange::Cancellation(cancellation) => Some(cancellation.symbol),
+            },
+            EventKind::OrderUpdate(_)
+            | EventKind::Marker(_)
+            | EventKind::MarketStatus(_)
+            | EventKind::KillSwitch { .. } => None,
         }
     }
 }
 
-/// `Trade`, `Depth` and `SymbolStatus` are public. The others go to the client that owns the order.
+/// `Trade`, `Depth`, `SymbolStatus` and `MarketStatus` are public. The others go to one client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EventKind {
@@ -51,6 +69,89 @@ pub enum EventKind {
     OrderUpdate(Box<OrderUpdate>),
     /// The value of an `ExtendedOperation::Mark`. Its sender has then received the events of all earlier requests.
     Marker(u64),
+    /// The venue has opened, closed, halted or resumed, or has a new trading day.
+    MarketStatus(MarketStatus),
+    /// `session` is `None` for the switch of the whole client.
+    KillSwitch {
+        session: Option<SessionId>,
+        is_engaged: bool,
+    },
+    DropCopy(Box<DropCopy>),
+}
+
+/// Names a trade on both executions and in the public feed: the taker's position, and the number of its fill from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TradeId {
+    pub position: Position,
+    pub index: u32,
+}
+
+/// The letter keeps a spreadsheet from reading it as a date.
+impl fmt::Display for TradeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "T{}-{}", self.position, self.index)
+    }
+}
+
+impl Serialize for TradeId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            (self.position, self.index).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for TradeId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (position, index) = if deserializer.is_human_readable() {
+            let parse_parts = |(position, index): (&str, &str)| {
+                Some((position.parse().ok()?, index.parse().ok()?))
+            };
+            let text = String::deserialize(deserializer)?;
+            let parts = text.strip_prefix('T').and_then(|rest| rest.split_once('-'));
+            parts
+                .and_then(parse_parts)
+                .ok_or_else(|| D::Error::custom("invalid trade id"))?
+        } else {
+            Deserialize::deserialize(deserializer)?
+        };
+        Ok(Self {
+            position: Position(position),
+            index,
+        })
+    }
+}
+
+/// Reads a field that rules version 2 appends to an event. An event of version 1 ends before it, so a type with such a
+/// field must be the last part of a binary encoding.
+fn read_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
+/// What a drop copy client learns of one of its firm's clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DropCopy {
+    pub client: ClientId,
+    pub change: CopiedChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopiedChange {
+    /// A new order, cancel or replace. It follows the executions that it caused, which have the same position.
+    Request {
+        timestamp: Timestamp,
+        session: SessionId,
+        operation: Operation,
+        tag: Option<ClientTag>,
+        outcome: Result<OrderResult, RejectReason>,
+    },
+    Execution(Execution),
+    Cancellation(Cancellation),
 }
 
 /// One order's part in a trade.
@@ -68,6 +169,13 @@ pub struct Execution {
     pub leaves_quantity: Quantity,
     /// What the order has traded since its entry, through replaces and including this fill.
     pub cumulative_quantity: Quantity,
+    /// `None` under rules version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "read_appended_field")]
+    pub trade_id: Option<TradeId>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(deserialize_with = "read_appended_field")]
+    pub is_short_sale: bool,
 }
 
 /// The role of an order in a trade.
@@ -102,6 +210,11 @@ pub enum CancelReason {
     SelfTradePrevention,
     /// [`crate::Operation::CancelClientOrders`].
     Firm,
+    /// Its time in force has ended.
+    Expired,
+    /// The lease of its session has lapsed, or was ended with `cancels_orders`.
+    Disconnect,
+    KillSwitch,
 }
 
 /// The public record of a fill.
@@ -112,6 +225,10 @@ pub struct Trade {
     pub taker_side: Side,
     pub price: Price,
     pub quantity: Quantity,
+    /// `None` under rules version 1.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "read_appended_field")]
+    pub trade_id: Option<TradeId>,
 }
 
 /// The new totals of one price level. They are 0 when the level has become empty.

@@ -3,7 +3,7 @@
 use kestrel_protocol::quota::UNLIMITED;
 
 use crate::book::Book;
-use crate::matching::{Reach, is_stopped_by, require};
+use crate::matching::{Prevention, Reach, require};
 use crate::spans::Totals;
 use crate::store::{LEVEL_LIST, Order};
 use crate::work::{Demand, ORDINARY_ORDER_COUNT, compute_sum_work_units};
@@ -106,12 +106,15 @@ impl Book {
                 scan.order_count += 1;
 
                 let quantity = u128::from(maker.open_quantity);
-                if has_prevention && maker.owner == taker.owner {
+                let is_prevented = Prevention::from_taker(taker).applies_to(maker);
+                if is_prevented {
                     scan.own_quantity += quantity;
                 } else {
                     scan.missing_quantity = scan.missing_quantity.saturating_sub(quantity);
                 }
-                if scan.missing_quantity == 0 || is_stopped_by(taker, maker) {
+                if scan.missing_quantity == 0
+                    || (is_prevented && !taker.self_trade_prevention.cancels_resting())
+                {
                     return Ok(scan.missing_quantity == 0);
                 }
 

@@ -8,6 +8,7 @@
 mod accounts;
 mod annotations;
 mod book;
+mod calendar;
 mod cancels;
 mod configuration;
 mod csv_field;
@@ -18,6 +19,7 @@ mod firm_counts;
 mod labels;
 mod leases;
 mod listing;
+mod market;
 mod matching;
 mod operation;
 mod prefetch;
@@ -31,20 +33,32 @@ mod spans;
 mod store;
 mod tag;
 mod tagged;
+mod time_in_force;
 mod undo;
 mod update;
 mod values;
 pub mod work;
 
 pub use book::Book;
+pub use calendar::{
+    Date, HOLIDAYS_MAX, Schedule, TIME_ZONE_BYTES_MAX, TimeOfDay, TradingDay, Weekday,
+    format_timestamp, parse_timestamp,
+};
 pub use configuration::{BookConfiguration, ClientLimits};
 pub use event::{
-    CancelReason, Cancellation, DepthUpdate, Event, EventKind, Execution, Liquidity, Trade,
+    CancelReason, Cancellation, CopiedChange, DepthUpdate, DropCopy, Event, EventKind, Execution,
+    Liquidity, Trade, TradeId,
 };
 pub use labels::{LabelError, OrderLabels};
 pub use listing::{
-    LISTED_ANNOTATION_BYTES, LISTED_ORDER_BYTES, ListedOrder, OrderLister, PAGE_BYTES_MAX,
-    PAGE_STARTS_MAX, UnexpectedResult,
+    LISTED_ANNOTATION_BYTES, LISTED_EXPIRY_BYTES, LISTED_ORDER_BYTES, ListedOrder, OrderLister,
+    PAGE_BYTES_MAX, PAGE_STARTS_MAX, UnexpectedResult,
+};
+pub use market::{
+    CONTROLS_PER_FIRM_MAX, ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch,
+    MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
+    REACHABLE_SCAN_ORDERS_MAX, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo,
+    SymbolRules, compute_lease_timeout_min_us, compute_removal_budget,
 };
 pub use operation::{
     DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE,
@@ -57,10 +71,9 @@ pub use request::{
 };
 pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, RestingOrder};
 pub use tag::{ClientTag, TagTooLong};
+pub use time_in_force::TimeInForce;
 pub use update::{
     Annotation, CancelCause, OrderChange, OrderState, OrderUpdate, RESULT_UPDATES_MAX, TaggedOrder,
     TaggedResult,
 };
-pub use values::{
-    ClientOrderId, ParseError, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce,
-};
+pub use values::{ClientOrderId, ParseError, Price, Quantity, SelfTradePrevention, Side, Symbol};

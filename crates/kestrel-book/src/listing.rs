@@ -9,7 +9,7 @@ use kestrel_protocol::request::RESULT_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 
 use crate::book::Book;
-use crate::store::{Owner, SESSION_LIST};
+use crate::store::{OrderFlags, Owner, SESSION_LIST};
 use crate::work::RESULT_ENTRY_WORK_UNITS;
 use crate::{
     Annotation, ClientOrderId, ExtendedOperation, OperationResult, OrderState, RejectReason,
@@ -22,10 +22,12 @@ const _: () = assert!(2 + 10 * PAGE_STARTS_MAX <= RESULT_BYTES_MAX);
 /// What a listed order counts against [`PAGE_BYTES_MAX`]: its longest encoding. Page boundaries therefore do not move
 /// when an order trades.
 pub const LISTED_ORDER_BYTES: usize = 53;
+/// What an expiry adds to that.
+pub const LISTED_EXPIRY_BYTES: usize = 10;
 /// What an annotation adds to that, in addition to the length of its tag.
 pub const LISTED_ANNOTATION_BYTES: usize = 31;
-/// The result's variant, its order count and `next` take up to 13 bytes.
-pub const PAGE_BYTES_MAX: usize = RESULT_BYTES_MAX - 13;
+/// The result's variant, its order count and `next` take up to 13 bytes, and the result of a firm's read 3 more.
+pub const PAGE_BYTES_MAX: usize = RESULT_BYTES_MAX - 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedOrder {
@@ -40,6 +42,9 @@ impl Book {
         let mut page_bytes = 0;
         while let Some(order) = self.store.orders.get(slot) {
             page_bytes += LISTED_ORDER_BYTES;
+            if order.flags.contains(OrderFlags::HAS_EXPIRY) {
+                page_bytes += LISTED_EXPIRY_BYTES;
+            }
             if order.has_tag {
                 let tag_length = self.store.annotations.find_tag_length(slot);
                 page_bytes += LISTED_ANNOTATION_BYTES + tag_length.unwrap_or(0);
@@ -68,7 +73,7 @@ impl Book {
         let next_slot = self.walk_page(self.find_list_start(owner, start)?, |slot| {
             let annotation = self.store.annotations.find_annotation(slot);
             orders.push(ListedOrder {
-                state: self.describe_state(&self.store.orders[slot]),
+                state: self.describe_state(slot),
                 annotation,
             });
         });

@@ -2,12 +2,15 @@
 //! first change.
 
 use kestrel_memory::Slot;
+use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use crate::accounts::Account;
 use crate::book::{Book, Call};
+use crate::firm_counts::FirmIndex;
+use crate::market::Expiry;
 use crate::quotas::to_firm_index;
-use crate::store::{LEVEL_LIST, Level, LevelKey, Order, compute_rank};
+use crate::store::{LEVEL_LIST, Level, LevelKey, Order, OrderFlags, Owner, compute_rank};
 use crate::{
     CancelReason, ClientLimits, DepthUpdate, EventKind, Execution, Liquidity, NewOrder,
     OrderResult, Price, Quantity, RejectReason, SelfTradePrevention, Side, TimeInForce, Trade,
@@ -39,6 +42,34 @@ impl Reach {
     }
 }
 
+/// Selects the resting orders that an incoming order must not trade with.
+#[derive(Clone, Copy)]
+pub(crate) struct Prevention {
+    pub mode: SelfTradePrevention,
+    pub owner: Owner,
+    pub firm: FirmIndex,
+}
+
+impl Prevention {
+    #[inline(always)]
+    pub fn from_taker(taker: &Order) -> Self {
+        Self {
+            mode: taker.self_trade_prevention,
+            owner: taker.owner,
+            firm: taker.firm,
+        }
+    }
+
+    #[inline(always)]
+    pub fn applies_to(self, maker: &Order) -> bool {
+        match self.mode {
+            SelfTradePrevention::Off => false,
+            mode if mode.covers_firm() => maker.firm == self.firm,
+            _ => maker.owner == self.owner,
+        }
+    }
+}
+
 impl Book {
     #[inline(always)]
     pub(crate) fn enter_order(
@@ -53,11 +84,12 @@ impl Book {
             price,
             quantity,
             is_post_only,
-            self_trade_prevention,
+            is_short_sale,
+            time_in_force,
             ..
         } = *request;
         let owner = call.get_owner();
-        let resting_price = price.filter(|_| request.time_in_force == TimeInForce::Gtc);
+        let resting_price = price.filter(|_| time_in_force.is_resting());
         require(
             price.is_none_or(|price| price.0 > 0),
             RejectReason::InvalidPrice,
@@ -83,6 +115,15 @@ impl Book {
             quantity <= limits.order_quantity_max,
             RejectReason::OrderQuantityLimit,
         )?;
+        let needs_checks = self.store.market.needs_checks
+            | call.may_reach_backlog
+            | is_short_sale
+            | time_in_force.has_expiry();
+        let (limit_price, self_trade_prevention) = if needs_checks {
+            self.check_entry_rules(call, request, listing)?
+        } else {
+            (price, request.self_trade_prevention)
+        };
         if let Some(price) = resting_price {
             require(
                 account.order_count < limits.open_orders_max,
@@ -109,12 +150,12 @@ impl Book {
             client_order_id,
             open_quantity,
             owner,
-            is_post_only,
+            flags: OrderFlags::new(is_post_only, is_short_sale),
             self_trade_prevention,
             firm,
             ..Order::UNLINKED
         };
-        let reach = listing.map(|listing| Reach::new(listing, side, price));
+        let reach = listing.map(|listing| Reach::new(listing, side, limit_price));
         if let Some(reach) = reach.filter(|&reach| self.get_best_level(reach).is_some()) {
             require(!is_post_only, RejectReason::WouldTrade)?;
             if request.time_in_force != TimeInForce::Fok
@@ -128,6 +169,7 @@ impl Book {
             if listing.is_none() {
                 self.add_listing(symbol);
             }
+            let expiry = Expiry::from_time_in_force(time_in_force, &self.store.market);
             self.rest_order(
                 call,
                 order,
@@ -136,6 +178,7 @@ impl Book {
                     price,
                     side,
                 },
+                expiry,
             );
         }
         Ok(summarize_order(
@@ -177,6 +220,8 @@ impl Book {
         }
 
         let mut remaining_fill_count = self.get_fill_limit(taker);
+        let prevention = Prevention::from_taker(taker);
+        let mut last_price = None;
         while taker.open_quantity > 0
             && let Some(level) = self.get_best_level(reach)
         {
@@ -188,24 +233,31 @@ impl Book {
                 if maker.open_quantity < taker.open_quantity {
                     self.store.prefetch_removal(maker.links[LEVEL_LIST].next);
                 }
-                if is_stopped_by(taker, maker) || remaining_fill_count == 0 {
+                let is_prevented = prevention.applies_to(maker);
+                if (is_prevented && !prevention.mode.cancels_resting()) || remaining_fill_count == 0
+                {
                     taker.open_quantity = 0;
                     break;
                 }
 
                 remaining_fill_count -= 1;
                 self.work_units += 1;
-                if maker.owner == taker.owner
-                    && taker.self_trade_prevention != SelfTradePrevention::Off
-                {
+                if is_prevented {
                     self.cancel_unsolicited(call, slot, CancelReason::SelfTradePrevention);
                 } else {
+                    last_price = Some(self.store.levels[level].price);
                     self.fill_order(call, taker, slot);
                 }
             }
             if self.store.levels[level].quantity != initial_quantity {
                 self.emit_depth(call, level);
             }
+        }
+
+        if self.store.market.needs_checks
+            && let Some(price) = last_price
+        {
+            self.record_trade_price(self.store.listings[reach.listing].symbol, price);
         }
     }
 
@@ -219,6 +271,9 @@ impl Book {
         } = self.store.levels[maker.containers[LEVEL_LIST]].get_key();
         let (timestamp, taker_side) = (call.context.timestamp, maker_side.get_opposite());
         let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
+        call.fill_count += 1;
+        let has_trade_id = call.context.rules_version > RulesVersion::INITIAL;
+        let trade_id = has_trade_id.then(|| call.get_trade_id());
         for (order, side, liquidity) in [
             (taker, taker_side, Liquidity::Taker),
             (&mut maker, maker_side, Liquidity::Maker),
@@ -226,7 +281,7 @@ impl Book {
             // The sum of the two quantities stays constant, and entry and replace keep it within `u64`.
             order.open_quantity -= quantity.0;
             order.cumulative_quantity += quantity.0;
-            call.emit_event(Audience::Client(order.owner.client), || {
+            self.emit_order_event(call, order, || {
                 EventKind::Execution(Execution {
                     timestamp,
                     session: order.owner.session,
@@ -238,6 +293,8 @@ impl Book {
                     quantity,
                     leaves_quantity: Quantity(order.open_quantity),
                     cumulative_quantity: Quantity(order.cumulative_quantity),
+                    trade_id,
+                    is_short_sale: order.flags.contains(OrderFlags::SHORT_SALE),
                 })
             });
         }
@@ -248,6 +305,7 @@ impl Book {
                 taker_side,
                 price,
                 quantity,
+                trade_id,
             })
         });
         if maker.has_tag || call.tagged.is_some() {
@@ -272,8 +330,12 @@ impl Book {
         call: &mut Call<impl EventSink>,
         order: Order,
         key: LevelKey,
+        expiry: Option<Expiry>,
     ) {
         let slot = self.insert_order(order, key);
+        if let Some(expiry) = expiry {
+            self.link_expiry(slot, expiry);
+        }
         self.emit_depth(call, self.store.orders[slot].containers[LEVEL_LIST]);
     }
 
@@ -288,11 +350,6 @@ impl Book {
             })
         });
     }
-}
-
-#[inline]
-pub(crate) fn is_stopped_by(taker: &Order, maker: &Order) -> bool {
-    maker.owner == taker.owner && taker.self_trade_prevention == SelfTradePrevention::CancelIncoming
 }
 
 /// Returns the result of a request that began with `initial_open` and `initial_cumulative` and ended with `order`.

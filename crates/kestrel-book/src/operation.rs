@@ -1,6 +1,7 @@
 //! The operations of the book.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     ClientLimits, ClientOrderId, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce,
@@ -78,6 +79,14 @@ impl Operation {
         }
     }
 
+    /// Returns whether it is malformed under rules version 1.
+    #[inline(always)]
+    pub fn needs_later_rules(&self) -> bool {
+        matches!(self, Self::New(order) if order.time_in_force.has_expiry()
+            || order.is_short_sale
+            || order.self_trade_prevention.covers_firm())
+    }
+
     /// Returns the order that a cancel or replace names.
     pub fn get_target_id(&self) -> Option<ClientOrderId> {
         match *self {
@@ -96,6 +105,7 @@ impl Operation {
 
 /// A limit or market order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NewOrder {
     pub client_order_id: ClientOrderId,
     pub symbol: Symbol,
@@ -104,9 +114,67 @@ pub struct NewOrder {
     pub price: Option<Price>,
     pub quantity: Quantity,
     pub time_in_force: TimeInForce,
-    /// Refuses the order if it would trade. It needs a price and [`TimeInForce::Gtc`].
+    /// Refuses the order if it would trade. It needs a price and a time in force that rests.
     pub is_post_only: bool,
     pub self_trade_prevention: SelfTradePrevention,
+    /// Marks a sell order as a short sale in the record. It does not affect matching.
+    #[serde(default)]
+    pub is_short_sale: bool,
+}
+
+/// The bits of the byte that holds only `is_post_only` under rules version 1.
+pub(crate) const POST_ONLY_BIT: u8 = 1;
+pub(crate) const SHORT_SALE_BIT: u8 = 2;
+
+impl Serialize for NewOrder {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+
+        let flags = (u8::from(self.is_post_only) * POST_ONLY_BIT)
+            | (u8::from(self.is_short_sale) * SHORT_SALE_BIT);
+        let fields = (
+            self.client_order_id,
+            self.symbol,
+            self.side,
+            self.price,
+            self.quantity,
+            self.time_in_force,
+            flags,
+            self.self_trade_prevention,
+        );
+        fields.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for NewOrder {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+
+        let (
+            client_order_id,
+            symbol,
+            side,
+            price,
+            quantity,
+            time_in_force,
+            flags,
+            self_trade_prevention,
+        ) = <(_, _, _, _, _, _, u8, _)>::deserialize(deserializer)?;
+        if flags > POST_ONLY_BIT | SHORT_SALE_BIT {
+            return Err(D::Error::custom("unknown order flags"));
+        }
+        Ok(Self {
+            time_in_force,
+            is_post_only: flags & POST_ONLY_BIT != 0,
+            self_trade_prevention,
+            is_short_sale: flags & SHORT_SALE_BIT != 0,
+            ..Self::new(client_order_id, symbol, side, price, quantity)
+        })
+    }
 }
 
 impl NewOrder {
@@ -127,6 +195,7 @@ impl NewOrder {
             time_in_force: TimeInForce::Gtc,
             is_post_only: false,
             self_trade_prevention: SelfTradePrevention::Off,
+            is_short_sale: false,
         }
     }
 }

@@ -6,7 +6,8 @@ use kestrel_memory::{NO_SLOT, Slot};
 use kestrel_protocol::ids::Position;
 
 use crate::book::Book;
-use crate::store::{LEVEL_LIST, LevelKey, Order, Owner, SESSION_LIST, compute_rank};
+use crate::market::Expiry;
+use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, Owner, SESSION_LIST, compute_rank};
 use crate::work::RESULT_ENTRY_WORK_UNITS;
 use crate::{
     ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult,
@@ -105,15 +106,18 @@ impl Book {
         })))
     }
 
-    pub(crate) fn describe_state(&self, order: &Order) -> OrderState {
+    pub(crate) fn describe_state(&self, slot: Slot) -> OrderState {
+        let order = &self.store.orders[slot];
+        let expiry = self.store.find_expiry(slot);
         let key = self.store.levels[order.containers[LEVEL_LIST]].get_key();
         OrderState {
             client_order_id: order.client_order_id,
             symbol: key.symbol,
             side: key.side,
             price: Some(key.price),
-            time_in_force: TimeInForce::Gtc,
-            is_post_only: order.is_post_only,
+            time_in_force: expiry.map_or(TimeInForce::Gtc, Expiry::to_time_in_force),
+            is_post_only: order.flags.contains(OrderFlags::POST_ONLY),
+            is_short_sale: order.flags.contains(OrderFlags::SHORT_SALE),
             open_quantity: Quantity(order.open_quantity),
             cumulative_quantity: Quantity(order.cumulative_quantity),
         }

@@ -159,7 +159,10 @@ impl Book {
     pub(crate) fn free_listings(&mut self) {
         let may_free = self.configuration.accepts_any_symbol && !self.store.has_initial_rules();
         while let Some(slot) = self.store.emptied_listings.pop() {
-            if may_free && self.store.listings[slot].is_unused() {
+            if may_free
+                && self.store.listings[slot].is_unused()
+                && self.release_symbol(self.store.listings[slot].symbol)
+            {
                 self.remove_listing(slot);
             }
         }
@@ -169,6 +172,7 @@ impl Book {
     pub(crate) fn free_client(&mut self, firm: ReplicaId, client: ClientId) {
         self.set_limits(client, None);
         self.set_lease(client, None);
+        self.release_client_controls(firm, client);
 
         let keys = (firm, client, SessionId(0))..=(firm, client, SessionId(u32::MAX));
         while let Some((&key, _)) = self.store.leases.notes.range(keys.clone()).next() {

@@ -6,7 +6,7 @@ use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use crate::book::{Book, Call};
 use crate::matching::{Reach, require, summarize_order};
-use crate::store::{LEVEL_LIST, LevelKey, Order, SESSION_LIST};
+use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, SESSION_LIST};
 use crate::{DepthUpdate, EventKind, OrderResult, Price, Quantity, RejectReason, Replacement};
 
 impl Book {
@@ -46,17 +46,21 @@ impl Book {
         let mut order = Order {
             client_order_id: request.client_order_id,
             open_quantity,
-            is_post_only: tagged_post_only.unwrap_or(original.is_post_only),
+
             has_tag: false,
             ..original
         };
+        if let Some(is_post_only) = tagged_post_only {
+            order.flags.set(OrderFlags::POST_ONLY, is_post_only);
+        }
+
         let keeps_priority = request.price == self.store.levels[level].price
             && open_quantity <= original.open_quantity;
         if keeps_priority {
             let id = request.client_order_id;
             self.update_order(slot, id, open_quantity, cumulative_quantity);
-            if order.is_post_only != original.is_post_only {
-                self.set_post_only(slot, order.is_post_only);
+            if let Some(is_post_only) = tagged_post_only {
+                self.set_post_only(slot, is_post_only);
             }
             self.emit_depth(call, level);
         } else {
@@ -109,7 +113,12 @@ impl Book {
         require(
             open_quantity <= limits.order_quantity_max.0,
             RejectReason::OrderQuantityLimit,
-        )
+        )?;
+
+        if self.store.market.needs_checks || call.may_reach_backlog {
+            self.check_replace_rules(call, original, request.price, open_quantity)?;
+        }
+        Ok(())
     }
 
     /// Trades `order`, and rests its remainder at `price` instead of the order at `slot`.
@@ -127,7 +136,7 @@ impl Book {
         let reach = Reach::new(listing, key.side, Some(price));
         self.check_move_quota(order, LevelKey { price, ..key })?;
         require(
-            !order.is_post_only || self.get_best_level(reach).is_none(),
+            !order.flags.contains(OrderFlags::POST_ONLY) || self.get_best_level(reach).is_none(),
             RejectReason::WouldTrade,
         )?;
 
@@ -146,9 +155,11 @@ impl Book {
         self.match_order(call, order, reach);
         order.links[LEVEL_LIST].next = NO_SLOT;
         order.links[SESSION_LIST] = self.store.orders[slot].links[SESSION_LIST];
+        let expiry = self.store.find_expiry(slot);
         self.remove_order(slot);
         if order.open_quantity > 0 {
-            self.rest_order(call, *order, LevelKey { price, ..key });
+            order.flags.set(OrderFlags::HAS_EXPIRY, false);
+            self.rest_order(call, *order, LevelKey { price, ..key }, expiry);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{RulesVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Annotation, ClientOrderId, ClientTag, Operation, Quantity};
+use crate::{Annotation, ClientOrderId, ClientTag, MarketOperation, Operation, Quantity};
 
 /// Resting orders with a tag, over all clients of one firm. Each takes 64 bytes, plus its tag above 24 bytes.
 pub const TAGGED_ORDERS_PER_FIRM_MAX: u32 = 3_000_000;
@@ -24,7 +24,9 @@ impl Request {
     /// Returns `None` if `bytes` are malformed under `rules_version`.
     pub fn decode(bytes: &[u8], rules_version: RulesVersion) -> Option<Self> {
         let Some(extension) = bytes.strip_prefix(&[EXTENSION_PREFIX]) else {
-            return codec::decode(bytes).ok().map(Self::Basic);
+            let operation = codec::decode::<Operation>(bytes).ok()?;
+            let is_known = rules_version > RulesVersion::INITIAL || !operation.needs_later_rules();
+            return is_known.then_some(Self::Basic(operation));
         };
         if rules_version == RulesVersion::INITIAL {
             return None;
@@ -58,7 +60,8 @@ impl Request {
     }
 }
 
-/// These need `Authority::Client`, except `Mark`. Under rules version 1 they are malformed.
+/// These need `Authority::Client`, except `Market`, and a firm may also send `Mark` and the listings. Under rules
+/// version 1 they are malformed.
 ///
 /// An operation with a `term` is refused with `StaleLease` unless that is the term of the client's [`Lease`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,8 +105,9 @@ pub enum ExtendedOperation {
         session: SessionId,
         note: ClientTag,
     },
-    /// Emits [`crate::EventKind::Marker`] with this value to the client. `Authority::Firm` may send it too.
+    /// Emits [`crate::EventKind::Marker`] with this value to the client.
     Mark(u64),
+    Market(MarketOperation),
 }
 
 impl ExtendedOperation {

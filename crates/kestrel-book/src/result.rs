@@ -1,10 +1,11 @@
 //! The results of operations.
 
-use kestrel_protocol::ids::Position;
+use kestrel_protocol::ids::{Position, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientOrderId, ClientTag, Lease, ListedOrder, Price, Quantity, Side, Symbol, TaggedResult,
+    ClientInfo, ClientOrderId, ClientTag, Lease, ListedOrder, MarketInfo, Price, Quantity,
+    SessionInfo, Side, Symbol, SymbolInfo, TaggedResult,
 };
 
 /// The result of one [`crate::Operation`].
@@ -26,7 +27,7 @@ pub enum OperationResult {
         next: Option<ClientOrderId>,
     },
     Depth(Box<Depth>),
-    /// A change of limits, a symbol's state, a lease, a note or a tag took effect.
+    /// A change of limits, a symbol's state, a rule, a lease, a note or a tag took effect.
     Applied,
     /// A tagged operation was accepted, or was rejected for another reason than its authority or its term.
     Tagged(Box<TaggedResult>),
@@ -38,6 +39,18 @@ pub enum OperationResult {
     PageStarts(Vec<ClientOrderId>),
     Lease(Box<Lease>),
     Note(ClientTag),
+    Market(Box<MarketInfo>),
+    /// `next` is the first symbol of the next page, or `None` at the end.
+    Symbols {
+        symbols: Vec<SymbolInfo>,
+        next: Option<Symbol>,
+    },
+    Client(Box<ClientInfo>),
+    /// `next` is the first session of the next page, or `None` at the end.
+    Sessions {
+        sessions: Vec<SessionInfo>,
+        next: Option<SessionId>,
+    },
 }
 
 impl OperationResult {
@@ -91,7 +104,7 @@ pub enum RejectReason {
     InvalidPrice,
     #[error("the open quantity must be above 0, and the total quantity below 2^64")]
     InvalidQuantity,
-    #[error("a post-only order needs a price and time in force gtc")]
+    #[error("a post-only order needs a price and a time in force that rests")]
     InvalidPostOnly,
     #[error("an order with this client order id is resting in the session")]
     DuplicateClientOrderId,
@@ -149,6 +162,40 @@ pub enum RejectReason {
     /// It applies under the same condition as `FokScanLimit`.
     #[error("the fok order would reach more orders than the quota fills_per_order allows")]
     FillQuota,
+    /// This and the next nine reasons are checked after `OrderQuantityLimit`.
+    #[error("a short sale must be a sell order")]
+    InvalidShortSale,
+    #[error("the order's expiry date or time has passed")]
+    InvalidExpiry,
+    #[error("the client is a read-only drop copy")]
+    ReadOnly,
+    #[error("the kill switch of the session or of its client is engaged")]
+    KillSwitch,
+    #[error("the venue is closed")]
+    MarketClosed,
+    #[error("the venue is halted")]
+    MarketHalted,
+    /// The session's own orders await removal, or too many of those that the order could reach.
+    #[error("expired or canceled orders are still being removed; send the request again")]
+    RemovalInProgress,
+    #[error("the price is not a multiple of the symbol's tick size")]
+    TickSize,
+    #[error("the price is outside the symbol's band around its reference price")]
+    PriceBand,
+    #[error("price times quantity exceeds the client's order_notional_max")]
+    NotionalLimit,
+    #[error(
+        "the firm has {} sessions with a lease or a kill switch",
+        crate::CONTROLS_PER_FIRM_MAX
+    )]
+    ControlLimit,
+    #[error("the firm has {} drop copy clients", crate::DROP_COPIES_PER_FIRM_MAX)]
+    DropCopyLimit,
+    #[error(
+        "the schedule or the tick size is invalid, or there are over {} holidays",
+        crate::HOLIDAYS_MAX
+    )]
+    InvalidRules,
 }
 
 /// An order in the book.

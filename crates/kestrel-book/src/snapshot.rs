@@ -8,7 +8,8 @@
 //!    bits each, then post-only and self-trade prevention), the successors in both lists as `u32`, and those three
 //!    values. Integers are little-endian. A free slot is the descriptor 0 alone.
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
-//! 4. In version 2 only: the leases, the notes, and the annotations by ascending slot.
+//! 4. In version 2 only: the leases, the notes, the annotations and the short sales by ascending slot, the lists of
+//!    expiries, and the state of the venue.
 //!
 //! A book that has executed no operation under rules version 2 is written as version 1, whose bytes quorums have signed.
 //! Version 1 has the listings in order of creation, and version 2, in which they can be removed, by symbol.
@@ -23,8 +24,11 @@ use kestrel_protocol::state_machine::FindFirm;
 use serde::{Deserialize, Serialize};
 
 use crate::leases::NoteKey;
+use crate::market::Market;
 use crate::quotas::to_firm_index;
-use crate::store::{Ends, LEVEL_LIST, LevelKey, Links, Order, Owner, SESSION_LIST, Store};
+use crate::store::{
+    Ends, LEVEL_LIST, LevelKey, Links, Order, OrderFlags, Owner, SESSION_LIST, Store,
+};
 use crate::{
     Annotation, BookConfiguration, ClientLimits, ClientOrderId, ClientTag, Price,
     SelfTradePrevention, Side, Symbol,
@@ -90,7 +94,7 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
 
     let mut level_heads = Vec::with_capacity(store.levels.get_count());
     let mut session_heads = Vec::with_capacity(store.sessions.get_count());
-    let mut tagged_slots = Vec::new();
+    let mut extension_slots = ExtensionSlots::default();
     let (mut buffer, mut length) = ([0; BUFFER_BYTES + RECORD_BYTES_MAX], 0);
     for (slot, order) in (0..).zip(store.orders.iter()) {
         store.orders.prefetch(slot + PREFETCH_DISTANCE as Slot);
@@ -109,8 +113,8 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
         if order.open_quantity > 0 && order.links[SESSION_LIST].previous == NO_SLOT {
             session_heads.push((slot, order.owner.client, order.owner.session));
         }
-        if order.has_tag && order.open_quantity > 0 {
-            tagged_slots.push(slot);
+        if order.open_quantity > 0 {
+            extension_slots.add_order(slot, order);
         }
     }
     output.extend_from_slice(&buffer[..length]);
@@ -136,19 +140,46 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
     codec::encode_into::<[(Slot, ClientId, SessionId)]>(&session_heads, output);
 
     if !is_basic {
-        write_extension(store, &tagged_slots, output);
+        write_extension(store, &extension_slots, output);
     }
 }
 
-fn write_extension(store: &Store, tagged_slots: &[Slot], output: &mut Vec<u8>) {
+/// The orders that have more than their record, in ascending order.
+#[derive(Default)]
+struct ExtensionSlots {
+    tagged: Vec<Slot>,
+    short_sales: Vec<Slot>,
+    expiring: Vec<Slot>,
+}
+
+impl ExtensionSlots {
+    #[inline(always)]
+    fn add_order(&mut self, slot: Slot, order: &Order) {
+        if order.has_tag {
+            self.tagged.push(slot);
+        }
+        if order.flags.contains(OrderFlags::SHORT_SALE) {
+            self.short_sales.push(slot);
+        }
+        if order.flags.contains(OrderFlags::HAS_EXPIRY) {
+            self.expiring.push(slot);
+        }
+    }
+}
+
+fn write_extension(store: &Store, slots: &ExtensionSlots, output: &mut Vec<u8>) {
     codec::encode_into(&store.leases.leases, output);
     codec::encode_into(&store.leases.notes, output);
-    codec::encode_into(&tagged_slots.len(), output);
-    for &slot in tagged_slots {
+    codec::encode_into(&slots.tagged.len(), output);
+    for &slot in &slots.tagged {
         let annotation = store.annotations.find_annotation(slot);
         let annotation = annotation.expect("an order with has_tag has an annotation");
         codec::encode_into(&(slot, annotation), output);
     }
+
+    codec::encode_into(&slots.short_sales, output);
+    store.write_expiries(&slots.expiring, output);
+    store.market.write_snapshot(output);
 }
 
 fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeError> {
@@ -171,6 +202,14 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
         )?;
         store.set_annotation(slot, Some(annotation));
     }
+
+    for slot in codec::decode_prefix::<Vec<Slot>>(input)? {
+        let order = store.orders.get_mut(slot);
+        let order = order.ok_or(DecodeError::Invalid("a short sale has an unknown slot"))?;
+        order.flags.set(OrderFlags::SHORT_SALE, true);
+    }
+    store.read_expiries(input)?;
+    store.market = Market::read_snapshot(input)?;
     Ok(())
 }
 
@@ -183,8 +222,8 @@ fn encode_record(order: &Order, record: &mut [u8; RECORD_BYTES_MAX]) -> usize {
     }
     record[2..6].copy_from_slice(&order.links[LEVEL_LIST].next.to_le_bytes());
     record[6..10].copy_from_slice(&order.links[SESSION_LIST].next.to_le_bytes());
-    let mut descriptor =
-        u16::from(order.is_post_only) << 12 | (order.self_trade_prevention as u16) << 13;
+    let mut descriptor = u16::from(order.flags.contains(OrderFlags::POST_ONLY)) << 12
+        | (order.self_trade_prevention as u16) << 13;
     let mut length = 10;
     for (index, value) in [
         order.client_order_id.0,
@@ -235,7 +274,7 @@ fn decode_record(input: &mut &[u8]) -> Result<Order, DecodeError> {
         order.client_order_id = ClientOrderId(take_integer(input, descriptor & 15)?);
         order.open_quantity = take_integer(input, descriptor >> 4 & 15)?;
         order.cumulative_quantity = take_integer(input, descriptor >> 8 & 15)?;
-        order.is_post_only = descriptor >> 12 & 1 == 1;
+        order.flags = OrderFlags::new(descriptor >> 12 & 1 == 1, false);
         order.self_trade_prevention = *SelfTradePrevention::ALL
             .get(descriptor >> 13)
             .ok_or(DecodeError::Invalid("unknown self-trade prevention"))?;
@@ -260,7 +299,7 @@ pub fn read_snapshot(
         header.slot_count <= configuration.orders_max,
         "the slot count exceeds orders_max",
     )?;
-    let mut store = Store::default();
+    let mut store = Store::new(configuration.market.clone().unwrap_or_default());
     for (symbol, is_halted) in header.listings {
         require(
             store.find_listing(symbol).is_none(),

@@ -3,7 +3,7 @@
 //! Each order is in two doubly linked lists: the queue of its price level, and the list of its session. Levels and
 //! sessions exist only while they have orders. Nothing here checks trading rules or writes the undo log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_memory::{NO_SLOT, SegmentedArray, Slab, Slot, SlotIndex};
 use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
@@ -12,8 +12,11 @@ use crate::accounts::Accounts;
 use crate::annotations::Annotations;
 use crate::firm_counts::{Container, FirmCounts, FirmIndex, OverflowCounts};
 use crate::leases::Leases;
+use crate::market::{Expiries, Market};
 use crate::spans::Spans;
-use crate::{Annotation, ClientOrderId, DepthLevel, Price, SelfTradePrevention, Side, Symbol};
+use crate::{
+    Annotation, ClientOrderId, DepthLevel, MarketRules, Price, SelfTradePrevention, Side, Symbol,
+};
 
 /// Maps prices to numbers that ascend from the best price of `side` to the worst.
 #[inline]
@@ -62,6 +65,32 @@ pub const LEVEL_LIST: usize = 0;
 /// Selects the list of an order's session.
 pub const SESSION_LIST: usize = 1;
 
+/// The attributes of an order that take one bit each.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct OrderFlags(u8);
+
+impl OrderFlags {
+    pub const POST_ONLY: Self = Self(1);
+    pub const SHORT_SALE: Self = Self(2);
+    /// [`Store::expiries`] has an entry for its slot.
+    pub const HAS_EXPIRY: Self = Self(4);
+
+    #[inline(always)]
+    pub const fn new(is_post_only: bool, is_short_sale: bool) -> Self {
+        Self((is_post_only as u8 * Self::POST_ONLY.0) | (is_short_sale as u8 * Self::SHORT_SALE.0))
+    }
+
+    #[inline(always)]
+    pub const fn contains(self, flag: Self) -> bool {
+        self.0 & flag.0 != 0
+    }
+
+    #[inline(always)]
+    pub fn set(&mut self, flag: Self, is_set: bool) {
+        self.0 = self.0 & !flag.0 | (u8::from(is_set) * flag.0);
+    }
+}
+
 /// A resting order, in one cache line.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
@@ -76,7 +105,7 @@ pub struct Order {
     pub containers: [Slot; 2],
     /// The hash of `owner` and `client_order_id`.
     pub hash: u32,
-    pub is_post_only: bool,
+    pub flags: OrderFlags,
     pub self_trade_prevention: SelfTradePrevention,
     /// Whether [`Store::annotations`] has an entry for its slot.
     pub has_tag: bool,
@@ -101,7 +130,7 @@ impl Order {
         }; 2],
         containers: [NO_SLOT; 2],
         hash: 0,
-        is_post_only: false,
+        flags: OrderFlags::new(false, false),
         self_trade_prevention: SelfTradePrevention::Off,
         has_tag: false,
         firm: 0,
@@ -207,6 +236,8 @@ pub struct Store {
     pub session_index: SlotIndex,
     pub listings: Slab<Listing>,
     pub listing_index: SlotIndex,
+    /// The listed symbols, for reads in order.
+    pub listed_symbols: BTreeSet<Symbol>,
     /// Listings that may have become unused during the current operation.
     pub emptied_listings: Vec<Slot>,
     pub accounts: Accounts,
@@ -214,9 +245,18 @@ pub struct Store {
     pub spans: Spans,
     pub annotations: Annotations,
     pub leases: Leases,
+    pub expiries: Expiries,
+    pub market: Market,
 }
 
 impl Store {
+    pub fn new(rules: MarketRules) -> Self {
+        Self {
+            market: rules.into(),
+            ..Self::default()
+        }
+    }
+
     #[inline(always)]
     pub fn has_initial_rules(&self) -> bool {
         self.rules_version <= RulesVersion::INITIAL
@@ -289,6 +329,7 @@ impl Store {
             ladders: Default::default(),
         });
         self.listing_index.insert(self.hash_listing(symbol), slot);
+        self.listed_symbols.insert(symbol);
         slot
     }
 
@@ -301,6 +342,7 @@ impl Store {
         let symbol = listing.symbol;
         self.listings.release(slot);
         self.listing_index.remove(self.hash_listing(symbol), slot);
+        self.listed_symbols.remove(&symbol);
     }
 
     /// Adds an empty level of a listed symbol.

@@ -42,7 +42,11 @@ impl fmt::Debug for ClientTag {
 
 impl Serialize for ClientTag {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        if serializer.is_human_readable() {
+            serializer.collect_str(&self.0.escape_ascii())
+        } else {
+            serializer.serialize_bytes(&self.0)
+        }
     }
 }
 

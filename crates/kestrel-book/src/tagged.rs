@@ -10,7 +10,7 @@ use crate::{
     Annotation, CancelCause, ClientOrderId, ClientTag, Liquidity, NewOrder, Operation,
     OperationResult, OrderChange, OrderResult, OrderState, OrderUpdate, Price, Quantity,
     RESULT_UPDATES_MAX, RejectReason, Replacement, TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation,
-    TaggedOrder, TaggedResult, TimeInForce,
+    TaggedOrder, TaggedResult,
 };
 
 /// The progress of the tagged operation that is executing.
@@ -74,11 +74,15 @@ fn add_fill(order: &mut TaggedOrder, price: Price, quantity: Quantity) {
 }
 
 impl Book {
-    pub(crate) fn execute_tagged(
+    pub(crate) fn execute_tagged<Sink: EventSink>(
         &mut self,
-        call: &mut Call<impl EventSink>,
+        call: &mut Call<Sink>,
         request: &TaggedOperation,
     ) -> OperationResult {
+        if self.store.market.may_have_backlog {
+            self.remove_reachable_backlog(call, &request.operation);
+        }
+
         call.tagged = Some(Box::default());
         let outcome = match request.operation {
             Operation::New(order) => self.enter_tagged_order(call, &order, request),
@@ -104,13 +108,17 @@ impl Book {
             });
         }
 
+        if self.has_drop_copies::<Sink>() {
+            self.copy_request(call, &request.operation, Some(&request.tag), outcome);
+        }
+
         let updates = std::mem::take(&mut call.get_tagged_call().result_updates);
         OperationResult::Tagged(Box::new(TaggedResult { outcome, updates }))
     }
 
     fn describe_tagged_order(&self, slot: Slot) -> Option<TaggedOrder> {
         let annotation = self.store.annotations.find_annotation(slot)?;
-        let state = self.describe_state(&self.store.orders[slot]);
+        let state = self.describe_state(slot);
         Some(TaggedOrder { state, annotation })
     }
 
@@ -138,7 +146,7 @@ impl Book {
         order: &NewOrder,
         request: &TaggedOperation,
     ) -> Result<OrderResult, RejectReason> {
-        if order.price.is_some() && order.time_in_force == TimeInForce::Gtc {
+        if order.price.is_some() && order.time_in_force.is_resting() {
             self.check_tag_capacity(call.context, &request.tag)?;
         }
 
@@ -260,7 +268,7 @@ impl Book {
             return Err(RejectReason::TagMismatch);
         }
 
-        let state = self.describe_state(&self.store.orders[slot]);
+        let state = self.describe_state(slot);
         let later_quantity = state.cumulative_quantity.0.checked_sub(covered_quantity.0);
         let later_quantity = Quantity(later_quantity.ok_or(RejectReason::InvalidQuantity)?);
         let price = state.price.expect("a resting order has a price");
@@ -284,7 +292,9 @@ impl Book {
         price: Price,
         quantity: Quantity,
     ) {
+        let trade_id = Some(call.get_trade_id());
         let create_change = |order, liquidity| OrderChange::Filled {
+            trade_id,
             order,
             price,
             quantity,
@@ -300,7 +310,7 @@ impl Book {
 
         if let Some(annotation) = self.store.annotations.find_annotation(maker_slot) {
             let record = self.store.orders[maker_slot];
-            let state = self.describe_state(&record);
+            let state = self.describe_state(maker_slot);
             let mut maker = TaggedOrder { state, annotation };
             add_fill(&mut maker, price, quantity);
             self.set_annotation(maker_slot, Some(maker.annotation.clone()));
@@ -333,6 +343,7 @@ impl OrderState {
             price: order.price,
             time_in_force: order.time_in_force,
             is_post_only: order.is_post_only,
+            is_short_sale: order.is_short_sale,
             open_quantity: order.quantity,
             cumulative_quantity: Quantity(0),
         }

@@ -2,14 +2,15 @@
 
 use std::collections::VecDeque;
 
-use kestrel_memory::{Slot, UndoQueue};
+use kestrel_memory::{NO_SLOT, Slot, UndoQueue};
 use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Mode, UndoMark};
 
 use crate::book::Book;
 use crate::firm_counts::FirmIndex;
 use crate::leases::NoteKey;
-use crate::store::{LEVEL_LIST, LevelKey, Links, Order, Owner, Store};
+use crate::market::{Expiry, MarketChange};
+use crate::store::{LEVEL_LIST, LevelKey, Links, Order, OrderFlags, Owner, Store};
 use crate::{
     Annotation, ClientLimits, ClientOrderId, ClientTag, Lease, SelfTradePrevention, Symbol,
 };
@@ -24,7 +25,7 @@ enum UndoEntry {
         open_quantity: u64,
         cumulative_quantity: u64,
         successors: [Slot; 2],
-        is_post_only: bool,
+        flags: OrderFlags,
         self_trade_prevention: SelfTradePrevention,
         firm: FirmIndex,
     },
@@ -39,7 +40,13 @@ enum UndoEntry {
     SetRulesVersion(RulesVersion),
     SetHalted(Slot, bool),
     SetLimits(ClientId, Option<ClientLimits>),
-    SetPostOnly(Slot, bool),
+    SetFlags(Slot, OrderFlags),
+    LinkExpiry {
+        slot: Slot,
+        expiry: Expiry,
+        next: Slot,
+    },
+    UnlinkExpiry(Slot),
     /// Stands for the last [`OwningEntry`].
     Owning,
 }
@@ -50,6 +57,7 @@ enum OwningEntry {
     Annotation(Slot, Option<Annotation>),
     Lease(ClientId, Option<Lease>),
     Note(NoteKey, Option<ClientTag>),
+    Market(MarketChange),
 }
 
 impl OwningEntry {
@@ -58,6 +66,7 @@ impl OwningEntry {
             Self::Annotation(slot, annotation) => drop(store.set_annotation(slot, annotation)),
             Self::Lease(client, lease) => drop(store.leases.set_lease(client, lease)),
             Self::Note(key, note) => drop(store.set_note(key, note)),
+            Self::Market(change) => drop(store.market.apply_change(change)),
         }
     }
 }
@@ -73,7 +82,7 @@ impl UndoEntry {
                 open_quantity,
                 cumulative_quantity,
                 successors,
-                is_post_only,
+                flags,
                 self_trade_prevention,
                 firm,
             } => {
@@ -86,7 +95,7 @@ impl UndoEntry {
                         previous: next,
                         next,
                     }),
-                    is_post_only,
+                    flags,
                     self_trade_prevention,
                     firm,
                     ..Order::UNLINKED
@@ -110,7 +119,9 @@ impl UndoEntry {
                     .accounts
                     .update_account(client, |account| account.limits = limits);
             }
-            Self::SetPostOnly(slot, is_post_only) => store.orders[slot].is_post_only = is_post_only,
+            Self::SetFlags(slot, flags) => store.orders[slot].flags = flags,
+            Self::LinkExpiry { slot, expiry, next } => store.link_expiry(slot, expiry, next),
+            Self::UnlinkExpiry(slot) => drop(store.unlink_expiry(slot)),
             Self::Owning => {
                 let (_, entry) = owning_entries
                     .pop_back()
@@ -162,6 +173,7 @@ impl UndoLog {
             entry.apply(store, &mut self.owning_entries);
         }
         store.emptied_listings.clear();
+        store.market.may_have_backlog = true;
     }
 
     pub fn discard(&mut self, mark: UndoMark) {
@@ -187,6 +199,12 @@ impl Book {
         if self.store.orders[slot].has_tag {
             self.set_annotation(slot, None);
         }
+        if self.store.orders[slot]
+            .flags
+            .contains(OrderFlags::HAS_EXPIRY)
+        {
+            self.unlink_expiry(slot);
+        }
 
         let order = &self.store.orders[slot];
         self.undo_log.record(UndoEntry::InsertOrder {
@@ -196,7 +214,7 @@ impl Book {
             open_quantity: order.open_quantity,
             cumulative_quantity: order.cumulative_quantity,
             successors: order.links.map(|links| links.next),
-            is_post_only: order.is_post_only,
+            flags: order.flags,
             self_trade_prevention: order.self_trade_prevention,
             firm: order.firm,
         });
@@ -234,8 +252,27 @@ impl Book {
     }
 
     pub(crate) fn set_post_only(&mut self, slot: Slot, is_post_only: bool) {
-        let previous = std::mem::replace(&mut self.store.orders[slot].is_post_only, is_post_only);
-        self.undo_log.record(UndoEntry::SetPostOnly(slot, previous));
+        let flags = &mut self.store.orders[slot].flags;
+        self.undo_log.record(UndoEntry::SetFlags(slot, *flags));
+        flags.set(OrderFlags::POST_ONLY, is_post_only);
+    }
+
+    #[inline(never)]
+    pub(crate) fn link_expiry(&mut self, slot: Slot, expiry: Expiry) {
+        self.store.link_expiry(slot, expiry, NO_SLOT);
+        self.undo_log.record(UndoEntry::UnlinkExpiry(slot));
+    }
+
+    #[inline(never)]
+    fn unlink_expiry(&mut self, slot: Slot) {
+        let (expiry, next) = self.store.unlink_expiry(slot);
+        self.undo_log
+            .record(UndoEntry::LinkExpiry { slot, expiry, next });
+    }
+
+    pub(crate) fn change_market(&mut self, change: MarketChange) {
+        let inverse = self.store.market.apply_change(change);
+        self.undo_log.record_owning(OwningEntry::Market(inverse));
     }
 
     pub(crate) fn set_lease(&mut self, client: ClientId, lease: Option<Lease>) {

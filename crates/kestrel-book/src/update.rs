@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CancelReason, ClientOrderId, ClientTag, Liquidity, Operation, OrderResult, Price, Quantity,
-    RejectReason, Side, Symbol, TimeInForce,
+    RejectReason, Side, Symbol, TimeInForce, TradeId,
 };
 
 /// Updates in a [`TaggedResult`]. Two of the largest fit `RESULT_BYTES_MAX`.
@@ -21,6 +21,7 @@ pub struct OrderState {
     pub price: Option<Price>,
     pub time_in_force: TimeInForce,
     pub is_post_only: bool,
+    pub is_short_sale: bool,
     pub open_quantity: Quantity,
     pub cumulative_quantity: Quantity,
 }
@@ -68,6 +69,8 @@ pub enum OrderChange {
         price: Price,
         quantity: Quantity,
         liquidity: Liquidity,
+        /// The book always sets it. An update that is derived from an execution of rules version 1 has none.
+        trade_id: Option<TradeId>,
     },
     /// The open quantity of `order` is what was canceled.
     Canceled {

@@ -16,7 +16,7 @@ pub struct ParseError {
 }
 
 impl ParseError {
-    fn new(name: &'static str, text: &str, expected: &'static str) -> Self {
+    pub(crate) fn new(name: &'static str, text: &str, expected: &'static str) -> Self {
         Self {
             name,
             text: text.to_owned(),
@@ -160,29 +160,35 @@ impl fmt::Display for Price {
     }
 }
 
-/// Text formats hold the decimal as a string.
-impl Serialize for Price {
-    #[inline]
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if serializer.is_human_readable() {
-            serializer.collect_str(self)
-        } else {
-            self.0.serialize(serializer)
+/// Text formats hold the value as a string, and binary ones as its integer.
+macro_rules! serialize_as_text {
+    ($name:ident, $integer:ty) => {
+        impl serde::Serialize for $name {
+            #[inline]
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    self.0.serialize(serializer)
+                }
+            }
         }
-    }
-}
 
-impl<'de> Deserialize<'de> for Price {
-    #[inline]
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        if deserializer.is_human_readable() {
-            return String::deserialize(deserializer)?
-                .parse()
-                .map_err(D::Error::custom);
+        impl<'de> serde::Deserialize<'de> for $name {
+            #[inline]
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    let text = String::deserialize(deserializer)?;
+                    return text.parse().map_err(serde::de::Error::custom);
+                }
+                <$integer>::deserialize(deserializer).map(Self)
+            }
         }
-        u64::deserialize(deserializer).map(Self)
-    }
+    };
 }
+pub(crate) use serialize_as_text;
+
+serialize_as_text!(Price, u64);
 
 macro_rules! define_integer {
     ($(#[$documentation:meta])* $name:ident, $label:literal) => {
@@ -260,6 +266,8 @@ macro_rules! define_keywords {
     };
 }
 
+pub(crate) use define_keywords;
+
 define_keywords!(
     /// The direction of an order.
     Side, "side", "buy or sell", {
@@ -278,25 +286,30 @@ impl Side {
 }
 
 define_keywords!(
-    /// What happens to the quantity that does not trade on arrival.
-    TimeInForce, "time in force", "gtc, ioc or fok", {
-        /// Good till canceled: the remainder of a limit order rests.
-        Gtc = "gtc",
-        /// Immediate or cancel: the remainder is discarded.
-        Ioc = "ioc",
-        /// Fill or kill: the order trades in full, or is accepted and discarded in full.
-        Fok = "fok",
-    }
-);
-
-define_keywords!(
-    /// What an incoming order does when it reaches a resting order of its own session.
-    SelfTradePrevention, "self-trade prevention", "off, cancel-incoming or cancel-resting", {
+    /// What an incoming order does when it reaches a resting order of its own session or firm.
+    SelfTradePrevention, "self-trade prevention",
+    "off, cancel-incoming, cancel-resting, cancel-incoming-firm or cancel-resting-firm", {
         /// It trades.
         Off = "off",
         /// Its remainder is discarded. Its earlier fills stand.
         CancelIncoming = "cancel-incoming",
         /// The resting order is canceled, and matching continues.
         CancelResting = "cancel-resting",
+        /// As `CancelIncoming`, for an order of any client of the firm. It needs rules version 2.
+        CancelIncomingFirm = "cancel-incoming-firm",
+        /// As `CancelResting`, for an order of any client of the firm. It needs rules version 2.
+        CancelRestingFirm = "cancel-resting-firm",
     }
 );
+
+impl SelfTradePrevention {
+    #[inline(always)]
+    pub const fn covers_firm(self) -> bool {
+        matches!(self, Self::CancelIncomingFirm | Self::CancelRestingFirm)
+    }
+
+    #[inline(always)]
+    pub const fn cancels_resting(self) -> bool {
+        matches!(self, Self::CancelResting | Self::CancelRestingFirm)
+    }
+}

@@ -1,13 +1,14 @@
 //! The work units of the operations, and their classification before they execute (`docs/trading.md`).
 
+use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::{Context, FREE_WORK_UNITS, STALL_WORK_UNITS, WorkClass};
 
 use crate::book::Book;
-use crate::matching::Reach;
+use crate::matching::{Prevention, Reach};
 use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, Order, Owner};
 use crate::{
-    ExtendedOperation, NewOrder, Operation, Quantity, Replacement, Request, SelfTradePrevention,
+    ExtendedOperation, MarketOperation, NewOrder, Operation, Quantity, Replacement, Request,
 };
 
 /// An incoming order or a mass cancel that reaches at most this many orders is ordinary. Each counts at most twice.
@@ -25,19 +26,17 @@ pub fn compute_sum_work_units(level_count: usize) -> u64 {
 /// What the number of an incoming order's makers depends on.
 #[derive(Clone, Copy)]
 pub(crate) struct Demand {
-    owner: Owner,
-    quantity: u64,
-    /// Whether orders of `owner` are removed without filling it.
-    cancels_resting: bool,
-    reach: Reach,
+    pub prevention: Prevention,
+    pub quantity: u64,
+    pub reach: Reach,
 }
 
 impl Demand {
     pub fn new(taker: &Order, reach: Reach) -> Self {
         Self {
-            owner: taker.owner,
+            prevention: Prevention::from_taker(taker),
             quantity: taker.open_quantity,
-            cancels_resting: taker.self_trade_prevention == SelfTradePrevention::CancelResting,
+
             reach,
         }
     }
@@ -45,14 +44,19 @@ impl Demand {
 
 impl Book {
     pub(crate) fn classify_request(&self, context: &Context, bytes: &[u8]) -> WorkClass {
-        let operation = match Request::decode(bytes, context.rules_version) {
+        let operation = match &Request::decode(bytes, context.rules_version) {
             Some(Request::Extended(extended))
                 if let ExtendedOperation::ListPage { .. }
-                | ExtendedOperation::ListPageStarts { .. } = *extended =>
+                | ExtendedOperation::ListPageStarts { .. } = **extended =>
             {
                 return WorkClass::Costly;
             }
-            request => request.and_then(|request| request.get_operation()),
+            Some(Request::Extended(extended))
+                if let ExtendedOperation::Market(operation) = &**extended =>
+            {
+                return self.classify_market_operation(context, operation);
+            }
+            request => request.as_ref().and_then(Request::get_operation),
         };
 
         let owner = Owner {
@@ -60,8 +64,9 @@ impl Book {
             session: context.session,
         };
         let demand = match operation {
-            Some(Operation::New(order)) => self.find_entry_demand(owner, &order),
-            Some(Operation::Replace(replacement)) => self.find_replace_demand(owner, &replacement),
+            Some(operation @ (Operation::New(_) | Operation::Replace(_))) => {
+                self.find_demand(context, &operation)
+            }
             Some(Operation::ListOrders { .. } | Operation::GetDepth { .. }) => {
                 return WorkClass::Costly;
             }
@@ -74,6 +79,13 @@ impl Book {
             _ => None,
         };
 
+        // The scan of the backlog also bounds the order's own work.
+        if self.store.market.may_have_backlog
+            && demand.is_some_and(|demand| self.get_best_level(demand.reach).is_some())
+            && self.has_backlog()
+        {
+            return WorkClass::Costly;
+        }
         match demand.filter(|demand| !self.is_ordinary(*demand)) {
             None => WorkClass::Ordinary,
             Some(demand) if self.bound_makers(demand) <= STALL_WORK_UNITS => WorkClass::Costly,
@@ -81,12 +93,50 @@ impl Book {
         }
     }
 
-    fn find_entry_demand(&self, owner: Owner, order: &NewOrder) -> Option<Demand> {
+    /// A lease is renewed even by a client that has used up its share of work.
+    fn classify_market_operation(
+        &self,
+        context: &Context,
+        operation: &MarketOperation,
+    ) -> WorkClass {
+        match *operation {
+            MarketOperation::RenewSessionLease { .. } | MarketOperation::GetClient => {
+                WorkClass::Ordinary
+            }
+            MarketOperation::EndSessionLease {
+                session,
+                cancels_orders,
+            } if !cancels_orders
+                || self
+                    .find_first_order((context.client, Some(session)))
+                    .is_none() =>
+            {
+                WorkClass::Ordinary
+            }
+            _ => WorkClass::Costly,
+        }
+    }
+
+    /// Returns `None` unless `operation` is a new order in a listed symbol, or a replace of a resting order.
+    pub(crate) fn find_demand(&self, context: &Context, operation: &Operation) -> Option<Demand> {
+        let owner = Owner {
+            client: context.client,
+            session: context.session,
+        };
+        match operation {
+            Operation::New(order) => self.find_entry_demand(owner, context.firm, order),
+            Operation::Replace(replacement) => self.find_replace_demand(owner, replacement),
+            _ => None,
+        }
+    }
+
+    fn find_entry_demand(&self, owner: Owner, firm: ReplicaId, order: &NewOrder) -> Option<Demand> {
         let listing = self.store.find_listing(order.symbol)?;
         let taker = Order {
             owner,
             open_quantity: order.quantity.0,
-            self_trade_prevention: order.self_trade_prevention,
+            self_trade_prevention: self.resolve_prevention(owner.client, order),
+            firm: to_firm_index(firm),
             ..Order::UNLINKED
         };
         let reach = Reach::new(listing, order.side, order.price);
@@ -110,7 +160,7 @@ impl Book {
             .flat_map(|(_, level)| self.store.iter_list(LEVEL_LIST, level.queue.first));
         let mut missing_quantity = demand.quantity;
         for maker in makers.by_ref().take(ORDINARY_ORDER_COUNT) {
-            if !demand.cancels_resting || maker.owner != demand.owner {
+            if !demand.prevention.mode.cancels_resting() || !demand.prevention.applies_to(maker) {
                 missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
             }
             if missing_quantity == 0 {
@@ -122,7 +172,8 @@ impl Book {
 
     /// Returns an upper bound of the number of orders that `demand` reaches.
     fn bound_makers(&self, demand: Demand) -> u64 {
-        let quantity = if demand.cancels_resting {
+        let cancels_resting = demand.prevention.mode.cancels_resting();
+        let quantity = if cancels_resting {
             u64::MAX
         } else {
             demand.quantity
@@ -136,7 +187,7 @@ impl Book {
             }
             order_count += u64::from(level.order_count);
             total_quantity += level.quantity;
-            if !demand.cancels_resting && total_quantity >= quantity.into() {
+            if !cancels_resting && total_quantity >= quantity.into() {
                 break;
             }
         }

@@ -2,6 +2,8 @@
 
 #[path = "book/extended.rs"]
 mod extended;
+#[path = "book/market.rs"]
+mod market;
 #[path = "book/quotas.rs"]
 mod quotas;
 #[path = "book/version_1.rs"]
@@ -71,9 +73,17 @@ impl Books {
         }
     }
 
-    /// Executes `request` in both books, and asserts that results and events agree.
     fn execute_request(&mut self, owner: u32, request: &Request) -> (OperationResult, Events) {
         let context = create_context(owner, request.get_operation().as_ref());
+        self.execute_in_context(&context, request)
+    }
+
+    /// Executes `request` in both books, and asserts that results and events agree.
+    fn execute_in_context(
+        &mut self,
+        &context: &Context,
+        request: &Request,
+    ) -> (OperationResult, Events) {
         let bytes = request.encode();
         let mut result = Vec::new();
         let mut events = Events::default();
@@ -190,8 +200,9 @@ fn generate_operation(random: &mut SmallRng, id_count: u64) -> Operation {
             .choose(random)
             .unwrap(),
             is_post_only: random.gen_bool(0.1),
-            self_trade_prevention: codec::decode(&[random.gen_range(0..6)])
-                .unwrap_or(SelfTradePrevention::Off),
+            self_trade_prevention: *SelfTradePrevention::ALL[..3]
+                .get(usize::from(random.gen_range(0..6u8)))
+                .unwrap_or(&SelfTradePrevention::Off),
             ..NewOrder::new(
                 client_order_id,
                 symbol,

@@ -30,6 +30,18 @@ pub struct Context {
     pub rules_version: RulesVersion,
 }
 
+/// What the application learns of a batch before its requests execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BatchContext {
+    /// The next unused position.
+    pub position: Position,
+    /// It can be below that of the previous batch.
+    pub timestamp: Timestamp,
+    pub rules_version: RulesVersion,
+    /// How far `timestamp` can be from the clock of a correct replica.
+    pub clock_skew_max_us: u64,
+}
+
 /// Who may read an event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Audience {
@@ -110,6 +122,9 @@ pub trait StateMachine: Sized + Send + 'static {
 
     /// Creates the initial state from `Genesis::application`.
     fn create(configuration: &[u8], mode: Mode) -> Result<Self, DecodeError>;
+
+    /// Applies the passage of time, in bounded work. From rules version 2 on, it is called before each batch's requests.
+    fn begin_batch(&mut self, _batch: &BatchContext, _events: &mut impl EventSink) {}
 
     /// Executes any bytes without panicking, and appends at most `RESULT_BYTES_MAX` bytes to `result`. It must
     /// leave the earlier contents of `result` as they are.

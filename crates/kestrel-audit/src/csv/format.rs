@@ -124,6 +124,8 @@ fn extract_terms(row: &OrderRow) -> Terms {
                 (true, SelfTradePrevention::Off) => "post-only",
                 (true, SelfTradePrevention::CancelIncoming) => "post-only cancel-incoming",
                 (true, SelfTradePrevention::CancelResting) => "post-only cancel-resting",
+                (true, SelfTradePrevention::CancelIncomingFirm) => "post-only cancel-incoming-firm",
+                (true, SelfTradePrevention::CancelRestingFirm) => "post-only cancel-resting-firm",
             },
         },
         Operation::Cancel {

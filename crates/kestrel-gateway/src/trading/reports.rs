@@ -258,6 +258,8 @@ impl<'a> ExecutionReport<'a> {
             TimeInForce::Gtc if state.price.is_some() => b"1",
             TimeInForce::Gtc | TimeInForce::Ioc => b"3",
             TimeInForce::Fok => b"4",
+            TimeInForce::Day => b"0",
+            TimeInForce::Gtd(_) | TimeInForce::Gtt(_) => b"6",
         };
         fields
             .add_bytes(tag::ORD_TYPE, order_type)
@@ -369,6 +371,9 @@ fn add_change_details(fields: Fields, change: &OrderChange) -> Fields {
                     "self-trade prevention"
                 }
                 CancelCause::Unsolicited(CancelReason::Firm) => "canceled by the firm",
+                CancelCause::Unsolicited(CancelReason::Expired) => "expired",
+                CancelCause::Unsolicited(CancelReason::Disconnect) => "canceled on disconnect",
+                CancelCause::Unsolicited(CancelReason::KillSwitch) => "kill switch",
             };
             fields.add_bytes(tag::TEXT, text.as_bytes())
         }

@@ -384,6 +384,7 @@ pub fn derive_change(mut order: TaggedOrder, event: &EventKind) -> Option<OrderC
                 price: fill.price,
                 quantity: fill.quantity,
                 liquidity: fill.liquidity,
+                trade_id: fill.trade_id,
             })
         }
         EventKind::Cancellation(cancellation) => Some(OrderChange::Canceled {

@@ -52,6 +52,7 @@ impl Order {
             price: self.price,
             time_in_force,
             is_post_only: self.is_post_only,
+            is_short_sale: false,
             open_quantity: Quantity(self.quantity.0.saturating_sub(self.cumulative_quantity.0)),
             cumulative_quantity: self.cumulative_quantity,
         };

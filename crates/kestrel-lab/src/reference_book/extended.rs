@@ -3,16 +3,18 @@
 use foldhash::HashMap;
 use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
-    Annotation, CancelCause, ClientOrderId, ClientTag, EventKind, ExtendedOperation,
-    LISTED_ANNOTATION_BYTES, LISTED_ORDER_BYTES, Lease, Liquidity, ListedOrder, NOTES_PER_FIRM_MAX,
-    Operation, OperationResult, OrderChange, OrderResult, OrderState, OrderUpdate, PAGE_BYTES_MAX,
-    PAGE_STARTS_MAX, Quantity, RESULT_UPDATES_MAX, RejectReason, TAGGED_ORDERS_PER_FIRM_MAX,
-    TaggedOperation, TaggedOrder, TaggedResult, TimeInForce,
+    Annotation, CancelCause, CancelReason, ClientOrderId, ClientTag, EventKind, ExtendedOperation,
+    LISTED_ANNOTATION_BYTES, LISTED_EXPIRY_BYTES, LISTED_ORDER_BYTES, Lease, Liquidity,
+    ListedOrder, NOTES_PER_FIRM_MAX, Operation, OperationResult, OrderChange, OrderResult,
+    OrderState, OrderUpdate, PAGE_BYTES_MAX, PAGE_STARTS_MAX, Quantity, RESULT_UPDATES_MAX,
+    RejectReason, TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation, TaggedOrder, TaggedResult,
+    TimeInForce,
 };
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId, Timestamp};
 use kestrel_protocol::quota::QuotaHolder;
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
+use super::venue::Expiry;
 use super::{EventHandler, Order, OrderKey, ReferenceBook, require};
 
 #[derive(Clone, Default)]
@@ -86,6 +88,28 @@ impl Extension {
         Some((firm, order))
     }
 
+    /// Emits the update of a removed order, if it had a tag.
+    pub fn report_removal(
+        &mut self,
+        timestamp: Timestamp,
+        key: OrderKey,
+        reason: CancelReason,
+        emit: &mut impl EventHandler,
+    ) {
+        if let Some((_, order)) = self.remove_order(key) {
+            let cause = CancelCause::Unsolicited(reason);
+            let update = OrderUpdate {
+                timestamp,
+                session: key.session,
+                change: OrderChange::Canceled { order, cause },
+            };
+            emit(
+                Audience::Client(key.client),
+                EventKind::OrderUpdate(Box::new(update)),
+            );
+        }
+    }
+
     fn check_capacity(&self, firm: ReplicaId) -> Result<(), RejectReason> {
         let order_count = self.order_counts.get(&firm).copied().unwrap_or(0);
         require(
@@ -102,7 +126,13 @@ impl Order {
             symbol: self.symbol,
             side: self.side,
             price: Some(self.price),
-            time_in_force: TimeInForce::Gtc,
+            time_in_force: match self.expiry {
+                None => TimeInForce::Gtc,
+                Some(Expiry::Day(_)) => TimeInForce::Day,
+                Some(Expiry::Date(date)) => TimeInForce::Gtd(date),
+                Some(Expiry::Time(time)) => TimeInForce::Gtt(time),
+            },
+            is_short_sale: self.is_short_sale,
             is_post_only: self.is_post_only,
             open_quantity: Quantity(self.open_quantity),
             cumulative_quantity: Quantity(self.cumulative_quantity),
@@ -159,8 +189,15 @@ impl<'a, E: EventHandler> Emitter<'a, E> {
         events: Vec<(Audience, EventKind)>,
     ) {
         let mut maker_fill = None;
-        for (audience, event) in events {
+        let mut events = events.into_iter().peekable();
+        while let Some((audience, event)) = events.next() {
             (self.emit)(audience, event.clone());
+            while let Some((reader, copy)) =
+                events.next_if(|next| matches!(next.1, EventKind::DropCopy(_)))
+            {
+                (self.emit)(reader, copy);
+            }
+
             let create_key = |session, id| match audience {
                 Audience::Client(client) => OrderKey {
                     client,
@@ -213,6 +250,7 @@ fn apply_fill(
         order: order.clone(),
         price: fill.price,
         quantity: fill.quantity,
+        trade_id: fill.trade_id,
         liquidity,
     }
 }
@@ -272,12 +310,14 @@ impl ReferenceBook {
         operation: &ExtendedOperation,
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
-        let is_firm_mark = matches!(context.authority, Authority::Firm(_))
-            && matches!(operation, ExtendedOperation::Mark(_));
-        require(
-            context.authority == Authority::Client || is_firm_mark,
-            RejectReason::NotAuthorized,
-        )?;
+        let is_allowed = match operation {
+            ExtendedOperation::Market(_) => true,
+            ExtendedOperation::Mark(_)
+            | ExtendedOperation::ListPage { .. }
+            | ExtendedOperation::ListPageStarts { .. } => context.authority != Authority::Quorum,
+            _ => context.authority == Authority::Client,
+        };
+        require(is_allowed, RejectReason::NotAuthorized)?;
         let lease = self.extension.leases.entry(context.client).or_default();
         require(
             operation.get_term().is_none_or(|term| term == lease.term),
@@ -343,6 +383,9 @@ impl ReferenceBook {
                 )?;
                 self.extension.set_note(context.firm, key, note);
             }
+            ExtendedOperation::Market(operation) => {
+                return self.execute_market_operation(context, &operation, emit);
+            }
             ExtendedOperation::Mark(value) => {
                 emit(Audience::Client(context.client), EventKind::Marker(value));
             }
@@ -382,6 +425,7 @@ impl ReferenceBook {
         request: &TaggedOperation,
         emit: &mut impl EventHandler,
     ) -> OperationResult {
+        self.remove_reachable_backlog(context, &request.operation, emit);
         let mut emitter = Emitter::new(context, emit);
         let outcome = self.apply_tagged(context, request, &mut emitter);
         if let Err(reason) = outcome {
@@ -399,7 +443,15 @@ impl ReferenceBook {
 
         let mut updates = emitter.own_updates;
         updates.truncate(RESULT_UPDATES_MAX);
-        OperationResult::Tagged(Box::new(TaggedResult { outcome, updates }))
+        let result = OperationResult::Tagged(Box::new(TaggedResult { outcome, updates }));
+        (self.venue).copy_request(
+            context,
+            request.operation,
+            Some(&request.tag),
+            &result,
+            emit,
+        );
+        result
     }
 
     fn apply_tagged(
@@ -416,7 +468,7 @@ impl ReferenceBook {
         }
         if let Operation::New(order) = operation
             && order.price.is_some()
-            && order.time_in_force == TimeInForce::Gtc
+            && order.time_in_force.is_resting()
         {
             self.extension.check_capacity(context.firm)?;
             self.check_tag_quotas(context, &ClientTag::default(), &tag)?;
@@ -489,7 +541,7 @@ impl ReferenceBook {
         for order in orders {
             let tagged = self.extension.find_order(order.key);
             let annotation = tagged.map(|tagged| tagged.annotation);
-            page_bytes += LISTED_ORDER_BYTES;
+            page_bytes += LISTED_ORDER_BYTES + order.expiry.map_or(0, |_| LISTED_EXPIRY_BYTES);
             if let Some(annotation) = &annotation {
                 page_bytes += LISTED_ANNOTATION_BYTES + annotation.tag.as_bytes().len();
             }

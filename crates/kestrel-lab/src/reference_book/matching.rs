@@ -3,17 +3,40 @@
 use kestrel_book::{
     CancelReason, ClientLimits, EventKind, Execution, FOK_SCAN_ORDERS_MAX, Liquidity, NewOrder,
     OperationResult, OrderResult, Price, Quantity, RejectReason, Replacement, SelfTradePrevention,
-    Side, TimeInForce, Trade,
+    Side, TimeInForce, Trade, TradeId,
 };
 use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Audience, Context};
 
+use super::venue::Venue;
 use super::{
     EventHandler, Level, Order, OrderKey, ReferenceBook, emit_cancellation, get_level_rank, require,
 };
 
 impl Order {
-    pub(super) fn from_new_order(context: &Context, new: &NewOrder, number: u64) -> Self {
+    /// Returns whether its self-trade prevention applies to `maker`.
+    pub(super) fn avoids(&self, maker: &Self) -> bool {
+        match self.self_trade_prevention {
+            SelfTradePrevention::Off => false,
+            SelfTradePrevention::CancelIncoming | SelfTradePrevention::CancelResting => {
+                self.key.has_same_session(&maker.key)
+            }
+            SelfTradePrevention::CancelIncomingFirm | SelfTradePrevention::CancelRestingFirm => {
+                self.firm == maker.firm
+            }
+        }
+    }
+
+    pub(super) fn is_stopped_by(&self, maker: &Self) -> bool {
+        self.avoids(maker) && !self.self_trade_prevention.cancels_resting()
+    }
+
+    pub(super) fn from_new_order(
+        context: &Context,
+        venue: &Venue,
+        new: &NewOrder,
+        number: u64,
+    ) -> Self {
         Self {
             key: OrderKey::new(context, new.client_order_id),
             firm: context.firm,
@@ -27,7 +50,14 @@ impl Order {
             open_quantity: new.quantity.0,
             cumulative_quantity: 0,
             is_post_only: new.is_post_only,
-            self_trade_prevention: new.self_trade_prevention,
+            is_short_sale: new.is_short_sale,
+            expiry: venue.to_expiry(new.time_in_force),
+            self_trade_prevention: match new.self_trade_prevention {
+                SelfTradePrevention::Off => {
+                    venue.get_client_rules(context.client).self_trade_prevention
+                }
+                mode => mode,
+            },
             entry_number: number,
             priority_number: number,
         }
@@ -41,13 +71,17 @@ impl ReferenceBook {
         new: &NewOrder,
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
-        let may_rest = new.price.is_some() && new.time_in_force == TimeInForce::Gtc;
+        let may_rest = new.price.is_some() && new.time_in_force.is_resting();
         require(new.price != Some(Price(0)), RejectReason::InvalidPrice)?;
         require(new.quantity.0 > 0, RejectReason::InvalidQuantity)?;
         require(may_rest || !new.is_post_only, RejectReason::InvalidPostOnly)?;
-        let order = Order::from_new_order(context, new, self.allocate_number());
+        let number = self.allocate_number();
+        let mut order = Order::from_new_order(context, &self.venue, new, number);
         self.check_unused_id(order.key)?;
         self.check_admission(&order)?;
+        self.check_attributes(new, &order)?;
+        self.check_trading_is_allowed(context)?;
+        order.price = self.check_prices(&order, new.price.is_none())?;
         if may_rest {
             let order_count = self
                 .accounts
@@ -122,21 +156,27 @@ impl ReferenceBook {
             self.check_unused_id(key)?;
         }
         self.check_admission(&order)?;
+        self.check_trading_is_allowed(context)?;
         if is_removal {
             return self.cancel_order(context, original_key.id, emit);
+        }
+        let loses_priority =
+            order.price != original.price || order.open_quantity > original.open_quantity;
+        if loses_priority {
+            self.check_prices(&order, false)?;
         }
         self.check_move_quota(context, &original, &order)?;
         self.check_post_only(&order)?;
 
         self.remove_order(original_key);
-        if order.price != original.price || order.open_quantity > original.open_quantity {
+        if loses_priority {
             self.emit_depth(&original, emit);
             order.priority_number = self.allocate_number();
         }
         Ok(self.match_order(context, order, true, emit))
     }
 
-    fn get_limits(&self, client: ClientId) -> ClientLimits {
+    pub(super) fn get_limits(&self, client: ClientId) -> ClientLimits {
         self.accounts
             .get(&client)
             .and_then(|account| account.limits)
@@ -185,7 +225,7 @@ impl ReferenceBook {
             .map(|(_, level)| level)
     }
 
-    fn find_maker(&self, taker: &Order) -> Option<Order> {
+    pub(super) fn find_maker(&self, taker: &Order) -> Option<Order> {
         self.find_order(
             *self
                 .iter_crossed_levels(taker)
@@ -225,13 +265,13 @@ impl ReferenceBook {
                 (index as u64) < self.get_fill_limit(context),
                 RejectReason::FillQuota,
             )?;
-            if !has_prevention || !key.has_same_session(&taker.key) {
-                let maker = self.find_order(*key).expect("a queued order is resting");
+            let maker = self.find_order(*key).expect("a queued order is resting");
+            if !taker.avoids(&maker) {
                 unfilled_quantity = unfilled_quantity.saturating_sub(maker.open_quantity);
                 if unfilled_quantity == 0 {
                     return Ok(true);
                 }
-            } else if taker.self_trade_prevention == SelfTradePrevention::CancelIncoming {
+            } else if taker.is_stopped_by(&maker) {
                 break;
             }
         }
@@ -249,17 +289,10 @@ impl ReferenceBook {
         let initial_quantity = taker.open_quantity;
         let mut previous_maker: Option<Order> = None;
         let mut maker_count = 0;
+        let mut fill_count = 0;
         while let Some(mut maker) = self.find_maker(&taker).filter(|_| taker.open_quantity > 0) {
-            let is_own_order = maker.key.has_same_session(&taker.key);
-            let prevention = if is_own_order {
-                taker.self_trade_prevention
-            } else {
-                SelfTradePrevention::Off
-            };
             maker_count += 1;
-            if prevention == SelfTradePrevention::CancelIncoming
-                || maker_count > self.get_fill_limit(context)
-            {
+            if taker.is_stopped_by(&maker) || maker_count > self.get_fill_limit(context) {
                 may_rest = false;
                 break;
             }
@@ -271,11 +304,25 @@ impl ReferenceBook {
             }
             self.work_units += 1;
             self.remove_order(maker.key);
-            if prevention == SelfTradePrevention::CancelResting {
-                emit_cancellation(context, &maker, CancelReason::SelfTradePrevention, emit);
+            if taker.avoids(&maker) {
+                emit_cancellation(
+                    &self.venue,
+                    context.timestamp,
+                    &maker,
+                    CancelReason::SelfTradePrevention,
+                    emit,
+                );
                 continue;
             }
-            fill_orders(context, &mut taker, &mut maker, emit);
+            fill_count += 1;
+            fill_orders(
+                context,
+                &self.venue,
+                fill_count,
+                [&mut taker, &mut maker],
+                emit,
+            );
+            self.venue.record_trade(maker.symbol, maker.price);
             if maker.open_quantity > 0 {
                 self.insert_order(maker);
             }
@@ -300,8 +347,9 @@ impl ReferenceBook {
 /// Trades the smaller of the two open quantities at the price of `maker`.
 fn fill_orders(
     context: &Context,
-    taker: &mut Order,
-    maker: &mut Order,
+    venue: &Venue,
+    index: u32,
+    [taker, maker]: [&mut Order; 2],
     emit: &mut impl EventHandler,
 ) {
     let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
@@ -311,6 +359,10 @@ fn fill_orders(
         taker_side: taker.side,
         price: maker.price,
         quantity,
+        trade_id: (context.rules_version > RulesVersion::INITIAL).then_some(TradeId {
+            position: context.position,
+            index,
+        }),
     };
     for (order, liquidity) in [(taker, Liquidity::Taker), (maker, Liquidity::Maker)] {
         order.open_quantity -= quantity.0;
@@ -326,11 +378,10 @@ fn fill_orders(
             quantity,
             leaves_quantity: Quantity(order.open_quantity),
             cumulative_quantity: Quantity(order.cumulative_quantity),
+            trade_id: trade.trade_id,
+            is_short_sale: order.is_short_sale,
         };
-        emit(
-            Audience::Client(order.key.client),
-            EventKind::Execution(execution),
-        );
+        venue.emit_with_copies(order.key.client, EventKind::Execution(execution), emit);
     }
     emit(Audience::Public, EventKind::Trade(trade));
 }

@@ -9,6 +9,8 @@ mod queries;
 mod quotas;
 #[cfg(test)]
 mod tests;
+mod venue;
+mod venue_operations;
 mod work;
 
 use std::collections::BTreeMap;
@@ -21,12 +23,13 @@ use kestrel_book::{
     Quantity, RejectReason, Request, SelfTradePrevention, Side, Symbol,
 };
 
-use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
 use self::extended::Extension;
 use self::quotas::Holdings;
+use self::venue::{Expiry, Venue};
 
 /// Receives each event of an operation with its audience. The event's position is that of the operation.
 pub trait EventHandler: FnMut(Audience, EventKind) {}
@@ -64,6 +67,8 @@ struct Order {
     open_quantity: u64,
     cumulative_quantity: u64,
     is_post_only: bool,
+    is_short_sale: bool,
+    expiry: Option<Expiry>,
     self_trade_prevention: SelfTradePrevention,
     /// Orders the session's list. A replace keeps it.
     entry_number: u64,
@@ -134,6 +139,7 @@ pub struct ReferenceBook {
     /// The symbols that the current operation may have left unused.
     changed_symbols: Vec<Symbol>,
     work_units: u64,
+    venue: Venue,
 }
 
 impl ReferenceBook {
@@ -144,6 +150,7 @@ impl ReferenceBook {
             .map(|symbol| (*symbol, Market::default()))
             .collect();
         Self {
+            venue: Venue::new(configuration.market.clone().unwrap_or_default()),
             configuration,
             markets,
             accounts: HashMap::default(),
@@ -188,11 +195,14 @@ impl ReferenceBook {
         emit: &mut impl EventHandler,
     ) -> OperationResult {
         self.begin_operation(context);
+        self.remove_reachable_backlog(context, operation, emit);
         let result = if self.extension.has_orders() {
             self.execute_with_updates(context, operation, emit)
         } else {
             self.execute_basic(context, operation, None, emit)
         };
+        self.venue
+            .copy_request(context, *operation, None, &result, emit);
         self.free_symbols();
         result
     }
@@ -322,7 +332,7 @@ impl ReferenceBook {
         self.work_units += orders.len() as u64;
         for order in orders {
             self.remove_order(order.key);
-            emit_cancellation(context, order, reason, emit);
+            emit_cancellation(&self.venue, context.timestamp, order, reason, emit);
             self.emit_depth(order, emit);
         }
         OperationResult::MassCanceled {
@@ -390,6 +400,11 @@ impl ReferenceBook {
     }
 
     fn insert_order(&mut self, order: Order) {
+        if let Some(expiry) = order.expiry {
+            self.venue
+                .expiring_orders
+                .insert((expiry, order.priority_number), order.key);
+        }
         let levels = &mut self.markets.entry(order.symbol).or_default().sides[order.side as usize];
         let level = levels
             .entry(get_level_rank(order.side, order.price.0))
@@ -416,6 +431,11 @@ impl ReferenceBook {
         let session = account.sessions.get_mut(&key.session)?;
         let order = session.orders.remove(&key.id)?;
         session.ids_by_entry.remove(&order.entry_number);
+        if let Some(expiry) = order.expiry {
+            self.venue
+                .expiring_orders
+                .remove(&(expiry, order.priority_number));
+        }
         session.order_counts[order.side as usize] -= 1;
         account.order_count -= 1;
         self.order_count -= 1;
@@ -469,13 +489,14 @@ fn require(condition: bool, reason: RejectReason) -> Result<(), RejectReason> {
 }
 
 fn emit_cancellation(
-    context: &Context,
+    venue: &Venue,
+    timestamp: Timestamp,
     order: &Order,
     reason: CancelReason,
     emit: &mut impl EventHandler,
 ) {
     let cancellation = Cancellation {
-        timestamp: context.timestamp,
+        timestamp,
         session: order.key.session,
         client_order_id: order.key.id,
         symbol: order.symbol,
@@ -485,8 +506,9 @@ fn emit_cancellation(
         cumulative_quantity: Quantity(order.cumulative_quantity),
         reason,
     };
-    emit(
-        Audience::Client(order.key.client),
+    venue.emit_with_copies(
+        order.key.client,
         EventKind::Cancellation(cancellation),
+        emit,
     );
 }

@@ -84,6 +84,11 @@ impl ReferenceBook {
     pub fn release_client(&mut self, firm: ReplicaId, client: ClientId) {
         self.accounts.entry(client).or_default().limits = None;
         self.extension.remove_client(firm, client);
+        self.venue.client_rules.remove(&client);
+        self.venue.drop_copies.remove(&(firm, client));
+        self.venue
+            .kill_switches
+            .retain(|scope, _| scope.0 != client);
     }
 
     pub fn get_symbol_count(&self) -> usize {
@@ -183,8 +188,13 @@ impl ReferenceBook {
     /// Notes the rules of the next operation. The first under version 2 frees every unused symbol.
     pub(super) fn begin_operation(&mut self, context: &Context) {
         self.work_units = 0;
-        if context.rules_version > self.rules_version {
-            self.rules_version = context.rules_version;
+        self.venue.firms.insert(context.client, context.firm);
+        self.adopt_rules(context.rules_version);
+    }
+
+    pub(super) fn adopt_rules(&mut self, rules_version: RulesVersion) {
+        if rules_version > self.rules_version {
+            self.rules_version = rules_version;
             self.changed_symbols.extend(self.markets.keys());
             self.free_symbols();
         }
@@ -197,9 +207,11 @@ impl ReferenceBook {
         for symbol in self.changed_symbols.drain(..).filter(|_| may_free) {
             if let Some(market) = self.markets.get(&symbol)
                 && !market.is_halted
+                && !self.venue.symbol_rules.contains_key(&symbol)
                 && market.sides.iter().all(|levels| levels.is_empty())
             {
                 self.markets.remove(&symbol);
+                self.venue.reference_prices.remove(&symbol);
             }
         }
     }

@@ -16,23 +16,25 @@ impl ReferenceBook {
     }
 
     pub fn classify_work(&self, context: &Context, request: &Request) -> WorkClass {
+        if let Request::Extended(extended) = request
+            && let ExtendedOperation::Market(operation) = &**extended
+        {
+            return self.classify_market_operation(context, operation);
+        }
+
         let is_listing = matches!(request, Request::Extended(extended) if matches!(
             **extended,
             ExtendedOperation::ListPage { .. } | ExtendedOperation::ListPageStarts { .. }
         ));
         let is_costly = match request.get_operation() {
-            Some(Operation::New(order)) => {
-                return self.classify_taker(&Order::from_new_order(context, &order, 0));
-            }
-            Some(Operation::Replace(replacement)) => {
-                let key = OrderKey::new(context, replacement.original_client_order_id);
-                let Some(mut order) = self.find_order(key) else {
+            Some(operation @ (Operation::New(_) | Operation::Replace(_))) => {
+                let Some(taker) = self.find_taker(context, &operation) else {
                     return WorkClass::Ordinary;
                 };
-                let included = order.cumulative_quantity * u64::from(replacement.includes_fills);
-                order.open_quantity = replacement.quantity.0.saturating_sub(included);
-                order.price = replacement.price;
-                return self.classify_taker(&order);
+                if !self.venue.has_backlog() {
+                    return self.classify_taker(&taker);
+                }
+                self.find_maker(&taker).is_some()
             }
             Some(Operation::MassCancel { symbol, side, .. }) => {
                 let session = self.find_session(context.client, context.session);
@@ -47,6 +49,22 @@ impl ReferenceBook {
             WorkClass::Costly
         } else {
             WorkClass::Ordinary
+        }
+    }
+
+    /// Returns the incoming order of a new order, or of a replace whose target rests.
+    pub(super) fn find_taker(&self, context: &Context, operation: &Operation) -> Option<Order> {
+        match operation {
+            Operation::New(order) => Some(Order::from_new_order(context, &self.venue, order, 0)),
+            Operation::Replace(replacement) => {
+                let mut order =
+                    self.find_order(OrderKey::new(context, replacement.original_client_order_id))?;
+                let included = order.cumulative_quantity * u64::from(replacement.includes_fills);
+                order.open_quantity = replacement.quantity.0.saturating_sub(included);
+                order.price = replacement.price;
+                Some(order)
+            }
+            _ => None,
         }
     }
 
@@ -68,17 +86,17 @@ impl ReferenceBook {
         })
     }
 
-    fn iter_queue(&self, level: &Level) -> impl Iterator<Item = Order> {
+    pub(super) fn iter_queue(&self, level: &Level) -> impl Iterator<Item = Order> {
         let keys = level.queue.values();
         keys.map(|key| self.find_order(*key).expect("a queued order is resting"))
     }
 
     fn classify_taker(&self, taker: &Order) -> WorkClass {
-        let cancels_resting = taker.self_trade_prevention == SelfTradePrevention::CancelResting;
+        let cancels_resting = taker.self_trade_prevention.cancels_resting();
         let makers = (self.iter_crossed_levels(taker)).flat_map(|level| self.iter_queue(level));
         let makers = Vec::from_iter(makers.take(ORDINARY_ORDER_COUNT + 1));
         let tradable = (makers.iter().take(ORDINARY_ORDER_COUNT))
-            .filter(|maker| !cancels_resting || !maker.key.has_same_session(&taker.key));
+            .filter(|maker| !cancels_resting || !taker.avoids(maker));
         let quantity: u128 = tradable.map(|maker| u128::from(maker.open_quantity)).sum();
         if makers.len() <= ORDINARY_ORDER_COUNT || quantity >= taker.open_quantity.into() {
             return WorkClass::Ordinary;
@@ -143,9 +161,9 @@ impl ReferenceBook {
                 order_count += 1;
                 units += u64::from(!is_skipped);
 
-                if !has_prevention || !maker.key.has_same_session(&taker.key) {
+                if !taker.avoids(&maker) {
                     quantity += u128::from(maker.open_quantity);
-                } else if taker.self_trade_prevention == SelfTradePrevention::CancelIncoming {
+                } else if taker.is_stopped_by(&maker) {
                     return units;
                 } else {
                     possible_quantity -= u128::from(maker.open_quantity);

@@ -8,7 +8,9 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
 use foldhash::HashMap;
-use kestrel_book::{BookConfiguration, ClientOrderId, Operation, OperationResult, Request, Symbol};
+use kestrel_book::{
+    BookConfiguration, ClientOrderId, Operation, OperationResult, Request, Schedule, Symbol,
+};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_protocol::quota::{QuotaHolder, Quotas};
@@ -38,6 +40,8 @@ struct Router {
     partition_count: usize,
     /// Symbols that are yet to be listed, at least.
     symbol_capacity: usize,
+    /// The partitions do not follow batch time, so they need a venue that never closes.
+    is_always_open: bool,
     symbols: HashMap<Symbol, u8>,
     /// Every resting order. Filled and replaced orders stay, because the router sees no results.
     orders: HashMap<(ClientId, SessionId, ClientOrderId), u8>,
@@ -68,7 +72,7 @@ impl Router {
                     None => return Ok(0),
                 }
             }
-            Operation::New(order) => {
+            Operation::New(order) if self.is_always_open && !order.time_in_force.has_expiry() => {
                 let next_partition = (self.symbols.len() % self.partition_count) as u8;
                 (
                     order.client_order_id,
@@ -148,6 +152,9 @@ impl PartitionedBook {
             router: Router {
                 partition_count,
                 symbol_capacity,
+                is_always_open: (configuration.market.as_ref()).is_none_or(|rules| {
+                    rules.holidays.is_empty() && rules.schedule == Schedule::default()
+                }),
                 symbols: HashMap::default(),
                 orders: HashMap::default(),
             },

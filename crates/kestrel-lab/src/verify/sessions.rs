@@ -12,7 +12,7 @@ use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::{ClientId, Epoch, Position, RulesVersion, SessionId};
 use kestrel_protocol::quota::{QuotaHolder, Quotas};
 use kestrel_protocol::request::{Action, Request};
-use kestrel_protocol::state_machine::{Audience, Authority, Context, WorkClass};
+use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context, WorkClass};
 use serde::{Deserialize, Serialize};
 
 use super::registry::{Admission, BookChange, Registry};
@@ -110,6 +110,8 @@ pub(super) enum BookEffect<'a> {
 
 /// The book and the shares of work.
 pub(super) trait StepHandler {
+    fn begin_batch(&mut self, _batch: &BatchContext) {}
+
     fn admit_step(&mut self, _step: &Step<'_>) -> Admission {
         Admission::Admitted
     }
@@ -117,7 +119,7 @@ pub(super) trait StepHandler {
     fn execute_step(&mut self, step: Step<'_>, effect: Option<BookEffect<'_>>);
 }
 
-/// A function throttles nothing.
+/// A function throttles nothing, and ignores the passage of time.
 impl<F: FnMut(Step<'_>, Option<BookEffect<'_>>)> StepHandler for F {
     fn execute_step(&mut self, step: Step<'_>, effect: Option<BookEffect<'_>>) {
         self(step, effect);
@@ -166,6 +168,12 @@ impl SessionRules {
         self.registry.approvals.set_time(batch.timestamp);
         if rules_version > RulesVersion::INITIAL {
             self.contention.note_batch(batch);
+            handler.begin_batch(&BatchContext {
+                position: Position(self.next_position),
+                timestamp: batch.timestamp,
+                rules_version,
+                clock_skew_max_us: self.registry.limits.clock_skew_max_us,
+            });
         }
 
         for envelope in &batch.envelopes {
@@ -286,15 +294,21 @@ struct BookHandler<'a> {
     handle_execution: &'a mut dyn FnMut(&Execution),
 }
 
+fn create_event_logger(log: &mut Option<&mut ClientLog>) -> impl EventHandler {
+    |audience, event| {
+        if let Some(log) = log
+            .as_mut()
+            .filter(|log| audience == Audience::Client(log.client))
+        {
+            log.events.push(event);
+        }
+    }
+}
+
 impl BookHandler<'_> {
     fn execute_request(&mut self, request: &AdmittedRequest) {
-        let mut log_event = |audience, event| {
-            let log = self.client_log.as_mut();
-            if let Some(log) = log.filter(|log| audience == Audience::Client(log.client)) {
-                log.events.push(event);
-            }
-        };
-        let (result, work_units) = request.execute_on(self.book, &mut log_event);
+        let (result, work_units) =
+            request.execute_on(self.book, &mut create_event_logger(&mut self.client_log));
         self.work_rules.charge_work(&request.context, work_units);
 
         let execution = request.to_execution(result);
@@ -324,6 +338,11 @@ impl BookHandler<'_> {
 }
 
 impl StepHandler for BookHandler<'_> {
+    fn begin_batch(&mut self, batch: &BatchContext) {
+        self.book
+            .begin_batch(batch, &mut create_event_logger(&mut self.client_log));
+    }
+
     fn admit_step(&mut self, step: &Step<'_>) -> Admission {
         let (conditions, context, class) = match step {
             Step::Request(request) => (

@@ -198,11 +198,12 @@ fn apply_options(
     table: &TableReader<impl BufRead>,
     mut operation: Operation,
 ) -> anyhow::Result<Operation> {
-    const EXPECTED: &str = "expected post-only, cancel-incoming or cancel-resting for a new order, or includes-fills for a replace";
+    const EXPECTED: &str = "expected post-only, short-sale or a self-trade prevention for a new order, or includes-fills for a replace";
     let options = String::from_utf8_lossy(table.get_field(OPTIONS)).to_ascii_lowercase();
     for option in options.split_whitespace() {
         match (&mut operation, option, option.parse()) {
             (Operation::New(order), "post-only", _) => order.is_post_only = true,
+            (Operation::New(order), "short-sale", _) => order.is_short_sale = true,
             (Operation::New(order), _, Ok(prevention)) => order.self_trade_prevention = prevention,
             (Operation::Replace(replacement), "includes-fills", _) => {
                 replacement.includes_fills = true

@@ -14,7 +14,7 @@ use crate::codec;
 use crate::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use crate::message::consensus::compute_results_digest;
 use crate::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
-use crate::state_machine::{Authority, Context, EventSink, StateMachine};
+use crate::state_machine::{Authority, BatchContext, Context, EventSink, StateMachine};
 
 /// Requests that are prefetched together. Their records fit in the L1 cache. See `journal/session-table.md`.
 const GROUP_SIZE: usize = 64;
@@ -104,6 +104,7 @@ impl<S: StateMachine> Engine<S> {
             applied: None,
         };
         let is_checkpoint = executor.begin_batch(batch);
+        executor.advance_application_time();
         executor.execute_requests(batch, observer);
         let throttled = executor.throttled_indexes.iter();
         let throttled = throttled.map(|index| &batch.envelopes[*index]);
@@ -130,6 +131,19 @@ impl<S: StateMachine> Engine<S> {
 }
 
 impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
+    fn advance_application_time(&mut self) {
+        let configuration = &self.state.configuration;
+        if !configuration.has_initial_rules() {
+            let context = BatchContext {
+                position: self.state.counters.next_position,
+                timestamp: self.state.counters.timestamp,
+                rules_version: configuration.rules_version,
+                clock_skew_max_us: configuration.limits.clock_skew_max_us,
+            };
+            self.state.state_machine.begin_batch(&context, self.events);
+        }
+    }
+
     fn execute_requests(
         &mut self,
         batch: &'a Batch,

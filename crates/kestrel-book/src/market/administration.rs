@@ -1,0 +1,262 @@
+//! Executes the [`MarketOperation`]s that change rules and controls.
+
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink};
+
+use super::MarketChange;
+use super::state::{Control, SymbolState};
+use crate::book::{Book, Call};
+use crate::matching::require;
+use crate::{
+    CONTROLS_PER_FIRM_MAX, CancelReason, DROP_COPIES_PER_FIRM_MAX, EventKind, KillSwitch,
+    MASS_CANCEL_ORDERS_MAX, MarketOperation, MarketRules, OperationResult, RejectReason, Symbol,
+};
+
+/// A holiday this many days before the batch's date in UTC has passed in every time zone.
+const HOLIDAY_RETENTION_DAYS: u64 = 7;
+const DAY_US: u64 = 24 * 3600 * 1_000_000;
+
+impl Book {
+    pub(crate) fn execute_market_operation(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        operation: &MarketOperation,
+    ) -> Result<OperationResult, RejectReason> {
+        let context = call.context;
+        require(
+            operation.is_allowed(context.authority),
+            RejectReason::NotAuthorized,
+        )?;
+        match *operation {
+            MarketOperation::GetMarket => return Ok(self.read_market()),
+            MarketOperation::ListSymbols { start } => return Ok(self.list_symbols(start)),
+            MarketOperation::GetClient => return Ok(self.read_client(context)),
+            MarketOperation::ListSessions { start } => {
+                return Ok(self.list_sessions(context.client, start));
+            }
+            MarketOperation::RenewSessionLease {
+                session,
+                timeout_us,
+            } => {
+                self.renew_session_lease(call, session, timeout_us)?;
+            }
+            MarketOperation::EndSessionLease {
+                session,
+                cancels_orders,
+            } => {
+                self.end_session_lease(call, session, cancels_orders)?;
+            }
+            MarketOperation::SetKillSwitch {
+                session,
+                is_engaged,
+            } => {
+                self.set_kill_switch(call, session, is_engaged)?;
+            }
+            MarketOperation::SetClientRules(rules) => {
+                self.change_market(MarketChange::ClientRules(context.client, rules));
+            }
+            MarketOperation::SetDropCopy(is_enabled) => self.set_drop_copy(context, is_enabled)?,
+            _ => self.execute_quorum_operation(call, operation)?,
+        }
+        Ok(OperationResult::Applied)
+    }
+
+    fn execute_quorum_operation(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        operation: &MarketOperation,
+    ) -> Result<(), RejectReason> {
+        let mut rules = self.store.market.rules.clone();
+        let mut is_halted = self.store.market.status.is_halted;
+        match *operation {
+            MarketOperation::SetSchedule(ref schedule) => rules.schedule = schedule.clone(),
+            MarketOperation::SetHoliday { date, is_holiday } => {
+                let today = call.context.timestamp.0 / DAY_US;
+                rules.holidays.retain(|other| {
+                    *other != date && u64::from(other.0) + HOLIDAY_RETENTION_DAYS >= today
+                });
+                rules.holidays.extend(is_holiday.then_some(date));
+            }
+            MarketOperation::SetMarketHalt(value) => is_halted = value,
+            MarketOperation::SetDefaultSymbolRules(symbols) => rules.symbols = symbols,
+            MarketOperation::SetDefaultClientRules(clients) => rules.clients = clients,
+            MarketOperation::SetSymbolRules { symbol, rules } => {
+                let is_valid = rules.is_none_or(|rules| rules.validate().is_ok());
+                require(is_valid, RejectReason::InvalidRules)?;
+                return self.update_symbol(symbol, |state| state.rules = rules);
+            }
+            MarketOperation::SetReferencePrice { symbol, price } => {
+                require(price.0 > 0, RejectReason::InvalidPrice)?;
+                return self.update_symbol(symbol, |state| state.reference_price = Some(price));
+            }
+            _ => return Err(RejectReason::NotAuthorized),
+        }
+
+        require(rules.validate().is_ok(), RejectReason::InvalidRules)?;
+        self.change_market(MarketChange::Rules(Box::new(rules)));
+        self.update_status(call, is_halted);
+        Ok(())
+    }
+
+    fn update_symbol(
+        &mut self,
+        symbol: Symbol,
+        update: impl FnOnce(&mut SymbolState),
+    ) -> Result<(), RejectReason> {
+        let listing = self.resolve_symbol(symbol)?;
+        self.check_symbol_capacity(listing)?;
+        let listing = listing.unwrap_or_else(|| self.add_listing(symbol));
+        self.store.emptied_listings.push(listing);
+
+        let mut state = self.store.market.get_symbol(symbol);
+        update(&mut state);
+        self.change_market(MarketChange::Symbol(symbol, state));
+        Ok(())
+    }
+
+    /// Returns whether a listing without orders may be removed, and then forgets its reference price.
+    pub(crate) fn release_symbol(&mut self, symbol: Symbol) -> bool {
+        let state = self.store.market.get_symbol(symbol);
+        if state.rules.is_none() && state.reference_price.is_some() {
+            self.change_market(MarketChange::Symbol(symbol, SymbolState::default()));
+        }
+        state.rules.is_none()
+    }
+
+    fn renew_session_lease(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        session: SessionId,
+        timeout_us: u64,
+    ) -> Result<(), RejectReason> {
+        let clock = self.store.market.clock;
+        let timeout_us = timeout_us.max(clock.lease_timeout_min_us);
+        let control = Control {
+            lease_deadline_us: Some(clock.elapsed_us.saturating_add(timeout_us)),
+            ..self
+                .store
+                .market
+                .get_control((call.context.client, Some(session)))
+        };
+        self.store_control(call.context, Some(session), control)
+    }
+
+    fn end_session_lease(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        session: SessionId,
+        cancels_orders: bool,
+    ) -> Result<(), RejectReason> {
+        let mut control = self
+            .store
+            .market
+            .get_control((call.context.client, Some(session)));
+        control.lease_deadline_us = None;
+        if cancels_orders {
+            control.removal.get_or_insert(CancelReason::Disconnect);
+        }
+        self.store_control(call.context, Some(session), control)?;
+        if cancels_orders {
+            self.begin_removal(call, Some(session));
+        }
+        Ok(())
+    }
+
+    fn set_kill_switch(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        session: Option<SessionId>,
+        is_engaged: bool,
+    ) -> Result<(), RejectReason> {
+        let context = call.context;
+        let sender = match context.authority {
+            Authority::Client => KillSwitch::Client,
+            _ => KillSwitch::Firm,
+        };
+        let mut control = self.store.market.get_control((context.client, session));
+        if is_engaged {
+            control.kill_switch = control.kill_switch.max(sender);
+            control.removal.get_or_insert(CancelReason::KillSwitch);
+        } else {
+            require(control.kill_switch <= sender, RejectReason::NotAuthorized)?;
+            control.kill_switch = KillSwitch::Released;
+        }
+
+        self.store_control(context, session, control)?;
+        call.emit_event(Audience::Client(context.client), || EventKind::KillSwitch {
+            session,
+            is_engaged,
+        });
+        if is_engaged {
+            self.begin_removal(call, session);
+        }
+        Ok(())
+    }
+
+    /// The limit spares a whole client's control, so that leases cannot keep its kill switch from working.
+    fn store_control(
+        &mut self,
+        context: &Context,
+        session: Option<SessionId>,
+        control: Control,
+    ) -> Result<(), RejectReason> {
+        let market = &self.store.market;
+        let scope = (context.client, session);
+        require(
+            market.control_counts[context.firm.to_index()] < CONTROLS_PER_FIRM_MAX
+                || session.is_none()
+                || control.is_unused()
+                || market.controls.contains_key(&scope),
+            RejectReason::ControlLimit,
+        )?;
+
+        let firm = context.firm;
+        self.change_market(MarketChange::Control(scope, Control { firm, ..control }));
+        Ok(())
+    }
+
+    /// Removes as many orders as a mass cancel. The next batches remove the rest.
+    fn begin_removal(&mut self, call: &mut Call<impl EventSink>, session: Option<SessionId>) {
+        let scope = (call.context.client, session);
+        let removed_count = self.remove_scope_orders(call, scope, MASS_CANCEL_ORDERS_MAX);
+        self.work_units += 2 * removed_count as u64;
+    }
+
+    fn set_drop_copy(&mut self, context: &Context, is_enabled: bool) -> Result<(), RejectReason> {
+        let drop_copies = self.store.market.iter_drop_copies(context.firm);
+        let other_count = drop_copies.filter(|other| *other != context.client).count();
+        require(
+            other_count < DROP_COPIES_PER_FIRM_MAX || !is_enabled,
+            RejectReason::DropCopyLimit,
+        )?;
+        self.change_market(MarketChange::DropCopy(
+            context.firm,
+            context.client,
+            is_enabled,
+        ));
+        Ok(())
+    }
+
+    /// Removes the rules, the drop copy and the kill switches of a revoked client. Its leases still lapse.
+    pub(crate) fn release_client_controls(&mut self, firm: ReplicaId, client: ClientId) {
+        self.change_market(MarketChange::ClientRules(client, None));
+        self.change_market(MarketChange::DropCopy(firm, client, false));
+
+        let scopes = (client, None)..=(client, Some(SessionId(u32::MAX)));
+        for scope in Vec::from_iter(self.store.market.blocked_scopes.range(scopes).copied()) {
+            let control = Control {
+                kill_switch: KillSwitch::Released,
+                ..self.store.market.get_control(scope)
+            };
+            self.change_market(MarketChange::Control(scope, control));
+        }
+    }
+}
+
+impl From<MarketRules> for super::Market {
+    fn from(rules: MarketRules) -> Self {
+        let mut market = Self::default();
+        market.apply_change(MarketChange::Rules(Box::new(rules)));
+        market
+    }
+}

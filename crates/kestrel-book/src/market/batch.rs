@@ -1,0 +1,86 @@
+//! What the passage of batch time does: it opens and closes the venue, lapses leases and removes orders.
+
+use kestrel_protocol::state_machine::{Audience, EventSink};
+
+use super::state::Clock;
+use super::{MarketChange, compute_removal_budget};
+use crate::book::{Book, Call};
+use crate::{CancelReason, EventKind, MarketStatus};
+
+/// A healthy cluster orders a batch every second. A longer step of batch time is an outage or a step of the clocks.
+pub const OUTAGE_GAP_US: u64 = 1_500_000;
+/// Covers a renewal interval of 1 s, a censoring primary's replacement, and a view change.
+const LEASE_MARGIN_US: u64 = 3_000_000;
+
+/// Returns the shortest lease. One primary can move batch time from `-clock_skew_max_us` to `+clock_skew_max_us`.
+pub fn compute_lease_timeout_min_us(clock_skew_max_us: u64) -> u64 {
+    (clock_skew_max_us.saturating_mul(2)).saturating_add(LEASE_MARGIN_US)
+}
+
+impl Book {
+    pub(crate) fn advance_time(&mut self, call: &mut Call<impl EventSink>, clock_skew_max_us: u64) {
+        let timestamp = call.context.timestamp;
+        let previous = self.store.market.clock;
+        let step_us = timestamp.0.checked_sub(previous.timestamp.0);
+        let mut clock = Clock {
+            timestamp,
+            lease_timeout_min_us: compute_lease_timeout_min_us(clock_skew_max_us),
+            ..previous
+        };
+        match step_us {
+            Some(step_us @ ..=OUTAGE_GAP_US) => {
+                clock.elapsed_us = clock.elapsed_us.saturating_add(step_us);
+            }
+            _ => clock.grace_end_us = clock.elapsed_us.saturating_add(clock.lease_timeout_min_us),
+        }
+        self.change_market(MarketChange::Clock(clock));
+
+        let status = self.store.market.status;
+        let phase_end = if status.is_open {
+            status.closes_at
+        } else {
+            status.opens_at
+        };
+        if step_us.is_none() || timestamp >= phase_end {
+            self.update_status(call, status.is_halted);
+        }
+
+        self.lapse_leases();
+        self.remove_backlog(call, compute_removal_budget(step_us.unwrap_or(0)));
+        self.store.market.may_have_backlog = self.has_backlog();
+    }
+
+    /// Computes the phase from the schedule, and announces it if it has changed.
+    pub(super) fn update_status(&mut self, call: &mut Call<impl EventSink>, is_halted: bool) {
+        let market = &self.store.market;
+        let now = market.clock.timestamp;
+        let day = (market.rules.schedule).find_trading_day(&market.rules.holidays, now);
+        let status = MarketStatus {
+            is_open: day.opens_at <= now,
+            is_halted,
+            trading_date: day.date,
+            opens_at: day.opens_at,
+            closes_at: day.closes_at,
+        };
+
+        let previous = market.status;
+        if status != previous && previous != MarketStatus::INITIAL {
+            call.emit_event(Audience::Public, || EventKind::MarketStatus(status));
+        }
+        self.change_market(MarketChange::Status(status));
+        self.store.market.may_have_backlog = true;
+    }
+
+    fn lapse_leases(&mut self) {
+        let clock = self.store.market.clock;
+        while clock.elapsed_us >= clock.grace_end_us
+            && let Some(&(deadline_us, scope)) = self.store.market.lease_deadlines.first()
+            && deadline_us <= clock.elapsed_us
+        {
+            let mut control = self.store.market.get_control(scope);
+            control.lease_deadline_us = None;
+            control.removal.get_or_insert(CancelReason::Disconnect);
+            self.change_market(MarketChange::Control(scope, control));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Copies a firm's requests, fills and cancellations to its drop copy clients.
+
+use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::state_machine::{Audience, Authority, EventSink};
+
+use crate::book::{Book, Call};
+use crate::store::Order;
+use crate::{
+    ClientTag, CopiedChange, DropCopy, EventKind, Operation, OperationResult, OrderResult,
+    RejectReason,
+};
+
+impl Book {
+    /// Emits an execution or a cancellation to the owner of `order`, and copies it.
+    #[inline(always)]
+    pub(crate) fn emit_order_event<Sink: EventSink>(
+        &self,
+        call: &mut Call<Sink>,
+        order: &Order,
+        build_event: impl Fn() -> EventKind,
+    ) {
+        call.emit_event(Audience::Client(order.owner.client), &build_event);
+        if self.has_drop_copies::<Sink>() {
+            let firm = ReplicaId(order.firm.into());
+            self.emit_copies(call, firm, order.owner.client, || match build_event() {
+                EventKind::Execution(execution) => CopiedChange::Execution(execution),
+                EventKind::Cancellation(cancellation) => CopiedChange::Cancellation(cancellation),
+                _ => unreachable!("the callers build no other event"),
+            });
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn has_drop_copies<Sink: EventSink>(&self) -> bool {
+        Sink::IS_ENABLED && !self.store.market.drop_copies.is_empty()
+    }
+
+    #[cold]
+    pub(crate) fn copy_basic_request(
+        &self,
+        call: &mut Call<impl EventSink>,
+        operation: &Operation,
+        result: &Result<OperationResult, RejectReason>,
+    ) {
+        let outcome = result.as_ref().map(OperationResult::get_quantities);
+        self.copy_request(call, operation, None, outcome.map_err(|reason| *reason));
+    }
+
+    /// Copies a client's new order, cancel or replace, and no other operation.
+    pub(crate) fn copy_request(
+        &self,
+        call: &mut Call<impl EventSink>,
+        operation: &Operation,
+        tag: Option<&ClientTag>,
+        outcome: Result<OrderResult, RejectReason>,
+    ) {
+        let context = call.context;
+        if context.authority == Authority::Client && operation.get_client_order_id().is_some() {
+            self.emit_copies(call, context.firm, context.client, || {
+                CopiedChange::Request {
+                    timestamp: context.timestamp,
+                    session: context.session,
+                    operation: *operation,
+                    tag: tag.cloned(),
+                    outcome,
+                }
+            });
+        }
+    }
+
+    #[cold]
+    fn emit_copies(
+        &self,
+        call: &mut Call<impl EventSink>,
+        firm: ReplicaId,
+        client: ClientId,
+        build_change: impl Fn() -> CopiedChange,
+    ) {
+        for reader in self.store.market.iter_drop_copies(firm) {
+            call.emit_event(Audience::Client(reader), || {
+                let change = build_change();
+                EventKind::DropCopy(Box::new(DropCopy { client, change }))
+            });
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The orders that expire, in one list for each expiry. The links are outside the order records, so that other orders
+//! pay nothing for them.
+
+use std::collections::BTreeMap;
+
+use kestrel_memory::{NO_SLOT, SegmentedArray, Slot};
+use kestrel_protocol::codec::{self, DecodeError};
+use kestrel_protocol::ids::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::Market;
+use crate::store::{Ends, Links, OrderFlags, Store};
+use crate::{Date, TimeInForce};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Expiry {
+    Time(Timestamp),
+    Date(Date),
+    /// A `day` order of this trading date.
+    Day(Date),
+}
+
+impl Expiry {
+    /// Returns `None` for an order that does not expire.
+    #[inline(always)]
+    pub fn from_time_in_force(time_in_force: TimeInForce, market: &Market) -> Option<Self> {
+        match time_in_force {
+            TimeInForce::Day => Some(Self::Day(market.status.trading_date)),
+            TimeInForce::Gtd(date) => Some(Self::Date(date)),
+            TimeInForce::Gtt(timestamp) => Some(Self::Time(timestamp)),
+            TimeInForce::Gtc | TimeInForce::Ioc | TimeInForce::Fok => None,
+        }
+    }
+
+    pub fn to_time_in_force(self) -> TimeInForce {
+        match self {
+            Self::Time(timestamp) => TimeInForce::Gtt(timestamp),
+            Self::Date(date) => TimeInForce::Gtd(date),
+            Self::Day(_) => TimeInForce::Day,
+        }
+    }
+
+    pub fn is_due(self, market: &Market) -> bool {
+        match self {
+            Self::Time(timestamp) => timestamp <= market.clock.timestamp,
+            Self::Date(date) | Self::Day(date) => date < market.status.trading_date,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct Entry {
+    expiry: Expiry,
+    links: Links,
+}
+
+#[derive(Default)]
+pub struct Expiries {
+    /// Indexed by order slot. An entry is valid only for an order with [`OrderFlags::HAS_EXPIRY`].
+    entries: SegmentedArray<Entry>,
+    lists: BTreeMap<Expiry, Ends>,
+}
+
+impl Expiries {
+    /// Returns the first order of the first list that is due.
+    pub fn find_due_order(&self, market: &Market) -> Option<Slot> {
+        let variant_starts = [
+            Expiry::Time(Timestamp(0)),
+            Expiry::Date(Date(0)),
+            Expiry::Day(Date(0)),
+        ];
+        variant_starts.into_iter().find_map(|start| {
+            let (expiry, ends) = self.lists.range(start..).next()?;
+            expiry.is_due(market).then_some(ends.first)
+        })
+    }
+}
+
+impl Store {
+    #[inline(always)]
+    pub fn find_expiry(&self, slot: Slot) -> Option<Expiry> {
+        let has_expiry = self.orders[slot].flags.contains(OrderFlags::HAS_EXPIRY);
+        has_expiry.then(|| self.expiries.entries[slot].expiry)
+    }
+
+    /// Adds the order at `slot` to the list of `expiry`, before `next`, or at the end if that is [`NO_SLOT`].
+    pub fn link_expiry(&mut self, slot: Slot, expiry: Expiry, next: Slot) {
+        self.orders[slot].flags.set(OrderFlags::HAS_EXPIRY, true);
+        let Expiries { entries, lists } = &mut self.expiries;
+        let ends = lists.entry(expiry).or_insert(Ends {
+            first: NO_SLOT,
+            last: NO_SLOT,
+        });
+
+        let backward_link =
+            (entries.get_mut(next)).map_or(&mut ends.last, |entry| &mut entry.links.previous);
+        let previous = std::mem::replace(backward_link, slot);
+        *(entries.get_mut(previous)).map_or(&mut ends.first, |entry| &mut entry.links.next) = slot;
+
+        let links = Links { previous, next };
+        let entry = Entry { expiry, links };
+        while entries.get_length() <= slot as usize {
+            entries.push(entry);
+        }
+        entries[slot] = entry;
+    }
+
+    /// Returns the arguments with which [`Self::link_expiry`] reverts it.
+    pub fn unlink_expiry(&mut self, slot: Slot) -> (Expiry, Slot) {
+        self.orders[slot].flags.set(OrderFlags::HAS_EXPIRY, false);
+        let Expiries { entries, lists } = &mut self.expiries;
+        let Entry { expiry, links } = entries[slot];
+        let Links { previous, next } = links;
+
+        let ends = lists.get_mut(&expiry).expect("a linked order has a list");
+        *(entries.get_mut(previous)).map_or(&mut ends.first, |entry| &mut entry.links.next) = next;
+        *(entries.get_mut(next)).map_or(&mut ends.last, |entry| &mut entry.links.previous) =
+            previous;
+        if ends.first == NO_SLOT {
+            lists.remove(&expiry);
+        }
+        (expiry, next)
+    }
+
+    /// Writes the first order of each list, and the successor of each of `slots`, which ascend. Reading the lists in
+    /// their own order would miss the cache for each order.
+    pub fn write_expiries(&self, slots: &[Slot], output: &mut Vec<u8>) {
+        let Expiries { entries, lists } = &self.expiries;
+        let heads = lists.iter().map(|(expiry, ends)| (*expiry, ends.first));
+        let successors = slots.iter().map(|&slot| (slot, entries[slot].links.next));
+        codec::encode_into(&(Vec::from_iter(heads), Vec::from_iter(successors)), output);
+    }
+
+    pub fn read_expiries(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        let heads: Vec<(Expiry, Slot)> = codec::decode_prefix(input)?;
+        let invalid_slot = DecodeError::Invalid("an expiry has a free, repeated or unknown slot");
+        let mut successors = vec![NO_SLOT; self.orders.get_length()];
+        for (slot, next) in codec::decode_prefix::<Vec<(Slot, Slot)>>(input)? {
+            *successors
+                .get_mut(slot as usize)
+                .ok_or(invalid_slot.clone())? = next;
+        }
+
+        for (expiry, mut slot) in heads {
+            while let Some(order) = self.orders.get(slot) {
+                if order.open_quantity == 0 || order.flags.contains(OrderFlags::HAS_EXPIRY) {
+                    return Err(invalid_slot);
+                }
+                self.link_expiry(slot, expiry, NO_SLOT);
+                slot = successors[slot as usize];
+            }
+        }
+        Ok(())
+    }
+}

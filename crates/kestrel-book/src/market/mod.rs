@@ -1,0 +1,22 @@
+//! The trading day and the protections of rules version 2. `journal/trading-day.md` gives the reasons for the design.
+
+mod administration;
+mod batch;
+mod drop_copy;
+mod expiries;
+mod operation;
+mod protection;
+mod queries;
+mod removal;
+mod rules;
+mod state;
+
+pub use batch::{OUTAGE_GAP_US, compute_lease_timeout_min_us};
+pub(crate) use expiries::{Expiries, Expiry};
+pub use operation::{
+    CONTROLS_PER_FIRM_MAX, ClientInfo, DROP_COPIES_PER_FIRM_MAX, KillSwitch, MarketInfo,
+    MarketOperation, MarketStatus, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo,
+};
+pub use removal::{REACHABLE_SCAN_ORDERS_MAX, compute_removal_budget};
+pub use rules::{ClientRules, MarketRules, SymbolRules};
+pub(crate) use state::{Market, MarketChange};

@@ -1,0 +1,97 @@
+//! The [`crate::MarketOperation`]s that only read.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::state_machine::Context;
+
+use crate::book::Book;
+use crate::store::Owner;
+use crate::work::RESULT_ENTRY_WORK_UNITS;
+use crate::{
+    ClientInfo, MarketInfo, OperationResult, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo,
+    Symbol, SymbolInfo,
+};
+
+impl Book {
+    pub(super) fn read_market(&mut self) -> OperationResult {
+        let market = &self.store.market;
+        self.work_units += market.rules.holidays.len() as u64;
+        OperationResult::Market(Box::new(MarketInfo {
+            status: market.status,
+            rules: market.rules.clone(),
+        }))
+    }
+
+    pub(super) fn list_symbols(&mut self, start: Option<Symbol>) -> OperationResult {
+        let market = &self.store.market;
+        let start = start.map_or(Bound::Unbounded, Bound::Included);
+        let mut listings = (self.store.listed_symbols.range((start, Bound::Unbounded)))
+            .filter_map(|&symbol| Some(&self.store.listings[self.store.find_listing(symbol)?]));
+        let page = listings.by_ref().take(SYMBOL_PAGE_SIZE).map(|listing| {
+            let state = market.get_symbol(listing.symbol);
+            SymbolInfo {
+                symbol: listing.symbol,
+                is_halted: listing.is_halted,
+                rules: state.rules.unwrap_or(market.rules.symbols),
+                has_own_rules: state.rules.is_some(),
+                reference_price: state.reference_price,
+            }
+        });
+        let symbols = Vec::from_iter(page);
+        let next = listings.next().map(|listing| listing.symbol);
+        drop(listings);
+
+        self.work_units += RESULT_ENTRY_WORK_UNITS * symbols.len() as u64;
+        OperationResult::Symbols { symbols, next }
+    }
+
+    pub(super) fn read_client(&self, context: &Context) -> OperationResult {
+        let market = &self.store.market;
+        let client = context.client;
+        let account = self.store.accounts.find_account(client);
+        OperationResult::Client(Box::new(ClientInfo {
+            limits: self.get_limits(account),
+            rules: market.get_client_rules(client),
+            order_count: account.order_count,
+            kill_switch: market.get_control((client, None)).kill_switch,
+            is_drop_copy: market.drop_copies.contains(&(context.firm, client)),
+        }))
+    }
+
+    pub(super) fn list_sessions(&mut self, client: ClientId, start: SessionId) -> OperationResult {
+        let market = &self.store.market;
+        let scopes = (client, Some(start))..=(client, Some(SessionId(u32::MAX)));
+        let controlled_ids = market
+            .controls
+            .range(scopes)
+            .filter_map(|(scope, _)| scope.1);
+        let trading_ids = self
+            .store
+            .accounts
+            .find_account(client)
+            .sessions
+            .range(start..);
+        let mut ids = BTreeSet::from_iter(controlled_ids.take(SESSION_PAGE_SIZE + 1));
+        ids.extend(trading_ids.take(SESSION_PAGE_SIZE + 1));
+
+        let page = ids.iter().take(SESSION_PAGE_SIZE).map(|&session| {
+            let control = market.get_control((client, Some(session)));
+            SessionInfo {
+                session,
+                order_count: self
+                    .store
+                    .count_session_orders(Owner { client, session }, None)
+                    as u32,
+                kill_switch: control.kill_switch,
+                has_lease: control.lease_deadline_us.is_some(),
+            }
+        });
+        let sessions = Vec::from_iter(page);
+
+        self.work_units += RESULT_ENTRY_WORK_UNITS * sessions.len() as u64;
+        let next = ids.into_iter().nth(SESSION_PAGE_SIZE);
+        OperationResult::Sessions { sessions, next }
+    }
+}

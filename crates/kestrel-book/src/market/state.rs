@@ -1,0 +1,255 @@
+//! The replicated state of the venue, apart from orders. Every change returns its inverse, for the undo log.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
+use kestrel_protocol::codec::{self, DecodeError};
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::store::Owner;
+use crate::{
+    CancelReason, ClientRules, KillSwitch, MarketRules, MarketStatus, Price, Symbol, SymbolRules,
+};
+
+/// One session, or all sessions of a client.
+pub type Scope = (ClientId, Option<SessionId>);
+
+/// Returns the scopes that contain `owner`.
+pub fn list_scopes(owner: Owner) -> [Scope; 2] {
+    [(owner.client, None), (owner.client, Some(owner.session))]
+}
+
+/// What restricts the orders of one [`Scope`].
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Control {
+    pub firm: ReplicaId,
+    pub kill_switch: KillSwitch,
+    /// The value of [`Clock::elapsed_us`] at which the lease lapses.
+    pub lease_deadline_us: Option<u64>,
+    /// Set while the scope's orders await removal.
+    pub removal: Option<CancelReason>,
+}
+
+impl Control {
+    pub fn is_unused(&self) -> bool {
+        self.lease_deadline_us.is_none() && !self.is_blocking()
+    }
+
+    fn is_blocking(&self) -> bool {
+        self.kill_switch != KillSwitch::Released || self.removal.is_some()
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Clock {
+    /// That of the current batch.
+    pub timestamp: Timestamp,
+    /// Batch time without its outages and steps.
+    pub elapsed_us: u64,
+    /// No lease lapses while `elapsed_us` is below it.
+    pub grace_end_us: u64,
+    pub lease_timeout_min_us: u64,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SymbolState {
+    pub rules: Option<SymbolRules>,
+    pub reference_price: Option<Price>,
+}
+
+pub enum MarketChange {
+    Rules(Box<MarketRules>),
+    Status(MarketStatus),
+    Clock(Clock),
+    Symbol(Symbol, SymbolState),
+    ClientRules(ClientId, Option<ClientRules>),
+    DropCopy(ReplicaId, ClientId, bool),
+    Control(Scope, Control),
+}
+
+pub struct Market {
+    /// False if no rule here can affect a `gtc`, `ioc` or `fok` order.
+    pub needs_checks: bool,
+    /// False if no order awaits removal. It may be true although none does.
+    pub may_have_backlog: bool,
+    pub rules: MarketRules,
+    pub status: MarketStatus,
+    pub clock: Clock,
+    symbols: HashMap<Symbol, SymbolState>,
+    client_rules: HashMap<ClientId, ClientRules>,
+    pub drop_copies: BTreeSet<(ReplicaId, ClientId)>,
+    pub controls: BTreeMap<Scope, Control>,
+
+    // Indexes of `controls`.
+    pub lease_deadlines: BTreeSet<(u64, Scope)>,
+    pub removals: BTreeMap<Scope, CancelReason>,
+    pub blocked_scopes: BTreeSet<Scope>,
+    pub control_counts: [u32; REPLICA_COUNT_MAX],
+}
+
+impl Default for Market {
+    fn default() -> Self {
+        Self {
+            needs_checks: false,
+            may_have_backlog: false,
+            rules: MarketRules::default(),
+            status: MarketStatus::INITIAL,
+            clock: Clock::default(),
+            symbols: HashMap::default(),
+            client_rules: HashMap::default(),
+            drop_copies: BTreeSet::new(),
+            controls: BTreeMap::new(),
+            lease_deadlines: BTreeSet::new(),
+            removals: BTreeMap::new(),
+            blocked_scopes: BTreeSet::new(),
+            control_counts: [0; _],
+        }
+    }
+}
+
+/// The encoded form of a [`Market`].
+#[derive(Serialize, Deserialize)]
+struct Image {
+    rules: MarketRules,
+    status: MarketStatus,
+    clock: Clock,
+    symbols: BTreeMap<Symbol, SymbolState>,
+    client_rules: BTreeMap<ClientId, ClientRules>,
+    drop_copies: BTreeSet<(ReplicaId, ClientId)>,
+    controls: BTreeMap<Scope, Control>,
+}
+
+impl Market {
+    pub fn get_symbol(&self, symbol: Symbol) -> SymbolState {
+        self.symbols.get(&symbol).copied().unwrap_or_default()
+    }
+
+    pub fn get_client_rules(&self, client: ClientId) -> ClientRules {
+        *self
+            .client_rules
+            .get(&client)
+            .unwrap_or(&self.rules.clients)
+    }
+
+    pub fn get_control(&self, scope: Scope) -> Control {
+        self.controls.get(&scope).copied().unwrap_or_default()
+    }
+
+    pub fn iter_drop_copies(&self, firm: ReplicaId) -> impl Iterator<Item = ClientId> {
+        let keys = (firm, ClientId(0))..=(firm, ClientId(u32::MAX));
+        self.drop_copies.range(keys).map(|&(_, client)| client)
+    }
+
+    /// Returns the change that reverts `change`.
+    pub fn apply_change(&mut self, change: MarketChange) -> MarketChange {
+        use std::mem::replace;
+
+        let inverse = match change {
+            MarketChange::Rules(rules) => {
+                MarketChange::Rules(Box::new(replace(&mut self.rules, *rules)))
+            }
+            MarketChange::Status(status) => MarketChange::Status(replace(&mut self.status, status)),
+            MarketChange::Clock(clock) => MarketChange::Clock(replace(&mut self.clock, clock)),
+            MarketChange::Symbol(symbol, state) => {
+                let previous = if state == SymbolState::default() {
+                    self.symbols.remove(&symbol)
+                } else {
+                    self.symbols.insert(symbol, state)
+                };
+                MarketChange::Symbol(symbol, previous.unwrap_or_default())
+            }
+            MarketChange::ClientRules(client, rules) => {
+                let previous = self.client_rules.remove(&client);
+                self.client_rules.extend(rules.map(|rules| (client, rules)));
+                MarketChange::ClientRules(client, previous)
+            }
+            MarketChange::DropCopy(firm, client, is_enabled) => {
+                let was_enabled = self.drop_copies.remove(&(firm, client));
+                self.drop_copies
+                    .extend(is_enabled.then_some((firm, client)));
+                MarketChange::DropCopy(firm, client, was_enabled)
+            }
+            MarketChange::Control(scope, control) => {
+                MarketChange::Control(scope, self.replace_control(scope, control))
+            }
+        };
+
+        self.needs_checks = !self.status.is_open
+            || self.status.is_halted
+            || self.rules.symbols != SymbolRules::default()
+            || self.rules.clients != ClientRules::default()
+            || !self.symbols.is_empty()
+            || !self.client_rules.is_empty()
+            || !self.drop_copies.is_empty()
+            || !self.blocked_scopes.is_empty();
+        inverse
+    }
+
+    fn replace_control(&mut self, scope: Scope, control: Control) -> Control {
+        let previous = self.controls.remove(&scope);
+        if let Some(previous) = previous {
+            self.control_counts[previous.firm.to_index()] -= 1;
+            self.removals.remove(&scope);
+            self.blocked_scopes.remove(&scope);
+            if let Some(deadline_us) = previous.lease_deadline_us {
+                self.lease_deadlines.remove(&(deadline_us, scope));
+            }
+        }
+
+        if !control.is_unused() {
+            self.controls.insert(scope, control);
+            self.control_counts[control.firm.to_index()] += 1;
+            self.removals
+                .extend(control.removal.map(|reason| (scope, reason)));
+            self.blocked_scopes
+                .extend(control.is_blocking().then_some(scope));
+            let deadline = control
+                .lease_deadline_us
+                .map(|deadline_us| (deadline_us, scope));
+            self.lease_deadlines.extend(deadline);
+        }
+        previous.unwrap_or_default()
+    }
+
+    pub fn write_snapshot(&self, output: &mut Vec<u8>) {
+        // Collecting into ordered maps removes the hash order.
+        let image = Image {
+            rules: self.rules.clone(),
+            status: self.status,
+            clock: self.clock,
+            symbols: BTreeMap::from_iter(self.symbols.clone()),
+            client_rules: BTreeMap::from_iter(self.client_rules.clone()),
+            drop_copies: self.drop_copies.clone(),
+            controls: self.controls.clone(),
+        };
+        codec::encode_into(&image, output);
+    }
+
+    pub fn read_snapshot(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let image: Image = codec::decode_prefix(input)?;
+        image.rules.validate().map_err(DecodeError::Invalid)?;
+        for rules in image.symbols.values().filter_map(|state| state.rules) {
+            rules.validate().map_err(DecodeError::Invalid)?;
+        }
+
+        let mut market = Self {
+            may_have_backlog: true,
+            status: image.status,
+            clock: image.clock,
+            symbols: HashMap::from_iter(image.symbols),
+            client_rules: HashMap::from_iter(image.client_rules),
+            drop_copies: image.drop_copies,
+            ..Self::default()
+        };
+        for (scope, control) in image.controls {
+            if control.firm.to_index() >= REPLICA_COUNT_MAX {
+                return Err(DecodeError::Invalid("a control's firm is out of range"));
+            }
+            market.replace_control(scope, control);
+        }
+        market.apply_change(MarketChange::Rules(Box::new(image.rules)));
+        Ok(market)
+    }
+}

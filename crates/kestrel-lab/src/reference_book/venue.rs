@@ -1,0 +1,444 @@
+//! The trading day and the protections, as `docs/trading.md` defines them. It shares the calendar with the book.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use kestrel_book::{
+    CancelReason, ClientRules, ClientTag, CopiedChange, Date, DropCopy, EventKind, KillSwitch,
+    MarketRules, MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult, Price,
+    REACHABLE_SCAN_ORDERS_MAX, RejectReason, Side, Symbol, SymbolRules, TimeInForce,
+    compute_lease_timeout_min_us, compute_removal_budget,
+};
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId, Timestamp};
+use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context};
+
+use super::{EventHandler, Order, OrderKey, ReferenceBook, emit_cancellation, require};
+
+/// One session, or a whole client.
+pub(super) type Scope = (ClientId, Option<SessionId>);
+
+/// The variants are in the order in which their orders are removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Expiry {
+    Time(Timestamp),
+    Date(Date),
+    Day(Date),
+}
+
+#[derive(Clone)]
+pub(super) struct Venue {
+    pub rules: MarketRules,
+    pub status: MarketStatus,
+    pub now: Timestamp,
+    pub lease_time_us: u64,
+    pub lease_timeout_min_us: u64,
+    grace_end_us: u64,
+    pub symbol_rules: HashMap<Symbol, SymbolRules>,
+    pub reference_prices: HashMap<Symbol, Price>,
+    pub client_rules: HashMap<ClientId, ClientRules>,
+    pub drop_copies: BTreeSet<(ReplicaId, ClientId)>,
+    pub firms: HashMap<ClientId, ReplicaId>,
+    pub lease_deadlines: BTreeMap<Scope, u64>,
+    pub kill_switches: BTreeMap<Scope, KillSwitch>,
+    pub removals: BTreeMap<Scope, CancelReason>,
+    /// By expiry and priority number.
+    pub expiring_orders: BTreeMap<(Expiry, u64), OrderKey>,
+    /// Set if the current request has not examined all orders that it could reach.
+    is_scan_incomplete: bool,
+}
+
+impl Venue {
+    pub fn new(rules: MarketRules) -> Self {
+        Self {
+            rules,
+            status: MarketStatus::INITIAL,
+            now: Timestamp(0),
+            lease_time_us: 0,
+            lease_timeout_min_us: 0,
+            grace_end_us: 0,
+            symbol_rules: HashMap::default(),
+            reference_prices: HashMap::default(),
+            client_rules: HashMap::default(),
+            drop_copies: BTreeSet::new(),
+            firms: HashMap::default(),
+            lease_deadlines: BTreeMap::new(),
+            kill_switches: BTreeMap::new(),
+            removals: BTreeMap::new(),
+            expiring_orders: BTreeMap::new(),
+            is_scan_incomplete: false,
+        }
+    }
+
+    pub fn get_symbol_rules(&self, symbol: Symbol) -> SymbolRules {
+        *self
+            .symbol_rules
+            .get(&symbol)
+            .unwrap_or(&self.rules.symbols)
+    }
+
+    pub fn get_client_rules(&self, client: ClientId) -> ClientRules {
+        *self
+            .client_rules
+            .get(&client)
+            .unwrap_or(&self.rules.clients)
+    }
+
+    pub fn to_expiry(&self, time_in_force: TimeInForce) -> Option<Expiry> {
+        match time_in_force {
+            TimeInForce::Gtt(time) => Some(Expiry::Time(time)),
+            TimeInForce::Gtd(date) => Some(Expiry::Date(date)),
+            TimeInForce::Day => Some(Expiry::Day(self.status.trading_date)),
+            _ => None,
+        }
+    }
+
+    fn is_expired(&self, expiry: Expiry) -> bool {
+        match expiry {
+            Expiry::Time(time) => self.now >= time,
+            Expiry::Date(date) | Expiry::Day(date) => self.status.trading_date > date,
+        }
+    }
+
+    fn find_expired_order(&self) -> Option<OrderKey> {
+        let starts = [
+            Expiry::Time(Timestamp(0)),
+            Expiry::Date(Date(0)),
+            Expiry::Day(Date(0)),
+        ];
+        let mut firsts = starts
+            .into_iter()
+            .filter_map(|start| self.expiring_orders.range((start, 0)..).next());
+        firsts
+            .find(|((expiry, _), _)| self.is_expired(*expiry))
+            .map(|(_, key)| *key)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.removals.is_empty() || self.find_expired_order().is_some()
+    }
+
+    fn find_removal_reason(&self, order: &Order) -> Option<CancelReason> {
+        let is_expired = order.expiry.is_some_and(|expiry| self.is_expired(expiry));
+        (self.removals.get(&(order.key.client, None)))
+            .or(self
+                .removals
+                .get(&(order.key.client, Some(order.key.session))))
+            .copied()
+            .or(is_expired.then_some(CancelReason::Expired))
+    }
+
+    pub fn update_status(&mut self, is_halted: bool, emit: &mut impl EventHandler) {
+        let day = (self.rules.schedule).find_trading_day(&self.rules.holidays, self.now);
+        let status = MarketStatus {
+            is_open: self.now >= day.opens_at,
+            is_halted,
+            trading_date: day.date,
+            opens_at: day.opens_at,
+            closes_at: day.closes_at,
+        };
+        let previous = std::mem::replace(&mut self.status, status);
+        if ![status, MarketStatus::INITIAL].contains(&previous) {
+            emit(Audience::Public, EventKind::MarketStatus(status));
+        }
+    }
+
+    pub fn record_trade(&mut self, symbol: Symbol, price: Price) {
+        if self.get_symbol_rules(symbol).band_basis_points > 0 {
+            self.reference_prices.insert(symbol, price);
+        } else {
+            self.reference_prices.remove(&symbol);
+        }
+    }
+
+    /// Emits `event`, and the drop copies of an execution or a cancellation.
+    pub fn emit_with_copies(
+        &self,
+        client: ClientId,
+        event: EventKind,
+        emit: &mut impl EventHandler,
+    ) {
+        let change = match event {
+            EventKind::Execution(execution) => CopiedChange::Execution(execution),
+            EventKind::Cancellation(cancellation) => CopiedChange::Cancellation(cancellation),
+            _ => unreachable!("no other event is copied"),
+        };
+        emit(Audience::Client(client), event);
+        self.emit_copies(client, &change, emit);
+    }
+
+    fn emit_copies(&self, client: ClientId, change: &CopiedChange, emit: &mut impl EventHandler) {
+        for &(firm, reader) in &self.drop_copies {
+            if firm == self.firms[&client] {
+                let change = change.clone();
+                let copy = Box::new(DropCopy { client, change });
+                emit(Audience::Client(reader), EventKind::DropCopy(copy));
+            }
+        }
+    }
+
+    pub fn copy_request(
+        &self,
+        context: &Context,
+        operation: Operation,
+        tag: Option<&ClientTag>,
+        result: &OperationResult,
+        emit: &mut impl EventHandler,
+    ) {
+        if context.authority == Authority::Client && operation.get_client_order_id().is_some() {
+            let change = CopiedChange::Request {
+                timestamp: context.timestamp,
+                session: context.session,
+                operation,
+                tag: tag.cloned(),
+                outcome: result
+                    .get_reject_reason()
+                    .map_or(Ok(result.get_quantities()), Err),
+            };
+            self.emit_copies(context.client, &change, emit);
+        }
+    }
+}
+
+impl ReferenceBook {
+    /// Applies the passage of time before a batch of rules version 2.
+    pub fn begin_batch(&mut self, batch: &BatchContext, emit: &mut impl EventHandler) {
+        self.adopt_rules(batch.rules_version);
+        let venue = &mut self.venue;
+        let step_us = i128::from(batch.timestamp.0) - i128::from(venue.now.0);
+        venue.now = batch.timestamp;
+        venue.lease_timeout_min_us = compute_lease_timeout_min_us(batch.clock_skew_max_us);
+        if (0..=OUTAGE_GAP_US.into()).contains(&step_us) {
+            venue.lease_time_us += step_us as u64;
+        } else {
+            venue.grace_end_us = venue
+                .lease_time_us
+                .saturating_add(venue.lease_timeout_min_us);
+        }
+
+        let is_same_phase = step_us >= 0
+            && venue.now < venue.status.closes_at
+            && venue.status.is_open == (venue.now >= venue.status.opens_at);
+        if !is_same_phase {
+            venue.update_status(venue.status.is_halted, emit);
+        }
+
+        venue.lease_deadlines.retain(|scope, deadline_us| {
+            let has_lapsed = venue.lease_time_us >= venue.grace_end_us.max(*deadline_us);
+            if has_lapsed {
+                venue
+                    .removals
+                    .entry(*scope)
+                    .or_insert(CancelReason::Disconnect);
+            }
+            !has_lapsed
+        });
+
+        let mut budget = compute_removal_budget(step_us.max(0) as u64);
+        for scope in Vec::from_iter(venue.removals.keys().copied()) {
+            if budget > 0 {
+                budget -= self.remove_scope_orders(scope, budget, emit).max(1);
+            }
+        }
+        while budget > 0
+            && let Some(key) = self.venue.find_expired_order()
+        {
+            self.remove_unsolicited(batch.timestamp, key, CancelReason::Expired, emit);
+            budget -= 1;
+        }
+        self.free_symbols();
+    }
+
+    /// Removes up to `budget` orders of a scope in `removals`, and returns their number.
+    pub(super) fn remove_scope_orders(
+        &mut self,
+        scope: Scope,
+        budget: usize,
+        emit: &mut impl EventHandler,
+    ) -> usize {
+        let timestamp = self.venue.now;
+        let sessions = self
+            .accounts
+            .get(&scope.0)
+            .into_iter()
+            .flat_map(|account| &account.sessions);
+        let sessions =
+            BTreeMap::from_iter(sessions.filter(|(id, _)| scope.1.is_none_or(|only| only == **id)));
+        let orders = sessions.values().flat_map(|session| session.iter_orders(0));
+        let orders = Vec::from_iter(orders.take(budget + 1));
+
+        let reason = self.venue.removals[&scope];
+        if orders.len() <= budget {
+            self.venue.removals.remove(&scope);
+        }
+        for order in orders.iter().take(budget) {
+            self.remove_unsolicited(timestamp, order.key, reason, emit);
+        }
+        orders.len().min(budget)
+    }
+
+    fn remove_unsolicited(
+        &mut self,
+        timestamp: Timestamp,
+        key: OrderKey,
+        reason: CancelReason,
+        emit: &mut impl EventHandler,
+    ) {
+        let order = self.remove_order(key).expect("the order rests");
+        let mut events = Vec::new();
+        let mut collect_event = |audience, event| events.push((audience, event));
+        emit_cancellation(&self.venue, timestamp, &order, reason, &mut collect_event);
+
+        events
+            .into_iter()
+            .for_each(|(audience, event)| emit(audience, event));
+        self.extension.report_removal(timestamp, key, reason, emit);
+        self.emit_depth(&order, emit);
+    }
+
+    /// Removes the orders of the backlog that a client's `operation` names or could reach.
+    pub(super) fn remove_reachable_backlog(
+        &mut self,
+        context: &Context,
+        operation: &Operation,
+        emit: &mut impl EventHandler,
+    ) {
+        self.venue.is_scan_incomplete = false;
+        let is_order = matches!(operation, Operation::New(_) | Operation::Replace(_));
+        if !is_order || context.authority != Authority::Client || !self.venue.has_backlog() {
+            return;
+        }
+
+        let ids = operation
+            .get_target_id()
+            .into_iter()
+            .chain(operation.get_client_order_id());
+        for key in ids.map(|id| OrderKey::new(context, id)) {
+            let order = self.find_order(key);
+            if let Some(reason) = order.and_then(|order| self.venue.find_removal_reason(&order)) {
+                self.remove_unsolicited(context.timestamp, key, reason, emit);
+            }
+        }
+
+        let Some(taker) = self.find_taker(context, operation) else {
+            return;
+        };
+        let makers = self
+            .iter_crossed_levels(&taker)
+            .flat_map(|level| self.iter_queue(level));
+        let makers = Vec::from_iter(makers.take(REACHABLE_SCAN_ORDERS_MAX + 1));
+        let mut quantity = 0;
+        for (index, maker) in makers.iter().enumerate() {
+            if quantity >= u128::from(taker.open_quantity) {
+                break;
+            } else if index == REACHABLE_SCAN_ORDERS_MAX {
+                self.venue.is_scan_incomplete = true;
+            } else if let Some(reason) = self.venue.find_removal_reason(maker) {
+                self.remove_unsolicited(context.timestamp, maker.key, reason, emit);
+            } else {
+                self.work_units += 1;
+                quantity += u128::from(maker.open_quantity) * u128::from(!taker.avoids(maker));
+            }
+        }
+    }
+
+    pub(super) fn check_attributes(
+        &self,
+        new: &NewOrder,
+        order: &Order,
+    ) -> Result<(), RejectReason> {
+        require(
+            !(new.is_short_sale && new.side == Side::Buy),
+            RejectReason::InvalidShortSale,
+        )?;
+        let is_expired = order
+            .expiry
+            .is_some_and(|expiry| self.venue.is_expired(expiry));
+        require(!is_expired, RejectReason::InvalidExpiry)
+    }
+
+    pub(super) fn check_trading_is_allowed(&self, context: &Context) -> Result<(), RejectReason> {
+        let venue = &self.venue;
+        let scopes = [
+            (context.client, None),
+            (context.client, Some(context.session)),
+        ];
+        let is_killed = scopes
+            .iter()
+            .any(|scope| venue.kill_switches.contains_key(scope));
+        let awaits_removal = scopes
+            .iter()
+            .any(|scope| venue.removals.contains_key(scope));
+
+        require(
+            !venue.drop_copies.contains(&(context.firm, context.client)),
+            RejectReason::ReadOnly,
+        )?;
+        require(!is_killed, RejectReason::KillSwitch)?;
+        require(venue.status.is_open, RejectReason::MarketClosed)?;
+        require(!venue.status.is_halted, RejectReason::MarketHalted)?;
+        require(
+            !awaits_removal && !venue.is_scan_incomplete,
+            RejectReason::RemovalInProgress,
+        )
+    }
+
+    /// Checks the prices of `order`, and returns the worst one at which it may trade.
+    pub(super) fn check_prices(
+        &self,
+        order: &Order,
+        is_market: bool,
+    ) -> Result<Price, RejectReason> {
+        let rules = self.venue.get_symbol_rules(order.symbol);
+        require(
+            is_market || order.price.0.is_multiple_of(rules.tick_size.0),
+            RejectReason::TickSize,
+        )?;
+
+        let first_price = self.find_maker(order).map(|maker| maker.price);
+        let checked_price = if is_market {
+            first_price
+        } else {
+            Some(order.price)
+        };
+        let mut worst_price = order.price;
+        let centre = self
+            .venue
+            .reference_prices
+            .get(&order.symbol)
+            .copied()
+            .or(first_price);
+        if let Some(centre) = centre.filter(|_| rules.band_basis_points > 0) {
+            let centre = i128::from(centre.0);
+            let width = (centre * i128::from(rules.band_basis_points) / 10_000)
+                .max(rules.tick_size.0.into());
+            let [lowest, highest] = [centre - width, centre + width]
+                .map(|price| Price(price.clamp(0, u64::MAX.into()) as u64));
+            let clamp_price = |price: Price| match order.side {
+                Side::Buy => price.min(highest),
+                Side::Sell => price.max(lowest),
+            };
+            require(
+                checked_price.is_none_or(|price| clamp_price(price) == price),
+                RejectReason::PriceBand,
+            )?;
+            worst_price = clamp_price(worst_price);
+        }
+
+        if let Some(notional_max) = self
+            .venue
+            .get_client_rules(order.key.client)
+            .order_notional_max
+        {
+            let price_max = Price(notional_max.0 / order.open_quantity);
+            let mut prices = checked_price.into_iter().chain(first_price);
+            require(
+                prices.all(|price| price <= price_max),
+                RejectReason::NotionalLimit,
+            )?;
+            if order.side == Side::Buy {
+                worst_price = worst_price.min(price_max);
+            }
+        }
+        Ok(worst_price)
+    }
+}
