@@ -12,6 +12,7 @@ use kestrel_protocol::checkpoint::{CheckpointProof, Manifest};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::membership::ConfigurationProof;
 use kestrel_protocol::message::consensus::{CommitProof, Equivocation};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,8 @@ pub(crate) enum FormatVersion {
     Initial = 1,
     /// A log with an [`Entry::Continuation`].
     Continued = 2,
+    /// A file with an [`Entry::Configuration`].
+    Reconfigured = 3,
 }
 
 /// The order of the variants is part of the format.
@@ -47,11 +50,20 @@ pub(crate) enum Entry {
     End,
     /// The end of the previous export, after which the rows of this one begin. It precedes the batches.
     Continuation(HistoryPoint),
+    /// One link of the chain of configurations. The whole chain precedes the other entries.
+    Configuration(Box<ConfigurationProof>),
 }
 
 /// Returns whether the file at `path` begins like a signed log of `cluster`.
 pub(crate) fn is_signed_log(path: &Path, cluster: &Cluster) -> bool {
-    let first_entry = EntryReader::open("log", path, cluster).map(|mut reader| reader.read_entry());
+    let first_entry = EntryReader::open("log", path, cluster).map(|mut reader| {
+        loop {
+            match reader.read_entry() {
+                Ok(Entry::Configuration(_)) => {}
+                entry => break entry,
+            }
+        }
+    });
     matches!(
         first_entry,
         Ok(Ok(Entry::Checkpoint(..)
@@ -66,15 +78,24 @@ pub(crate) struct EntryWriter {
 }
 
 impl EntryWriter {
-    pub fn create(path: &Path, cluster: &Cluster, version: FormatVersion) -> Result<Self> {
+    /// Writes the header and the known configurations. `version` is the one that the other entries need.
+    pub fn create(path: &Path, cluster: &Cluster, mut version: FormatVersion) -> Result<Self> {
+        if cluster.get_configuration_number() > 0 {
+            version = FormatVersion::Reconfigured;
+        }
         let mut file = OutputFile::create(path)?;
         file.write_bytes(MAGIC)?;
         file.write_bytes(&(version as u16).to_le_bytes())?;
         file.write_bytes(&cluster.id.0)?;
-        Ok(Self {
+
+        let mut writer = Self {
             file,
             buffer: Vec::new(),
-        })
+        };
+        for proof in cluster.iter_configurations_after(0) {
+            writer.write_entry(&Entry::Configuration(Box::new(proof)))?;
+        }
+        Ok(writer)
     }
 
     pub fn write_entry(&mut self, entry: &Entry) -> Result<()> {
@@ -172,14 +193,18 @@ impl EntryReader {
                 return Err(refuse(reason.to_owned()));
             }
         };
-        reader.version = [FormatVersion::Initial, FormatVersion::Continued]
-            .into_iter()
-            .find(|known| *known as u16 == version)
-            .ok_or_else(|| {
-                refuse(format!(
-                    "it has format version {version}; this program reads 1 and 2"
-                ))
-            })?;
+        reader.version = [
+            FormatVersion::Initial,
+            FormatVersion::Continued,
+            FormatVersion::Reconfigured,
+        ]
+        .into_iter()
+        .find(|known| *known as u16 == version)
+        .ok_or_else(|| {
+            refuse(format!(
+                "it has format version {version}; this program reads 1 to 3"
+            ))
+        })?;
         if cluster_id != cluster.id {
             return Err(refuse(format!(
                 "it belongs to cluster {cluster_id}, and cluster.toml defines cluster {}",

@@ -170,6 +170,7 @@ impl Connection {
         handle_event: &mut dyn FnMut(Event<'_>),
     ) -> Option<Instant> {
         let (now, clock) = (context.now, context.now - context.start_time);
+        self.update_configuration(context);
         self.route.connect(context.registry, now);
         for link_index in 0..self.route.get_link_count() {
             for _ in 0..FRAMES_PER_ROUND_MAX {
@@ -208,6 +209,22 @@ impl Connection {
         self.route.flush(now);
         self.report_links(clock);
         self.get_deadline(context)
+    }
+
+    fn update_configuration(&mut self, context: &Context<'_>) {
+        let replaced = self.client.update_configuration();
+        if replaced.get_count() > 0 {
+            let candidate = self.candidate.as_mut().map(|(candidate, _)| candidate);
+            for route in [Some(&mut self.route), candidate].into_iter().flatten() {
+                route.replace_replicas(&context.endpoints.cluster, replaced, context.now);
+            }
+            self.report_links(context.now - context.start_time);
+        }
+    }
+
+    /// Returns whether the members may have changed since the latest known configuration, and forgets the evidence.
+    pub fn take_outdated_flag(&mut self) -> bool {
+        std::mem::take(&mut self.route.may_be_outdated) || self.client.is_configuration_outdated()
     }
 
     fn get_deadline(&mut self, context: &Context<'_>) -> Option<Instant> {

@@ -13,7 +13,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Signer};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{Overload, ToReplica};
-use kestrel_transport::{Poller, RemoteAddress};
+use kestrel_transport::{ConfigurationFollower, ConfigurationSource, Poller, RemoteAddress};
 use mio::{Events, Token};
 
 use crate::connection::{Connection, Context, TOKENS_PER_CONNECTION};
@@ -49,6 +49,7 @@ pub struct Driver {
     poller: Poller,
     events: Events,
     waker: Waker,
+    follower: ConfigurationFollower,
     start_time: Instant,
     slots: Vec<Slot>,
     ready: Vec<usize>,
@@ -62,12 +63,22 @@ impl Driver {
     /// Resolves the host names of `endpoints`, which blocks.
     pub fn new(endpoints: Endpoints) -> io::Result<Self> {
         let poller = Poller::new(TIMER_TOKEN)?;
+        let waker = Waker(Arc::new(mio::Waker::new(
+            poller.get_registry(),
+            WAKER_TOKEN,
+        )?));
+        let files = endpoints.configuration_files.clone();
+        let endpoints = endpoints.resolve()?;
+        let source = ConfigurationSource {
+            cluster: endpoints.cluster.clone(),
+            replicas: endpoints.replicas.clone(),
+            files,
+        };
+        let follower_waker = waker.clone();
         Ok(Self {
-            endpoints: endpoints.resolve()?,
-            waker: Waker(Arc::new(mio::Waker::new(
-                poller.get_registry(),
-                WAKER_TOKEN,
-            )?)),
+            follower: ConfigurationFollower::new(source, move || follower_waker.wake()),
+            endpoints,
+            waker,
             poller,
             events: Events::with_capacity(EVENTS_PER_ROUND_MAX),
             start_time: Instant::now(),
@@ -254,6 +265,12 @@ impl Driver {
 
     /// Returns whether it delivered an event.
     fn service_ready(&mut self, handle_event: &mut dyn FnMut(usize, Event<'_>)) -> bool {
+        if self.follower.take_change().is_some() {
+            for index in 0..self.slots.len() {
+                self.mark_ready(index);
+            }
+        }
+
         let mut has_delivered = false;
         for index in self.ready.drain(..) {
             let mut context = Context {
@@ -270,6 +287,10 @@ impl Driver {
                 has_delivered = true;
                 handle_event(index, event);
             });
+            if slot.connection.take_outdated_flag() {
+                let relays = self.endpoints.get_relays(slot.connection.client.get_id());
+                self.follower.request_update(relays, context.now);
+            }
             self.traces.extend(slot.connection.client.drain_traces());
             if deadline != slot.deadline {
                 slot.deadline = deadline;

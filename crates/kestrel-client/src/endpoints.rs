@@ -2,11 +2,12 @@
 
 use std::io;
 use std::sync::{Arc, Once};
+use std::time::Duration;
 
-use kestrel_config::{Address, ClusterConfig};
+use kestrel_config::{Address, ClusterConfig, ConfigurationFiles};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::ClientId;
-use kestrel_transport::RemoteAddress;
+use kestrel_transport::{ConfigurationSource, RemoteAddress, update_replica_addresses};
 
 #[derive(Clone)]
 pub struct Endpoints {
@@ -17,6 +18,8 @@ pub struct Endpoints {
     pub relays: Vec<Address>,
     /// Indexed by firm. A client prefers the relays of its own firm to direct links, and uses no other firm's.
     pub firm_relays: Vec<Vec<Address>>,
+    /// Where the client stores each change of members. Without it, a later process begins with the members of `cluster`.
+    pub configuration_files: Option<ConfigurationFiles>,
 }
 
 impl Endpoints {
@@ -29,6 +32,24 @@ impl Endpoints {
             replicas: config.replica_addresses.clone(),
             relays: config.relay_addresses.clone(),
             firm_relays: config.firm_relay_addresses.clone(),
+            configuration_files: config.configuration_files.clone(),
+        }
+    }
+
+    /// Fetches and stores the changes of members that `cluster` lacks, and returns whether there were any. It blocks,
+    /// and `timeout` limits each exchange. A running client does this by itself.
+    pub fn fetch_configurations(&self, timeout: Duration) -> bool {
+        self.to_source().fetch_chain(&[], timeout)
+    }
+
+    /// Returns the replicas at the addresses of the latest known configuration.
+    pub(crate) fn to_source(&self) -> ConfigurationSource {
+        let replicas = Vec::from_iter(self.replicas.iter().cloned().map(RemoteAddress::from));
+        update_replica_addresses(&self.cluster, &replicas);
+        ConfigurationSource {
+            cluster: self.cluster.clone(),
+            replicas,
+            files: self.configuration_files.clone(),
         }
     }
 
@@ -47,7 +68,8 @@ impl Endpoints {
                 .map(RemoteAddress::from)
                 .collect::<Vec<_>>()
         };
-        let (relays, replicas) = (convert(self.relays), convert(self.replicas));
+        let replicas = self.to_source().replicas;
+        let relays = convert(self.relays);
         let mut last_error = None;
         let mut count_resolved = |addresses: &[RemoteAddress]| {
             let errors = addresses

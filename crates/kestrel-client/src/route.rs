@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::client::{Client, ReplicaSet};
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
@@ -12,7 +13,7 @@ use kestrel_protocol::message::client::{
 use kestrel_protocol::message::consensus::Rank;
 use kestrel_protocol::message::relay::{FromRelay, PerReplica, ToRelay};
 use kestrel_protocol::trace::Trace;
-use kestrel_transport::{DialEvent, Dialer, Target};
+use kestrel_transport::{DialEvent, Dialer, LinkError, Mismatch, Target};
 use mio::{Registry, Token};
 
 use crate::endpoints::ResolvedEndpoints;
@@ -61,6 +62,9 @@ pub struct Route {
     distrusted: ReplicaSet,
     /// The latest attempt to reach the relay has failed, or its link was lost.
     pub has_failed: bool,
+    /// A link or an attach has failed in a way that a change of members would explain.
+    pub may_be_outdated: bool,
+    quorum_size: usize,
 }
 
 impl Route {
@@ -74,9 +78,7 @@ impl Route {
     ) -> Self {
         let cluster = &endpoints.cluster;
         let dial_replica = |index: usize| {
-            let target = Target::Replica {
-                key: cluster.genesis.members[index].replica_key,
-            };
+            let target = Target::from_replica(cluster, ReplicaId(index as u16));
             Dialer::new(
                 endpoints.replicas[index].clone(),
                 target,
@@ -106,6 +108,8 @@ impl Route {
             attach_time: now,
             distrusted: ReplicaSet::default(),
             has_failed: false,
+            may_be_outdated: false,
+            quorum_size: cluster.get_quorum_size(),
         }
     }
 
@@ -146,9 +150,24 @@ impl Route {
                 Some(DialEvent::Failed(error)) => {
                     tracing::debug!(address = %dialer.get_address(), %error, "cannot connect");
                     self.has_failed = self.relay.is_some();
+                    self.may_be_outdated |= matches!(error, LinkError::Mismatch(Mismatch::Key))
+                        || (self.relay.is_none() && self.attached.get_count() < self.quorum_size);
                 }
                 None => {}
             }
+        }
+    }
+
+    /// Reaches the new holders of the seats in `replaced`. A relay replaces its own links, and announces that.
+    pub fn replace_replicas(&mut self, cluster: &Cluster, replaced: ReplicaSet, now: Instant) {
+        for replica in replaced.iter() {
+            let mut link_id = self.link_ids[replica.to_index()];
+            if self.relay.is_none() {
+                self.dialers[replica.to_index()].set_target(Target::from_replica(cluster, replica));
+                link_id = None;
+            }
+            self.distrusted.remove(replica);
+            self.set_link_id(replica, link_id, now);
         }
     }
 
@@ -338,6 +357,8 @@ impl Route {
             } => {
                 if error == AttachError::UnknownClient {
                     self.refused.insert(replica);
+                    // A relay may have reached the replica under a later key.
+                    self.may_be_outdated |= self.relay.is_some();
                 }
                 tracing::debug!(%replica, %error, "a replica refused the attach");
                 self.unattached.insert(replica);

@@ -64,7 +64,12 @@ impl Session {
 
         // The lock is held until the task is queued, so that the order of the queue is the order of the numbers.
         let mut results = self.shared.lock_results();
-        let session_window = self.client.get_cluster().get_limits().session_window;
+        let session_window = self
+            .client
+            .get_cluster()
+            .get_latest_membership()
+            .limits
+            .session_window;
         results.check_submission(session_window, self.shared.acknowledgement)?;
         let number = results.get_next_number();
         self.client

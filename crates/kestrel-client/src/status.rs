@@ -8,14 +8,37 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::client::{FromReplica, ToReplica};
 use kestrel_protocol::status::ReplicaStatus;
-use kestrel_transport::{BlockingLink, LinkError, RemoteAddress, Target};
+use kestrel_transport::{
+    BlockingLink, ConfigurationSource, LinkError, Mismatch, RemoteAddress, Target,
+};
 
 use crate::Endpoints;
 
 /// Queries all replicas in parallel, without a client key, and blocks for up to `timeout`. The results are indexed by
 /// replica id. Each is that replica's own claim, on a link that authenticates it.
+///
+/// If the answers suggest that the members have changed, it fetches the configurations and queries again.
 pub fn query_status(endpoints: &Endpoints, timeout: Duration) -> Vec<io::Result<ReplicaStatus>> {
-    let query = |replica| match query_replica(endpoints, replica, timeout) {
+    let source = endpoints.to_source();
+    let known_number = source.cluster.get_configuration_number();
+    let statuses = query_replicas(&source, timeout);
+
+    let is_ahead = |status: &ReplicaStatus| status.configuration_number > known_number;
+    let has_other_key = |address: &RemoteAddress| address.get_mismatch() == Some(Mismatch::Key);
+    let may_be_outdated =
+        statuses.iter().flatten().any(is_ahead) || source.replicas.iter().any(has_other_key);
+    if may_be_outdated && source.fetch_chain(&[], timeout) {
+        query_replicas(&source, timeout)
+    } else {
+        statuses
+    }
+}
+
+fn query_replicas(
+    source: &ConfigurationSource,
+    timeout: Duration,
+) -> Vec<io::Result<ReplicaStatus>> {
+    let query = |replica| match query_replica(source, replica, timeout) {
         Err(LinkError::Io(error)) if error.kind() == ErrorKind::TimedOut => Err(io::Error::new(
             ErrorKind::TimedOut,
             format!("no answer within {timeout:?}"),
@@ -24,7 +47,7 @@ pub fn query_status(endpoints: &Endpoints, timeout: Duration) -> Vec<io::Result<
         result => result.map_err(io::Error::other),
     };
     thread::scope(|scope| {
-        let threads: Vec<_> = endpoints
+        let threads: Vec<_> = source
             .cluster
             .iter_replicas()
             .map(|replica| scope.spawn(move || query(replica)))
@@ -37,22 +60,19 @@ pub fn query_status(endpoints: &Endpoints, timeout: Duration) -> Vec<io::Result<
 }
 
 fn query_replica(
-    endpoints: &Endpoints,
+    source: &ConfigurationSource,
     replica: ReplicaId,
     timeout: Duration,
 ) -> Result<ReplicaStatus, LinkError> {
     let deadline = Instant::now() + timeout;
-    let address = endpoints
+    let address = source
         .replicas
         .get(replica.to_index())
         .ok_or_else(|| io::Error::other("no address"))?;
-    let target = Target::Replica {
-        key: endpoints.cluster.genesis.members[replica.to_index()].replica_key,
-    };
+    let target = Target::from_replica(&source.cluster, replica);
 
-    let address = RemoteAddress::from(address.clone());
     address.resolve()?;
-    let mut link = BlockingLink::connect(address, target, endpoints.cluster.id, deadline)?;
+    let mut link = BlockingLink::connect(address.clone(), target, source.cluster.id, deadline)?;
     link.queue_frame(&codec::encode(&ToReplica::StatusRequest))?;
 
     match codec::decode(&link.receive_frame(deadline)?) {

@@ -12,6 +12,7 @@ use kestrel_protocol::quota::Quotas;
 use serde::{Deserialize, Serialize};
 
 use crate::address::Address;
+use crate::configurations::{ConfigurationFiles, FirmAddresses};
 use crate::error::ConfigError;
 use crate::files::{parse_toml, read_text, write_public_file};
 use crate::keys::public_key_text;
@@ -90,6 +91,8 @@ pub struct ClusterConfig {
     pub firm_relay_addresses: Vec<Vec<Address>>,
     /// Set if the file lists relays that no client uses, because no firm names them.
     pub relay_warning: Option<String>,
+    /// Where later configurations are stored. It is `None` unless the cluster was read from a file.
+    pub configuration_files: Option<ConfigurationFiles>,
     pub book: BookConfiguration,
 }
 
@@ -201,27 +204,45 @@ impl ClusterFile {
                 .map(|replica| replica.relays.clone())
                 .collect(),
             relay_warning: has_unused_relays.then(|| UNUSED_RELAYS_WARNING.to_owned()),
+            configuration_files: None,
             book: self.book.clone(),
         })
     }
 }
 
 impl ClusterConfig {
-    /// Reads and validates the `cluster.toml` at `path`.
+    /// Reads and validates the `cluster.toml` at `path`, and the later configurations that are stored beside it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        ClusterFile::read(path)?
+        let mut config = ClusterFile::read(path)?
             .to_config()
-            .map_err(|reason| ConfigError::from_reason(path, reason))
+            .map_err(|reason| ConfigError::from_reason(path, reason))?;
+
+        let files = ConfigurationFiles::from_cluster_path(path);
+        files.load_chain(&config.cluster)?;
+        config.configuration_files = Some(files);
+        config.update_addresses();
+        Ok(config)
     }
 
-    /// Returns the public keys of `replica`, or an error that names the valid ids.
-    pub fn get_member(&self, replica: ReplicaId) -> Result<&Member, ConfigError> {
-        let members = &self.cluster.genesis.members;
-        members
+    /// Replaces the addresses of each firm for which the latest known configuration names others.
+    pub fn update_addresses(&mut self) {
+        for firm in self.cluster.iter_replicas() {
+            if let Some(addresses) = FirmAddresses::find_latest(&self.cluster, firm) {
+                self.replica_addresses[firm.to_index()] = addresses.replica;
+                self.firm_relay_addresses[firm.to_index()] = addresses.relays;
+            }
+        }
+    }
+
+    /// Returns the public keys of `replica` in the latest known configuration, or an error that names the valid ids.
+    pub fn get_member(&self, replica: ReplicaId) -> Result<Member, ConfigError> {
+        let seats = &self.cluster.get_latest_membership().seats;
+        seats
             .get(replica.to_index())
+            .map(|seat| seat.member)
             .ok_or(ConfigError::UnknownReplica {
                 id: replica.0,
-                replica_count: members.len(),
+                replica_count: seats.len(),
             })
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml            public data
+//! configurations/         the signed changes of members and limits since then
 //! clients/client-N.key    a client's private key
 //! firms/firm-N.key        a firm's administrative key
 //! public/                 the public files that `kestrel keys` writes

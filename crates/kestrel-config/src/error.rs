@@ -22,7 +22,7 @@ pub enum ConfigError {
     Invalid { path: PathBuf, reason: String },
     #[error("private key {0} has mode {mode:04o}, which lets other users access it; run `chmod 600 {0}`", path.display())]
     KeyPermissions { path: PathBuf, mode: u32 },
-    #[error("private key {} does not match the public key of {identity} in cluster.toml", path.display())]
+    #[error("private key {} does not match the public key of {identity} in cluster.toml or its latest known configuration", path.display())]
     KeyMismatch { path: PathBuf, identity: String },
     #[error("replica id {id} is out of range: the cluster has replicas 0 to {}", replica_count - 1)]
     UnknownReplica { id: u16, replica_count: usize },

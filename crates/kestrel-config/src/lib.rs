@@ -4,6 +4,7 @@
 
 mod address;
 mod cluster_file;
+mod configurations;
 mod development;
 mod directory;
 mod error;
@@ -16,6 +17,7 @@ pub use address::Address;
 pub use cluster_file::{
     CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, DEVELOPMENT_NAME, ReplicaEntry,
 };
+pub use configurations::{ConfigurationFiles, FirmAddresses};
 pub use development::{DEFAULT_BASE_PORT, DevelopmentOptions, create_development_cluster};
 pub use directory::ClusterDirectory;
 pub use error::{BoxedError, ConfigError};

@@ -9,6 +9,7 @@ use crate::batch::HistoryPoint;
 use crate::codec;
 use crate::crypto::{Digest, Domain, MacKey, PublicKey, Verifier};
 use crate::ids::{ClientId, ReplicaId, Sequence, View};
+use crate::membership::ConfigurationChain;
 use crate::quota::{InvalidQuota, Quotas};
 
 /// Largest supported replica count (`f = 10`).
@@ -60,7 +61,7 @@ impl Default for Limits {
 }
 
 /// The public keys of one firm.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Signs the replica's protocol messages.
     pub replica_key: PublicKey,
@@ -119,11 +120,12 @@ pub enum GenesisError {
     Quota(#[from] InvalidQuota),
 }
 
-/// A validated [`Genesis`] with its id and its signature scheme.
+/// A validated [`Genesis`] with its id, its signature scheme and the later configurations that this process knows.
 pub struct Cluster {
     pub id: Digest,
     pub genesis: Genesis,
     pub verifier: Arc<dyn Verifier>,
+    pub(crate) chain: ConfigurationChain,
 }
 
 impl Cluster {
@@ -152,6 +154,7 @@ impl Cluster {
         genesis.quotas.as_ref().map_or(Ok(()), Quotas::validate)?;
         Ok(Self {
             id: Digest::from_value(Domain::Cluster, &genesis),
+            chain: ConfigurationChain::new(&genesis),
             genesis,
             verifier,
         })
@@ -166,6 +169,7 @@ impl Cluster {
         self.iter_replicas().nth(index as usize)
     }
 
+    /// Returns the limits of the genesis. [`crate::engine::LimitChanges`] lists those that a configuration can change.
     pub fn get_limits(&self) -> &Limits {
         &self.genesis.limits
     }
@@ -191,13 +195,6 @@ impl Cluster {
 
     pub fn get_primary(&self, view: View) -> ReplicaId {
         ReplicaId((view.0 % self.get_replica_count() as u64) as u16)
-    }
-
-    pub fn get_replica_key(&self, replica: ReplicaId) -> Option<&PublicKey> {
-        self.genesis
-            .members
-            .get(replica.to_index())
-            .map(|member| &member.replica_key)
     }
 
     /// Returns the empty history, whose digest is the cluster id.

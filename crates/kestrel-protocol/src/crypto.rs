@@ -35,6 +35,8 @@ pub enum Domain {
     FromClient = 17,
     MacKey = 18,
     Stored = 19,
+    Membership = 20,
+    ConfigurationVote = 21,
     Approval = 32,
     QuorumChange = 33,
     StreamEvents = 48,

@@ -204,6 +204,9 @@ pub enum Event {
     StateTransferFinished(Sequence),
     Fenced,
     Rejoined(View),
+    EnteredConfiguration(u64),
+    /// This configuration gives the replica's seat to another key. The process must stop.
+    Evicted(u64),
     /// This replica cannot vote, for a cause on its own machine.
     Impaired(Impairment),
     /// The impairment has ended.

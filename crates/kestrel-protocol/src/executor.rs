@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::batch::{Batch, HistoryPoint};
 use crate::checkpoint::StableCheckpoint;
 use crate::directory::ClientDirectory;
-use crate::engine::{Engine, Execution};
+use crate::engine::{ConfigurationState, Engine, Execution};
 use crate::identity::Identity;
 use crate::ids::{Sequence, Timestamp};
 use crate::state_machine::{Mode, NoEvents, StateMachine};
@@ -37,6 +37,7 @@ pub enum ExecutionResult {
         checkpoint: Arc<StableCheckpoint>,
         snapshot: Vec<u8>,
         timestamp: Option<Timestamp>,
+        configuration: ConfigurationState,
     },
 }
 
@@ -83,6 +84,7 @@ impl<S: StateMachine> Executor<S> {
                     checkpoint,
                     snapshot,
                     timestamp,
+                    configuration: self.engine.get_configuration().to_state(),
                 })
             }
         }

@@ -80,6 +80,21 @@ impl RulesVersion {
     pub const CURRENT: Self = Self(2);
 }
 
+impl View {
+    /// Configuration `N` has the views from `N` times this. At one view change per millisecond they last 31 years.
+    const COUNT_PER_CONFIGURATION: u64 = 1_000_000_000_000;
+
+    /// Returns the first view of configuration `number`.
+    pub const fn from_configuration(number: u64) -> Self {
+        Self(number.saturating_mul(Self::COUNT_PER_CONFIGURATION))
+    }
+
+    /// Returns the configuration whose members sign the statements of this view.
+    pub const fn get_configuration_number(self) -> u64 {
+        self.0 / Self::COUNT_PER_CONFIGURATION
+    }
+}
+
 impl ReplicaId {
     /// Returns the id as an index into per-replica arrays.
     pub const fn to_index(self) -> usize {

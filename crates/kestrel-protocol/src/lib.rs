@@ -20,6 +20,7 @@ pub mod envelope;
 pub mod executor;
 pub mod identity;
 pub mod ids;
+pub mod membership;
 pub mod message;
 pub mod node;
 pub mod quota;

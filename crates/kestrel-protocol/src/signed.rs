@@ -5,11 +5,16 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::Cluster;
 use crate::codec;
 use crate::crypto::{Digest, Domain, Signature, SignatureCheck, Signer};
-use crate::ids::ReplicaId;
+use crate::ids::{ReplicaId, View};
 
 /// A message type that replicas sign.
 pub trait Signable: Serialize {
     const DOMAIN: Domain;
+
+    /// Returns the view whose configuration signs the statement. Without one, the latest known configuration does.
+    fn get_view(&self) -> Option<View> {
+        None
+    }
 
     fn compute_signing_digest(&self, cluster: &Cluster) -> Digest {
         cluster.compute_signing_digest(Self::DOMAIN, &codec::encode(self))
@@ -48,9 +53,14 @@ pub struct Quorum<T> {
 
 impl<T: Signable> Quorum<T> {
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
+        self.is_valid_in(cluster, select_configuration(cluster, &self.body))
+    }
+
+    /// Returns whether a quorum of the members of configuration `number` has signed.
+    pub(crate) fn is_valid_in(&self, cluster: &Cluster, number: u64) -> bool {
         self.signatures.len() == cluster.get_quorum_size()
             && self.signatures.is_sorted_by(|left, right| left.0 < right.0)
-            && verify_signatures(cluster, &self.body, &self.signatures)
+            && verify_signatures_in(cluster, number, &self.body, &self.signatures)
     }
 
     /// Returns the statement with the signature of `signer` alone, if the quorum includes it. Nothing is verified.
@@ -71,18 +81,42 @@ impl<T: Signable> Quorum<T> {
     }
 }
 
+fn select_configuration(cluster: &Cluster, body: &impl Signable) -> u64 {
+    body.get_view().map_or(
+        cluster.get_configuration_number(),
+        View::get_configuration_number,
+    )
+}
+
 /// Returns whether each of `signatures` is its replica's signature of `body`.
 pub fn verify_signatures<T: Signable>(
     cluster: &Cluster,
     body: &T,
     signatures: &[(ReplicaId, Signature)],
 ) -> bool {
+    verify_signatures_in(
+        cluster,
+        select_configuration(cluster, body),
+        body,
+        signatures,
+    )
+}
+
+fn verify_signatures_in<T: Signable>(
+    cluster: &Cluster,
+    number: u64,
+    body: &T,
+    signatures: &[(ReplicaId, Signature)],
+) -> bool {
+    let Some(membership) = cluster.get_membership(number) else {
+        return false;
+    };
     let digest = body.compute_signing_digest(cluster);
     let checks: Option<Vec<_>> = signatures
         .iter()
         .map(|(signer, signature)| {
             Some(SignatureCheck {
-                key: cluster.get_replica_key(*signer)?,
+                key: membership.get_replica_key(*signer)?,
                 digest,
                 signature,
             })

@@ -51,6 +51,8 @@ pub struct ReplicaStatus {
     /// What the replica needs in order to become active or to make progress.
     pub waiting_for: Option<String>,
     pub impairment: Option<Impairment>,
+    /// The configuration of `view`: 0 at first, and one more after each change of members or limits.
+    pub configuration_number: u64,
     pub view: View,
     pub primary: ReplicaId,
     pub executed_sequence: Sequence,

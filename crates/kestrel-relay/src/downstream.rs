@@ -113,6 +113,12 @@ impl Downstream {
         while self.replies.evict_oldest(replica) {}
     }
 
+    /// Forgets what the previous holder of the seat `replica` has sent.
+    pub fn forget_replica(&mut self, replica: ReplicaId) {
+        self.replies.remove_sender(replica);
+        self.distrusted.remove(replica);
+    }
+
     /// Queues each reply that the client's own rules complete, and returns their count. The relay cannot check MACs,
     /// so this only predicts.
     pub fn deliver_complete_replies(

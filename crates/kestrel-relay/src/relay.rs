@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use kestrel_config::Address;
+use kestrel_config::{Address, ConfigurationFiles};
 use kestrel_protocol::cluster::{Cluster, REPLICA_COUNT_MAX};
+use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::relay::FromRelay;
 use kestrel_transport::{
-    Dialer, Identity, Link, LinkLimits, Listener, Poller, Target, select_largest_backlogs,
+    ConfigurationFollower, ConfigurationSource, Dialer, Identity, Link, LinkLimits, Listener,
+    Poller, RemoteAddress, Target, select_largest_backlogs,
 };
 use mio::{Events, Token};
 
@@ -21,6 +23,7 @@ use crate::upstream::Upstream;
 
 /// Replica links use their ids as tokens, and client links the tokens above this one.
 const TIMER_TOKEN: Token = Token(REPLICA_COUNT_MAX);
+const WAKER_TOKEN: Token = Token((1 << 62) - 1);
 const LISTENER_TOKEN: Token = Token(1 << 62);
 /// A client link is closed when this much is unsent. Only an authenticated client receives more than a few bytes.
 const CLIENT_LIMITS: LinkLimits = LinkLimits {
@@ -32,10 +35,15 @@ const UNSENT_BYTES_MAX: usize = 128 << 20;
 /// A link on which no replica has accepted a client is closed after one to two of these.
 const ANONYMOUS_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// An evicted replica can keep its link open, so the relay asks for new configurations at this interval.
+const CONFIGURATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 pub struct RelayOptions {
     pub cluster: Arc<Cluster>,
     /// Indexed by replica id.
     pub replica_addresses: Vec<Address>,
+    /// Where the relay stores each change of members.
+    pub configuration_files: Option<ConfigurationFiles>,
     pub listen_address: SocketAddr,
 }
 
@@ -55,6 +63,8 @@ pub struct Relay {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) poller: Poller,
     listener: Listener,
+    follower: ConfigurationFollower,
+    configuration_check_at: Instant,
     pub(crate) upstreams: Vec<Upstream>,
     pub(crate) downstreams: HashMap<Token, Downstream>,
     last_token: Token,
@@ -76,6 +86,7 @@ impl Relay {
         let RelayOptions {
             cluster,
             replica_addresses,
+            configuration_files,
             listen_address,
         } = options;
         assert_eq!(
@@ -85,26 +96,38 @@ impl Relay {
         );
         let now = Instant::now();
         let poller = Poller::new(TIMER_TOKEN)?;
-        let listener = Listener::bind(
+        let mut listener = Listener::bind(
             listen_address,
             Identity::Relay,
             cluster.id,
             poller.get_registry(),
             LISTENER_TOKEN,
         )?;
-        let dial_replica = |(index, address): (usize, Address)| {
-            let target = Target::Replica {
-                key: cluster.genesis.members[index].replica_key,
-            };
-            Upstream::new(Dialer::new(address, target, cluster.id, Token(index)), now)
+        listener.serve_configurations(Arc::clone(&cluster));
+
+        let source = ConfigurationSource {
+            cluster: Arc::clone(&cluster),
+            replicas: replica_addresses
+                .into_iter()
+                .map(RemoteAddress::from)
+                .collect(),
+            files: configuration_files,
+        };
+        let waker = mio::Waker::new(poller.get_registry(), WAKER_TOKEN)?;
+        let follower = ConfigurationFollower::new(source, move || drop(waker.wake()));
+        let dial_replica = |replica: ReplicaId| {
+            let address = follower.get_source().replicas[replica.to_index()].clone();
+            let target = Target::from_replica(&cluster, replica);
+            Upstream::new(
+                Dialer::new(address, target, cluster.id, Token(replica.to_index())),
+                now,
+            )
         };
 
         Ok(Self {
-            upstreams: replica_addresses
-                .into_iter()
-                .enumerate()
-                .map(dial_replica)
-                .collect(),
+            upstreams: cluster.iter_replicas().map(dial_replica).collect(),
+            follower,
+            configuration_check_at: now + CONFIGURATION_CHECK_INTERVAL,
             cluster,
             poller,
             listener,
@@ -143,6 +166,7 @@ impl Relay {
                 self.handle_event(event, now);
             }
             self.listener.expire(self.poller.get_registry(), now);
+            self.follow_configurations(now);
 
             for token in mem::take(&mut self.readable) {
                 self.receive_from_client(token, now);
@@ -156,6 +180,28 @@ impl Relay {
             self.close_anonymous_links(now);
             if now >= end_time {
                 return Ok(());
+            }
+        }
+    }
+
+    /// Replaces the links to the replicas that a new configuration has evicted.
+    fn follow_configurations(&mut self, now: Instant) {
+        if now >= self.configuration_check_at {
+            self.configuration_check_at = now + CONFIGURATION_CHECK_INTERVAL;
+            self.follower.request_update(&[], now);
+        }
+
+        let Some(previous_number) = self.follower.take_change() else {
+            return;
+        };
+        for replica in self.cluster.iter_replicas() {
+            if self.cluster.is_replaced_after(replica, previous_number) {
+                self.close_replica_link(replica, &"its key has been evicted", now);
+                let target = Target::from_replica(&self.cluster, replica);
+                self.upstreams[replica.to_index()].dialer.set_target(target);
+                for downstream in self.downstreams.values_mut() {
+                    downstream.forget_replica(replica);
+                }
             }
         }
     }
@@ -180,6 +226,7 @@ impl Relay {
                 .min(),
             (!self.readable.is_empty()).then_some(now),
             self.listener.get_deadline(),
+            Some(self.configuration_check_at),
         ];
         deadlines
             .into_iter()

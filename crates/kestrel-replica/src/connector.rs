@@ -3,24 +3,26 @@
 //! Handshakes happen here, so that they do not delay a request. Of two replicas, the one with the
 //! higher id dials.
 
-use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::crypto::{PublicKey, SecretKey};
+use kestrel_protocol::crypto::{SecretKey, Signer};
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_transport::{DialEvent, Dialer, Identity, Listener, RemoteAddress, Target};
+use kestrel_transport::{
+    ConfigurationFollower, ConfigurationSource, DialEvent, Dialer, Identity, Listener, Target,
+};
 use mio::{Events, Poll, Registry, Token};
 
 use crate::error::ServerError;
-use crate::event_backfill::{BackfillClient, BackfillServer, start_backfill};
+use crate::event_backfill::{BackfillServer, start_backfill};
 use crate::shared::Shared;
 
 /// The dialer of peer `N` uses token `N + 1`.
 const LISTENER_TOKEN: Token = Token(1024);
 const EVENTS_PER_TURN_MAX: usize = 256;
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 struct DialedPeer {
     id: ReplicaId,
@@ -30,85 +32,91 @@ struct DialedPeer {
 pub struct Connector {
     poll: Poll,
     listener: Listener,
+    key: Arc<SecretKey>,
     peers: Vec<DialedPeer>,
-    backfill_clients: Vec<BackfillClient>,
+    follower: ConfigurationFollower,
+    /// When to check next whether the peers still accept this replica's configuration.
+    quorum_check_time: Instant,
+}
+
+fn create_identity(cluster: &Cluster, key: &Arc<SecretKey>) -> Identity {
+    let membership = cluster.get_latest_membership();
+    let seats = membership.seats.iter();
+    Identity::Replica {
+        key: Arc::clone(key),
+        replica_keys: seats.map(|seat| seat.member.replica_key).collect(),
+    }
+}
+
+fn create_target(shared: &Shared, peer: ReplicaId, key: &Arc<SecretKey>) -> Target {
+    let peer_key = shared.identity.cluster.get_replica_key(peer);
+    Target::Peer {
+        key: peer_key.expect("the peer id is in range"),
+        local_id: shared.identity.id,
+        local_key: Arc::clone(key),
+    }
 }
 
 impl Connector {
     pub fn bind(
         poll: Poll,
         address: SocketAddr,
-        cluster: &Cluster,
-        (id, key): (ReplicaId, &Arc<SecretKey>),
-        replica_addresses: &[RemoteAddress],
+        source: ConfigurationSource,
+        key: Arc<SecretKey>,
+        shared: &Arc<Shared>,
     ) -> Result<Self, ServerError> {
-        let replica_keys: Vec<_> = cluster
-            .genesis
-            .members
-            .iter()
-            .map(|member| member.replica_key)
-            .collect();
+        let cluster = &shared.identity.cluster;
+        // The follower's thread can outlast the replica, and must not keep its data directory open.
+        let weak_shared = Arc::downgrade(shared);
+        let follower = ConfigurationFollower::new(source, move || {
+            if let Some(shared) = weak_shared.upgrade() {
+                shared.connector.wake();
+            }
+        });
+
         let create_peer = |peer: ReplicaId| {
-            let index = peer.to_index();
-            let target = Target::Peer {
-                key: replica_keys[index],
-                local_id: id,
-                local_key: Arc::clone(key),
-            };
             let dialer = Dialer::new(
-                replica_addresses[index].clone(),
-                target,
+                follower.get_source().replicas[peer.to_index()].clone(),
+                create_target(shared, peer, &key),
                 cluster.id,
-                Token(index + 1),
+                Token(peer.to_index() + 1),
             );
             DialedPeer { id: peer, dialer }
         };
-        let peers = (0..id.0).map(ReplicaId).map(create_peer).collect();
-        let create_backfill_client = |(address, peer_key): (&RemoteAddress, &PublicKey)| {
-            BackfillClient::new(
-                address.clone(),
-                Target::Backfill {
-                    key: *peer_key,
-                    local_id: id,
-                    local_key: Arc::clone(key),
-                },
-            )
-        };
-        let backfill_clients = replica_addresses
-            .iter()
-            .zip(&replica_keys)
-            .map(create_backfill_client)
+        let peers = (0..shared.identity.id.0)
+            .map(ReplicaId)
+            .map(create_peer)
             .collect();
 
-        let identity = Identity::Replica {
-            key: Arc::clone(key),
-            replica_keys,
-        };
-        let listener = Listener::bind(
+        let mut listener = Listener::bind(
             address,
-            identity,
+            create_identity(cluster, &key),
             cluster.id,
             poll.registry(),
             LISTENER_TOKEN,
         )
         .map_err(|cause| ServerError::Listen { address, cause })?;
+        listener.serve_configurations(Arc::clone(cluster));
         Ok(Self {
             poll,
             listener,
+            key,
             peers,
-            backfill_clients,
+            follower,
+            quorum_check_time: Instant::now() + QUORUM_CHECK_INTERVAL,
         })
     }
 
     pub fn run(mut self, shared: &Shared) -> Result<(), ServerError> {
-        let backfill_clients = mem::take(&mut self.backfill_clients);
+        self.follower.get_source().store_chain();
         start_backfill(
             shared.streams.clone(),
-            Arc::clone(&shared.identity.cluster),
-            shared.identity.id,
-            backfill_clients,
+            &shared.identity,
+            &self.key,
+            &self.follower.get_source().replicas,
         )?;
-        let mut backfill_server = BackfillServer::new(shared.streams.clone());
+        let mut backfill_server =
+            BackfillServer::new(shared.streams.clone(), Arc::clone(&shared.identity.cluster));
         let mut events = Events::with_capacity(EVENTS_PER_TURN_MAX);
 
         while !shared.is_stopping() {
@@ -116,15 +124,19 @@ impl Connector {
                 .peers
                 .iter()
                 .filter_map(|peer| peer.dialer.get_deadline());
-            let deadline = peer_deadlines.chain(self.listener.get_deadline()).min();
+            let deadline = peer_deadlines
+                .chain(self.listener.get_deadline())
+                .fold(self.quorum_check_time, Instant::min);
             shared
                 .connector
-                .wait(&mut self.poll, &mut events, deadline)?;
+                .wait(&mut self.poll, &mut events, Some(deadline))?;
 
             let now = Instant::now();
+            let configuration_number = shared.identity.cluster.get_configuration_number();
+            self.follow_configurations(shared, now)?;
             self.accept_links(shared, &events, now);
             for link in self.listener.take_backfill_links() {
-                if let Err(error) = backfill_server.add_link(link) {
+                if let Err(error) = backfill_server.add_link(link, configuration_number) {
                     tracing::warn!(%error, "cannot serve a backfill link");
                 }
             }
@@ -139,6 +151,45 @@ impl Connector {
             }
         }
         Ok(())
+    }
+
+    /// Locks out the keys that a new configuration has evicted. Without links to a quorum this replica may have missed
+    /// configurations, which its peers otherwise send it, so it fetches them.
+    fn follow_configurations(&mut self, shared: &Shared, now: Instant) -> Result<(), ServerError> {
+        let cluster = &shared.identity.cluster;
+        if now >= self.quorum_check_time {
+            self.quorum_check_time = now + QUORUM_CHECK_INTERVAL;
+            let peers = shared.identity.iter_peers();
+            let link_count = peers
+                .filter(|peer| shared.peers.is_connected(*peer))
+                .count();
+            if link_count + 1 < cluster.get_quorum_size() {
+                self.follower.request_update(&[], now);
+            }
+        }
+
+        let Some(previous_number) = self.follower.take_change() else {
+            return Ok(());
+        };
+        self.listener
+            .set_identity(create_identity(cluster, &self.key));
+        for peer in shared.identity.iter_peers() {
+            if cluster.is_replaced_after(peer, previous_number) {
+                shared.peers.evict_peer(peer);
+                if let Some(dialed) = self.peers.get_mut(peer.to_index()) {
+                    dialed
+                        .dialer
+                        .set_target(create_target(shared, peer, &self.key));
+                }
+            }
+        }
+        self.follower.get_source().store_chain();
+
+        if cluster.get_replica_key(shared.identity.id) == Some(self.key.get_public_key()) {
+            Ok(())
+        } else {
+            Err(ServerError::Evicted(cluster.get_configuration_number()))
+        }
     }
 
     fn accept_links(&mut self, shared: &Shared, events: &Events, now: Instant) {

@@ -25,6 +25,8 @@ pub enum ServerError {
         "this replica's results or state differ from a quorum's at sequence {0}; check its version and hardware"
     )]
     Diverged(Sequence),
+    #[error("this replica's key has been evicted: configuration {0} gives its seat to another key")]
+    Evicted(u64),
     #[error("thread {0} panicked")]
     Panicked(String),
     #[error("a system call failed: {0}")]

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::crypto::{PublicKey, SecretKey};
+use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_stream::StreamService;
 use kestrel_transport::{BlockingLink, Link, LinkError, RemoteAddress, Target};
@@ -22,36 +23,40 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Requests events from one peer.
-pub struct BackfillClient {
+struct BackfillClient {
     address: RemoteAddress,
-    target: Target,
+    local_id: ReplicaId,
+    local_key: Arc<SecretKey>,
+    /// The key that `link` has authenticated.
+    peer_key: Option<PublicKey>,
     link: Option<BlockingLink>,
 }
 
 impl BackfillClient {
-    pub fn new(address: RemoteAddress, target: Target) -> Self {
-        Self {
-            address,
-            target,
-            link: None,
-        }
-    }
-
-    fn exchange(&mut self, cluster_id: Digest, request: &[u8]) -> Result<Vec<u8>, LinkError> {
+    fn exchange(
+        &mut self,
+        cluster: &Cluster,
+        peer: ReplicaId,
+        request: &[u8],
+    ) -> Result<Vec<u8>, LinkError> {
+        let key = cluster
+            .get_replica_key(peer)
+            .expect("the peer id is in range");
+        let has_same_key = self.peer_key.replace(key) == Some(key);
         // The peer closes an idle link, so a failure on an existing one is repeated on a new one.
-        if let Some(link) = self.link.take()
+        if let Some(link) = self.link.take().filter(|_| has_same_key)
             && let Ok(answer) = self.exchange_on_link(link, request)
         {
             return Ok(answer);
         }
 
+        let target = Target::Backfill {
+            key,
+            local_id: self.local_id,
+            local_key: Arc::clone(&self.local_key),
+        };
         let deadline = Instant::now() + CONNECT_TIMEOUT;
-        let link = BlockingLink::connect(
-            self.address.clone(),
-            self.target.clone(),
-            cluster_id,
-            deadline,
-        )?;
+        let link = BlockingLink::connect(self.address.clone(), target, cluster.id, deadline)?;
         self.exchange_on_link(link, request)
     }
 
@@ -67,16 +72,27 @@ impl BackfillClient {
     }
 }
 
-/// Starts the thread that fills the gaps of replica `id`. `clients` is indexed by replica id.
+/// Starts the thread that fills the gaps of this replica. `addresses` is indexed by replica id.
 pub fn start_backfill(
     streams: StreamService,
-    cluster: Arc<Cluster>,
-    id: ReplicaId,
-    mut clients: Vec<BackfillClient>,
+    identity: &Identity,
+    key: &Arc<SecretKey>,
+    addresses: &[RemoteAddress],
 ) -> io::Result<()> {
+    let cluster = Arc::clone(&identity.cluster);
+    let id = identity.id;
+    let create_client = |address: &RemoteAddress| BackfillClient {
+        address: address.clone(),
+        local_id: id,
+        local_key: Arc::clone(key),
+        peer_key: None,
+        link: None,
+    };
+    let mut clients: Vec<_> = addresses.iter().map(create_client).collect();
+
     let run = move || {
         streams.run_backfill(&cluster, id, |peer, request| {
-            let result = clients[peer.to_index()].exchange(cluster.id, request);
+            let result = clients[peer.to_index()].exchange(&cluster, peer, request);
             result
                 .inspect_err(|error| tracing::debug!(%peer, %error, "cannot fetch events"))
                 .ok()
@@ -91,19 +107,22 @@ pub fn start_backfill(
 /// Answers each peer on a thread of its own, one link at a time.
 pub struct BackfillServer {
     streams: StreamService,
-    threads: BTreeMap<ReplicaId, SyncSender<Link>>,
+    cluster: Arc<Cluster>,
+    threads: BTreeMap<ReplicaId, SyncSender<(Link, u64)>>,
 }
 
 impl BackfillServer {
-    pub fn new(streams: StreamService) -> Self {
+    pub fn new(streams: StreamService, cluster: Arc<Cluster>) -> Self {
         Self {
             streams,
+            cluster,
             threads: BTreeMap::new(),
         }
     }
 
-    /// Closes `link` if another link of its peer is already waiting.
-    pub fn add_link(&mut self, link: Link) -> io::Result<()> {
+    /// Closes `link` if another link of its peer is already waiting. Its handshake has used the keys of
+    /// configuration `number` or of a later one.
+    pub fn add_link(&mut self, link: Link, number: u64) -> io::Result<()> {
         let peer = link
             .get_peer()
             .expect("the handshake of a backfill link authenticates its peer");
@@ -112,11 +131,13 @@ impl BackfillServer {
             Entry::Vacant(entry) => {
                 let (sender, links) = mpsc::sync_channel(1);
                 let streams = self.streams.clone();
+                let cluster = Arc::clone(&self.cluster);
                 thread::Builder::new()
                     .name("stream-peer".into())
                     .spawn(move || {
-                        for link in links {
-                            let error = serve_link(&streams, link)
+                        for (link, number) in links {
+                            let is_evicted = || cluster.is_replaced_after(peer, number);
+                            let error = serve_link(&streams, link, is_evicted)
                                 .err()
                                 .map(tracing::field::display);
                             tracing::debug!(%peer, error, "closed a backfill link");
@@ -126,16 +147,23 @@ impl BackfillServer {
             }
         };
 
-        _ = sender.try_send(link);
+        _ = sender.try_send((link, number));
         Ok(())
     }
 }
 
-fn serve_link(streams: &StreamService, link: Link) -> Result<(), LinkError> {
+fn serve_link(
+    streams: &StreamService,
+    link: Link,
+    is_evicted: impl Fn() -> bool,
+) -> Result<(), LinkError> {
     let mut link = BlockingLink::from_accepted(link)?;
     loop {
         let request = link.receive_frame(Instant::now() + EXCHANGE_TIMEOUT)?;
-        let Some(answer) = streams.answer_backfill_request(&request) else {
+        let Some(answer) = streams
+            .answer_backfill_request(&request)
+            .filter(|_| !is_evicted())
+        else {
             return Ok(());
         };
         link.queue_frame(&answer)?;

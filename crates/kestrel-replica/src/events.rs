@@ -53,9 +53,19 @@ pub fn log_event(event: &Event) {
         ),
         Event::Fenced => tracing::warn!(
             event = name,
-            "fenced: a peer holds a message of this replica that its disk lacks"
+            "fenced: a peer holds a message of this replica that its disk lacks, or its seat has changed keys"
         ),
         Event::Rejoined(view) => tracing::info!(event = name, view = view.0, "rejoined"),
+        Event::EnteredConfiguration(number) => tracing::info!(
+            event = name,
+            configuration_number = number,
+            "entered a configuration"
+        ),
+        Event::Evicted(number) => tracing::error!(
+            event = name,
+            configuration_number = number,
+            "this replica's key has been evicted"
+        ),
         Event::Impaired(impairment) => {
             let cause: &str = impairment.into();
             tracing::error!(event = name, cause, "the replica cannot vote: {impairment}");

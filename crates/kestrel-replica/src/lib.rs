@@ -24,6 +24,7 @@ mod events;
 mod executor;
 mod filter;
 mod http;
+mod joining;
 mod ledger;
 mod log_writer;
 mod mailbox;

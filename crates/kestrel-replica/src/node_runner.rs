@@ -337,6 +337,8 @@ impl NodeAccess<'_> {
                 shared.metrics.record_event(&event);
                 match event {
                     Event::Diverged(sequence) => shared.stop(Err(ServerError::Diverged(sequence))),
+                    Event::Evicted(number) => shared.stop(Err(ServerError::Evicted(number))),
+                    Event::EnteredConfiguration(_) => shared.connector.wake(),
                     Event::Started | Event::EnteredView(_) => {
                         shared.peers.set_primary(self.core.node.get_primary())
                     }

@@ -1,10 +1,11 @@
 //! A replica as a process: its signals, its pid file and the reload of its peers' addresses.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::{fs, process};
 
 use kestrel_config::{ClusterDirectory, ReplicaSettings};
-use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::StateMachine;
 use kestrel_transport::RemoteAddress;
@@ -12,6 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use crate::error::ServerError;
+use crate::joining;
 use crate::placement::Placement;
 use crate::server::{Server, ServerOptions};
 
@@ -21,13 +23,16 @@ pub fn run<S: StateMachine>(
     id: ReplicaId,
     settings: &ReplicaSettings,
 ) -> Result<(), ServerError> {
-    let options = ServerOptions::load(directory, id, settings)?;
+    let mut config = joining::load_config(directory, id)?;
+    joining::wait_for_seat(directory, &mut config, id)?;
+    let options = ServerOptions::from_config(directory, config, id, settings)?;
+
     let pid_path = directory.get_pid_path(id);
     let directory = directory.clone();
-    let cluster_id = options.cluster.id;
+    let cluster = Arc::clone(&options.cluster);
     let addresses = options.replica_addresses.clone();
     run_process::<S>(options, &pid_path, move || {
-        reload_addresses(&directory, cluster_id, &addresses)
+        reload_addresses(&directory, &cluster, &addresses)
     })
 }
 
@@ -76,8 +81,13 @@ fn run_process<S: StateMachine>(
 }
 
 /// A link's handshake checks the peer's key, so a wrong address can only keep that peer disconnected.
-fn reload_addresses(directory: &ClusterDirectory, cluster_id: Digest, addresses: &[RemoteAddress]) {
-    let config = match directory.load_config() {
+fn reload_addresses(
+    directory: &ClusterDirectory,
+    cluster: &Arc<Cluster>,
+    addresses: &[RemoteAddress],
+) {
+    let cluster_id = cluster.id;
+    let mut config = match directory.load_config() {
         Ok(config) if config.cluster.id == cluster_id => config,
         Ok(config) => {
             return tracing::warn!(expected = %cluster_id, actual = %config.cluster.id, "cluster.toml has another cluster id; keeping the addresses");
@@ -87,6 +97,9 @@ fn reload_addresses(directory: &ClusterDirectory, cluster_id: Digest, addresses:
         }
     };
 
+    // The files may lack configurations that this process knows.
+    config.cluster = Arc::clone(cluster);
+    config.update_addresses();
     for (replica, (current, address)) in addresses.iter().zip(config.replica_addresses).enumerate()
     {
         if current.set_address(address) {

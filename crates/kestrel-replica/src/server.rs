@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use kestrel_config::{ClusterDirectory, ReplicaSettings};
+use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigurationFiles, ReplicaSettings};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::directory::ClientDirectory;
@@ -17,7 +17,7 @@ use kestrel_protocol::state_machine::StateMachine;
 use kestrel_protocol::status::ReplicaStatus;
 use kestrel_storage::{Disk, Opened, RealDisk, StorageOptions, Store};
 use kestrel_stream::{StreamOptions, StreamService};
-use kestrel_transport::RemoteAddress;
+use kestrel_transport::{ConfigurationSource, RemoteAddress};
 use mio::Poll;
 
 use crate::clients::ClientQueues;
@@ -30,7 +30,7 @@ use crate::node_runner::NodeRunner;
 use crate::peers::PeerLinks;
 use crate::placement::{CpuLayout, Placement};
 use crate::shared::{Shared, read_clocks};
-use crate::{background, clients, executor, http, ledger, log_writer, peers, sampler};
+use crate::{background, clients, executor, http, joining, ledger, log_writer, peers, sampler};
 
 /// More client threads add wake-ups to every sync without shortening it.
 const CLIENT_THREAD_COUNT_MAX: usize = 4;
@@ -41,6 +41,8 @@ pub struct ServerOptions {
     pub key: Arc<SecretKey>,
     /// Where each replica is dialed, indexed by replica id.
     pub replica_addresses: Vec<RemoteAddress>,
+    /// Where the configurations are stored for the other programs on this machine.
+    pub configuration_files: Option<ConfigurationFiles>,
     pub listen_address: SocketAddr,
     pub metrics_address: Option<SocketAddr>,
     pub disk: Arc<dyn Disk>,
@@ -61,7 +63,20 @@ impl ServerOptions {
         id: ReplicaId,
         settings: &ReplicaSettings,
     ) -> Result<Self, ServerError> {
-        let config = directory.load_config()?;
+        Self::from_config(
+            directory,
+            joining::load_config(directory, id)?,
+            id,
+            settings,
+        )
+    }
+
+    pub(crate) fn from_config(
+        directory: &ClusterDirectory,
+        config: ClusterConfig,
+        id: ReplicaId,
+        settings: &ReplicaSettings,
+    ) -> Result<Self, ServerError> {
         let key = Arc::new(directory.load_replica_key(&config, id)?);
         let mut storage = StorageOptions::default();
         storage.free_bytes_warning = settings
@@ -80,6 +95,7 @@ impl ServerOptions {
                 .into_iter()
                 .map(Into::into)
                 .collect(),
+            configuration_files: config.configuration_files,
             listen_address: settings.listen_address.unwrap_or(default_address),
             metrics_address: settings.metrics_address,
             disk: Arc::new(RealDisk::new(directory.get_data_directory(id))),
@@ -189,13 +205,12 @@ impl Server {
             shutdown: Default::default(),
         });
         let address = options.listen_address;
-        let connector = Connector::bind(
-            connector_poll,
-            address,
-            &cluster,
-            (id, &key),
-            &options.replica_addresses,
-        )?;
+        let source = ConfigurationSource {
+            cluster: Arc::clone(&cluster),
+            replicas: options.replica_addresses,
+            files: options.configuration_files,
+        };
+        let connector = Connector::bind(connector_poll, address, source, key, &shared)?;
         let http_listener = options.metrics_address.map(http::bind).transpose()?;
         tracing::info!(%id, %address, cluster = ?cluster.id, "listening");
 

@@ -38,6 +38,7 @@ impl Store {
         let views = self
             .list_numbers(EVIDENCE_DIRECTORY, EVIDENCE_EXTENSION)?
             .into_iter();
+        self.load_configurations()?;
         views
             .map(|view| {
                 self.read_container_file(&format_path(EVIDENCE_DIRECTORY, view, EVIDENCE_EXTENSION))

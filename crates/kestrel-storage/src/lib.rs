@@ -15,6 +15,7 @@ mod archive;
 mod background;
 mod backup;
 mod checkpoint;
+mod configurations;
 mod container;
 mod directory;
 mod disk;

@@ -152,13 +152,13 @@ impl RunCollector {
 impl Store {
     /// Returns a reader of all final runs. It fails if the archive has a gap that the backfill has not filled yet.
     pub fn read_final_runs(&self) -> Result<FinalReader> {
-        self.open_reader(Sequence(0))
+        self.open_verifiable_reader(Sequence(0))
     }
 
     /// Like [`Self::read_final_runs`], but the reader begins at the newest pinned checkpoint at or before `through`, if
     /// there is one. It evicts the files that it has read from the page cache, which they would otherwise fill.
     pub fn read_from_pin(&self, through: Sequence) -> Result<FinalReader> {
-        let mut reader = self.open_reader(through)?;
+        let mut reader = self.open_verifiable_reader(through)?;
         reader.evicts_files = true;
         Ok(reader)
     }
@@ -192,6 +192,13 @@ impl Store {
         entry
             .map(|entry| index.read_run(self, entry, sequence))
             .transpose()
+    }
+
+    /// The configurations are read after the end of the history is known, so that they cover all its proofs.
+    fn open_verifiable_reader(&self, pin_through: Sequence) -> Result<FinalReader> {
+        let reader = self.open_reader(pin_through)?;
+        self.load_configurations()?;
+        Ok(reader)
     }
 
     fn open_reader(&self, pin_through: Sequence) -> Result<FinalReader> {

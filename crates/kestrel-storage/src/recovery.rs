@@ -179,7 +179,7 @@ impl<'a> Recovery<'a> {
         };
 
         let (appender, pool) = FrameAppender::resume(store, &self.shared.segments, &summary)?;
-        let mut log = Log::new(appender, store.read_state(&summary)?);
+        let mut log = Log::new(appender, store.read_state(&summary)?, store)?;
         self.finish_log(&mut log)?;
         Ok(RecoveredLog { log, pool, summary })
     }
@@ -201,7 +201,11 @@ impl<'a> Recovery<'a> {
     fn create_log(&self) -> Result<RecoveredLog> {
         let (appender, pool) = FrameAppender::create(self.store, &self.shared.segments)?;
         let is_fenced = self.fence_reason.is_some();
-        let mut log = Log::new(appender, DurableState::new(&self.store.cluster, is_fenced));
+        let mut log = Log::new(
+            appender,
+            DurableState::new(&self.store.cluster, is_fenced),
+            self.store,
+        )?;
         log.append_uncounted(&Record::Fenced(is_fenced));
         self.finish_log(&mut log)?;
 

@@ -74,6 +74,13 @@ impl Dialer {
         &self.address
     }
 
+    /// Closes the link or abandons the attempt, and dials `target` at the next [`Self::poll`].
+    pub fn set_target(&mut self, target: Target) {
+        self.options.target = target;
+        self.backoff = BACKOFF_MIN;
+        self.state = State::Waiting { retry_time: None };
+    }
+
     /// Returns the link, if it is established.
     pub fn get_link(&mut self) -> Option<&mut Link> {
         match &mut self.state {

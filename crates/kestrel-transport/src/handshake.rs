@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::codec::WIRE_VERSION;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec::{self, WIRE_VERSION};
 use kestrel_protocol::crypto::{Digest, PublicKey, SecretKey};
 use kestrel_protocol::ids::ReplicaId;
 use snow::{Builder, HandshakeState};
@@ -21,8 +22,8 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 const MAGIC: &[u8; 4] = b"KSTL";
 /// The magic bytes and the sender's wire version. Every wire version begins its preface and its refusal with them.
-const HEADER_BYTES: usize = MAGIC.len() + size_of::<u16>();
-/// The header, the link kind, the initiator's replica id and the cluster id.
+pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u16>();
+/// The header, the link kind, the initiator's replica id or the requested configuration, and the cluster id.
 const PREFACE_BYTES: usize = HEADER_BYTES + 1 + size_of::<u16>() + size_of::<Digest>();
 const EPHEMERAL_KEY_BYTES: usize = 32;
 /// An ephemeral key and the tag of an empty payload.
@@ -33,6 +34,8 @@ const REFUSAL_WIRE_VERSION: u8 = 1;
 const REFUSAL_CLUSTER_ID: u8 = 2;
 const REFUSAL_LINK_KIND: u8 = 3;
 const REFUSAL_KEY: u8 = 4;
+/// The byte after the header of the answer to [`LinkKind::Configuration`]. The proof follows, if it is known.
+pub(crate) const ANSWER_CONFIGURATION: u8 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LinkKind {
@@ -40,20 +43,28 @@ pub(crate) enum LinkKind {
     Client = 2,
     Relay = 3,
     Backfill = 4,
+    /// A request for one configuration, without a handshake.
+    Configuration = 5,
 }
 
 impl LinkKind {
     fn from_byte(byte: u8) -> Option<Self> {
-        [Self::Peer, Self::Client, Self::Relay, Self::Backfill]
-            .into_iter()
-            .find(|kind| *kind as u8 == byte)
+        [
+            Self::Peer,
+            Self::Client,
+            Self::Relay,
+            Self::Backfill,
+            Self::Configuration,
+        ]
+        .into_iter()
+        .find(|kind| *kind as u8 == byte)
     }
 
     fn create_builder(self, preface: &[u8]) -> Result<Builder<'_>, snow::Error> {
         let protocol_name = match self {
             Self::Peer | Self::Backfill => "Noise_KK_25519_AESGCM_SHA256",
             Self::Client => "Noise_NK_25519_AESGCM_SHA256",
-            Self::Relay => "Noise_NN_25519_AESGCM_SHA256",
+            Self::Relay | Self::Configuration => "Noise_NN_25519_AESGCM_SHA256",
         };
         Builder::new(protocol_name.parse()?).prologue(preface)
     }
@@ -78,6 +89,19 @@ pub enum Target {
     Replica { key: PublicKey },
     /// A relay, dialed by a client. The link is encrypted, and neither end is authenticated.
     Relay,
+}
+
+impl Target {
+    /// Returns `replica` of the latest known configuration, as a client or a relay dials it.
+    ///
+    /// # Panics
+    /// If `replica` is not an id of `cluster`.
+    pub fn from_replica(cluster: &Cluster, replica: ReplicaId) -> Self {
+        let key = cluster.get_replica_key(replica);
+        Self::Replica {
+            key: key.expect("the replica id is in range"),
+        }
+    }
 }
 
 /// What a [`crate::Listener`] answers as.
@@ -112,14 +136,7 @@ impl Initiator {
             Target::Replica { .. } => (LinkKind::Client, 0, LinkLimits::CLIENT_END),
             Target::Relay => (LinkKind::Relay, 0, LinkLimits::CLIENT_END),
         };
-        let preface = [
-            &MAGIC[..],
-            &WIRE_VERSION.to_le_bytes(),
-            &[kind as u8],
-            &sender.to_le_bytes(),
-            &cluster_id.0,
-        ]
-        .concat();
+        let preface = create_preface(kind, sender, cluster_id);
 
         let builder = kind.create_builder(&preface)?;
         let builder = match target {
@@ -167,8 +184,19 @@ impl Initiator {
     }
 }
 
+pub(crate) fn create_preface(kind: LinkKind, argument: u16, cluster_id: &Digest) -> Vec<u8> {
+    [
+        &MAGIC[..],
+        &WIRE_VERSION.to_le_bytes(),
+        &[kind as u8],
+        &argument.to_le_bytes(),
+        &cluster_id.0,
+    ]
+    .concat()
+}
+
 /// Checks the header at the start of `input`, and returns the bytes after it.
-fn strip_header(input: &[u8]) -> Result<&[u8], LinkError> {
+pub(crate) fn strip_header(input: &[u8]) -> Result<&[u8], LinkError> {
     let (version, remainder) = input
         .strip_prefix(MAGIC)
         .and_then(<[u8]>::split_first_chunk)
@@ -180,7 +208,7 @@ fn strip_header(input: &[u8]) -> Result<&[u8], LinkError> {
     }
 }
 
-fn decode_refusal(input: &[u8]) -> LinkError {
+pub(crate) fn decode_refusal(input: &[u8]) -> LinkError {
     match strip_header(input) {
         _ if input.is_empty() => Mismatch::Unexplained.into(),
         Ok([REFUSAL_CLUSTER_ID]) => Mismatch::ClusterId.into(),
@@ -197,6 +225,33 @@ pub(crate) struct Response {
     pub kind: LinkKind,
     /// The replica that the initiator claims to be.
     pub peer: Option<ReplicaId>,
+}
+
+/// Answers a request for a configuration of `cluster`, if `socket` has received one. Returns whether it has.
+///
+/// The answer fits the send buffer of a new connection, so one write suffices.
+pub(crate) fn serve_configuration(
+    socket: &mut Socket,
+    cluster: &Cluster,
+) -> Result<bool, LinkError> {
+    let preface = socket.input.get_data().get(HEADER_BYTES..PREFACE_BYTES);
+    let Some(Ok((LinkKind::Configuration, number))) =
+        preface.map(|body| parse_preface(body, &cluster.id))
+    else {
+        return Ok(false);
+    };
+
+    let mut answer = [
+        &MAGIC[..],
+        &WIRE_VERSION.to_le_bytes(),
+        &[ANSWER_CONFIGURATION],
+    ]
+    .concat();
+    if let Some(proof) = cluster.get_configuration_proof(number.0.into()) {
+        codec::encode_into(&proof, &mut answer);
+    }
+    socket.output.append(&answer);
+    socket.write().map(|()| true)
 }
 
 /// Returns `None` until the preface and the first handshake message have arrived on `socket`. Then sends the answer,

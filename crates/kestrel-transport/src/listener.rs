@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::io::{self, ErrorKind};
 use std::mem::{self, Discriminant};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Instant;
 
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
@@ -39,6 +41,8 @@ pub struct Listener {
     socket: TcpListener,
     identity: Identity,
     cluster_id: Digest,
+    /// The cluster whose configurations are served.
+    served_cluster: Option<Arc<Cluster>>,
     limiter: ConnectionLimiter,
     first_token: Token,
     last_token: Token,
@@ -69,6 +73,7 @@ impl Listener {
             socket,
             identity,
             cluster_id,
+            served_cluster: None,
             limiter: ConnectionLimiter::new(ConnectionLimits::detect()),
             first_token,
             last_token: first_token,
@@ -83,6 +88,21 @@ impl Listener {
 
     pub fn set_limits(&mut self, limits: ConnectionLimits) {
         self.limiter.set_limits(limits);
+    }
+
+    /// Answers the requests of a [`crate::ConfigurationSource`] from the chain of `cluster`.
+    pub fn serve_configurations(&mut self, cluster: Arc<Cluster>) {
+        self.served_cluster = Some(cluster);
+    }
+
+    /// Replaces the keys that peers are checked against, and closes the peers' handshakes that are in progress.
+    pub fn set_identity(&mut self, identity: Identity) {
+        self.identity = identity;
+        self.backfill_links.clear();
+        self.pending.retain(|_, pending| match &pending.stage {
+            Stage::AwaitingPreface(_) => true,
+            Stage::AwaitingConfirmation(link, _) => link.get_peer().is_none(),
+        });
     }
 
     pub fn get_address(&self) -> io::Result<SocketAddr> {
@@ -152,7 +172,7 @@ impl Listener {
         mem::take(&mut self.backfill_links)
     }
 
-    /// Returns the next stage, or `None` once the link is established.
+    /// Returns the next stage, or `None` once the link is established or a configuration has been served.
     fn advance_handshake(
         &mut self,
         stage: Stage,
@@ -167,6 +187,11 @@ impl Listener {
                 let Some(response) =
                     handshake::respond(&mut socket, &self.identity, &self.cluster_id)?
                 else {
+                    if let Some(cluster) = &self.served_cluster
+                        && handshake::serve_configuration(&mut socket, cluster)?
+                    {
+                        return Ok(None);
+                    }
                     return Ok(Some(Stage::AwaitingPreface(socket)));
                 };
                 let limits = if response.kind == LinkKind::Peer {

@@ -42,7 +42,7 @@ pub struct DataArguments {
     replica: u16,
 }
 
-/// The data directory that [`DataArguments`] name. Nothing in it has been accessed yet.
+/// The data directory that [`DataArguments`] name. Only its configurations have been read.
 pub struct LocalReplica {
     pub id: ReplicaId,
     pub directory: ClusterDirectory,
@@ -56,6 +56,7 @@ impl DataArguments {
         let id = ReplicaId(self.replica);
         config.get_member(id)?;
         let store = create_store(config.cluster.clone(), id, directory.get_data_directory(id));
+        store.load_configurations()?;
         Ok(LocalReplica {
             id,
             directory,

@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_client::Endpoints;
-use kestrel_config::ClusterConfig;
+use kestrel_config::{Address, ClusterConfig};
 use kestrel_protocol::ids::{ReplicaId, View};
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 
@@ -14,6 +14,8 @@ pub const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct ClusterStatus {
     /// Indexed by replica id.
     pub replicas: Vec<io::Result<ReplicaStatus>>,
+    /// Where each replica is, in the latest configuration.
+    pub addresses: Vec<Address>,
     /// The highest view that `f + 1` replicas have reached, which no group of liars can raise. If fewer answer, it
     /// is the lowest reported view.
     pub view: Option<View>,
@@ -38,8 +40,11 @@ impl ClusterStatus {
             )
             .copied();
         let primary = view.map(|view| config.cluster.get_primary(view));
+        let mut latest_config = config.clone();
+        latest_config.update_addresses();
         Self {
             replicas,
+            addresses: latest_config.replica_addresses,
             view,
             primary,
             quorum_size: config.cluster.get_quorum_size(),

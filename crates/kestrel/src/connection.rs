@@ -11,7 +11,7 @@ use kestrel_client::{
     Acknowledgement, Client, Endpoints, Error, Operation, Options, RequestOptions, Response,
     Session,
 };
-use kestrel_config::{ClusterConfig, ClusterDirectory};
+use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigError};
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_storage::Store;
@@ -90,9 +90,17 @@ impl FirmArguments {
     }
 
     pub fn connect(&self) -> anyhow::Result<Connection> {
-        let (directory, config) = self.common.directory.load()?;
+        let (directory, mut config) = self.common.directory.load()?;
         let firm = ReplicaId(self.firm);
-        let key = directory.load_firm_key(&config, firm)?;
+        let key = match directory.load_firm_key(&config, firm) {
+            // The key may be that of a configuration which this machine has not seen yet.
+            Err(ConfigError::KeyMismatch { .. }) => {
+                Endpoints::from_config(&config).fetch_configurations(STATUS_TIMEOUT);
+                config.update_addresses();
+                directory.load_firm_key(&config, firm)?
+            }
+            result => result?,
+        };
         let identity = (ClientId::from_firm(firm), SessionId(0));
         Connection::open(
             config,

@@ -54,7 +54,7 @@ impl LogWriter {
     }
 
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint, proof: &CheckpointProof) -> Result<()> {
-        if !proof.is_valid(&self.cluster) {
+        if proof.find_configuration(&self.cluster).is_none() {
             return Err(report_invalid_proof("checkpoint", proof.body.point));
         }
         let entry = Entry::Checkpoint(checkpoint.manifest.clone(), Some(proof.clone()));

@@ -8,8 +8,8 @@ use foldhash::HashMap;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{SignatureCheck, Verifier};
-use kestrel_protocol::engine::ClientProfile;
+use kestrel_protocol::crypto::{PublicKey, SignatureCheck, Verifier};
+use kestrel_protocol::engine::{ClientProfile, ClientStatus};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::request::Request;
@@ -83,10 +83,51 @@ impl fmt::Display for InvalidEnvelope {
 }
 
 /// A registered client, and the first batch in which it is.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Registration {
-    pub profile: ClientProfile,
-    pub sequence: Sequence,
+    profile: ClientProfile,
+    sequence: Sequence,
+    /// A firm's earlier keys, each with the last batch in which a correct primary can have ordered its envelopes.
+    previous_keys: Vec<(PublicKey, Sequence)>,
+}
+
+impl Registration {
+    const OPEN_END: Sequence = Sequence(u64::MAX);
+
+    pub fn new(profile: ClientProfile, sequence: Sequence) -> Self {
+        Self {
+            profile,
+            sequence,
+            previous_keys: Vec::new(),
+        }
+    }
+
+    /// Notes the `profile` after the batch at `sequence`. A replaced key ends when its successor becomes active.
+    pub fn update_key(&mut self, profile: ClientProfile, sequence: Sequence) {
+        if profile.key != self.profile.key {
+            self.previous_keys.push((self.profile.key, Self::OPEN_END));
+            self.profile = profile;
+        } else if profile.status == ClientStatus::Active
+            && let Some((_, end)) = self.previous_keys.last_mut()
+        {
+            *end = sequence.min(*end);
+        }
+    }
+
+    fn is_signed_by_previous_key(
+        &self,
+        cluster: &Cluster,
+        batch: &Batch,
+        envelope: &Envelope,
+    ) -> bool {
+        let mut keys = self.previous_keys.iter();
+        keys.any(|(key, end)| {
+            batch.get_sequence() <= *end
+                && cluster
+                    .verifier
+                    .verify_all(&[envelope.get_signature_check(cluster, key)])
+        })
+    }
 }
 
 pub(super) type Registry = HashMap<ClientId, Registration>;
@@ -200,7 +241,12 @@ fn find_faults(
     let mut invalid_indexes = Vec::new();
     find_invalid_signatures(&*cluster.verifier, &checks, 0, &mut invalid_indexes);
     for index in invalid_indexes {
-        faults.insert(check_locations[index], EnvelopeFault::InvalidSignature);
+        let location = check_locations[index];
+        let batch = &batches[location.batch_index].batch;
+        let envelope = &batch.envelopes[location.envelope_index];
+        if !registry[&envelope.get_client()].is_signed_by_previous_key(cluster, batch, envelope) {
+            faults.insert(location, EnvelopeFault::InvalidSignature);
+        }
     }
     faults.into_iter().collect()
 }

@@ -24,6 +24,10 @@ pub fn verify_evidence(cluster: &Cluster, path: &Path) -> Result<Vec<(View, Repl
             .map_err(|error| refuse(error.to_string()))?
         {
             Entry::End => break,
+            Entry::Configuration(proof) => {
+                let result = cluster.add_configuration(&proof);
+                result.map_err(|error| refuse(error.to_string()))?;
+            }
             Entry::Equivocation(equivocation) if equivocation.is_valid(cluster) => {
                 equivocations.insert((equivocation.first.body.view, equivocation.first.signer));
             }

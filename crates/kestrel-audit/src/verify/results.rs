@@ -7,7 +7,7 @@ use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::engine::ClientProfile;
-use kestrel_protocol::ids::{Position, ReplicaId, Sequence};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, Sequence};
 
 use super::HistoryStart;
 use super::envelopes::{
@@ -85,12 +85,16 @@ impl ResultChecker {
         }
     }
 
-    /// Adds the clients that are new. The key and the firm of a client never change.
+    /// Adds the clients that are new. Only the key of a firm's own client can change.
     fn register_clients(&mut self, profiles: Vec<ClientProfile>, sequence: Sequence) {
         for profile in profiles {
             if !self.registry.contains_key(&profile.id) {
                 Arc::make_mut(&mut self.registry)
-                    .insert(profile.id, Registration { profile, sequence });
+                    .insert(profile.id, Registration::new(profile, sequence));
+            } else if profile.id == ClientId::from_firm(profile.firm) {
+                let registry = Arc::make_mut(&mut self.registry);
+                let entry = registry.entry(profile.id);
+                entry.and_modify(|registration| registration.update_key(profile, sequence));
             }
         }
     }

@@ -75,6 +75,8 @@ pub(super) struct LogSeries<I> {
     /// The end of the history that the earlier files, or an earlier verification, cover. `None` in the first file.
     covered: Option<HistoryPoint>,
     earlier_bytes: u64,
+    /// The configuration of the latest commit proof. No later batch may have a proof of an earlier one.
+    configuration_number: u64,
 
     output: VecDeque<SeriesItem>,
 }
@@ -94,6 +96,7 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             log: None,
             covered,
             earlier_bytes: 0,
+            configuration_number: 0,
             output: VecDeque::new(),
         }
     }
@@ -133,8 +136,14 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             Entry::Checkpoint(manifest, proof) if is_at_start && !log.has_checkpoint => {
                 self.read_checkpoint(&mut log, &manifest, proof)?;
             }
+            Entry::Configuration(proof)
+                if is_at_start && log.header.version == FormatVersion::Reconfigured =>
+            {
+                let result = self.cluster.add_configuration(&proof);
+                result.map_err(|error| log.report_invalid(error.to_string()))?;
+            }
             Entry::Continuation(point)
-                if is_at_start && log.header.version == FormatVersion::Continued =>
+                if is_at_start && log.header.version != FormatVersion::Initial =>
             {
                 log.continuation = Some(point).filter(|point| *point != log.point);
                 if self.covered.is_none() {
@@ -165,7 +174,7 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
         proof: Option<CheckpointProof>,
     ) -> std::result::Result<(), Failure> {
         let is_valid = |proof: CheckpointProof| {
-            proof.body == manifest.to_vote() && proof.is_valid(&self.cluster)
+            proof.body == manifest.to_vote() && proof.find_configuration(&self.cluster).is_some()
         };
         if !proof.is_some_and(is_valid) {
             return Err(log.report_invalid("invalid initial checkpoint: a quorum did not sign it"));
@@ -225,6 +234,14 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             return Err(log.report_break(0, reason));
         }
         let statement = proof.body.0;
+        let number = statement.view.get_configuration_number();
+        let is_new = self
+            .covered
+            .is_none_or(|covered| statement.point.sequence > covered.sequence);
+        if is_new && std::mem::replace(&mut self.configuration_number, number) > number {
+            let reason = "the commit proof that covers the batch is signed by a configuration that had ended";
+            return Err(log.report_break(0, reason));
+        }
         if let Some((index, reason)) = find_broken_link(log.point, &log.batches, statement.point) {
             return Err(log.report_break(index, reason));
         }

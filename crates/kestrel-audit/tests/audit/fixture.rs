@@ -311,6 +311,7 @@ impl Venue {
             .iter()
             .find(|reply| reply.client == envelope.get_client());
         let receipt = Receipt {
+            configurations: Vec::new(),
             envelope: envelope.clone(),
             body: reply.unwrap().body.clone(),
             reply_digests: replies

@@ -48,6 +48,7 @@ pub fn run_relay(arguments: &Arguments) -> anyhow::Result<()> {
     let (_, config) = prepare_process(arguments)?;
     let (replica_addresses, listen_address) = (config.replica_addresses, arguments.listen_address);
     let mut relay = Relay::bind(RelayOptions {
+        configuration_files: None,
         cluster: config.cluster,
         replica_addresses,
         listen_address,

@@ -8,6 +8,7 @@ use kestrel_protocol::client::{
     Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Completion, Event, Path,
     ReplicaSet, RequestOptions,
 };
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::engine::AdminOperation;
@@ -20,6 +21,7 @@ use super::check::{CheckResult, require};
 use super::context::{Action, Context, Timer, create_client_key};
 use super::coverage::Counter;
 use super::lying_client::{ClientMisbehaviour, corrupt_message};
+use super::members::copy_genesis;
 use super::network::{Endpoint, Packet, Payload};
 
 /// The firm that registers [`LATE_CLIENT`].
@@ -35,6 +37,8 @@ pub struct RequestIndex(pub usize);
 pub(super) struct ClientMachine {
     pub index: usize,
     pub id: ClientId,
+    /// What its process knows.
+    pub cluster: Arc<Cluster>,
     pub client: Client,
     pub misbehaviour: Option<ClientMisbehaviour>,
     /// Its requests are not checked.
@@ -182,8 +186,9 @@ impl ClientEffects<'_> {
 impl ClientMachine {
     /// Starts a new process, which opens or resumes every session.
     pub fn new(index: usize, id: ClientId, context: &mut Context) -> Self {
+        let cluster = copy_genesis(&context.cluster);
         let mut client = Client::new(ClientOptions {
-            cluster: Arc::clone(&context.cluster),
+            cluster: Arc::clone(&cluster),
             id,
             key: Arc::new(create_client_key(id)),
             seed: context.random.r#gen(),
@@ -195,6 +200,7 @@ impl ClientMachine {
         let mut machine = Self {
             index,
             id,
+            cluster,
             client,
             misbehaviour: None,
             is_exempt: false,
@@ -209,7 +215,8 @@ impl ClientMachine {
         self.epochs.contains_key(&session)
     }
 
-    /// Returns `None` if the session is not open. The firm ignores `operation`, and registers the late client.
+    /// Returns `None` if the session is not open. A firm ignores `operation`, and registers the late client or
+    /// approves a member.
     pub fn submit_operation(
         &mut self,
         session: SessionId,
@@ -223,6 +230,11 @@ impl ClientMachine {
                 client: LATE_CLIENT,
                 key,
             });
+            options.is_administrative = true;
+        } else if self.id.0 >= ClientId::RANGE_SIZE
+            && self.id.0.is_multiple_of(ClientId::RANGE_SIZE)
+        {
+            operation = context.create_firm_operation();
             options.is_administrative = true;
         }
         let (epoch, index) = (*self.epochs.get(&session)?, context.history.requests.len());

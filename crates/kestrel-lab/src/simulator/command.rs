@@ -38,6 +38,9 @@ pub struct Arguments {
     /// Stop after this many failed seeds.
     #[arg(long = "max-failures", value_name = "COUNT", default_value = "20")]
     failure_count_max: NonZeroU64,
+    /// Let the firms replace one to three replicas during each run.
+    #[arg(long = "replace-members")]
+    replaces_members: bool,
     /// Print how many runs reached each path.
     #[arg(long = "coverage")]
     prints_coverage: bool,
@@ -69,20 +72,32 @@ fn run_one_seed(seed: u64, arguments: &Arguments) -> (RunReport, Option<String>)
         .unwrap_or(choose_replica_count(seed));
     CURRENT_RUN.set(Some((seed, replica_count)));
     let report = run_seed(seed, replica_count, |configuration| {
-        configuration.is_traced = arguments.is_traced
+        configuration.draws_replacements = arguments.replaces_members;
+        configuration.is_traced = arguments.is_traced;
     });
+    let repeat_run = || {
+        run_seed(seed, replica_count, |configuration| {
+            configuration.draws_replacements = arguments.replaces_members
+        })
+    };
+    let option = if arguments.replaces_members {
+        " --replace-members"
+    } else {
+        ""
+    };
     let is_repeated = (seed / 2).is_multiple_of(REPETITION_PERIOD);
     let failure = match &report.result {
         Err(violation) => Some(violation.to_string()),
-        Ok(()) if is_repeated && run_seed(seed, replica_count, |_| {}) != report => {
+        Ok(()) if is_repeated && repeat_run() != report => {
             Some("a second run of the seed has a different trace".to_owned())
         }
         Ok(()) => None,
     };
     (
         report,
-        failure
-            .map(|failure| format!("FAILED --seed {seed} --replicas {replica_count}: {failure}")),
+        failure.map(|failure| {
+            format!("FAILED --seed {seed} --replicas {replica_count}{option}: {failure}")
+        }),
     )
 }
 

@@ -43,6 +43,11 @@ pub struct Configuration {
     pub has_late_client: bool,
     /// Each gets a second node with its own disk, after the first `replica_count` nodes, and counts as faulty.
     pub twins: Vec<ReplicaId>,
+    /// The seat that each configuration after the first gives to a new node, which follows the twins. It adds a quorum
+    /// of firms as the last clients.
+    pub replacements: Vec<ReplicaId>,
+    /// Makes a random run draw `replacements`.
+    pub draws_replacements: bool,
     /// A healthy link takes from half of this to all of it.
     pub network_delay: Duration,
     /// A log sync takes from half of this to all of it.
@@ -94,6 +99,8 @@ impl Configuration {
             sessions_per_client: 2,
             has_late_client: false,
             twins: Vec::new(),
+            replacements: Vec::new(),
+            draws_replacements: false,
             network_delay: Duration::from_micros(200),
             sync_delay: Duration::from_micros(500),
             ledger_delay: Duration::from_micros(500),

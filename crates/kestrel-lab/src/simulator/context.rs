@@ -18,6 +18,7 @@ use super::check::agreement::AgreementChecker;
 use super::check::history::ClientHistory;
 use super::configuration::Configuration;
 use super::coverage::Coverage;
+use super::members::create_member_key;
 use super::network::{Endpoint, Packet, Payload};
 use super::node::NodeInput;
 use super::signature::{SimulatedKey, SimulatedVerifier};
@@ -104,11 +105,13 @@ pub(super) struct Context {
     pub agreement: AgreementChecker,
     pub history: ClientHistory,
     pub coverage: Coverage,
+    /// The firms approve this many of `Configuration::replacements`.
+    pub released_replacement_count: u64,
     tick: u64,
 }
 
 pub fn create_replica_key(replica: ReplicaId) -> SimulatedKey {
-    SimulatedKey::new(1 << 40 | u64::from(replica.0))
+    create_member_key(replica, 0)
 }
 
 pub fn create_client_key(client: ClientId) -> SimulatedKey {
@@ -157,6 +160,7 @@ impl Context {
             agreement: AgreementChecker::new(Arc::clone(&cluster)),
             history: ClientHistory::default(),
             coverage: Coverage::default(),
+            released_replacement_count: 0,
             tick: 0,
             cluster,
             configuration,
@@ -176,12 +180,22 @@ impl Context {
         self.tick
     }
 
+    /// Iterates over the replicas of the nodes after the first `replica_count`.
+    fn iter_further_replicas(&self) -> impl Iterator<Item = ReplicaId> {
+        let Configuration {
+            twins,
+            replacements,
+            ..
+        } = &self.configuration;
+        twins.iter().chain(replacements).copied()
+    }
+
     /// Returns the replica that runs on a node.
     pub fn get_replica_id(&self, node_index: usize) -> ReplicaId {
-        let twin_index = node_index.checked_sub(self.configuration.replica_count);
-        twin_index.map_or(ReplicaId(node_index as u16), |index| {
-            self.configuration.twins[index]
-        })
+        let further_index = node_index.checked_sub(self.configuration.replica_count);
+        further_index
+            .and_then(|index| self.iter_further_replicas().nth(index))
+            .unwrap_or(ReplicaId(node_index as u16))
     }
 
     /// Sends `payload` to each node that runs `replica`.
@@ -192,21 +206,15 @@ impl Context {
         payload: Payload,
         delay: Duration,
     ) {
-        if let Some(twin_index) = self
-            .configuration
-            .twins
-            .iter()
-            .position(|twin| *twin == replica)
-        {
-            let target = Endpoint::Node(self.configuration.replica_count + twin_index);
-            self.send_packet(
-                Packet {
-                    source,
-                    target,
-                    payload: payload.clone(),
-                },
-                delay,
-            );
+        let further_nodes = (self.configuration.replica_count..).zip(self.iter_further_replicas());
+        let hosts = Vec::from_iter(further_nodes.filter(|(_, id)| *id == replica));
+        for (index, _) in hosts {
+            let packet = Packet {
+                source,
+                target: Endpoint::Node(index),
+                payload: payload.clone(),
+            };
+            self.send_packet(packet, delay);
         }
         self.send_packet(
             Packet {

@@ -27,6 +27,8 @@ pub enum Counter {
     StateTransferFinished,
     Fenced,
     Rejoined,
+    EnteredConfiguration,
+    Evicted,
     Suspected(Suspicion),
     Halted,
     Rejected(RejectionKind),
@@ -85,6 +87,8 @@ impl Counter {
             Event::StateTransferFinished(_) => Self::StateTransferFinished,
             Event::Fenced => Self::Fenced,
             Event::Rejoined(_) => Self::Rejoined,
+            Event::EnteredConfiguration(_) => Self::EnteredConfiguration,
+            Event::Evicted(_) => Self::Evicted,
             _ => return None,
         })
     }

@@ -186,6 +186,10 @@ impl Driver<'_> {
 
     fn handle_packet(&mut self, now: Now, packet: Packet) {
         let result = match (packet.payload, packet.source) {
+            (
+                Payload::Peer(PeerMessage::Configuration(_) | PeerMessage::ConfigurationVote(_)),
+                _,
+            ) if self.machine.ignores_configurations(self.context) => Ok(()),
             (Payload::Peer(message), Endpoint::Node(index)) => {
                 if matches!(&message, PeerMessage::Backfill { runs, .. } if !runs.is_empty()) {
                     self.context.coverage.increment(Counter::Backfilled);

@@ -253,6 +253,7 @@ impl Driver<'_> {
             ));
             self.context.coverage.increment(Counter::OldDiskUndetected);
             self.context.agreement.mark_faulty(self.machine.id);
+            self.machine.has_lied_after_joining = true;
         }
         is_signed && !self.machine.is_faulty(self.context)
     }

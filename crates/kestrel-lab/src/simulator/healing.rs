@@ -142,16 +142,21 @@ impl World {
             let has_caught_up = status.is_some_and(|it| {
                 it.state == ReplicaState::Active && it.final_sequence >= sequence
             });
-            !has_caught_up && !self.nodes[*node].machine.is_faulty(&self.context)
+            let machine = &self.nodes[*node].machine;
+            !has_caught_up
+                && !machine.is_faulty(&self.context)
+                && machine.is_member_of(&self.context.cluster)
         });
         goals.nodes.is_empty()
     }
 
-    /// Counts the replicas that are fenced, still lying, running twice, or voting from an old disk.
+    /// Counts the current members that are fenced, still lying, running twice, or voting from an old disk.
     fn count_unavailable_replicas(&self) -> usize {
         let mut unavailable = ReplicaSet::default();
-        for machine in self.nodes.iter().map(|node| &node.machine) {
-            let is_twin = self.context.configuration.twins.contains(&machine.id);
+        let machines = self.nodes.iter().map(|node| &node.machine);
+        for machine in machines.filter(|machine| machine.is_member_of(&self.context.cluster)) {
+            let is_twin = machine.joining_number == 0
+                && self.context.configuration.twins.contains(&machine.id);
             let has_old_disk = machine.is_disk_damaged && machine.is_faulty(&self.context);
             if machine.promises.get_synced_state().is_fenced
                 || machine.liar.is_some()

@@ -16,6 +16,7 @@ mod effects;
 mod faults;
 mod healing;
 mod lying_client;
+mod members;
 mod network;
 mod node;
 mod process;

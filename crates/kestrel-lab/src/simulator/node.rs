@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
@@ -14,10 +15,11 @@ use rand::Rng;
 
 use super::check::promises::PromiseChecker;
 use super::check::{CheckResult, Violation, require};
-use super::context::{Context, create_replica_key};
+use super::context::Context;
 use super::coverage::Counter;
 use super::disk::SimulatedDisk;
 use super::driver::Driver;
+use super::members::{copy_chain, copy_genesis};
 use super::network::Packet;
 
 use super::process::{Process, TimerKind};
@@ -74,6 +76,12 @@ impl From<Violation> for Stop {
 pub(super) struct Machine {
     pub index: usize,
     pub id: ReplicaId,
+    /// The configuration in which its key gets the seat.
+    pub joining_number: u64,
+    /// What its latest process knows.
+    pub cluster: Arc<Cluster>,
+    /// It has joined later and has signed from an old disk. The faults of its seat's earlier holders are not its own.
+    pub has_lied_after_joining: bool,
     pub disk: SimulatedDisk,
     pub clock_offset_us: i64,
     /// Speed of the monotonic clock.
@@ -101,11 +109,16 @@ pub(super) struct Node {
 }
 
 impl Node {
-    /// Creates a stopped node with an initialized disk.
+    /// Creates a stopped node with an initialized disk, or with an empty one if it joins later.
     pub fn new(index: usize, context: &mut Context) -> Self {
+        let initial_count = context.configuration.replica_count + context.configuration.twins.len();
+        let joining_number = (index + 1).saturating_sub(initial_count) as u64;
         let machine = Machine {
             index,
             id: context.get_replica_id(index),
+            joining_number,
+            cluster: copy_genesis(&context.cluster),
+            has_lied_after_joining: false,
             disk: SimulatedDisk::new(context.random.r#gen()),
             clock_offset_us: 0,
             clock_rate_percent: 100,
@@ -116,7 +129,7 @@ impl Node {
             halt_crash: Crash::PowerLoss,
             expects_disk_error: false,
             is_disk_damaged: false,
-            is_wiped: false,
+            is_wiped: joining_number > 0,
             is_stale: false,
             is_transferring: false,
             has_installed_checkpoint: false,
@@ -125,9 +138,11 @@ impl Node {
             machine,
             process: None,
         };
-        node.create_store(context)
-            .initialize()
-            .expect("an empty disk can be initialized");
+        if joining_number == 0 {
+            node.create_store(context)
+                .initialize()
+                .expect("an empty disk can be initialized");
+        }
         node
     }
 
@@ -135,7 +150,7 @@ impl Node {
         let options = StorageOptions::create_small(context.random.r#gen());
         Store::new(
             Arc::new(self.machine.disk.clone()),
-            Arc::clone(&context.cluster),
+            Arc::clone(&self.machine.cluster),
             self.machine.id,
             options,
         )
@@ -148,9 +163,14 @@ impl Node {
     }
 
     pub fn start_process(&mut self, context: &mut Context) -> CheckResult {
-        if self.process.is_some() {
+        let joining_number = self.machine.joining_number;
+        if self.process.is_some() || joining_number > context.cluster.get_configuration_number() {
             return Ok(());
         }
+        copy_chain(&self.machine.cluster, &context.cluster, u64::MAX)?;
+        self.machine.cluster = copy_genesis(&context.cluster);
+        copy_chain(&context.cluster, &self.machine.cluster, joining_number)?;
+
         context.write_trace(format_args!("node {}: start", self.machine.index));
         self.machine.process_number += 1;
         let result = self.recover_process(context);
@@ -165,9 +185,9 @@ impl Node {
         let (store, machine) = (self.create_store(context), &mut self.machine);
         let options = NodeOptions {
             identity: Identity {
-                cluster: Arc::clone(&context.cluster),
+                cluster: Arc::clone(&machine.cluster),
                 id: machine.id,
-                key: Arc::new(create_replica_key(machine.id)),
+                key: Arc::new(machine.create_key()),
             },
             timing: context.configuration.timing,
             capacity: context.configuration.capacity,
@@ -278,12 +298,19 @@ impl Node {
 
 impl Machine {
     pub fn is_faulty(&self, context: &Context) -> bool {
-        context.agreement.get_faulty_replicas().contains(self.id)
+        if self.joining_number > 0 {
+            self.has_lied_after_joining
+        } else {
+            context.agreement.get_faulty_replicas().contains(self.id)
+        }
     }
 
     /// Requires a cause for a new fence.
     pub fn check_fence(&mut self, reason: &str, context: &mut Context) -> CheckResult {
-        let has_cause = self.is_wiped || self.is_disk_damaged || self.is_faulty(context);
+        let has_cause = self.is_wiped
+            || self.is_disk_damaged
+            || self.is_faulty(context)
+            || !self.is_member_of(&self.cluster);
         require!(has_cause, Fencing, "fenced with an intact disk: {reason}");
         if std::mem::take(&mut self.is_stale) {
             context.coverage.increment(Counter::OldDiskDetected);

@@ -21,7 +21,7 @@ use super::check::history::{ClientHistory, ObservedCompletion};
 use super::check::{CheckResult, Violation, require};
 use super::client::{ClientMachine, RequestIndex};
 use super::configuration::Configuration;
-use super::context::{Action, create_replica_key};
+use super::context::Action;
 use super::coverage::{Counter, Coverage};
 use super::disk::{DiskFailure, DiskImage, SimulatedDisk};
 use super::lying_client::ClientMisbehaviour;
@@ -55,7 +55,7 @@ impl World {
             "every replica is active and every session is open",
             |world| {
                 world.are_sessions_open()
-                    && (0..world.get_node_count()).all(|node| world.is_active(node))
+                    && (0..world.get_joining_node(1)).all(|node| world.is_active(node))
             },
         )?;
         world.run_for(Duration::from_millis(10))?;
@@ -428,6 +428,7 @@ impl World {
         self.context
             .agreement
             .mark_faulty(self.nodes[node].machine.id);
+        self.nodes[node].machine.has_lied_after_joining = true;
     }
 
     pub fn make_node_lie(&mut self, node: usize, misbehaviours: &[Misbehaviour]) {
@@ -437,10 +438,7 @@ impl World {
         misbehaviours
             .iter()
             .for_each(|misbehaviour| context.coverage.increment(Counter::Liar(*misbehaviour)));
-        let (cluster, key) = (
-            Arc::clone(&context.cluster),
-            Arc::new(create_replica_key(machine.id)),
-        );
+        let (cluster, key) = (Arc::clone(&context.cluster), Arc::new(machine.create_key()));
         let liar = LiarContext::new(
             cluster,
             machine.id,
@@ -459,7 +457,12 @@ impl World {
     /// Signs `body` with the key of a node that is marked as faulty.
     pub fn sign_as<T: Signable>(&self, node: usize, body: T) -> Signed<T> {
         let id = self.get_faulty_id(node);
-        Signed::sign(body, &self.context.cluster, id, &create_replica_key(id))
+        Signed::sign(
+            body,
+            &self.context.cluster,
+            id,
+            &self.nodes[node].machine.create_key(),
+        )
     }
 
     /// Sends a message from a running node that is marked as faulty, past the interceptor.

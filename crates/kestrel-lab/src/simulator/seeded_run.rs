@@ -58,6 +58,9 @@ pub fn run_seed(
         .map(|node| ReplicaId(node as u16))
         .collect();
     adjust(&mut configuration);
+    if configuration.draws_replacements {
+        draw_replacements(&mut configuration, &liars, &mut random);
+    }
     let mut world = World::new(configuration);
     world
         .context
@@ -88,6 +91,17 @@ pub fn run_seed(
     }
 }
 
+/// Most changes evict a faulty replica, if there is one.
+fn draw_replacements(configuration: &mut Configuration, liars: &[usize], random: &mut SmallRng) {
+    let twins = configuration.twins.iter().map(|twin| twin.to_index());
+    let mut faulty_nodes = Vec::from_iter(twins.chain(liars.iter().copied()));
+    for _ in 0..random.gen_range(1..=STAGE_COUNT) {
+        let faulty_node = random.gen_ratio(3, 4).then(|| faulty_nodes.pop()).flatten();
+        let node = faulty_node.unwrap_or_else(|| random.gen_range(0..configuration.replica_count));
+        configuration.replacements.push(ReplicaId(node as u16));
+    }
+}
+
 fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> CheckResult {
     for node in liars {
         let misbehaviour_count = random.gen_range(1..=3);
@@ -110,8 +124,11 @@ fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> Check
     world.set_load(Some(duration / choose_value(&mut random, &REQUEST_COUNTS)));
     world.start_all_nodes()?;
     let mut injector = FaultInjector::new(SmallRng::seed_from_u64(random.r#gen()));
-    for _ in 0..STAGE_COUNT {
+    for stage in 0..STAGE_COUNT {
         separate_twins(world, &mut random);
+        if (stage as usize) < world.context.configuration.replacements.len() {
+            world.approve_replacement();
+        }
         injector.run_faults(world, duration / STAGE_COUNT)?;
     }
     let has_lost_disk = world

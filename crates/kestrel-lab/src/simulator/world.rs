@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_protocol::client::RequestOptions;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use rand::Rng;
 
 use super::check::{CheckResult, Violation, require};
@@ -44,13 +44,23 @@ pub struct World {
 impl World {
     /// Initializes every disk and starts every client. The nodes are stopped.
     pub fn new(configuration: Configuration) -> Self {
-        let node_count = configuration.replica_count + configuration.twins.len();
+        let node_count = configuration.replica_count
+            + configuration.twins.len()
+            + configuration.replacements.len();
         let late_clients = configuration
             .has_late_client
             .then_some([REGISTERING_FIRM, LATE_CLIENT]);
+        // Firm 0 may be busy with the late client.
+        let firm_count = if configuration.replacements.is_empty() {
+            0
+        } else {
+            configuration.replica_count * 2 / 3 + 1
+        };
+        let firms = 1..=firm_count as u16;
         let client_ids = (0..configuration.client_count as u32)
             .map(ClientId)
-            .chain(late_clients.into_iter().flatten());
+            .chain(late_clients.into_iter().flatten())
+            .chain(firms.map(|firm| ClientId::from_firm(ReplicaId(firm))));
         let mut context = Context::new(configuration);
         context
             .configuration
@@ -218,10 +228,12 @@ impl World {
 
     /// Connects each pair of running endpoints whose link is not severed, and disconnects the others.
     pub(super) fn update_links(&mut self) -> CheckResult {
+        self.update_members()?;
         for index in 0..self.nodes.len() {
             let later_nodes = (index + 1..self.nodes.len()).map(Endpoint::Node);
             for other in later_nodes.chain((0..self.clients.len()).map(Endpoint::Client)) {
-                let can_connect = self.can_connect(index, other);
+                let can_connect =
+                    self.can_connect(index, other) && self.are_keys_accepted(index, other);
                 self.set_connected(index, other, can_connect)?;
             }
         }

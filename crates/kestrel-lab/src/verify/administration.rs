@@ -172,6 +172,8 @@ impl Registry {
                 resource.check_quota(value).is_ok()
                     && firm.is_some_and(|firm| firm.quotas[resource] != value)
             }
+            QuorumChange::SetMember { firm, seat } => self.is_seat_valid(firm, &seat),
+            QuorumChange::SetLimits(changes) => self.are_limits_valid(&changes),
             QuorumChange::Reinstate(client) => self
                 .clients
                 .get(&client)
@@ -204,6 +206,8 @@ impl Registry {
                 quotas[resource] = value;
                 self.book_change = Some(BookChange::SetQuotas(QuotaHolder::Firm(firm), *quotas));
             }
+            QuorumChange::SetMember { firm, seat } => self.set_seat(firm, seat),
+            QuorumChange::SetLimits(changes) => self.set_limits(&changes),
             QuorumChange::Suspend(client) => self.get_client(client).is_suspended = true,
             QuorumChange::Reinstate(client) => {
                 let client = self.get_client(client);

@@ -70,6 +70,10 @@ impl Approvals {
         true
     }
 
+    pub fn remove_firm(&mut self, firm: ReplicaId) {
+        self.pending[firm.to_index()].clear();
+    }
+
     pub fn remove_approval(&mut self, firm: ReplicaId, subject: &Subject) {
         self.pending[firm.to_index()].remove(subject);
     }

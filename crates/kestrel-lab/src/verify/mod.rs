@@ -10,6 +10,7 @@ mod book_rules_tests;
 mod checker;
 mod final_order;
 mod incremental;
+mod members;
 mod partitions;
 mod registry;
 mod rows;

@@ -17,6 +17,7 @@ use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
 use kestrel_protocol::state_machine::Context;
 
 use super::approvals::Approvals;
+use super::members::Members;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Session {
@@ -73,6 +74,7 @@ pub(super) struct Registry {
     pub clients: HashMap<ClientId, Client>,
     pub firms: Vec<Firm>,
     pub approvals: Approvals,
+    pub members: Members,
     /// What the latest administrative operation has changed for the book.
     pub book_change: Option<BookChange>,
 }
@@ -111,6 +113,7 @@ impl Registry {
             clients,
             firms: vec![firm; cluster.get_replica_count()],
             approvals: Approvals::new(cluster),
+            members: Members::new(cluster),
             book_change: None,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kestrel_book::{
     BookConfiguration, EventKind, Operation, OperationResult, RejectReason, Request as BookRequest,
 };
-use kestrel_protocol::batch::Batch;
+use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::AdminOperation;
@@ -166,6 +166,9 @@ impl SessionRules {
         }
         self.rules_version = rules_version;
         self.registry.approvals.set_time(batch.timestamp);
+        if let BatchKind::ViewStart(view) = batch.kind {
+            self.registry.start_view(view);
+        }
         if rules_version > RulesVersion::INITIAL {
             self.contention.note_batch(batch);
             handler.begin_batch(&BatchContext {

@@ -41,7 +41,7 @@ pub fn create_submission(world: &World, client: ClientId, nonce: u64, body: Vec<
 
     let macs = cluster.iter_replicas().map(|id| {
         let secret = key
-            .derive_shared_secret(cluster.get_replica_key(id).unwrap())
+            .derive_shared_secret(&cluster.get_replica_key(id).unwrap())
             .unwrap();
         envelope.compute_mac(&cluster.derive_mac_key(&secret, client, id))
     });

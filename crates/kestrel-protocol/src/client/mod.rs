@@ -38,6 +38,7 @@ pub use self::tracing::RequestTrace;
 use crate::cluster::Cluster;
 use crate::crypto::{MacKey, Signer};
 use crate::ids::{ClientId, ReplicaId, RequestNumber, Sequence, SessionId, View};
+use crate::membership::Membership;
 use crate::message::client::Overload;
 use crate::request::{OPERATION_BYTES_MAX, SessionError};
 
@@ -60,6 +61,8 @@ pub struct Client {
     cluster: Arc<Cluster>,
     id: ClientId,
     key: Arc<dyn Signer>,
+    /// The configuration that `mac_keys` belong to.
+    membership: Arc<Membership>,
     mac_keys: Vec<MacKey>,
     tuning: Tuning,
     random: StdRng,
@@ -107,6 +110,21 @@ pub struct Client {
     has_slow_sample: bool,
 }
 
+fn derive_mac_key(
+    cluster: &Cluster,
+    membership: &Membership,
+    replica: ReplicaId,
+    client: ClientId,
+    key: &dyn Signer,
+) -> MacKey {
+    let member = &membership.seats[replica.to_index()].member;
+    // A replica with a low-order key has no secret. It counts as one of the liars.
+    let secret = key
+        .derive_shared_secret(&member.replica_key)
+        .unwrap_or_default();
+    cluster.derive_mac_key(&secret, client, replica)
+}
+
 impl Client {
     /// Creates a client without sessions, with all links disconnected.
     pub fn new(options: ClientOptions) -> Self {
@@ -118,17 +136,11 @@ impl Client {
             tuning,
         } = options;
         let mut random = StdRng::seed_from_u64(seed);
-        let derive_mac_key = |replica: ReplicaId| {
-            let member = &cluster.genesis.members[replica.to_index()];
-            // A replica with a low-order key has no secret. It counts as one of the liars.
-            let secret = key
-                .derive_shared_secret(&member.replica_key)
-                .unwrap_or_default();
-            cluster.derive_mac_key(&secret, id, replica)
-        };
+        let membership = cluster.get_latest_membership();
+        let derive_key = |replica| derive_mac_key(&cluster, &membership, replica, id, &*key);
         Self {
-            mac_keys: cluster.iter_replicas().map(derive_mac_key).collect(),
-            sessions: SessionTable::new(*cluster.get_limits(), random.r#gen()),
+            mac_keys: cluster.iter_replicas().map(derive_key).collect(),
+            sessions: SessionTable::new(membership.limits, random.r#gen()),
             flight: Flight::default(),
             replies: Replies::new(&cluster, REPLY_LIMITS),
             tracer: tracing::Tracer::default(),
@@ -154,12 +166,43 @@ impl Client {
             latest_copy: (0, Duration::ZERO),
             suspicious_until: Duration::ZERO,
             has_slow_sample: false,
+            membership,
             cluster,
             id,
             key,
             tuning,
             random,
         }
+    }
+
+    /// Switches to the latest configuration in the cluster's chain (rule M6). Returns the replicas whose key has
+    /// changed. Nothing that their previous keys have sent counts any longer, and the caller must replace their links.
+    pub fn update_configuration(&mut self) -> ReplicaSet {
+        let mut replaced = ReplicaSet::default();
+        if self.cluster.get_configuration_number() == self.membership.number {
+            return replaced;
+        }
+
+        let membership = self.cluster.get_latest_membership();
+        for replica in self.cluster.iter_replicas() {
+            if membership.get_replica_key(replica) != self.membership.get_replica_key(replica) {
+                self.mac_keys[replica.to_index()] =
+                    derive_mac_key(&self.cluster, &membership, replica, self.id, &*self.key);
+                self.replies.remove_sender(replica);
+                self.announced_views[replica.to_index()] = None;
+                replaced.insert(replica);
+            }
+        }
+        self.sessions.set_limits(membership.limits);
+        self.membership = membership;
+        replaced
+    }
+
+    /// Returns whether a correct replica has reached a configuration that the cluster's chain lacks.
+    pub fn is_configuration_outdated(&self) -> bool {
+        self.view.is_some_and(|view| {
+            view.get_configuration_number() > self.cluster.get_configuration_number()
+        })
     }
 
     /// Opens or resumes a session, which shuts out any other process that uses it. `Event::Opened` or

@@ -14,6 +14,7 @@ use crate::codec::{self, DecodeError};
 use crate::crypto::Digest;
 use crate::envelope::Envelope;
 use crate::ids::{ClientId, Epoch, RequestNumber, SessionId};
+use crate::membership::{ChainError, ConfigurationProof};
 use crate::message::client::{ReplyBody, ReplyHeader};
 use crate::message::consensus::{CommitProof, LocalCommit, Statement, compute_results_digest};
 use crate::request::{Action, Outcome, Request};
@@ -44,6 +45,9 @@ pub struct Receipt {
     pub body: ReplyBody,
     pub reply_digests: Vec<(ClientId, Digest)>,
     pub proof: CommitProof,
+    /// The chain from configuration 1 to that of `proof`. In the encoding each follows the other fields.
+    #[serde(skip)]
+    pub configurations: Vec<ConfigurationProof>,
 }
 
 /// What a valid receipt proves.
@@ -69,6 +73,8 @@ pub enum ReceiptError {
     Decode(#[from] DecodeError),
     #[error("the commit proof lacks valid signatures of a quorum of this cluster")]
     InvalidProof,
+    #[error(transparent)]
+    InvalidChain(#[from] ChainError),
     #[error("the reply is not among the results that the commit proof covers")]
     ReplyNotCovered,
     #[error("the reply holds no outcome for the receipt's request")]
@@ -106,6 +112,9 @@ impl Receipt {
         let mut output = RECEIPT_MAGIC.to_vec();
         output.push(self.get_format_version());
         codec::encode_into(self, &mut output);
+        for configuration in &self.configurations {
+            codec::encode_into(configuration, &mut output);
+        }
         output
     }
 
@@ -119,7 +128,15 @@ impl Receipt {
         else {
             return Err(ReceiptError::UnknownFormat);
         };
-        let receipt: Self = codec::decode(content)?;
+        let mut remainder = content;
+        let mut receipt: Self = codec::decode_prefix(&mut remainder)?;
+        for _ in 0..receipt.proof.body.0.view.get_configuration_number() {
+            receipt
+                .configurations
+                .push(codec::decode_prefix(&mut remainder)?);
+        }
+        codec::decode::<()>(remainder)?;
+
         if *version == VERSION_WITH_PROBE && !receipt.has_rules_probe() {
             return Err(ReceiptError::RulesNotProven);
         }
@@ -127,8 +144,12 @@ impl Receipt {
     }
 
     /// Checks every link from the request to the quorum's signatures. The quorum attests that the client sent the
-    /// envelope, so the client's key is not needed and the envelope's own signature is not checked.
+    /// envelope, so the client's key is not needed and the envelope's own signature is not checked. The receipt's
+    /// configurations are verified and added to the chain of `cluster`.
     pub fn verify(&self, cluster: &Cluster) -> Result<VerifiedReceipt<'_>, ReceiptError> {
+        for configuration in &self.configurations {
+            cluster.add_configuration(configuration)?;
+        }
         if !self.proof.is_valid(cluster) {
             return Err(ReceiptError::InvalidProof);
         }
@@ -249,6 +270,10 @@ impl ReceiptParts {
                     .map(|part| (part.local_commit.signer, part.local_commit.signature))
                     .collect(),
             },
+            configurations: cluster
+                .iter_configurations_after(0)
+                .take(statement.view.get_configuration_number() as usize)
+                .collect(),
         })
     }
 

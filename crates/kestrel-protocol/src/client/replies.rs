@@ -160,6 +160,12 @@ impl<A: Copy> Replies<A> {
         }
     }
 
+    /// Withdraws every reply and local commit of `replica`.
+    pub fn remove_sender(&mut self, replica: ReplicaId) {
+        while self.evict_oldest(replica) {}
+        self.senders[replica.to_index()].local_commit = None;
+    }
+
     /// Withdraws the oldest reply of `replica`. Returns false if it has none.
     pub fn evict_oldest(&mut self, replica: ReplicaId) -> bool {
         let Some(index) = self

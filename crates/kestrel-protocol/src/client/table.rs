@@ -90,6 +90,11 @@ impl SessionTable {
         self.backlog
     }
 
+    /// Applies the limits of a later configuration, whose windows are at least as large.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
     pub fn has_queued_sessions(&self) -> bool {
         !self.send_queue.is_empty()
     }

@@ -6,6 +6,7 @@ use super::approvals::APPROVALS_PER_FIRM_MAX;
 use super::{QuorumChange, SignatureEvidence};
 use crate::crypto::PublicKey;
 use crate::ids::{ClientId, ReplicaId, RulesVersion, Sequence, SessionId};
+use crate::membership::CONFIGURATION_NUMBER_MAX;
 use crate::quota::{BookUsage, InvalidQuota, Quotas, ReachedLimit, Resource, Usage};
 
 /// Encode it with [`crate::codec::encode`]. The encoding must fit `OPERATION_BYTES_MAX`.
@@ -162,4 +163,14 @@ pub enum AdminError {
     InvalidEvidence,
     #[error("the client was reinstated at sequence {reinstated_sequence}, after that envelope")]
     StaleEvidence { reinstated_sequence: Sequence },
+    #[error("configuration {0} is approved and has not started yet")]
+    ConfigurationPending(u64),
+    #[error("the cluster has reached configuration {CONFIGURATION_NUMBER_MAX}, the last one")]
+    TooManyConfigurations,
+    #[error("one of the keys belongs to firm {0}")]
+    KeyInUse(ReplicaId),
+    #[error(
+        "a limit is out of its range, or session_window or results_per_client_max would decrease"
+    )]
+    InvalidLimits,
 }

@@ -93,6 +93,13 @@ impl Approvals {
         self.replace_expiry(firm, operation, None, undo).is_some()
     }
 
+    /// Removes every pending approval of `firm`.
+    pub fn remove_firm(&mut self, firm: ReplicaId, undo: &mut UndoLog) {
+        for operation in self.pending[firm.to_index()].clone().into_keys() {
+            self.remove_approval(firm, operation, undo);
+        }
+    }
+
     /// Removes the approvals that had expired at `previous`, which would otherwise count again. The others expire at
     /// most one lifetime after `now`.
     pub fn step_time_back(&mut self, previous: Timestamp, now: Timestamp, undo: &mut UndoLog) {

@@ -1,9 +1,12 @@
 //! The replicated configuration, from which execution reads its rules, limits and quotas.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{Genesis, Limits, Member};
+use crate::cluster::{Genesis, Limits};
 use crate::ids::{ReplicaId, RulesVersion};
+use crate::membership::{Membership, Seat};
 use crate::quota::Quotas;
 
 /// Begins as the [`Genesis`], and changes only through ordered batches.
@@ -12,6 +15,10 @@ pub struct Configuration {
     /// Counts the changes of members' keys and of limits. Rules and quotas do not affect which proofs are valid, so
     /// their changes keep the number.
     pub number: u64,
+    /// The latest configuration of which a view has started. It is `number`, or one less during a change.
+    pub started_number: u64,
+    /// The firm whose key has been replaced, and which is suspended until configuration `number` starts.
+    pub joining_firm: Option<ReplicaId>,
     /// The highest version that an executed batch has named.
     pub rules_version: RulesVersion,
     pub limits: Limits,
@@ -21,25 +28,47 @@ pub struct Configuration {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirmConfiguration {
-    pub member: Member,
-    /// The replica's `HOST:PORT`. The genesis holds no addresses, so `None` stands for the one in `cluster.toml`.
-    pub address: Option<String>,
+    pub seat: Seat,
     /// They apply from rules version 2 on.
     pub quotas: Quotas,
 }
 
+/// What a replica's consensus needs to know of a [`Configuration`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConfigurationState {
+    /// The latest approved configuration.
+    pub membership: Arc<Membership>,
+    pub started_number: u64,
+}
+
 impl Configuration {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let create_firm = |member: &Member| FirmConfiguration {
-            member: member.clone(),
-            address: None,
+        let create_firm = |seat: &Seat| FirmConfiguration {
+            seat: *seat,
             quotas: genesis.quotas.unwrap_or(Quotas::UNLIMITED),
         };
         Self {
             number: 0,
+            started_number: 0,
+            joining_firm: None,
             rules_version: RulesVersion::INITIAL,
             limits: genesis.limits,
-            firms: genesis.members.iter().map(create_firm).collect(),
+            firms: Membership::from_genesis(genesis)
+                .seats
+                .iter()
+                .map(create_firm)
+                .collect(),
+        }
+    }
+
+    pub fn to_state(&self) -> ConfigurationState {
+        ConfigurationState {
+            membership: Arc::new(Membership {
+                number: self.number,
+                seats: self.firms.iter().map(|firm| firm.seat).collect(),
+                limits: self.limits,
+            }),
+            started_number: self.started_number,
         }
     }
 

@@ -86,6 +86,13 @@ impl<S: StateMachine> Engine<S> {
             self.get_point(),
             "batch.parent must be the engine's history point"
         );
+        let get_numbers = |state: &State<S>| {
+            (
+                state.configuration.number,
+                state.configuration.started_number,
+            )
+        };
+        let previous_numbers = get_numbers(&self.state);
         self.undo.begin_batch(&self.state);
         self.reply_writer.begin_batch();
         events.begin_batch(batch.get_sequence());
@@ -116,6 +123,9 @@ impl<S: StateMachine> Engine<S> {
             is_checkpoint,
             ..Execution::default()
         };
+        if get_numbers(&self.state) != previous_numbers {
+            execution.changed_configuration = Some(self.state.configuration.to_state());
+        }
         events.end_batch(batch.timestamp, is_checkpoint);
         if needs_replies {
             execution.replies = self.reply_writer.build_replies(batch);

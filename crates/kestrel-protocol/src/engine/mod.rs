@@ -15,6 +15,7 @@ mod execution;
 mod lifecycle;
 mod observation;
 mod quorum_changes;
+mod reconfiguration;
 mod reply;
 mod rules;
 mod sessions;
@@ -33,9 +34,10 @@ pub use self::approvals::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX};
 pub use self::capacity::{REFUSAL_DELAY_US, RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
 use self::clients::{ClientIndex, ClientRegistry};
 pub use self::clients::{ClientProfile, ClientStatus};
-pub use self::configuration::{Configuration, FirmConfiguration};
+pub use self::configuration::{Configuration, ConfigurationState, FirmConfiguration};
 pub use self::lifecycle::CLOSED_SESSIONS_MAX;
 pub use self::quorum_changes::{QuorumChange, SignatureEvidence};
+pub use self::reconfiguration::LimitChanges;
 use self::reply::ReplyWriter;
 use self::sessions::{Session, SessionIndex, SessionTable};
 use self::undo::UndoLog;
@@ -66,6 +68,8 @@ pub struct Execution {
     pub throttled_envelopes: Vec<(ClientId, usize)>,
     /// A checkpoint is due after this batch.
     pub is_checkpoint: bool,
+    /// Set if this batch has approved or started a configuration.
+    pub changed_configuration: Option<ConfigurationState>,
 }
 
 /// The outcomes of one client's envelopes in one batch.
@@ -109,8 +113,8 @@ struct Counters {
 }
 
 impl Counters {
-    /// Accounts for `batch`, and returns whether a checkpoint is due after it.
-    fn advance(&mut self, batch: &Batch, limits: &Limits) -> bool {
+    /// Accounts for `batch`, and returns whether a checkpoint is due after it. `needs_checkpoint` makes one due.
+    fn advance(&mut self, batch: &Batch, limits: &Limits, needs_checkpoint: bool) -> bool {
         self.point = batch.get_point();
         self.timestamp = batch.timestamp;
         if self.checkpoint_timestamp == Timestamp(0) {
@@ -129,7 +133,8 @@ impl Counters {
         } else {
             IDLE_CHECKPOINT_INTERVALS
         };
-        let is_due = self.bytes_since_checkpoint >= limits.checkpoint_log_bytes
+        let is_due = needs_checkpoint
+            || self.bytes_since_checkpoint >= limits.checkpoint_log_bytes
             || elapsed_us >= limits.checkpoint_interval_us.saturating_mul(interval_count);
         if is_due {
             self.checkpoint_timestamp = batch.timestamp;

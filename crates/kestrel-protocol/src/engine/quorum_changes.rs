@@ -4,14 +4,19 @@ use serde::{Deserialize, Serialize};
 
 use super::clients::ClientIndex;
 use super::execution::Executor;
-use super::{AdminError, AdminResult};
+use super::{AdminError, AdminResult, LimitChanges};
 use crate::crypto::{Digest, Domain, Signature, SignatureCheck};
 use crate::envelope::Envelope;
 use crate::ids::{ClientId, ReplicaId, Sequence};
+use crate::membership::Seat;
 use crate::quota::Resource;
 use crate::state_machine::{EventSink, StateMachine};
 
 /// The order of the variants is part of the stored formats.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "a change is short-lived, and boxing it would lose `Copy`"
+)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QuorumChange {
     /// Replaces one quota of `firm`. State above the new quota is kept.
@@ -24,6 +29,10 @@ pub enum QuorumChange {
     Suspend(ClientId),
     /// Ends a suspension. The client must resume its sessions, so that no request from before executes late.
     Reinstate(ClientId),
+    /// Replaces the keys and the addresses of `firm`, in a new configuration.
+    SetMember { firm: ReplicaId, seat: Seat },
+    /// Replaces limits, in a new configuration.
+    SetLimits(LimitChanges),
 }
 
 impl QuorumChange {
@@ -89,6 +98,8 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
                 self.advance_all_epochs(index);
                 self.publish_client(index);
             }
+            QuorumChange::SetMember { firm, seat } => self.replace_seat(firm, seat),
+            QuorumChange::SetLimits(changes) => self.change_limits(&changes)?,
         }
         Ok(AdminResult::Applied)
     }
@@ -124,6 +135,12 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
                 !self.state.clients[self.find_client(client)?]
                     .state
                     .is_suspended
+            }
+            QuorumChange::SetMember { firm, seat } => {
+                self.state.configuration.check_seat(firm, &seat)?
+            }
+            QuorumChange::SetLimits(changes) => {
+                self.state.configuration.check_limit_changes(&changes)?
             }
         };
         match change {

@@ -18,7 +18,8 @@ use super::{Configuration, Counters, Engine, State};
 use crate::cluster::{Cluster, check_limits};
 use crate::codec::{self, DecodeError};
 use crate::crypto::Digest;
-use crate::ids::{Epoch, RequestNumber, RulesVersion, SessionId};
+use crate::ids::{ClientId, Epoch, RequestNumber, RulesVersion, SessionId};
+use crate::membership::CONFIGURATION_NUMBER_MAX;
 use crate::request::Outcome;
 use crate::state_machine::{Mode, StateMachine};
 use crate::varint::write_varint;
@@ -166,6 +167,10 @@ fn restore_configuration(
         ));
     }
     if configuration.firms.len() != cluster.get_replica_count()
+        || configuration.number > CONFIGURATION_NUMBER_MAX
+        || configuration
+            .joining_firm
+            .is_some_and(|firm| firm.to_index() >= configuration.firms.len())
         || check_limits(&configuration.limits).is_err()
         || configuration
             .firms
@@ -193,7 +198,7 @@ fn restore_clients(
             codec::decode_prefix(input)?
         };
         if clients.find_index(registration.id).is_some()
-            || cluster.get_replica_key(registration.firm).is_none()
+            || registration.firm.to_index() >= cluster.get_replica_count()
             || state.closed_number.0 > REQUEST_NUMBER_MAX
             || state.quotas.validate().is_err()
         {
@@ -203,6 +208,14 @@ fn restore_clients(
         }
         let index = clients.push_client(*registration);
         clients[index].state = state;
+    }
+    if cluster
+        .iter_replicas()
+        .any(|firm| clients.find_index(ClientId::from_firm(firm)).is_none())
+    {
+        return Err(DecodeError::Invalid(
+            "the engine snapshot lacks a firm's key",
+        ));
     }
     Ok(clients)
 }

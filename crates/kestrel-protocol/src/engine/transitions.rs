@@ -4,7 +4,7 @@ use super::configuration::Configuration;
 use super::execution::Executor;
 use super::undo::Change;
 use super::work::BatchWork;
-use crate::batch::Batch;
+use crate::batch::{Batch, BatchKind};
 use crate::ids::Timestamp;
 use crate::state_machine::{EventSink, StateMachine};
 
@@ -26,9 +26,15 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
             self.step_time_back(batch.timestamp);
         }
 
+        // Rule M5: a replica that has passed this batch accepts only checkpoints that the new members have signed.
+        let starts_configuration =
+            matches!(batch.kind, BatchKind::ViewStart(view) if self.start_view(view));
+
         let state = &mut *self.state;
         self.work = BatchWork::new(state, batch);
-        state.counters.advance(batch, &state.configuration.limits)
+        state
+            .counters
+            .advance(batch, &state.configuration.limits, starts_configuration)
     }
 
     pub(super) fn update_configuration(&mut self, update: impl FnOnce(&mut Configuration)) {

@@ -10,6 +10,7 @@ use super::clients::{ClientIndex, ClientState};
 use super::sessions::{Session, SessionIndex};
 use super::work::WorkShares;
 use super::{Configuration, Counters, Engine, State};
+use crate::crypto::PublicKey;
 use crate::ids::Sequence;
 use crate::state_machine::{Mode, StateMachine, UndoMark};
 
@@ -36,6 +37,8 @@ pub(super) enum Change {
     SessionClosed(SessionIndex, Box<Session>),
     ClientRegistered,
     ClientRevoked(ClientIndex),
+    /// Holds the previous key.
+    ClientKeyReplaced(ClientIndex, Box<PublicKey>),
     /// Holds the previous state.
     ClientUpdated(ClientIndex, Box<ClientState>),
     Approval(Box<ApprovalChange>),
@@ -218,6 +221,9 @@ impl<S: StateMachine> State<S> {
             Change::ClientRevoked(client) => {
                 self.clients.set_revoked(client, false);
                 self.apply_client_quotas(client);
+            }
+            Change::ClientKeyReplaced(client, previous) => {
+                self.clients[client].registration.key = *previous
             }
             Change::ClientUpdated(client, previous) => {
                 self.clients[client].state = *previous;

@@ -123,6 +123,32 @@ pub type Certificate = Quorum<Vote>;
 pub type CommitProof = Quorum<LocalCommit>;
 pub type TimeoutCertificate = Quorum<Timeout>;
 
+impl TimeoutCertificate {
+    /// Returns the certificate that opens the first view of configuration `number`, which is not 0. It has no
+    /// signatures, because the proof of the configuration stands for them (rule M3).
+    pub fn from_configuration(number: u64) -> Self {
+        Self {
+            body: Timeout(View(View::from_configuration(number).0.saturating_sub(1))),
+            signatures: Vec::new(),
+        }
+    }
+
+    /// Returns the view that the certificate opens.
+    pub fn get_next_view(&self) -> View {
+        self.body.0.next()
+    }
+
+    /// Returns whether the certificate is signed by a quorum, or opens the first view of a known configuration.
+    pub fn is_proven(&self, cluster: &Cluster) -> bool {
+        let number = self.get_next_view().get_configuration_number();
+        if number == self.body.0.get_configuration_number() {
+            self.is_valid(cluster)
+        } else {
+            self.signatures.is_empty() && number <= cluster.get_configuration_number()
+        }
+    }
+}
+
 impl Certificate {
     /// Returns the certificate of view 0 that every replica holds from the start. It has no signatures.
     pub fn from_genesis(cluster: &Cluster) -> Self {
@@ -163,24 +189,48 @@ pub struct NewView {
 
 impl Signable for Order {
     const DOMAIN: Domain = Domain::Order;
+
+    fn get_view(&self) -> Option<View> {
+        Some(self.view)
+    }
 }
 
 impl Signable for Vote {
     const DOMAIN: Domain = Domain::Vote;
+
+    fn get_view(&self) -> Option<View> {
+        Some(self.0.view)
+    }
 }
 
 impl Signable for Stored {
     const DOMAIN: Domain = Domain::Stored;
+
+    fn get_view(&self) -> Option<View> {
+        Some(self.view)
+    }
 }
 
 impl Signable for LocalCommit {
     const DOMAIN: Domain = Domain::LocalCommit;
+
+    fn get_view(&self) -> Option<View> {
+        Some(self.0.view)
+    }
 }
 
 impl Signable for Timeout {
     const DOMAIN: Domain = Domain::Timeout;
+
+    fn get_view(&self) -> Option<View> {
+        Some(self.0)
+    }
 }
 
 impl Signable for ViewChange {
     const DOMAIN: Domain = Domain::ViewChange;
+
+    fn get_view(&self) -> Option<View> {
+        Some(self.view)
+    }
 }

@@ -15,6 +15,7 @@ use crate::codec::{self, DecodeError};
 use crate::crypto::Mac;
 use crate::envelope::Submission;
 use crate::ids::{ClientId, Sequence, Timestamp, View};
+use crate::membership::{ConfigurationProof, ConfigurationVote};
 use crate::signed::Signed;
 use crate::trace::Trace;
 
@@ -84,6 +85,8 @@ pub enum PeerMessage {
         first_sequence: Sequence,
         runs: Vec<Arc<FinalRun>>,
     },
+    ConfigurationVote(Signed<ConfigurationVote>),
+    Configuration(Box<ConfigurationProof>),
 }
 
 impl PeerMessageKind {
@@ -125,6 +128,8 @@ pub struct Proposal {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub view: View,
+    /// The latest configuration that the sender knows.
+    pub configuration_number: u64,
     pub certificate_rank: Rank,
     pub final_sequence: Sequence,
     pub stable_sequence: Sequence,
@@ -147,6 +152,22 @@ pub struct Progress {
     pub certificate: Option<Certificate>,
     pub commit_proof: Option<CommitProof>,
     pub checkpoint_proof: Option<CheckpointProof>,
+}
+
+impl Progress {
+    /// Returns the highest view that the proofs name. Nothing is verified.
+    pub fn get_view(&self) -> View {
+        let views = [
+            self.timeout_certificate
+                .as_ref()
+                .map(TimeoutCertificate::get_next_view),
+            self.certificate
+                .as_ref()
+                .map(|certificate| certificate.body.0.view),
+            self.commit_proof.as_ref().map(|proof| proof.body.0.view),
+        ];
+        views.into_iter().flatten().max().unwrap_or_default()
+    }
 }
 
 /// Answers [`PeerMessage::Fetch`].

@@ -58,9 +58,16 @@ impl Checkpoints {
         self.unstable = None;
     }
 
+    /// Forgets the votes, some of which an evicted key may have signed. Their senders repeat them.
+    pub fn reset_votes(&mut self) {
+        self.votes = Collector::default();
+    }
+
     pub fn handle_stored(&mut self, manifest: Manifest, outbox: &mut Outbox) {
         if manifest.point.sequence > self.get_stable_sequence() {
             self.unstable = Some(manifest);
+            // An evicted key may have caused the ban of its seat.
+            self.votes.clear_bans();
             self.send_vote(outbox);
         }
     }
@@ -100,10 +107,11 @@ impl Checkpoints {
         outbox: &mut Outbox,
     ) -> Result<(), Rejection> {
         if self.get_unstable_sequence() == Some(proof.body.point.sequence) {
-            if !proof.is_valid(&self.identity.cluster) {
-                return Err(Rejection::InvalidSignature);
+            let number = proof.find_configuration(&self.identity.cluster);
+            // Rule M5. A correct peer can hold such a proof until the checkpoint of the new configuration is stable.
+            if !consensus.is_configuration_superseded(number.ok_or(Rejection::InvalidSignature)?) {
+                self.mark_stable(proof, consensus, outbox);
             }
-            self.mark_stable(proof, consensus, outbox);
         }
         Ok(())
     }

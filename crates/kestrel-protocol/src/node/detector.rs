@@ -267,6 +267,16 @@ impl FailureDetector {
         self.waiting_since = None;
     }
 
+    /// Notes the entry into `view` from an earlier configuration. The views in between were not skipped.
+    pub fn note_configuration(&mut self, view: View) {
+        self.productive_view = view;
+    }
+
+    /// Forgets the failures of the previous holder of the seat `id`.
+    pub fn reset_record(&mut self, id: ReplicaId) {
+        self.records[id.to_index()] = ReplicaRecord::default();
+    }
+
     /// Updates the backoff, the primary's penalty and the rejoin allowances.
     pub fn note_view_end(&mut self, ended: EndedView, observation: Observation<'_>) {
         let now = observation.now;

@@ -37,6 +37,7 @@ impl Node {
         );
         for peer in self.identity.iter_peers() {
             self.send_heartbeat(peer);
+            self.send_missing_configuration(peer);
         }
 
         if now >= self.schedule.retransmit_at {
@@ -54,6 +55,7 @@ impl Node {
                 .send_query(peer, &self.consensus, &mut self.outbox);
         }
         self.checkpoints.send_vote(&mut self.outbox);
+        self.send_configuration_vote();
 
         // Messages that wait for a hung sync must not accumulate.
         let sync_start = self.consensus.get_log().get_sync_start();
@@ -76,6 +78,7 @@ impl Node {
 
         let heartbeat = Heartbeat {
             view: self.consensus.get_view(),
+            configuration_number: self.identity.cluster.get_configuration_number(),
             certificate_rank: self.consensus.get_certified().get_rank(),
             final_sequence: self.consensus.get_final_sequence(),
             stable_sequence: self.checkpoints.get_stable_sequence(),
@@ -129,6 +132,7 @@ impl Node {
             state,
             waiting_for,
             impairment,
+            configuration_number: consensus.get_view().get_configuration_number(),
             view: consensus.get_view(),
             primary: consensus.get_primary(),
             executed_sequence: consensus.get_chain().get_issued_point().sequence,

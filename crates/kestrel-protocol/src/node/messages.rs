@@ -57,6 +57,7 @@ impl Node {
             }
             PeerMessage::StartupQuery { nonce } => self.handle_startup_query(sender, nonce)?,
             PeerMessage::StartupAnswer(answer) => self.handle_startup_answer(sender, *answer)?,
+            PeerMessage::Configuration(proof) => self.handle_configuration_proof(&proof)?,
             // Rule R1: adopting a view or a certificate now would raise the marks that the answers are checked against.
             _ if !self.startup.is_answered() => return Err(Rejection::Starting),
 
@@ -88,6 +89,10 @@ impl Node {
                 checked_sequence,
             })?,
 
+            PeerMessage::ConfigurationVote(vote) => {
+                check_signer(sender, &vote)?;
+                self.handle_configuration_vote(vote);
+            }
             PeerMessage::Equivocation(evidence) => {
                 self.consensus.handle_equivocation(*evidence, outbox)?
             }
@@ -254,6 +259,7 @@ impl Node {
     ) -> Result<(), Rejection> {
         self.peers
             .charge_request(sender, self.outbox.now.monotonic)?;
+        self.check_progress_configuration(&answer.progress)?;
         let progress =
             self.startup
                 .handle_answer(sender, answer, &mut self.consensus, &mut self.outbox)?;
@@ -277,6 +283,7 @@ impl Node {
         progress: Progress,
     ) -> Result<(), Rejection> {
         self.fetcher.admit_answer(sender)?;
+        self.check_progress_configuration(&progress)?;
         self.startup.check_own_messages(
             &LatestMessages::default(),
             &progress,
@@ -339,7 +346,7 @@ impl Node {
                 transfer.is_replaced_by(sequence, now, chunk_timeout, cluster)
             })
         {
-            self.transfer = Some(Transfer::new(checkpoint, cluster, now)?);
+            self.transfer = Some(Transfer::new(checkpoint, cluster, &self.consensus, now)?);
             self.outbox
                 .report_event(Event::StateTransferStarted(sequence));
         }

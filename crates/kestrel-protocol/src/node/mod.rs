@@ -10,6 +10,7 @@
 //! | `pacing`, `fast_path` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
 //! | `fetch`, `transfer`, `startup`, `checkpoint` | Bring the replica up to date |
+//! | `handover` | Moves to the next configuration once the firms' approval of it is final |
 //! | `messages`, `poll`, `serve`, `heartbeat` | Route messages and timers to those parts, and answer peers |
 
 mod checkpoint;
@@ -19,6 +20,7 @@ mod evidence;
 mod fast_path;
 mod fetch;
 mod forward;
+mod handover;
 mod health;
 mod heartbeat;
 mod messages;
@@ -48,6 +50,7 @@ pub use self::consensus::selection;
 use self::detector::{FailureDetector, Observation};
 use self::fast_path::FastPathMonitor;
 use self::fetch::Fetcher;
+use self::handover::Handover;
 use self::health::Health;
 use self::ordered::OrderedEnvelopes;
 use self::outbox::{Outbox, Target};
@@ -136,6 +139,7 @@ pub struct Node {
     transfer: Option<Transfer>,
     startup: Startup,
     checkpoints: Checkpoints,
+    handover: Handover,
     schedule: heartbeat::Schedule,
     announced_view: Option<View>,
 }
@@ -187,6 +191,7 @@ impl Node {
             schedule: heartbeat::Schedule::default(),
             announced_view: None,
             checkpoints,
+            handover: Handover::default(),
             consensus,
             identity,
             timing,
@@ -228,7 +233,7 @@ impl Node {
         let cycle_length = self.identity.cluster.get_replica_count() as u64;
         let is_early = is_addressed_as_primary
             && admitted.view > view
-            && admitted.view.0 - view.0 <= cycle_length;
+            && admitted.view.0 - self.get_next_base_view(admitted.view).0 <= cycle_length;
         if is_early || (self.consensus.is_primary() && admitted.submission.is_verified()) {
             if admitted.lacks_fast_path {
                 self.fast_path.note_client_report(now);

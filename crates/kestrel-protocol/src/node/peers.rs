@@ -137,6 +137,11 @@ impl Peers {
         }
     }
 
+    /// Forgets everything about the previous holder of the seat `id`.
+    pub fn reset_peer(&mut self, id: ReplicaId) {
+        *self.get_peer_mut(id) = Peer::default();
+    }
+
     pub fn mute_peer(&mut self, id: ReplicaId, until: Duration) {
         self.get_peer_mut(id).muted_until = until;
     }

@@ -41,6 +41,7 @@ impl Node {
                 }
                 let work = self.pacer.choose_quorum_work(observation);
                 self.consensus.advance(work, &mut self.outbox);
+                self.poll_handover();
                 self.advance_membership();
             }
             self.handle_notices();
@@ -155,6 +156,12 @@ impl Node {
     }
 
     fn begin_view(&mut self, ended: EndedView) {
+        if self.consensus.get_view().get_configuration_number()
+            > ended.view.get_configuration_number()
+        {
+            self.begin_configuration(ended.view);
+        }
+
         let observation = Observation {
             now: self.outbox.now.monotonic,
             consensus: &self.consensus,
@@ -238,10 +245,13 @@ impl Node {
     /// Rule R1: applies the startup answers once there are enough.
     pub(super) fn poll_startup(&mut self) {
         let now = self.outbox.now.monotonic;
+        if !self.consensus.knows_own_configuration() {
+            return;
+        }
         let Some(answers) = self.startup.take_answers(now) else {
             return;
         };
-        self.consensus.note_startup(&self.outbox);
+        self.consensus.note_startup(&mut self.outbox);
         for (sender, progress) in answers {
             if self.apply_progress(progress).is_err() {
                 self.peers

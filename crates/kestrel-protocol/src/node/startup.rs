@@ -80,7 +80,7 @@ impl Startup {
         if answer.nonce == self.nonce && !answer.is_fenced && self.is_rejoin_view_unknown(consensus)
         {
             let certificate = answer.progress.timeout_certificate.as_ref();
-            if certificate.is_some_and(|certificate| !certificate.is_valid(&self.identity.cluster))
+            if certificate.is_some_and(|certificate| !certificate.is_proven(&self.identity.cluster))
             {
                 return Err(Rejection::InvalidSignature);
             }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Rejection;
+use super::consensus::Consensus;
 use super::outbox::{Outbox, Target};
 use super::peers::Peers;
 use crate::checkpoint::{StableCheckpoint, compute_chunk_digest};
@@ -36,10 +37,14 @@ impl Transfer {
     pub fn new(
         checkpoint: Arc<StableCheckpoint>,
         cluster: &Cluster,
+        consensus: &Consensus,
         now: Duration,
     ) -> Result<Self, Rejection> {
         let manifest = &checkpoint.manifest;
-        if manifest.to_vote() != checkpoint.proof.body || !checkpoint.proof.is_valid(cluster) {
+        let number = checkpoint.proof.find_configuration(cluster);
+        if manifest.to_vote() != checkpoint.proof.body
+            || number.is_none_or(|number| consensus.is_configuration_superseded(number))
+        {
             return Err(Rejection::InvalidSignature);
         }
 

@@ -270,6 +270,7 @@ fn create_frames_to_replica() -> Vec<ToReplica> {
 
 fn create_frames_from_replica() -> Vec<FromReplica<'static>> {
     let status = ReplicaStatus {
+        configuration_number: 0,
         is_fetching_events: true,
         id: REPLICA,
         state: ReplicaState::Fenced,

@@ -66,6 +66,7 @@ pub fn start_relay(fixture: &Fixture, address: Option<SocketAddr>) -> RelayThrea
     let listen_address = address.unwrap_or_else(find_free_address);
     let replica_addresses = fixture.config.replica_addresses.clone();
     let options = RelayOptions {
+        configuration_files: None,
         cluster: fixture.config.cluster.clone(),
         replica_addresses,
         listen_address,

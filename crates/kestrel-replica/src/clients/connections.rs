@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use kestrel_protocol::admission::Admission;
-use kestrel_protocol::crypto::MacKey;
+use kestrel_protocol::crypto::{MacKey, PublicKey};
 use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
 use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::identity::Identity;
@@ -62,6 +62,8 @@ pub struct Connection {
 }
 
 pub struct AttachedClient {
+    /// The key that the client has attached with. A new configuration can replace a firm's.
+    key: PublicKey,
     pub mac_key: MacKey,
     /// The bytes of the client's messages, over all its links.
     pub(super) byte_budget: TokenBucket,
@@ -170,6 +172,7 @@ impl Connections {
 
     /// Attaches a client if `attach` proves that it holds its key and the limits allow it.
     pub fn attach(&mut self, token: Token, attach: Attach) -> Result<(), AttachError> {
+        self.close_replaced_client(attach.client);
         let connection = self
             .links
             .get_mut(&token)
@@ -182,6 +185,7 @@ impl Connections {
         }
 
         let create_client = || AttachedClient {
+            key: profile.key,
             mac_key,
             byte_budget: TokenBucket::default(),
             links: Vec::new(),
@@ -204,6 +208,22 @@ impl Connections {
                 .mark_authenticated(ConnectionOwner::Firm(profile.firm));
         }
         Ok(())
+    }
+
+    /// Closes the links of `client` if its key has been replaced. A relay would otherwise keep routing the client's
+    /// messages to the holder of the previous key.
+    pub(super) fn close_replaced_client(&mut self, client: ClientId) {
+        let is_replaced = |attached: &AttachedClient| {
+            let entry = self.directory.get_entry(client);
+            entry.is_some_and(|entry| entry.profile.key != attached.key)
+        };
+        if self.clients.get(&client).is_some_and(is_replaced)
+            && let Some(attached) = self.clients.remove(&client)
+        {
+            for (token, _) in attached.links {
+                self.close(token, &"the key of its client has been replaced");
+            }
+        }
     }
 
     pub fn detach(&mut self, token: Token, client: ClientId) {

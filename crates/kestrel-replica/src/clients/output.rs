@@ -47,6 +47,7 @@ impl Connections {
         self.admission.set_view(view);
         let clients: Vec<_> = self.clients.keys().copied().collect();
         for client in clients {
+            self.close_replaced_client(client);
             self.queue_for_client(client, &ToClient::View(view), None, now);
         }
     }

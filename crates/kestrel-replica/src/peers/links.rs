@@ -32,6 +32,8 @@ pub enum LinkChange {
     /// A new link, which replaces any earlier one to that peer.
     Connected(ReplicaId, Box<Link>),
     Closed(ReplicaId),
+    /// The key that has authenticated every earlier link to that peer no longer holds the seat.
+    Evicted(ReplicaId),
 }
 
 /// What one read of a link has produced.
@@ -90,6 +92,11 @@ impl PeerLinks {
     pub fn send_link(&self, peer: ReplicaId, link: Link) {
         self.mailbox
             .send(LinkChange::Connected(peer, Box::new(link)));
+    }
+
+    /// Closes the link to `peer`, including one that [`Self::send_link`] has only queued.
+    pub fn evict_peer(&self, peer: ReplicaId) {
+        self.mailbox.send(LinkChange::Evicted(peer));
     }
 
     pub fn set_primary(&self, primary: ReplicaId) {

@@ -116,6 +116,12 @@ impl PeersThread<'_> {
                     peer
                 }
                 LinkChange::Closed(peer) => peer,
+                LinkChange::Evicted(peer) => {
+                    self.shared
+                        .peers
+                        .close_link(peer, &"its key has been evicted", self.shared);
+                    peer
+                }
             };
             changes.push((peer, self.shared.peers.is_connected(peer)));
         }

@@ -33,7 +33,7 @@ pub struct RawClient<'a> {
 impl<'a> RawClient<'a> {
     pub fn connect(fixture: &'a Fixture) -> Self {
         let cluster = &fixture.config.cluster;
-        let replica_key = *cluster.get_replica_key(REPLICA).unwrap();
+        let replica_key = cluster.get_replica_key(REPLICA).unwrap();
         let address = fixture.config.replica_addresses[REPLICA.to_index()]
             .resolve()
             .unwrap();
@@ -162,7 +162,7 @@ impl<'a> RawClient<'a> {
         let macs = cluster.iter_replicas().map(|id| {
             let secret = self
                 .key
-                .derive_shared_secret(cluster.get_replica_key(id).unwrap())
+                .derive_shared_secret(&cluster.get_replica_key(id).unwrap())
                 .unwrap();
             envelope.compute_mac(&cluster.derive_mac_key(&secret, CLIENT, id))
         });

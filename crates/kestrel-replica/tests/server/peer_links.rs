@@ -29,7 +29,7 @@ fn start_without_faulty_replica() -> Fixture {
 fn connect_as_faulty_replica(fixture: &Fixture) -> BlockingLink {
     let config = &fixture.config;
     let target = Target::Peer {
-        key: *config.cluster.get_replica_key(VICTIM).unwrap(),
+        key: config.cluster.get_replica_key(VICTIM).unwrap(),
         local_id: FAULTY,
         local_key: Arc::new(fixture.directory.load_replica_key(config, FAULTY).unwrap()),
     };

@@ -8,6 +8,7 @@ use kestrel_protocol::record::{DurableState, Record};
 use super::appender::FrameAppender;
 use super::records::get_retention_sequence;
 use crate::error::Result;
+use crate::store::Store;
 
 /// The write-ahead log of a running replica. After a crash it holds a prefix of the appended records that includes
 /// every synced one.
@@ -15,6 +16,9 @@ pub struct Log {
     appender: FrameAppender,
     state: DurableState,
     appended: WritePosition,
+    store: Store,
+    /// The data directory holds the configurations up to this one.
+    stored_configuration_number: u64,
 }
 
 /// Begins a frame unless one has begun. The first frame of a segment receives `state`.
@@ -27,12 +31,24 @@ fn begin_frame(appender: &mut FrameAppender, state: &DurableState) {
 
 impl Log {
     /// Continues a log whose records add up to `state`.
-    pub(crate) fn new(appender: FrameAppender, state: DurableState) -> Self {
-        Self {
+    pub(crate) fn new(appender: FrameAppender, state: DurableState, store: &Store) -> Result<Self> {
+        Ok(Self {
             appender,
             state,
             appended: WritePosition(0),
+            store: store.clone(),
+            stored_configuration_number: store.load_configurations()?,
+        })
+    }
+
+    /// Makes the known configurations durable before any record that names one of their views (rule M3).
+    fn write_configurations(&mut self) -> Result<()> {
+        if self.store.cluster.get_configuration_number() > self.stored_configuration_number {
+            self.stored_configuration_number = self
+                .store
+                .write_configurations(self.stored_configuration_number)?;
         }
+        Ok(())
     }
 
     /// Returns the state after the appended records.
@@ -56,11 +72,13 @@ impl Log {
 
     /// Writes the appended records as one frame, without a sync.
     pub fn write(&mut self) -> Result<()> {
+        self.write_configurations()?;
         self.appender.write()
     }
 
     /// Writes and syncs all appended records, and returns their count.
     pub fn sync(&mut self) -> Result<WritePosition> {
+        self.write_configurations()?;
         self.appender.sync()?;
         Ok(self.appended)
     }
@@ -68,6 +86,7 @@ impl Log {
     /// Syncs, then appends a frame without records, unless the log ends with one. Damage to the last record can be
     /// told from a torn write only after this. Call it when the log becomes idle, and at shutdown.
     pub fn mark_synced(&mut self) -> Result<()> {
+        self.write_configurations()?;
         self.appender
             .mark_synced(|appender| begin_frame(appender, &self.state))
     }

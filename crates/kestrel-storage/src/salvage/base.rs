@@ -53,7 +53,7 @@ fn collect_candidates(
             .summary
             .checkpoint_proofs
             .iter()
-            .filter(|proof| proof.is_valid(cluster))
+            .filter(|proof| proof.find_configuration(cluster).is_some())
         {
             let key = (proof.body.point, proof.body.manifest_digest);
             candidates.entry(key).or_default().proof = Some(proof.clone());

@@ -83,7 +83,7 @@ impl<'a> Findings<'a> {
             Record::Committed(proof) if is_intact || proof.is_valid(cluster) => {
                 self.history.commit_proofs.push(proof);
             }
-            Record::View(certificate) if is_intact || certificate.is_valid(cluster) => {
+            Record::View(certificate) if is_intact || certificate.is_proven(cluster) => {
                 self.timeout_certificates.push(certificate);
             }
             Record::State(state) => {

@@ -74,14 +74,17 @@ impl Store {
         key: &dyn Signer,
         now: Timestamp,
     ) -> Result<()> {
+        self.load_configurations()?;
         let mut stable_sequence = self.find_intact_stable_sequence()?;
         for backup in backups {
             backup.check_io("list", "", backup.disk.list_directory(""))?;
+            backup.load_configurations()?;
             stable_sequence = stable_sequence.max(backup.find_intact_stable_sequence()?);
         }
         let summary = Summary {
             created_at: now,
             has_votes: self.has_votes()?,
+            configurations: self.cluster.iter_configurations_after(0).collect(),
             ..Summary::default()
         };
 

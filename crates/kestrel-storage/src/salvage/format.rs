@@ -8,6 +8,7 @@ use kestrel_protocol::checkpoint::{CheckpointProof, Manifest};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Domain, Signer};
 use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
+use kestrel_protocol::membership::ConfigurationProof;
 use kestrel_protocol::message::consensus::{
     Certificate, CommitProof, Timeout, TimeoutCertificate, Vote,
 };
@@ -67,6 +68,8 @@ pub(super) struct Summary {
     pub has_votes: bool,
     /// The highest one that was found.
     pub timeout_certificate: Option<TimeoutCertificate>,
+    /// The chain that the replica knows, from configuration 1.
+    pub configurations: Vec<ConfigurationProof>,
     pub manifests: Vec<Manifest>,
     pub checkpoint_proofs: Vec<CheckpointProof>,
     /// A file with an endorsement holds nothing else.
@@ -200,9 +203,10 @@ impl SalvageFile {
 
         let (signed, _) =
             directory.read_container::<Signed<FileDigest>>(&file, next_offset, HEADER_BYTES_MAX)?;
-        if signed.body.0.0 != *hasher.finalize().as_bytes() || !signed.is_valid(&directory.cluster)
-        {
-            return Err(file.report_damage(format!("replica {} has not signed it", signed.signer)));
+        let unsigned_error =
+            file.report_damage(format!("replica {} has not signed it", signed.signer));
+        if signed.body.0.0 != *hasher.finalize().as_bytes() {
+            return Err(unsigned_error);
         }
 
         let limits = directory.cluster.get_limits();
@@ -219,7 +223,17 @@ impl SalvageFile {
         let summary_entry =
             summary_entry.ok_or_else(|| salvage_file.file.report_damage("it has no summary"))?;
         salvage_file.summary = salvage_file.decode_item(summary_entry)?;
-        Ok(salvage_file)
+
+        // The chain verifies itself, and may name the key that has signed the file.
+        for proof in &salvage_file.summary.configurations {
+            let result = directory.cluster.add_configuration(proof);
+            result.map_err(|error| salvage_file.file.report_damage(error))?;
+        }
+        if signed.is_valid(&directory.cluster) {
+            Ok(salvage_file)
+        } else {
+            Err(unsigned_error)
+        }
     }
 
     pub fn get_description(&self) -> &str {

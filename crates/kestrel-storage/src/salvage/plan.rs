@@ -129,18 +129,23 @@ impl Store {
     ) -> Result<(Vec<SalvageFile>, Vec<String>)> {
         let directory = self.with_disk(options.salvage_directory.clone());
         directory.check_io("list", "", directory.disk.list_directory(""))?;
+        let mut names = directory.list_names("")?;
+        names.retain(|name| name.ends_with(SALVAGE_SUFFIX));
+        // Each file extends the chain, and the second pass checks all signatures against the latest configuration.
+        for name in &names {
+            _ = SalvageFile::open(&directory, name);
+        }
+
         let own_name = format!("replica-{}.current", self.replica);
         self.export_files(&directory, &own_name, &[], &*options.key, options.now)?;
         let mut files = vec![SalvageFile::open(&directory, &own_name)?];
         directory.remove_file(&own_name)?;
 
         let mut problems = Vec::new();
-        for name in directory.list_names("")? {
-            if name.ends_with(SALVAGE_SUFFIX) {
-                match SalvageFile::open(&directory, &name) {
-                    Ok(file) => files.push(file),
-                    Err(error) => problems.push(error.to_string()),
-                }
+        for name in names {
+            match SalvageFile::open(&directory, &name) {
+                Ok(file) => files.push(file),
+                Err(error) => problems.push(error.to_string()),
             }
         }
         Ok((files, problems))
@@ -161,9 +166,12 @@ fn select_start(
     files: &[SalvageFile],
     history: &mut MergedHistory<'_>,
 ) -> Start {
+    // Only the latest members can sign, so the recovered replicas start in a view of their configuration.
+    let latest_number = cluster.get_configuration_number();
     let timeout_certificate = (files.iter())
         .filter_map(|file| file.summary.timeout_certificate.clone())
-        .filter(|certificate| certificate.is_valid(cluster))
+        .filter(|certificate| certificate.is_proven(cluster))
+        .chain((latest_number > 0).then(|| TimeoutCertificate::from_configuration(latest_number)))
         .max_by_key(|certificate| certificate.body.0);
     let entered_view = timeout_certificate
         .as_ref()

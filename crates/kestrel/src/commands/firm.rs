@@ -2,6 +2,7 @@
 
 mod approvals;
 mod evidence;
+mod members;
 mod quotas;
 
 use std::path::PathBuf;
@@ -80,7 +81,7 @@ pub enum Command {
         #[arg(value_name = "NAME=VALUE", required = true, value_delimiter = ',')]
         quotas: Vec<QuotaAssignment>,
     },
-    /// Approve a change to symbols, quotas or a client's suspension; the approval that completes a quorum of firms applies it
+    /// Approve a change to symbols, quotas, members, limits or a client's suspension; the approval that completes a quorum of firms applies it
     Approve(ChangeArguments),
     /// Withdraw this firm's pending approvals
     Withdraw(ChangeArguments),

@@ -36,6 +36,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut relay = Relay::bind(RelayOptions {
         cluster: config.cluster,
         replica_addresses,
+        configuration_files: config.configuration_files,
         listen_address,
     })
     .with_context(|| format!("cannot listen on {listen_address}"))?;

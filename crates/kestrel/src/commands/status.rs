@@ -128,7 +128,7 @@ fn get_role(index: usize, status: &ReplicaStatus) -> &'static str {
 }
 
 fn create_json(config: &ClusterConfig, status: &ClusterStatus) -> Value {
-    let replicas = status.replicas.iter().zip(&config.replica_addresses).enumerate().map(|(id, (entry, address))| {
+    let replicas = status.replicas.iter().zip(&status.addresses).enumerate().map(|(id, (entry, address))| {
         let mut object = entry.as_ref().map_or_else(
             |error| json!({ "state": "unreachable", "role": null, "view": null, "error": error.to_string() }),
             |replica| json!(replica),
@@ -140,6 +140,7 @@ fn create_json(config: &ClusterConfig, status: &ClusterStatus) -> Value {
     });
     json!({
         "cluster_id": config.cluster.id.to_string(),
+        "configuration_number": config.cluster.get_configuration_number(),
         "view": status.view,
         "primary": status.primary,
         "has_quorum": status.has_quorum(),
@@ -150,12 +151,7 @@ fn create_json(config: &ClusterConfig, status: &ClusterStatus) -> Value {
 
 fn format_report(config: &ClusterConfig, status: &ClusterStatus) -> String {
     let mut rows = Vec::new();
-    for (id, (entry, address)) in status
-        .replicas
-        .iter()
-        .zip(&config.replica_addresses)
-        .enumerate()
-    {
+    for (id, (entry, address)) in status.replicas.iter().zip(&status.addresses).enumerate() {
         let mut row = vec![id.to_string(), address.to_string()];
         let note = match entry {
             Ok(replica) => {
@@ -207,8 +203,12 @@ fn format_report(config: &ClusterConfig, status: &ClusterStatus) -> String {
         .view
         .zip(status.primary)
         .map(|(view, primary)| format!(" View {view} has primary {primary}."));
+    let configuration = match config.cluster.get_configuration_number() {
+        0 => String::new(),
+        number => format!(" The configuration is {number}."),
+    };
     format!(
-        "{}\n\n{}.{}",
+        "{}\n\n{}.{}{configuration}",
         format_table(&columns, &rows),
         status.describe_quorum(),
         view.unwrap_or_default()

@@ -91,7 +91,7 @@ fn connections_without_a_key_shut_out_no_client_peer_scraper_or_file() {
     fixture.wait_for_all();
 
     let address = get_replica_address(&fixture, 0);
-    let key = *fixture
+    let key = fixture
         .load_config()
         .cluster
         .get_replica_key(ReplicaId(0))

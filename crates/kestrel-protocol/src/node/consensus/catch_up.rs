@@ -118,7 +118,7 @@ impl Consensus {
             if run.proof.body.0.point != point || group.is_empty() {
                 return Err(NOT_CHAINED);
             }
-            if !run.proof.is_valid(&self.identity.cluster) {
+            if !self.is_commit_proof_valid(&run.proof) {
                 return Err(Rejection::InvalidSignature);
             }
             for batch in group.drain(..) {

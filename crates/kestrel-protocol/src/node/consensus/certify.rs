@@ -169,6 +169,7 @@ impl Consensus {
                 .note_certificate(statement.get_rank(), self.log.get_promise_position());
         }
         if !was_active {
+            self.current.activation_sequence = statement.point.sequence;
             outbox.report_event(Event::Activated(statement.view));
             self.notices.push_back(Notice::Activated);
         }

@@ -9,7 +9,7 @@ use crate::checkpoint::StableCheckpoint;
 use crate::cluster::Limits;
 use crate::crypto::Digest;
 use crate::effect::{Effect, LedgerTask};
-use crate::engine::ClientProfile;
+use crate::engine::{ClientProfile, ConfigurationState};
 use crate::executor::ExecutionTask;
 use crate::ids::{ClientId, Sequence, Timestamp};
 use crate::message::consensus::CommitProof;
@@ -19,6 +19,7 @@ use crate::recent_runs::RecentRuns;
 pub(super) struct BatchResult {
     pub results_digest: Digest,
     pub changed_clients: Vec<ClientProfile>,
+    pub changed_configuration: Option<ConfigurationState>,
 }
 
 struct IssuedBatch {
@@ -32,6 +33,7 @@ struct IssuedBatch {
 pub(super) struct SettledBatch {
     pub sequence: Sequence,
     pub changed_clients: Vec<ClientProfile>,
+    pub changed_configuration: Option<ConfigurationState>,
     /// Its results differ from those that a quorum has signed.
     pub has_diverged: bool,
 }
@@ -161,6 +163,28 @@ impl Chain {
             .find(|profile| profile.id == client)
     }
 
+    /// Returns the highest configuration that an unsettled batch has approved, or 0. Returns `None` until the batches
+    /// through `sequence` have executed.
+    pub(super) fn find_approved_number(&self, sequence: Sequence) -> Option<u64> {
+        let is_executed = |issued: &IssuedBatch| {
+            issued.result.is_some() || issued.batch.get_sequence() > sequence
+        };
+        if self.is_installing()
+            || self.get_issued_point().sequence < sequence
+            || !self.issued.iter().all(is_executed)
+        {
+            return None;
+        }
+
+        let results = self
+            .issued
+            .iter()
+            .filter_map(|issued| issued.result.as_ref());
+        let configurations = results.filter_map(|result| result.changed_configuration.as_ref());
+        let numbers = configurations.map(|configuration| configuration.membership.number);
+        Some(numbers.max().unwrap_or_default())
+    }
+
     /// Gives the executor `batch`, whose parent is the issued history.
     pub(super) fn issue_batch(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
         assert_eq!(
@@ -273,6 +297,7 @@ impl Chain {
                 .proven_digest
                 .is_some_and(|digest| digest != result.results_digest),
             changed_clients: result.changed_clients,
+            changed_configuration: result.changed_configuration,
         })
     }
 

@@ -101,6 +101,11 @@ impl<T: Signable + Copy + PartialEq> Collector<T> {
         }
     }
 
+    /// Accepts the statements of every signer again.
+    pub fn clear_bans(&mut self) {
+        self.banned.clear();
+    }
+
     pub fn discard_through(&mut self, sequence: Sequence) {
         self.discarded_through = self.discarded_through.max(sequence);
         remove_through(&mut self.candidates, sequence);

@@ -50,12 +50,18 @@ impl Consensus {
         if let Some(proof) = progress.commit_proof
             && proof.body.0.point.sequence > self.get_proven_sequence()
         {
-            if !proof.is_valid(&self.identity.cluster) {
+            if !self.is_commit_proof_valid(&proof) {
                 return Err(Rejection::InvalidSignature);
             }
             self.pending_proof = Some(proof);
         }
         Ok(())
+    }
+
+    /// Verifies the proof of a history that is longer than the final one (rule M5).
+    pub(super) fn is_commit_proof_valid(&self, proof: &CommitProof) -> bool {
+        !self.is_configuration_superseded(proof.body.0.view.get_configuration_number())
+            && proof.is_valid(&self.identity.cluster)
     }
 
     /// Returns the highest sequence that this replica knows to be final, whether or not it holds the batches.
@@ -143,6 +149,9 @@ impl Consensus {
             }
             self.directory
                 .publish_clients(&self.identity, settled.changed_clients);
+            if let Some(configuration) = settled.changed_configuration {
+                self.final_configuration = configuration;
+            }
         }
     }
 
@@ -200,6 +209,7 @@ impl Consensus {
                     BatchResult {
                         results_digest,
                         changed_clients: execution.changed_clients,
+                        changed_configuration: execution.changed_configuration,
                     },
                 );
                 self.settle_batches(outbox);
@@ -208,12 +218,14 @@ impl Consensus {
                 checkpoint,
                 snapshot,
                 timestamp,
+                configuration,
             } => {
                 let sequence = checkpoint.manifest.point.sequence;
                 let Some(timestamp) = timestamp else {
                     return self.report_divergence(sequence, outbox);
                 };
                 self.chain.finish_install(timestamp);
+                self.final_configuration = configuration;
                 outbox.submit_ledger_task(LedgerTask::Install {
                     checkpoint,
                     snapshot,

@@ -21,8 +21,9 @@ impl Consensus {
     }
 
     /// Notes that the peers' startup answers have been applied. The view's timers run from now.
-    pub fn note_startup(&mut self, outbox: &Outbox) {
+    pub fn note_startup(&mut self, outbox: &mut Outbox) {
         self.current.entered_at = outbox.now.monotonic;
+        self.check_own_key(outbox);
     }
 
     /// Ends the catch-up once the final history has reached `sequence`, the highest that the startup answers proved.
@@ -45,7 +46,11 @@ impl Consensus {
 
     /// Rule R3: lifts the fence once this replica holds a certificate of `rejoin_view` or a later view.
     pub fn lift_fence(&mut self, rejoin_view: View, outbox: &mut Outbox) {
-        if self.is_fenced() && self.is_active() && self.get_view() >= rejoin_view {
+        if self.is_fenced()
+            && self.is_active()
+            && self.get_view() >= rejoin_view
+            && !self.may_have_left_configuration()
+        {
             self.log.append(Record::Fenced(false), outbox);
             self.current.position = self.log.get_promise_position();
             outbox.report_event(Event::Rejoined(self.get_view()));
@@ -54,7 +59,7 @@ impl Consensus {
 
     /// Stops this replica, because its state at `sequence` differs from what a quorum has signed.
     pub fn report_divergence(&mut self, sequence: Sequence, outbox: &mut Outbox) {
-        self.participation = Participation::Diverged;
+        self.participation = Participation::Stopped;
         outbox.report_event(Event::Diverged(sequence));
     }
 }

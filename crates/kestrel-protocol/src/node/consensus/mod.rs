@@ -8,6 +8,7 @@ mod catch_up;
 mod certify;
 mod chain;
 mod collector;
+mod configuration;
 mod finalize;
 mod log;
 mod membership;
@@ -32,6 +33,7 @@ use crate::batch::{Batch, HistoryPoint};
 use crate::client::ReplicaSet;
 use crate::directory::ClientDirectory;
 use crate::effect::{Suspicion, SyncedPosition};
+use crate::engine::ConfigurationState;
 use crate::identity::Identity;
 use crate::ids::{ReplicaId, Sequence, View, WritePosition};
 use crate::message::consensus::{
@@ -82,8 +84,8 @@ enum Participation {
     /// It has not yet caught up with what its peers proved (rule R1).
     Starting,
     CaughtUp,
-    /// Its results differ from a quorum's.
-    Diverged,
+    /// Its results differ from a quorum's, or its key has been evicted.
+    Stopped,
 }
 
 /// The volatile state of the current view. Entering a view replaces all of it.
@@ -94,6 +96,8 @@ struct ViewState {
     position: WritePosition,
     /// Set once the primary has contradicted itself or this replica's chain (rule O7).
     is_halted: bool,
+    /// The sequence of the certificate with which this process became active in the view.
+    activation_sequence: Sequence,
     suspicion: Option<Suspicion>,
     orders: BTreeMap<Sequence, proposal::ReceivedOrder>,
     votes: Collector<Vote>,
@@ -122,6 +126,7 @@ pub(super) struct Consensus {
     chain: Chain,
     replies: ReplyQueue,
     participation: Participation,
+    final_configuration: ConfigurationState,
 
     /// The view that this process started in. An earlier process may have sent orders and votes in it that the log
     /// lacks (rules O2 and O3).
@@ -161,6 +166,7 @@ impl Consensus {
             ),
             replies: ReplyQueue::default(),
             participation: Participation::Starting,
+            final_configuration: engine.get_configuration().to_state(),
 
             current: ViewState::default(),
             pending_proof: None,

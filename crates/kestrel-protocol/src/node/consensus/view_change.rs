@@ -86,7 +86,8 @@ impl Consensus {
         outbox: &mut Outbox,
     ) -> Result<(), Rejection> {
         if certificate.body.0 >= self.get_view() {
-            if !certificate.is_valid(&self.identity.cluster) {
+            self.check_configuration(certificate.get_next_view())?;
+            if !certificate.is_proven(&self.identity.cluster) {
                 return Err(Rejection::InvalidSignature);
             }
             self.enter_view(certificate, outbox);
@@ -95,7 +96,12 @@ impl Consensus {
     }
 
     /// Rule V2: a timeout certificate is the only way into a view.
-    fn enter_view(&mut self, certificate: TimeoutCertificate, outbox: &mut Outbox) {
+    pub(super) fn enter_view(&mut self, certificate: TimeoutCertificate, outbox: &mut Outbox) {
+        let number = certificate.get_next_view().get_configuration_number();
+        if number > self.get_view().get_configuration_number() {
+            self.leave_configuration(number, outbox);
+        }
+
         self.notices.push_back(Notice::ViewEnded(EndedView {
             view: self.get_view(),
             entered_at: self.current.entered_at,
@@ -225,10 +231,14 @@ impl Consensus {
             return Err(NOT_A_QUORUM);
         }
 
+        let membership = cluster.get_membership(view.get_configuration_number());
+        let membership = membership.ok_or(NOT_A_QUORUM)?;
         let mut checks = Vec::new();
         for signed in view_changes {
             self.check_report_limits(&signed.body)?;
-            let key = cluster.get_replica_key(signed.signer).ok_or(NOT_A_QUORUM)?;
+            let key = membership
+                .get_replica_key(signed.signer)
+                .ok_or(NOT_A_QUORUM)?;
             let digest = signed.body.compute_signing_digest(cluster);
             checks.push(SignatureCheck {
                 key,

@@ -1,11 +1,13 @@
 //! `kestrel firm approve`, `withdraw` and `approvals`: the changes that need a quorum of firms.
 
 use std::fmt::{self, Display};
+use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, bail};
 use clap::error::ErrorKind;
 use kestrel_book::{Operation, OperationResult, RejectReason, Symbol};
+use kestrel_config::format_public_key;
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::{
     AdminError, AdminOperation, AdminResult, QuorumChange, SignatureEvidence,
@@ -14,6 +16,9 @@ use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence};
 use kestrel_protocol::quota::{Quotas, Resource};
 
 use super::evidence::find_evidence;
+use super::members::{
+    check_member_change, format_limit_changes, parse_limit_changes, read_member_change,
+};
 use super::quotas::{QuotaAssignment, format_quota};
 use super::{check_applied, execute_admin_operation};
 use crate::connection::{Connection, FirmArguments};
@@ -37,13 +42,17 @@ enum ChangeKind {
     Suspend,
     /// End the suspension of clients
     Reinstate,
+    /// Give a seat the keys and the addresses in a file from `kestrel keys firm`
+    Member,
+    /// Replace limits of the cluster, each given as NAME=VALUE
+    Limits,
 }
 
 #[derive(clap::Args)]
 pub struct ChangeArguments {
     /// The kind of change
     change: ChangeKind,
-    /// The symbols, quotas or client ids
+    /// The symbols, quotas, limits, client ids or the firm file
     #[arg(required = true, value_delimiter = ',')]
     values: Vec<String>,
     /// For `quotas`: the firms whose quotas change [default: all]
@@ -57,6 +66,7 @@ pub struct ChangeArguments {
 }
 
 /// One change that the firms approve.
+#[expect(clippy::large_enum_variant, reason = "a command holds few changes")]
 #[derive(Clone, Copy)]
 enum Change {
     Symbol(ChangeKind, Symbol),
@@ -85,6 +95,17 @@ impl Display for Change {
             Self::Engine(QuorumChange::Suspend(client)) => write!(formatter, "suspend {client}"),
             Self::Engine(QuorumChange::Reinstate(client)) => {
                 write!(formatter, "reinstate {client}")
+            }
+            Self::Engine(QuorumChange::SetMember { firm, seat }) => {
+                let key = format_public_key(&seat.member.replica_key);
+                write!(
+                    formatter,
+                    "member {firm} with replica key {key:.16} at {}",
+                    seat.addresses
+                )
+            }
+            Self::Engine(QuorumChange::SetLimits(changes)) => {
+                write!(formatter, "limits {}", format_limit_changes(&changes))
             }
         }
     }
@@ -120,6 +141,17 @@ impl ChangeArguments {
             ChangeKind::Reinstate => values
                 .map(|text| Change::Engine(QuorumChange::Reinstate(parse_client(text))))
                 .collect(),
+            ChangeKind::Member => match &self.values[..] {
+                [path] => vec![Change::Engine(read_member_change(Path::new(path))?)],
+                _ => exit_with_usage_error(
+                    "member takes one firm file, because one seat changes at a time",
+                ),
+            },
+            ChangeKind::Limits => {
+                let changes = parse_limit_changes(&self.values)
+                    .unwrap_or_else(|error| exit_with_usage_error(error));
+                vec![Change::Engine(QuorumChange::SetLimits(changes))]
+            }
             kind => values
                 .map(|text| Change::Symbol(kind, parse_value(text)))
                 .collect(),
@@ -194,6 +226,9 @@ pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
                 send_approval(connection, &AdminOperation::Approve { round, operation })
             }
             Change::Engine(change) => {
+                if let QuorumChange::SetMember { firm, seat } = &change {
+                    check_member_change(&connection.config, *firm, seat)?;
+                }
                 let evidence = collect_evidence(arguments, connection, change)?;
                 send_approval(
                     connection,

@@ -1,0 +1,117 @@
+//! The copy of the chain of configurations beside `cluster.toml`, and the addresses that it names.
+//!
+//! Each file holds one proof and never changes, so processes that share a directory need no lock.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::membership::{
+    CONFIGURATION_PROOF_BYTES_MAX, ConfigurationProof, SEAT_ADDRESSES_BYTES_MAX, SeatAddresses,
+};
+
+use crate::address::Address;
+use crate::error::ConfigError;
+use crate::files::{create_directories, sync_parent_directory};
+
+/// Begins each file, and carries the version of its format.
+const FILE_PREFIX: &[u8] = b"kestrel-configuration-v1\n";
+/// Bytes of the cluster id in a file's name. They keep the files of an earlier cluster in the directory apart.
+const NAME_ID_BYTES: usize = 8;
+
+/// The directory `configurations` beside one `cluster.toml`.
+#[derive(Clone, Debug)]
+pub struct ConfigurationFiles {
+    directory: PathBuf,
+}
+
+impl ConfigurationFiles {
+    pub fn from_cluster_path(cluster_path: &Path) -> Self {
+        Self {
+            directory: cluster_path.with_file_name("configurations"),
+        }
+    }
+
+    fn get_path(&self, cluster: &Cluster, number: u64) -> PathBuf {
+        let id = hex::encode(&cluster.id.0[..NAME_ID_BYTES]);
+        self.directory.join(format!("{id}-{number}.configuration"))
+    }
+
+    /// Verifies the stored configurations, and adds them to the chain of `cluster`.
+    pub fn load_chain(&self, cluster: &Cluster) -> Result<(), ConfigError> {
+        loop {
+            let path = self.get_path(cluster, cluster.get_configuration_number() + 1);
+            let mut bytes = Vec::new();
+            let length_max = (FILE_PREFIX.len() + CONFIGURATION_PROOF_BYTES_MAX) as u64;
+            match File::open(&path).and_then(|file| file.take(length_max).read_to_end(&mut bytes)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+                result => result.map_err(ConfigError::wrap_io("read", &path))?,
+            };
+
+            let proof = bytes
+                .strip_prefix(FILE_PREFIX)
+                .and_then(|bytes| codec::decode::<ConfigurationProof>(bytes).ok());
+            if proof.is_none_or(|proof| cluster.add_configuration(&proof) != Ok(true)) {
+                let reason = "it is not the next signed configuration of this cluster; delete it, and it is fetched again";
+                return Err(ConfigError::from_reason(&path, reason));
+            }
+        }
+    }
+
+    /// Durably writes the configurations of `cluster` that have no file yet.
+    pub fn store_chain(&self, cluster: &Cluster) -> Result<(), ConfigError> {
+        for proof in cluster.iter_configurations_after(0) {
+            let path = self.get_path(cluster, proof.membership.number);
+            if !path.exists() {
+                create_directories(&self.directory)?;
+                replace_file(&path, &[FILE_PREFIX, &codec::encode(&proof)].concat())
+                    .map_err(ConfigError::wrap_io("write", &path))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Writes `path` so that no reader sees a part of `content`.
+fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
+    fs::write(&temporary_path, content)
+        .and_then(|()| File::open(&temporary_path)?.sync_all())
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+    sync_parent_directory(path)
+}
+
+/// The addresses that a configuration gives one firm.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FirmAddresses {
+    pub replica: Address,
+    pub relays: Vec<Address>,
+}
+
+impl FirmAddresses {
+    /// Returns the addresses of `firm` in the latest known configuration, unless those of `cluster.toml` apply.
+    pub fn find_latest(cluster: &Cluster, firm: ReplicaId) -> Option<Self> {
+        let membership = cluster.get_latest_membership();
+        let text = membership.seats.get(firm.to_index())?.addresses;
+        let mut addresses = text.split(',').map(|text| text.parse().ok());
+        Some(Self {
+            replica: addresses.next()??,
+            relays: addresses.collect::<Option<_>>()?,
+        })
+    }
+
+    pub fn to_seat_addresses(&self) -> Result<SeatAddresses, String> {
+        let addresses = std::iter::once(&self.replica).chain(&self.relays);
+        let text = Vec::from_iter(addresses.map(Address::to_string)).join(",");
+        SeatAddresses::from(&text).map_err(|_| {
+            format!(
+                "the addresses of the replica and its relays take {} bytes; at most {SEAT_ADDRESSES_BYTES_MAX} fit in an approval",
+                text.len()
+            )
+        })
+    }
+}

@@ -1,0 +1,90 @@
+//! Plain rules for the changes of members and of limits.
+
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::engine::LimitChanges;
+use kestrel_protocol::ids::{ClientId, ReplicaId, View};
+use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, Membership, Seat};
+
+use super::registry::Registry;
+
+pub(super) struct Members {
+    number: u64,
+    seats: Vec<Seat>,
+    is_started: bool,
+    /// The firm whose new key waits for the start of the configuration.
+    joining_firm: Option<ReplicaId>,
+}
+
+impl Members {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            number: 0,
+            seats: Membership::from_genesis(&cluster.genesis).seats,
+            is_started: true,
+            joining_firm: None,
+        }
+    }
+
+    fn can_change(&self) -> bool {
+        self.is_started && self.number < CONFIGURATION_NUMBER_MAX
+    }
+
+    fn begin_change(&mut self) {
+        self.number += 1;
+        self.is_started = false;
+    }
+}
+
+impl Registry {
+    pub fn is_seat_valid(&self, firm: ReplicaId, seat: &Seat) -> bool {
+        let list_keys = |seat: &Seat| [seat.member.replica_key, seat.member.firm_key];
+        let seats = &self.members.seats;
+        let mut other_keys = (0..seats.len())
+            .filter(|index| *index != firm.to_index())
+            .flat_map(|index| list_keys(&seats[index]));
+
+        self.members.can_change()
+            && seats.get(firm.to_index()).is_some_and(|held| held != seat)
+            && !list_keys(seat).iter().any(|key| key.has_small_order())
+            && !other_keys.any(|key| list_keys(seat).contains(&key))
+    }
+
+    pub fn are_limits_valid(&self, changes: &LimitChanges) -> bool {
+        let limits = changes.apply_to(&self.limits);
+        self.members.can_change() && limits.is_ok_and(|limits| limits != self.limits)
+    }
+
+    pub fn set_seat(&mut self, firm: ReplicaId, seat: Seat) {
+        self.members.begin_change();
+        let previous = std::mem::replace(&mut self.members.seats[firm.to_index()], seat);
+        if previous.member.firm_key != seat.member.firm_key {
+            self.members.joining_firm = Some(firm);
+            self.approvals.remove_firm(firm);
+            let client = self.get_client(ClientId::from_firm(firm));
+            client.key = seat.member.firm_key;
+            client.is_suspended = true;
+        }
+    }
+
+    pub fn set_limits(&mut self, changes: &LimitChanges) {
+        self.members.begin_change();
+        self.limits = changes
+            .apply_to(&self.limits)
+            .expect("the changes are valid");
+    }
+
+    pub fn start_view(&mut self, view: View) {
+        if view.get_configuration_number() < self.members.number {
+            return;
+        }
+
+        self.members.is_started = true;
+        if let Some(firm) = self.members.joining_firm.take() {
+            let id = ClientId::from_firm(firm);
+            self.get_client(id).is_suspended = false;
+            for session in Vec::from_iter(self.clients[&id].sessions.keys().copied()) {
+                self.close_session(id, session);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Changes of members and of limits, each of which begins a new configuration (rule M1).
+
+use serde::{Deserialize, Serialize};
+
+use super::AdminError;
+use super::configuration::Configuration;
+use super::execution::Executor;
+use super::undo::Change;
+use crate::cluster::{Limits, check_limits};
+use crate::ids::{ClientId, ReplicaId, SessionId, View};
+use crate::membership::{CONFIGURATION_NUMBER_MAX, Seat};
+use crate::state_machine::{EventSink, StateMachine};
+
+/// New values of the [`Limits`] that only execution reads. `None` keeps a limit. The other limits size messages and
+/// stored files, and are fixed for the lifetime of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LimitChanges {
+    pub checkpoint_interval_us: Option<u64>,
+    pub checkpoint_log_bytes: Option<u64>,
+    pub session_window: Option<u32>,
+    pub results_per_client_max: Option<u32>,
+    pub sessions_per_client_max: Option<u32>,
+    pub clients_per_firm_max: Option<u32>,
+}
+
+impl LimitChanges {
+    /// A checkpoint after each batch would keep the ledger from ever catching up.
+    const CHECKPOINT_INTERVAL_US_MIN: u64 = 1_000_000;
+    const CHECKPOINT_LOG_BYTES_MIN: u64 = 1 << 20;
+
+    /// Returns `current` with these values. Clients size their requests in flight by `session_window` and
+    /// `results_per_client_max`, and learn of a change only later, so those two may not decrease.
+    pub fn apply_to(&self, current: &Limits) -> Result<Limits, AdminError> {
+        let limits = Limits {
+            checkpoint_interval_us: self
+                .checkpoint_interval_us
+                .unwrap_or(current.checkpoint_interval_us),
+            checkpoint_log_bytes: self
+                .checkpoint_log_bytes
+                .unwrap_or(current.checkpoint_log_bytes),
+            session_window: self.session_window.unwrap_or(current.session_window),
+            results_per_client_max: self
+                .results_per_client_max
+                .unwrap_or(current.results_per_client_max),
+            sessions_per_client_max: self
+                .sessions_per_client_max
+                .unwrap_or(current.sessions_per_client_max),
+            clients_per_firm_max: self
+                .clients_per_firm_max
+                .unwrap_or(current.clients_per_firm_max),
+            ..*current
+        };
+
+        let is_below = |value: Option<u64>, minimum| value.is_some_and(|value| value < minimum);
+        let is_invalid = check_limits(&limits).is_err()
+            || limits.session_window < current.session_window
+            || limits.results_per_client_max < current.results_per_client_max
+            || is_below(
+                self.checkpoint_interval_us,
+                Self::CHECKPOINT_INTERVAL_US_MIN,
+            )
+            || is_below(self.checkpoint_log_bytes, Self::CHECKPOINT_LOG_BYTES_MIN);
+        if is_invalid {
+            Err(AdminError::InvalidLimits)
+        } else {
+            Ok(limits)
+        }
+    }
+}
+
+impl Configuration {
+    /// Allows one change at a time, so that the members of a started configuration differ from the next in one seat.
+    fn check_changeable(&self) -> Result<(), AdminError> {
+        if self.started_number < self.number {
+            Err(AdminError::ConfigurationPending(self.number))
+        } else if self.number == CONFIGURATION_NUMBER_MAX {
+            Err(AdminError::TooManyConfigurations)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns whether `firm` already has `seat`, or why it cannot get it.
+    pub(super) fn check_seat(&self, firm: ReplicaId, seat: &Seat) -> Result<bool, AdminError> {
+        let current = self.firms.get(firm.to_index());
+        if current.ok_or(AdminError::UnknownFirm)?.seat == *seat {
+            return Ok(true);
+        }
+        self.check_changeable()?;
+
+        let keys = [seat.member.replica_key, seat.member.firm_key];
+        if keys.iter().any(|key| key.has_small_order()) {
+            return Err(AdminError::WeakKey);
+        }
+        for (other, entry) in (0..).map(ReplicaId).zip(&self.firms) {
+            let member = &entry.seat.member;
+            if other != firm
+                && (keys.contains(&member.replica_key) || keys.contains(&member.firm_key))
+            {
+                return Err(AdminError::KeyInUse(other));
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether `changes` are in effect, or why they cannot be applied.
+    pub(super) fn check_limit_changes(&self, changes: &LimitChanges) -> Result<bool, AdminError> {
+        if changes.apply_to(&self.limits)? == self.limits {
+            return Ok(true);
+        }
+        self.check_changeable().map(|()| false)
+    }
+}
+
+impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+    /// Gives `firm` a checked `seat`. Replicas authenticate by their final state, so the previous firm key can still
+    /// get an envelope ordered. The firm's requests are therefore refused until the new configuration has started.
+    pub(super) fn replace_seat(&mut self, firm: ReplicaId, seat: Seat) {
+        let previous = self.state.configuration.firms[firm.to_index()].seat;
+        let has_new_firm_key = previous.member.firm_key != seat.member.firm_key;
+        self.update_configuration(|configuration| {
+            configuration.number += 1;
+            configuration.firms[firm.to_index()].seat = seat;
+            configuration.joining_firm = has_new_firm_key.then_some(firm);
+        });
+        if !has_new_firm_key {
+            return;
+        }
+
+        let index = self.get_firm_index(firm);
+        self.state.clients[index].registration.key = seat.member.firm_key;
+        let previous_key = Box::new(previous.member.firm_key);
+        self.undo
+            .record_change(Change::ClientKeyReplaced(index, previous_key));
+        self.update_client(index, |state| state.is_suspended = true);
+        self.state.approvals.remove_firm(firm, self.undo);
+        self.publish_client(index);
+    }
+
+    pub(super) fn change_limits(&mut self, changes: &LimitChanges) -> Result<(), AdminError> {
+        let limits = changes.apply_to(&self.state.configuration.limits)?;
+        self.update_configuration(|configuration| {
+            configuration.number += 1;
+            configuration.limits = limits;
+        });
+        Ok(())
+    }
+
+    /// Handles the empty batch that starts `view`. Returns whether it starts a configuration.
+    #[cold]
+    pub(super) fn start_view(&mut self, view: View) -> bool {
+        let configuration = &self.state.configuration;
+        if configuration.started_number == configuration.number
+            || view.get_configuration_number() < configuration.number
+        {
+            return false;
+        }
+
+        if let Some(firm) = configuration.joining_firm {
+            let index = self.get_firm_index(firm);
+            while self.close_sessions(index, SessionId(0)..=SessionId(u32::MAX)) > 0 {}
+            self.update_client(index, |state| state.is_suspended = false);
+            self.publish_client(index);
+        }
+        self.update_configuration(|configuration| {
+            configuration.started_number = configuration.number;
+            configuration.joining_firm = None;
+        });
+        true
+    }
+
+    pub(super) fn get_firm_index(&self, firm: ReplicaId) -> super::ClientIndex {
+        let index = self.state.clients.find_index(ClientId::from_firm(firm));
+        index.expect("the genesis registers each firm's key")
+    }
+}
