@@ -8,6 +8,7 @@ mod impairments;
 mod lying_backups;
 mod lying_clients;
 mod lying_primaries;
+mod members;
 mod mutated_messages;
 mod network_faults;
 mod pacing;

@@ -4,6 +4,7 @@ mod administration;
 mod closing;
 mod fixture;
 mod generator;
+mod members;
 mod properties;
 mod quotas;
 mod retries;

@@ -6,10 +6,12 @@ use std::time::Duration;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::client::ReplicaSet;
+use kestrel_protocol::cluster::{Limits, Member};
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{Digest, Mac, Signature};
+use kestrel_protocol::crypto::{Digest, Mac, PublicKey, Signature};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::*;
+use kestrel_protocol::membership::{ConfigurationProof, Membership, Seat};
 use kestrel_protocol::message::client::{
     Attach, AttachError, FromReplica, Overload, ReceiptPart, ReplyHeader, RouteId, ToClient,
     ToReplica,
@@ -109,6 +111,7 @@ fn create_report() -> Report {
 
 /// The computed digests in these samples also freeze the hashing of envelopes, batches, histories and manifests.
 fn create_peer_messages() -> Vec<PeerMessage> {
+    let configuration = create_configuration_proof();
     let (batch, timeouts) = (create_batch(), create_quorum(Timeout(VIEW)));
     let order = sign(Order {
         view: VIEW,
@@ -222,7 +225,32 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             first_sequence: SEQUENCE,
             runs,
         },
+        PeerMessage::ConfigurationVote(create_signed(configuration.votes.body)),
+        PeerMessage::Configuration(Box::new(configuration)),
     ]
+}
+
+fn create_configuration_proof() -> ConfigurationProof {
+    let key = PublicKey {
+        signing: [0x51; 32],
+        exchange: [0xec; 32],
+    };
+    let seat = Seat {
+        member: Member {
+            replica_key: key,
+            firm_key: key,
+        },
+        addresses: "host:7400".parse().unwrap(),
+    };
+    let membership = Membership {
+        number: 1,
+        seats: vec![seat],
+        limits: Limits::default(),
+    };
+    ConfigurationProof {
+        votes: create_quorum(membership.to_vote()),
+        membership: Arc::new(membership),
+    }
 }
 
 fn create_records() -> Vec<Record> {

@@ -8,6 +8,7 @@ mod fixture;
 mod gateway;
 mod hosts;
 mod impairments;
+mod members;
 mod monitoring;
 mod operations;
 #[path = "../../../kestrel-gateway/tests/quickfix_data/mod.rs"]

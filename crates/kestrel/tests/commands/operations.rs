@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
 use kestrel_client::{Acknowledgement, Client, ClientId, Endpoints, Options, SessionId};
+use kestrel_config::ClusterConfig;
 
 use crate::audit::trade_past_checkpoint;
 use crate::fixture::{Fixture, TIMEOUT, assert_contains, wait_until};
@@ -17,19 +18,22 @@ const ORDERS_IN_FLIGHT: u64 = 20;
 const LOAD_PAUSE: Duration = Duration::from_millis(10);
 
 /// A thread that trades through the client library until it is finished or dropped.
-struct Load {
+pub struct Load {
     is_stopped: Arc<AtomicBool>,
     completed_count: Arc<AtomicU64>,
     thread: Option<JoinHandle<Vec<String>>>,
 }
 
 impl Load {
-    fn start(fixture: &Fixture) -> Self {
-        let config = fixture.load_config();
+    pub fn start(fixture: &Fixture) -> Self {
+        Self::start_with_config(fixture, &fixture.load_config())
+    }
+
+    pub fn start_with_config(fixture: &Fixture, config: &ClusterConfig) -> Self {
         let key = Arc::new(
             fixture
                 .get_directory()
-                .load_client_key(&config, ClientId(2))
+                .load_client_key(config, ClientId(2))
                 .unwrap(),
         );
         let options = Options {
@@ -37,7 +41,7 @@ impl Load {
             ..Default::default()
         };
         let client =
-            Client::connect(Endpoints::from_config(&config), ClientId(2), key, options).unwrap();
+            Client::connect(Endpoints::from_config(config), ClientId(2), key, options).unwrap();
         let mut load = Self {
             is_stopped: Arc::default(),
             completed_count: Arc::default(),
@@ -56,17 +60,22 @@ impl Load {
         load
     }
 
-    fn wait_for_completions(&self) {
+    pub fn wait_for_completions(&self) {
         let expected = self.completed_count.load(Ordering::Relaxed) + 5 * ORDERS_IN_FLIGHT;
         wait_until("more orders complete", || {
             self.completed_count.load(Ordering::Relaxed) >= expected
         });
     }
 
-    /// Stops the load, and checks that the export of `replica` holds exactly its completed orders and their results.
-    fn compare_with_export(mut self, fixture: &Fixture, replica: usize) {
+    /// Stops the load, and returns what [`send_orders`] has recorded.
+    pub fn finish(mut self) -> Vec<String> {
         self.is_stopped.store(true, Ordering::Relaxed);
-        let expected = self.thread.take().unwrap().join().unwrap();
+        self.thread.take().unwrap().join().unwrap()
+    }
+
+    /// Stops the load, and checks that the export of `replica` holds exactly its completed orders and their results.
+    fn compare_with_export(self, fixture: &Fixture, replica: usize) {
+        let expected = self.finish();
         let export = format!("audit export --replica {replica} --orders orders.csv --log log");
         wait_until("the archive is complete", || {
             fixture.collect_output(&export).status.success()
