@@ -153,7 +153,8 @@ impl Cluster {
         &self,
         number: u64,
     ) -> impl Iterator<Item = ConfigurationProof> {
-        (number.saturating_add(1)..).map_while(|number| self.get_configuration_proof(number))
+        (number.saturating_add(1)..=CONFIGURATION_NUMBER_MAX)
+            .map_while(|number| self.get_configuration_proof(number))
     }
 
     /// Verifies `proof` and appends it to the chain. Returns false if the configuration was known.

@@ -1,5 +1,6 @@
-//! Exhaustive model checks of the view change and of the rejoin bound.
+//! Exhaustive model checks of the view change, of the rejoin bound and of the change of configuration.
 
+mod handover;
 mod histories;
 mod rejoin;
 mod state;
@@ -50,6 +51,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     println!("view change: no violation in {state_count} states");
     let state_count = explore(&mut rejoin::RejoinModel::new(1, views)).map_err(describe)?;
     println!("rejoin bound: no violation in {state_count} states");
+    let state_count = explore(&mut handover::HandoverModel::new(views)).map_err(describe)?;
+    println!("change of configuration: no violation in {state_count} states");
     Ok(())
 }
 

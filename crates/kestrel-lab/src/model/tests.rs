@@ -1,4 +1,5 @@
 use super::explore;
+use super::handover::HandoverModel;
 use super::rejoin::RejoinModel;
 use super::view_change::{Bounds, Flaw, ViewChangeModel};
 
@@ -73,5 +74,24 @@ fn earlier_rejoin_view_has_a_counterexample() {
 fn timeout_for_a_view_not_entered_has_a_counterexample() {
     let mut model = RejoinModel::new(1, 4);
     model.may_time_out_next_view = true;
+    assert!(explore(&mut model).is_err());
+}
+
+#[test]
+fn replica_that_has_entered_a_configuration_never_votes_in_the_previous_one() {
+    assert!(explore(&mut HandoverModel::new(4)).unwrap() > 1000);
+}
+
+#[test]
+fn rejoin_after_a_final_approval_has_a_counterexample() {
+    let mut model = HandoverModel::new(4);
+    model.may_rejoin_after_approval = true;
+    assert!(explore(&mut model).is_err());
+}
+
+#[test]
+fn configuration_vote_before_finality_has_a_counterexample() {
+    let mut model = HandoverModel::new(4);
+    model.may_vote_before_finality = true;
     assert!(explore(&mut model).is_err());
 }

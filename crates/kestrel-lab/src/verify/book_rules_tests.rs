@@ -34,6 +34,7 @@ const FIRM_KEY: u32 = ClientId::RANGE_SIZE;
 const BATCH_INTERVAL_US: u64 = 1000;
 
 #[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "a test holds few of these")]
 enum Command {
     Book(Operation),
     Admin(AdminOperation<'static>),

@@ -78,20 +78,22 @@ fn forge_quorum<T: Signable + Copy>(cluster: &Cluster, body: T) -> Quorum<T> {
 }
 
 #[test]
-fn requests_keep_completing_while_the_primary_is_replaced() {
-    // Replica 1 is the primary of view 1, and the first view of configuration 1 is also its turn.
-    run_configured_scenario(replace_seats(&[1]), |world| {
-        assert_eq!(world.get_primary(), 1);
-        world.approve_replacement();
-        while !world.is_active(world.get_joining_node(1)) {
-            let start_time = world.get_time();
-            complete_requests(world, 1)?;
-            assert!(world.get_time() - start_time < GAP_MAX);
-        }
-        assert!(!world.is_running(1));
-        assert_eq!(world.get_known_configuration(Endpoint::Client(0)), 1);
-        Ok(())
-    });
+fn requests_keep_completing_while_a_member_is_replaced() {
+    // The seats include the current primary's, and that of the primary of the new configuration's first view.
+    for seat in 0..4 {
+        run_configured_scenario(replace_seats(&[seat]), |world| {
+            assert!(world.get_primary() < 4);
+            world.approve_replacement();
+            while !world.is_active(world.get_joining_node(1)) {
+                let start_time = world.get_time();
+                complete_requests(world, 1)?;
+                assert!(world.get_time() - start_time < GAP_MAX);
+            }
+            assert!(!world.is_running(seat.into()));
+            assert_eq!(world.get_known_configuration(Endpoint::Client(0)), 1);
+            Ok(())
+        });
+    }
 }
 
 #[test]

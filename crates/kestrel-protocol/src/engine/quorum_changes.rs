@@ -13,10 +13,6 @@ use crate::quota::Resource;
 use crate::state_machine::{EventSink, StateMachine};
 
 /// The order of the variants is part of the stored formats.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "a change is short-lived, and boxing it would lose `Copy`"
-)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum QuorumChange {
     /// Replaces one quota of `firm`. State above the new quota is kept.

@@ -225,7 +225,7 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             first_sequence: SEQUENCE,
             runs,
         },
-        PeerMessage::ConfigurationVote(create_signed(configuration.votes.body)),
+        PeerMessage::ConfigurationVote(sign(configuration.votes.body)),
         PeerMessage::Configuration(Box::new(configuration)),
     ]
 }

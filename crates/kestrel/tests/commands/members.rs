@@ -184,7 +184,7 @@ fn evicted_keys_can_neither_run_nor_administer() {
 #[test]
 fn member_that_starts_before_its_approval_joins_by_state_transfer() {
     let mut venue = Venue::new(Fixture::create_cluster_with_checkpoints().start());
-    trade_past_checkpoint(&venue.fixture);
+    trade_past_checkpoint(&venue.fixture, 0);
     let directory = venue.create_member(3, &find_free_address());
     venue.start_member(3, &directory);
     wait_until("the new member waits", || {
