@@ -1,16 +1,22 @@
 //! Changes of members and of limits.
 
+use std::sync::Arc;
+
 use kestrel_protocol::batch::BatchKind;
-use kestrel_protocol::cluster::{Limits, Member};
+use kestrel_protocol::cluster::{Cluster, Limits, Member, REPLICA_COUNT_MAX};
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{PublicKey, SecretKey, Signer};
+use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, SecretKey, Signature, Signer};
 use kestrel_protocol::engine::AdminOperation::{ApproveChange, GetApprovals};
 use kestrel_protocol::engine::{
     AdminError, AdminResult, ClientStatus, Engine, LimitChanges, QuorumChange,
 };
 use kestrel_protocol::ids::{Epoch, ReplicaId, View};
-use kestrel_protocol::membership::{SEAT_ADDRESSES_BYTES_MAX, Seat, SeatAddresses};
+use kestrel_protocol::membership::{
+    CONFIGURATION_NUMBER_MAX, CONFIGURATION_PROOF_BYTES_MAX, ChainError, ConfigurationProof,
+    Membership, SEAT_ADDRESSES_BYTES_MAX, Seat, SeatAddresses,
+};
 use kestrel_protocol::request::{OPERATION_BYTES_MAX, Outcome, SessionError};
+use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_protocol::state_machine::Mode;
 
 use crate::fixture::*;
@@ -200,4 +206,106 @@ fn limits_change_within_their_ranges_and_windows_never_shrink() {
         matches!(outcomes[..], [Outcome::Refused(_)]),
         "{outcomes:?}"
     );
+}
+
+/// Returns four members whose replica keys have the seeds 0 to 3.
+fn create_signing_cluster() -> Cluster {
+    let mut genesis = create_cluster(Limits::default()).genesis.clone();
+    for (seed, member) in (0..).zip(&mut genesis.members) {
+        member.replica_key = create_usable_key(seed);
+    }
+    Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap()
+}
+
+/// Returns configuration `number`, which gives seat 0 the key of `new_seed`, signed for seats 0 to 2 by `signer_seeds`.
+fn create_proof(
+    cluster: &Cluster,
+    number: u64,
+    new_seed: u8,
+    signer_seeds: &[u8],
+) -> ConfigurationProof {
+    let mut membership = Membership::from_genesis(&cluster.genesis);
+    membership.number = number;
+    membership.seats[0].member.replica_key = create_usable_key(new_seed);
+    let body = membership.to_vote();
+    let sign = |(id, seed): (ReplicaId, &u8)| {
+        let signed = Signed::sign(body, cluster, id, &SecretKey::from_seed(&[*seed; 32]));
+        (id, signed.signature)
+    };
+    let signatures = cluster
+        .iter_replicas()
+        .zip(signer_seeds)
+        .map(sign)
+        .collect();
+    ConfigurationProof {
+        membership: Arc::new(membership),
+        votes: Quorum { body, signatures },
+    }
+}
+
+#[test]
+fn forged_configuration_does_not_extend_the_chain() {
+    let cluster = create_signing_cluster();
+    let first = create_proof(&cluster, 1, 10, &[0, 1, 2]);
+    let altered = ConfigurationProof {
+        membership: create_proof(&cluster, 1, 11, &[]).membership,
+        ..first.clone()
+    };
+    for forged in [
+        altered,
+        create_proof(&cluster, 1, 10, &[0, 1]),
+        create_proof(&cluster, 1, 10, &[10, 1, 2]),
+    ] {
+        assert_eq!(
+            cluster.add_configuration(&forged),
+            Err(ChainError::InvalidProof(1))
+        );
+    }
+    let second = create_proof(&cluster, 2, 20, &[10, 1, 2]);
+    assert_eq!(
+        cluster.add_configuration(&second),
+        Err(ChainError::Gap {
+            actual: 2,
+            latest: 0
+        })
+    );
+
+    assert_eq!(cluster.add_configuration(&first), Ok(true));
+    assert_eq!(cluster.add_configuration(&first), Ok(false));
+    let fork = create_proof(&cluster, 1, 11, &[0, 1, 2]);
+    assert_eq!(
+        cluster.add_configuration(&fork),
+        Err(ChainError::Conflict(1))
+    );
+    let by_evicted_key = create_proof(&cluster, 2, 20, &[0, 1, 2]);
+    assert_eq!(
+        cluster.add_configuration(&by_evicted_key),
+        Err(ChainError::InvalidProof(2))
+    );
+    assert_eq!(cluster.add_configuration(&second), Ok(true));
+    assert_eq!(
+        cluster.get_replica_key(ReplicaId(0)),
+        Some(create_usable_key(20))
+    );
+}
+
+#[test]
+fn proof_of_the_largest_cluster_fits_its_limit() {
+    let QuorumChange::SetMember { seat, .. } = create_replacement() else {
+        unreachable!("the change replaces a member");
+    };
+    let membership = Membership {
+        number: CONFIGURATION_NUMBER_MAX,
+        seats: vec![seat; REPLICA_COUNT_MAX],
+        limits: Limits::default(),
+    };
+    let signatures = vec![(ReplicaId(0), Signature([0; 64])); 2 * REPLICA_COUNT_MAX / 3 + 1];
+    let proof = ConfigurationProof {
+        votes: Quorum {
+            body: membership.to_vote(),
+            signatures,
+        },
+        membership: Arc::new(membership),
+    };
+    assert!(codec::encode(&proof).len() < CONFIGURATION_PROOF_BYTES_MAX);
 }
