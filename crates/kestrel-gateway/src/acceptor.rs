@@ -21,8 +21,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The resolution of the session timers, whose unit is a second.
 pub const TIMER_INTERVAL: Duration = Duration::from_millis(50);
-/// Queued messages that one session sends per round, so that a trader's return does not delay the others.
-const MESSAGES_PER_ROUND_MAX: u64 = 1024;
+/// Queued messages that one session sends per round, so that a trader's return does not delay the others. It exceeds
+/// the reports of the requests that one connection can bring in a round, or a backlog would keep growing.
+const MESSAGES_PER_ROUND_MAX: u64 = 4096;
 
 /// Names one connection for the lifetime of the process.
 pub type ConnectionId = u64;

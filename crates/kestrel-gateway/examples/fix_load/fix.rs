@@ -127,10 +127,11 @@ fn receive_reports(
     schedule: &Schedule,
     test_request_ids: &Sender<String>,
 ) -> anyhow::Result<Vec<Duration>> {
-    let mut latencies = Vec::new();
+    let mut latencies = vec![None; schedule.count_requests() as usize];
+    let mut answer_count = 0;
     let mut input = Vec::new();
     let mut buffer = vec![0; 1 << 16];
-    while (latencies.len() as u64) < schedule.count_requests() {
+    while answer_count < schedule.count_requests() {
         let length = socket.read(&mut buffer)?;
         ensure!(length > 0, "the gateway closed the connection");
         let now = Instant::now();
@@ -141,8 +142,8 @@ fn receive_reports(
             let message =
                 Message::parse(&input[offset..offset + length]).context("a garbled message")?;
             offset += length;
-            let index = latencies.len() as u64;
             let id = message.get_number(tag::CL_ORD_ID);
+            let index = id.and_then(|id| id.checked_sub(schedule.base_id));
             match (message.get_type(), message.get_value(tag::EXEC_TYPE)) {
                 (b"A" | b"h" | b"f", _) | (b"8", Some(b"F")) => {}
                 (b"1", _) => {
@@ -150,20 +151,21 @@ fn receive_reports(
                     // The receiver is gone after the last request.
                     let _ = test_request_ids.send(String::from_utf8_lossy(id).into());
                 }
-                (b"8", Some(b"0" | b"4")) if id == Some(schedule.base_id + index) => {
-                    latencies.push(now - schedule.get_send_time(index));
+                (b"8", Some(b"0" | b"4"))
+                    if let Some(index) = index
+                        && let Some(latency @ None) = latencies.get_mut(index as usize) =>
+                {
+                    *latency = Some(now - schedule.get_send_time(index));
+                    answer_count += 1;
                 }
                 // The logon's reset repeats the last reports of an earlier run.
-                (b"8", _) if id < Some(schedule.base_id) => {}
-                _ => bail!(
-                    "unexpected answer to request {index}: {}",
-                    message.bytes.escape_ascii()
-                ),
+                (b"8", _) if index.is_none() => {}
+                _ => bail!("unexpected answer: {}", message.bytes.escape_ascii()),
             }
         }
         input.drain(..offset);
     }
-    Ok(latencies)
+    Ok(latencies.into_iter().flatten().collect())
 }
 
 /// Returns the latency of each request.

@@ -8,6 +8,7 @@ use super::message_type::{HEARTBEAT, LOGOUT, REJECT, SEQUENCE_RESET, TEST_REQUES
 use super::{Phase, QueuedMessage, SentRun, Session, SessionCall};
 use crate::message::{Fields, Header, Message};
 use crate::notices::Notices;
+use crate::store::Table;
 use crate::tag::{self, Tag};
 use crate::validation::Violation;
 
@@ -164,10 +165,10 @@ impl SessionCall<'_> {
         };
         let end_number = requested_end.min(self.store.counters.last_outgoing) + 1;
         let mut next_number = first_number.max(1);
-        let first_run = self.store.iter_rows::<SentRun>(..=next_number).next_back();
+        let first_run_number = self.store.find_last_key(Table::SentRuns, next_number);
         let runs = self
             .store
-            .iter_rows::<SentRun>(first_run.map_or(0, |(number, _)| number)..);
+            .iter_rows::<SentRun>(first_run_number.unwrap_or(0)..);
 
         for (run_number, run) in runs.take_while(|(number, _)| *number < end_number) {
             let indexes = run.first_index..run.first_index + run.message_count;

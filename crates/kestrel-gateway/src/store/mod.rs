@@ -4,6 +4,7 @@
 //! snapshot by a sweep, which logs every row again while the gateway keeps running.
 
 mod journal;
+mod rows;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,7 +1,6 @@
 //! The state of one session. Rows stay encoded in memory, which is several times smaller than their structs.
 
-use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::{Bound, RangeBounds};
 
 use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::codec::{self, DecodeError};
@@ -9,10 +8,13 @@ use kestrel_protocol::ids::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::rows::Rows;
 use super::{SessionChanges, SweepPosition};
 
 /// About what a logged row takes in addition to its value.
 const ROW_OVERHEAD_BYTES: usize = 8;
+/// The capacity that a session keeps for the changes of its next round.
+const KEPT_CHANGE_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
@@ -91,9 +93,7 @@ enum Change<'a> {
 pub struct SessionStore {
     pub(crate) id: SessionId,
     pub(crate) counters: Counters,
-    /// B-trees never pause to grow, and a sweep can resume at any key.
-    tables: [BTreeMap<u64, Box<[u8]>>; Table::ALL.len()],
-    row_bytes: usize,
+    tables: [Rows; Table::ALL.len()],
     /// The encoded changes that no record holds yet.
     changes: Vec<u8>,
     /// `None` if the next record must hold the counters even if they have not changed.
@@ -111,7 +111,7 @@ impl SessionStore {
             id,
             counters: Counters::default(),
             tables: Default::default(),
-            row_bytes: 0,
+
             changes: Vec::new(),
             recorded_counters: None,
             encoding_buffer: Vec::new(),
@@ -119,28 +119,36 @@ impl SessionStore {
     }
 
     pub(crate) fn find_row<R: Row>(&self, key: u64) -> Option<R> {
-        let bytes = self.tables[R::TABLE as usize].get(&key)?;
-        Some(decode_row(bytes))
+        self.tables[R::TABLE as usize]
+            .find_value(key)
+            .map(decode_row)
     }
 
     pub(crate) fn iter_rows<R: Row>(
         &self,
         keys: impl RangeBounds<u64>,
-    ) -> impl DoubleEndedIterator<Item = (u64, R)> {
-        let rows = self.tables[R::TABLE as usize].range(keys);
-        rows.map(|(&key, bytes)| (key, decode_row(bytes)))
+    ) -> impl Iterator<Item = (u64, R)> {
+        let first_key = match keys.start_bound() {
+            Bound::Included(&key) => key,
+            Bound::Excluded(&key) => key.saturating_add(1),
+            Bound::Unbounded => 0,
+        };
+        let rows = self.tables[R::TABLE as usize].iter_rows(first_key);
+        rows.take_while(move |(key, _)| keys.contains(key))
+            .map(|(key, bytes)| (key, decode_row(bytes)))
     }
 
     pub(crate) fn count_rows(&self, table: Table) -> usize {
-        self.tables[table as usize].len()
+        self.tables[table as usize].get_row_count()
     }
 
     pub(crate) fn find_first_key(&self, table: Table) -> Option<u64> {
-        self.tables[table as usize].keys().next().copied()
+        self.tables[table as usize].find_first_key()
     }
 
-    pub(crate) fn find_last_key(&self, table: Table) -> Option<u64> {
-        self.tables[table as usize].keys().next_back().copied()
+    /// Returns the highest key that is at most `key_max`.
+    pub(crate) fn find_last_key(&self, table: Table, key_max: u64) -> Option<u64> {
+        self.tables[table as usize].find_last_key(key_max)
     }
 
     pub(crate) fn put_row<R: Row>(&mut self, key: u64, row: &R) {
@@ -167,22 +175,11 @@ impl SessionStore {
     }
 
     fn apply_change(&mut self, change: &Change<'_>) {
-        let measure_row = |bytes: Box<[u8]>| bytes.len() + ROW_OVERHEAD_BYTES;
         match *change {
-            Change::Put(table, key, bytes) => {
-                let previous = self.tables[table as usize].insert(key, bytes.into());
-                self.row_bytes += bytes.len() + ROW_OVERHEAD_BYTES;
-                self.row_bytes -= previous.map_or(0, measure_row);
-            }
-            Change::Remove(table, key) => {
-                let previous = self.tables[table as usize].remove(&key);
-                self.row_bytes -= previous.map_or(0, measure_row);
-            }
+            Change::Put(table, key, bytes) => self.tables[table as usize].put_row(key, bytes),
+            Change::Remove(table, key) => self.tables[table as usize].remove_row(key),
             Change::RemoveBefore(table, end_key) => {
-                let rows = &mut self.tables[table as usize];
-                while let Some(entry) = rows.first_entry().filter(|entry| *entry.key() < end_key) {
-                    self.row_bytes -= measure_row(entry.remove());
-                }
+                self.tables[table as usize].remove_rows_before(end_key)
             }
         }
     }
@@ -200,7 +197,8 @@ impl SessionStore {
     }
 
     pub(super) fn clear_changes(&mut self) {
-        self.changes = Vec::new();
+        self.changes.clear();
+        self.changes.shrink_to(KEPT_CHANGE_BYTES);
         self.recorded_counters = Some(self.counters);
     }
 
@@ -215,7 +213,7 @@ impl SessionStore {
     }
 
     pub(super) fn get_row_bytes(&self) -> usize {
-        self.row_bytes
+        self.tables.iter().map(Rows::get_byte_count).sum()
     }
 
     /// Logs rows from `position` on, and advances it. Returns whether it has reached the end of the last table.
@@ -226,7 +224,7 @@ impl SessionStore {
     ) -> bool {
         self.recorded_counters = None;
         while let Some(&table) = Table::ALL.get(position.table_index) {
-            for (&key, bytes) in self.tables[table as usize].range(position.key..) {
+            for (key, bytes) in self.tables[table as usize].iter_rows(position.key) {
                 if *byte_budget == 0 {
                     position.key = key;
                     return false;

@@ -299,7 +299,7 @@ impl SessionOrders<'_> {
         retirement: Retirement,
         order_id: Option<ClientOrderId>,
     ) {
-        let last_key = self.store.find_last_key(Table::RetiredNames);
+        let last_key = self.store.find_last_key(Table::RetiredNames, u64::MAX);
         let key = last_key.map_or(0, |key| key + 1);
         let name = RetiredName {
             hash,

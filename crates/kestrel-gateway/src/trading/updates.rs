@@ -98,7 +98,7 @@ impl SessionOrders<'_> {
             subject_id.is_some_and(|id| self.index.deferred_requests.contains_key(&id));
         if follows_deferred
             || self.index.stream_position >= Some(position)
-            || self.store.find_last_key(Table::EarlyUpdates) >= Some(position.0)
+            || self.store.find_row::<EarlyUpdates>(position.0).is_some()
             || !self.is_next_change(outcome)
             || self.store.count_rows(Table::EarlyUpdates) >= EARLY_UPDATES_MAX
         {
