@@ -3,6 +3,7 @@
 use std::fmt::{self, Display};
 use std::io::Write;
 
+use kestrel_book::Price;
 use kestrel_protocol::ids::Timestamp;
 use memchr::{memchr, memmem};
 use time::{Date, OffsetDateTime};
@@ -13,6 +14,8 @@ pub const BEGIN_STRING: &[u8] = b"FIX.4.4";
 /// Longer input without a complete message is garbled.
 pub const MESSAGE_BYTES_MAX: usize = 16 << 10;
 pub(crate) const DELIMITER: u8 = 1;
+/// It holds a usual ExecutionReport without growing.
+const FIELDS_CAPACITY: usize = 256;
 const FRAME_START: &[u8] = b"8=FIX";
 
 /// The sender's SubID and LocationID, each with the target's.
@@ -157,13 +160,37 @@ impl<'a> Message<'a> {
     }
 }
 
+/// Returns the last `N` decimal digits of `value`.
+#[inline(always)]
+fn format_digits<const N: usize>(mut value: u64) -> [u8; N] {
+    let mut digits = [0; N];
+    for digit in digits.iter_mut().rev() {
+        *digit = b'0' + (value % 10) as u8;
+        value /= 10;
+    }
+    digits
+}
+
+pub(crate) fn write_number(value: u64, output: &mut Vec<u8>) {
+    output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+}
+
+/// Writes `price` as it is displayed.
+fn write_price(price: Price, output: &mut Vec<u8>) {
+    const PLACE_COUNT: usize = Price::SCALE.ilog10() as usize;
+
+    write_number(price.0 / Price::SCALE, output);
+    output.push(b'.');
+    output.extend_from_slice(&format_digits::<PLACE_COUNT>(price.0));
+}
+
 /// Encoded fields. No value may contain the delimiter, which holds for every received value except data fields.
 #[derive(Clone)]
 pub struct Fields(pub Vec<u8>);
 
 impl Default for Fields {
     fn default() -> Self {
-        Self(Vec::with_capacity(192))
+        Self(Vec::with_capacity(FIELDS_CAPACITY))
     }
 }
 
@@ -175,16 +202,41 @@ impl Fields {
         self
     }
 
-    /// It is faster than [`Self::add_value`].
+    /// It is faster than [`Self::add_value`], as are the following two.
     #[must_use]
-    pub fn add_number(self, tag: Tag, value: u64) -> Self {
-        self.add_bytes(tag, itoa::Buffer::new().format(value).as_bytes())
+    #[inline(always)]
+    pub fn add_number(mut self, tag: Tag, value: u64) -> Self {
+        self.write_tag(tag);
+        write_number(value, &mut self.0);
+        self.0.push(DELIMITER);
+        self
     }
 
+    #[must_use]
+    #[inline(always)]
+    pub fn add_price(mut self, tag: Tag, price: Price) -> Self {
+        self.write_tag(tag);
+        write_price(price, &mut self.0);
+        self.0.push(DELIMITER);
+        self
+    }
+
+    #[must_use]
+    #[inline(always)]
+    pub fn add_time(self, tag: Tag, time: Timestamp) -> Self {
+        self.add_bytes(tag, &FixTime(time).format_bytes())
+    }
+
+    /// Inlined, it is one store for a constant `tag`.
+    #[inline(always)]
     fn write_tag(&mut self, tag: Tag) {
-        self.0
-            .extend_from_slice(itoa::Buffer::new().format(tag).as_bytes());
-        self.0.push(b'=');
+        let [hundreds, tens, ones] = format_digits(tag as u64);
+        match tag {
+            0..10 => self.0.extend_from_slice(&[ones, b'=']),
+            10..100 => self.0.extend_from_slice(&[tens, ones, b'=']),
+            100..1000 => self.0.extend_from_slice(&[hundreds, tens, ones, b'=']),
+            _ => write!(self.0, "{tag}=").expect("a write to a Vec succeeds"),
+        }
     }
 
     #[must_use]
@@ -227,6 +279,7 @@ impl Fields {
 
     /// Omits an empty value, which FIX does not allow.
     #[must_use]
+    #[inline(always)]
     pub fn add_bytes(mut self, tag: Tag, value: &[u8]) -> Self {
         if !value.is_empty() {
             self.write_tag(tag);
@@ -257,40 +310,52 @@ impl Header<'_> {
             .add_number(tag::MSG_SEQ_NUM, self.number)
             .add_optional(tag::POSS_DUP_FLAG, self.original_time.map(|_| 'Y'))
             .add_bytes(tag::SENDER_COMP_ID, self.sender.as_bytes())
-            .add_value(tag::SENDING_TIME, FixTime(self.time))
+            .add_time(tag::SENDING_TIME, self.time)
             .add_bytes(tag::TARGET_COMP_ID, self.target.as_bytes())
             .add_optional(tag::ORIG_SENDING_TIME, self.original_time.map(FixTime));
         let start = output.len();
-        write!(
-            output,
-            "8=FIX.4.4\x019={}\x01",
-            header.0.len() + fields.len()
-        )
-        .expect("a write to a Vec succeeds");
+        output.extend_from_slice(b"8=FIX.4.4\x019=");
+        write_number((header.0.len() + fields.len()) as u64, output);
+        output.push(DELIMITER);
         output.extend_from_slice(&header.0);
         output.extend_from_slice(fields);
         let checksum = compute_checksum(&output[start..]);
-        write!(output, "10={checksum:03}\x01").expect("a write to a Vec succeeds");
+        output.extend_from_slice(b"10=");
+        output.extend_from_slice(&format_digits::<3>(checksum.into()));
+        output.push(DELIMITER);
     }
 }
 
 /// Displays a UTCTimestamp with milliseconds.
 pub struct FixTime(pub Timestamp);
 
-impl Display for FixTime {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl FixTime {
+    fn format_bytes(&self) -> [u8; 21] {
         let microseconds = self.0.0;
         let time = OffsetDateTime::from_unix_timestamp((microseconds / 1_000_000) as i64);
         let time = time.unwrap_or(OffsetDateTime::UNIX_EPOCH);
-        let ((year, month, day), (hour, minute, second)) = (time.to_calendar_date(), time.to_hms());
-        let date = year as u64 * 10_000 + u64::from(u8::from(month)) * 100 + u64::from(day);
-        let time = u64::from(hour) * 10_000 + u64::from(minute) * 100 + u64::from(second);
-        let mut digits = (date * 1_000_000 + time) * 1000 + microseconds / 1000 % 1000;
-        let mut text = *b"00000000-00:00:00.000";
-        for byte in text.iter_mut().rev().filter(|byte| **byte == b'0') {
-            (*byte, digits) = (b'0' + (digits % 10) as u8, digits / 10);
+        let (year, month, day) = time.to_calendar_date();
+        let (hour, minute, second) = time.to_hms();
+
+        let mut text = *b"YYYYMMDD-HH:MM:SS.sss";
+        text[..4].copy_from_slice(&format_digits::<4>(year as u64));
+        for (start, value) in [
+            (4, month.into()),
+            (6, day),
+            (9, hour),
+            (12, minute),
+            (15, second),
+        ] {
+            text[start..start + 2].copy_from_slice(&format_digits::<2>(value.into()));
         }
-        formatter.write_str(str::from_utf8(&text).expect("the text is ASCII"))
+        text[18..].copy_from_slice(&format_digits::<3>(microseconds / 1000));
+        text
+    }
+}
+
+impl Display for FixTime {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(str::from_utf8(&self.format_bytes()).expect("the text is ASCII"))
     }
 }
 

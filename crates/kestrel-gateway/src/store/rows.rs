@@ -8,14 +8,14 @@ use std::collections::btree_map::Entry;
 use std::ops::Range;
 
 /// A page holds the keys that differ only in this many low bits.
-const SLOT_BITS: u32 = 5;
+const SLOT_BITS: u32 = 4;
 const SLOT_MASK: u64 = (1 << SLOT_BITS) - 1;
 /// A row's header is a `u32` with its length above its slot.
 const HEADER_BYTES: usize = size_of::<u32>();
 /// A page releases its spare capacity when it uses less than one part in this many.
 const SHRINK_RATIO: usize = 4;
 /// A new page has room for this many rows like its first.
-const INITIAL_ROW_COUNT: usize = 8;
+const INITIAL_ROW_COUNT: usize = 1 << SLOT_BITS;
 
 /// Rows in the order of their slots, each behind its header. It is never empty.
 struct Page(Vec<u8>);

@@ -39,7 +39,9 @@ impl<'a> FixTag<'a> {
 
     /// Returns the ClOrdID.
     pub fn get_name(self) -> &'a [u8] {
-        self.get_value(tag::CL_ORD_ID).unwrap_or_default()
+        let value = self.0.strip_prefix(b"11=").unwrap_or_default();
+        let length = value.iter().position(|&byte| byte == DELIMITER);
+        &value[..length.unwrap_or(0)]
     }
 
     /// Returns the Account, which is empty if there is none.

@@ -22,10 +22,10 @@ const RETIRED_NAMES_MAX: usize = 250_000;
 /// count as the same, which takes a collision of 128 bits of BLAKE3 between equal suffixes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NameHash {
+    /// The last eight bytes, big-endian. It is compared first, because it usually decides.
+    suffix: u64,
     /// The length and the bytes of a short prefix, or a hash of a longer one.
     prefix_key: [u64; 2],
-    /// The last eight bytes, big-endian.
-    suffix: u64,
 }
 
 fn compute_prefix_key(prefix: &[u8], name_length: usize) -> [u64; 2] {

@@ -2,8 +2,6 @@
 //!
 //! The report of an update depends on nothing but the update, so any gateway formats it identically, ExecID included.
 
-use std::fmt::{self, Display};
-
 use kestrel_book::{
     CancelCause, CancelReason, Liquidity, Operation, OrderChange, OrderUpdate, Price, RejectReason,
     Side, TaggedOrder, TimeInForce,
@@ -13,7 +11,7 @@ use kestrel_protocol::ids::{Position, Timestamp};
 use super::FixTag;
 use super::orders::{OrderEntry, OrderStatus};
 use super::updates::describe_new_order;
-use crate::message::{Fields, FixTime};
+use crate::message::{Fields, write_number};
 use crate::tag;
 
 pub const EXECUTION_REPORT: u8 = b'8';
@@ -129,24 +127,37 @@ pub enum ExecutionId {
     Status,
 }
 
-impl Display for ExecutionId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Outcome(position) => write!(formatter, "{position}-A"),
+impl ExecutionId {
+    pub fn format_bytes(self) -> Vec<u8> {
+        /// Two numbers of 20 digits with their separator fit.
+        const CAPACITY: usize = 48;
+
+        let parts: &[(&str, Option<u64>)] = match self {
+            Self::Outcome(position) => &[("", Some(position.0)), ("-A", None)],
             Self::Fill {
                 order_id,
                 cumulative_quantity,
-            } => {
-                write!(formatter, "{order_id}-F{cumulative_quantity}")
-            }
-            Self::Removal { order_id } => write!(formatter, "{order_id}-C"),
+            } => &[("", Some(order_id)), ("-F", Some(cumulative_quantity))],
+            Self::Removal { order_id } => &[("", Some(order_id)), ("-C", None)],
             Self::Local {
                 term,
                 session,
                 number,
-            } => write!(formatter, "G{term}-{session}-{number}"),
-            Self::Status => formatter.write_str("0"),
+            } => &[
+                ("G", Some(term)),
+                ("-", Some(session.into())),
+                ("-", Some(number)),
+            ],
+            Self::Status => &[("0", None)],
+        };
+        let mut bytes = Vec::with_capacity(CAPACITY);
+        for &(text, number) in parts {
+            bytes.extend_from_slice(text.as_bytes());
+            if let Some(number) = number {
+                write_number(number, &mut bytes);
+            }
         }
+        bytes
     }
 }
 
@@ -164,18 +175,14 @@ impl OrderStatus {
     }
 }
 
-/// Displays an AvgPx, cut to eight places.
-struct AveragePrice<'a>(&'a TaggedOrder);
-
-impl Display for AveragePrice<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let notional = self.0.annotation.notional;
-        let quantity = u128::from(self.0.state.cumulative_quantity.0.max(1));
-        let price = Price((notional / quantity) as u64);
-        match notional % quantity * u128::from(Price::SCALE) / quantity {
-            0 => write!(formatter, "{price}"),
-            further_places => write!(formatter, "{price}{further_places:04}"),
-        }
+/// Adds the AvgPx of `order`, cut to eight places.
+fn add_average_price(fields: Fields, order: &TaggedOrder) -> Fields {
+    let notional = order.annotation.notional;
+    let quantity = u128::from(order.state.cumulative_quantity.0.max(1));
+    let price = Price((notional / quantity) as u64);
+    match notional % quantity * u128::from(Price::SCALE) / quantity {
+        0 => fields.add_price(tag::AVG_PX, price),
+        further_places => fields.add_value(tag::AVG_PX, format_args!("{price}{further_places:04}")),
     }
 }
 
@@ -234,19 +241,21 @@ impl<'a> ExecutionReport<'a> {
                 tag::ACCOUNT,
                 FixTag::from_tag(&annotation.tag).get_account(),
             )
-            .add_value(tag::EXEC_ID, self.execution_id)
+            .add_bytes(tag::EXEC_ID, &self.execution_id.format_bytes())
             .add_bytes(tag::EXEC_TYPE, &[self.execution_type])
             .add_bytes(tag::SYMBOL, state.symbol.as_str().as_bytes())
             .add_bytes(tag::SIDE, side)
             .add_number(
                 tag::ORDER_QTY,
                 state.open_quantity.0 + state.cumulative_quantity.0,
-            )
-            .add_optional(tag::PRICE, state.price)
+            );
+        let fields = state
+            .price
+            .into_iter()
+            .fold(fields, |fields, price| fields.add_price(tag::PRICE, price))
             .add_number(tag::LEAVES_QTY, leaves_quantity)
-            .add_number(tag::CUM_QTY, state.cumulative_quantity.0)
-            .add_value(tag::AVG_PX, AveragePrice(self.order))
-            .add_value(tag::TRANSACT_TIME, FixTime(self.time));
+            .add_number(tag::CUM_QTY, state.cumulative_quantity.0);
+        let fields = add_average_price(fields, self.order).add_time(tag::TRANSACT_TIME, self.time);
         self.add_terms(fields)
     }
 
@@ -359,7 +368,7 @@ fn add_change_details(fields: Fields, change: &OrderChange) -> Fields {
             };
             fields
                 .add_number(tag::LAST_QTY, quantity.0)
-                .add_value(tag::LAST_PX, price)
+                .add_price(tag::LAST_PX, *price)
                 .add_bytes(tag::LAST_LIQUIDITY_IND, liquidity_code)
         }
         OrderChange::Canceled { cause, .. } => {
@@ -461,7 +470,7 @@ impl<'a> CancelRejection<'a> {
             )
             .add_bytes(tag::ORD_STATUS, &[status_code])
             .add_bytes(tag::ACCOUNT, target_tag.map_or(b"", FixTag::get_account))
-            .add_value(tag::TRANSACT_TIME, FixTime(time))
+            .add_time(tag::TRANSACT_TIME, time)
             .add_number(tag::CXL_REJ_RESPONSE_TO, 1 + u64::from(self.is_replace))
             .add_number(tag::CXL_REJ_REASON, cancel_code)
             .add_value(tag::TEXT, self.refusal.text)

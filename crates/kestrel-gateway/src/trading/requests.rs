@@ -18,7 +18,7 @@ use super::terms::{parse_mass_cancel, parse_order, parse_side, refuse_unsupporte
 use super::updates::describe_new_order;
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
-use crate::message::{Fields, FixTime, Message};
+use crate::message::{Fields, Message};
 use crate::store::Table;
 use crate::tag::{self, Tag};
 
@@ -402,7 +402,7 @@ fn format_absent_order(request: &Request<'_>, execution_type: u8, id: ExecutionI
         .add_bytes(tag::CL_ORD_ID, request.get_value(tag::CL_ORD_ID))
         .add_bytes(tag::ORD_STATUS, &[code::REJECTED])
         .add_bytes(tag::ACCOUNT, request.get_value(tag::ACCOUNT))
-        .add_value(tag::EXEC_ID, id)
+        .add_bytes(tag::EXEC_ID, &id.format_bytes())
         .add_bytes(tag::EXEC_TYPE, &[execution_type])
         .add_bytes(tag::SYMBOL, symbol)
         .add_bytes(tag::SIDE, request.get_value(tag::SIDE))
@@ -411,6 +411,6 @@ fn format_absent_order(request: &Request<'_>, execution_type: u8, id: ExecutionI
         .add_number(tag::LEAVES_QTY, 0)
         .add_number(tag::CUM_QTY, 0)
         .add_number(tag::AVG_PX, 0)
-        .add_value(tag::TRANSACT_TIME, FixTime(request.now))
+        .add_time(tag::TRANSACT_TIME, request.now)
         .add_bytes(tag::ORD_TYPE, request.get_value(tag::ORD_TYPE))
 }
