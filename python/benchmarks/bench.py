@@ -18,8 +18,9 @@ SESSION_ID = 9
 SYMBOL_COUNT = 1000
 # Below the cluster's `session_window`.
 IN_FLIGHT_MAX = 2000
-LATENCY_ORDER_COUNT = 500
-LATENCY_ROUND_COUNT = 12
+# The three clients take turns this often, so that a change of the machine's load affects all alike.
+LATENCY_ORDER_COUNT = 10
+LATENCY_ROUND_COUNT = 400
 NANOSECONDS_PER_SECOND = 10**9
 
 # An operation, and the quantity that it must leave resting.
@@ -106,35 +107,42 @@ def create_latency_order() -> NewOrder:
     return NewOrder("LATENCY", "buy", 1, Decimal("1.00"), time_in_force="ioc")
 
 
-def measure_blocking_latency(directory: str) -> list[int]:
+def measure_blocking_latency(session: kestrel.Session) -> list[int]:
     latencies_ns = []
-    with kestrel.connect(directory, 0) as client:
-        session = client.open_session(SESSION_ID)
-        for _ in range(LATENCY_ORDER_COUNT):
-            start_ns = time.monotonic_ns()
-            check_result(session.execute(create_latency_order()), 0)
-            latencies_ns.append(time.monotonic_ns() - start_ns)
+    for _ in range(LATENCY_ORDER_COUNT):
+        start_ns = time.monotonic_ns()
+        check_result(session.execute(create_latency_order()), 0)
+        latencies_ns.append(time.monotonic_ns() - start_ns)
     return latencies_ns
 
 
-async def measure_asyncio_latency(directory: str) -> list[int]:
+async def measure_asyncio_latency(session: kestrel.aio.Session) -> list[int]:
     latencies_ns = []
-    async with await kestrel.aio.connect(directory, 0) as client:
-        session = await client.open_session(SESSION_ID)
-        for _ in range(LATENCY_ORDER_COUNT):
-            start_ns = time.monotonic_ns()
-            check_result(await session.execute(create_latency_order()), 0)
-            latencies_ns.append(time.monotonic_ns() - start_ns)
+    for _ in range(LATENCY_ORDER_COUNT):
+        start_ns = time.monotonic_ns()
+        check_result(await session.execute(create_latency_order()), 0)
+        latencies_ns.append(time.monotonic_ns() - start_ns)
     return latencies_ns
 
 
 def compare_latencies(directory: str, rust_program: str) -> None:
-    rust_command = [rust_program, directory, str(LATENCY_ORDER_COUNT)]
     latencies_ns: dict[str, list[int]] = {"Rust": [], "blocking": [], "asyncio": []}
-    for _ in range(LATENCY_ROUND_COUNT):
-        latencies_ns["Rust"] += json.loads(subprocess.check_output(rust_command))
-        latencies_ns["blocking"] += measure_blocking_latency(directory)
-        latencies_ns["asyncio"] += asyncio.run(measure_asyncio_latency(directory))
+    with (
+        subprocess.Popen([rust_program, directory], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as rust,
+        kestrel.connect(directory, 1) as client,
+        asyncio.Runner() as runner,
+    ):
+        assert rust.stdin is not None
+        assert rust.stdout is not None
+        session = client.open_session(SESSION_ID)
+        async_client = runner.run(kestrel.aio.connect(directory, 2))
+        async_session = runner.run(async_client.open_session(SESSION_ID))
+        for _ in range(LATENCY_ROUND_COUNT):
+            print(LATENCY_ORDER_COUNT, file=rust.stdin, flush=True)
+            latencies_ns["Rust"] += json.loads(rust.stdout.readline())
+            latencies_ns["blocking"] += measure_blocking_latency(session)
+            latencies_ns["asyncio"] += runner.run(measure_asyncio_latency(async_session))
+        runner.run(async_client.close())
 
     rust_median = statistics.median(latencies_ns["Rust"])
     for name, samples in latencies_ns.items():

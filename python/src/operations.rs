@@ -55,6 +55,7 @@ fn convert_new_order(
     Ok(Operation::New(NewOrder {
         time_in_force: read_field!(order.time_in_force, parse_text),
         is_post_only: read_field!(order.is_post_only, convert_flag),
+        is_short_sale: read_field!(order.is_short_sale, convert_flag),
         self_trade_prevention: read_field!(order.self_trade_prevention, parse_text),
         ..NewOrder::new(
             client_order_id,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_book::{ClientOrderId, Operation, OperationResult};
+use kestrel_book::{ClientOrderId, ExtendedOperation, MarketOperation, Operation, OperationResult};
 use kestrel_client::{
     Error, RawOperation, RequestNumber, RequestOptions, Response, SessionId, UnknownCause,
 };
@@ -230,6 +230,17 @@ impl Session {
             symbol: parse_text("symbol", symbol)?,
             bids_below: convert_optional("bids_below", bids_below, convert_price)?,
             asks_above: convert_optional("asks_above", asks_above, convert_price)?,
+        }))
+    }
+
+    fn get_market(&self) -> Call {
+        self.create_query(ExtendedOperation::Market(MarketOperation::GetMarket))
+    }
+
+    fn set_kill_switch(&self, is_engaged: bool, covers_client: bool) -> Call {
+        self.create_query(ExtendedOperation::Market(MarketOperation::SetKillSwitch {
+            session: (!covers_client).then(|| self.session.get_id()),
+            is_engaged,
         }))
     }
 

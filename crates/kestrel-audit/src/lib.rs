@@ -3,6 +3,7 @@
 //! | Job | Needs | Entry point |
 //! |---|---|---|
 //! | Verify signed logs and CSV files | `cluster.toml` | [`verify_logs`] |
+//! | Write CSV files from signed logs | `cluster.toml` | [`extract_rows`] |
 //! | Verify a receipt | `cluster.toml` | [`verify_receipt`] |
 //! | Verify evidence of equivocation | `cluster.toml` | [`verify_evidence`] |
 //! | Export and prune | A replica's directory | [`ReplicaRecord`] |
@@ -34,6 +35,7 @@
 mod csv;
 mod error;
 mod export;
+mod filter;
 mod input_file;
 mod notice;
 mod output_file;
@@ -43,12 +45,15 @@ mod rows;
 mod signed_file;
 mod verify;
 
+pub use csv::CsvTargets;
 pub use error::{AuditError, Defect};
 pub use export::{ExportOptions, ExportReport, ExportTargets, PruneScope, ReplicaRecord};
+pub use filter::RowFilter;
 pub use kestrel_storage::PruneReport;
 pub use notice::{ClockStep, Notice, Progress, format_time};
 pub use rows::RowCounts;
 pub use verify::{
-    EnvelopeFault, HistoryStart, InvalidEnvelope, LogInputs, LogReport, OperationEvidence,
-    ReceiptOutcome, ReceiptReport, verify_evidence, verify_logs, verify_receipt,
+    EnvelopeFault, ExtractOptions, HistoryStart, InvalidEnvelope, LogInputs, LogReport,
+    OperationEvidence, ReceiptOutcome, ReceiptReport, extract_rows, verify_evidence, verify_logs,
+    verify_receipt,
 };

@@ -7,15 +7,19 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_book::{Book, Event};
+use kestrel_book::{Book, Date};
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::engine::{Engine, Execution, RequestOutcome};
-use kestrel_protocol::ids::{ClientId, Sequence};
+use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink, Mode};
 
 use crate::error::Result;
+use crate::filter::RowFilter;
 use crate::notice::ClockStep;
+use crate::rows::RowSource;
+
+const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
 /// A request that consumed a position. The ranges index `Recording::bytes`.
 pub(crate) struct RecordedRequest {
@@ -24,8 +28,15 @@ pub(crate) struct RecordedRequest {
     pub monotonic_us: u64,
     pub operation: Range<usize>,
     pub result: Range<usize>,
-    /// For a cancel or replace, this is the depth update of the level that the order left.
-    pub first_public_event: Option<Range<usize>>,
+    /// Indexes `Recording::events`: those since the previous request, which include its own.
+    pub events: Range<usize>,
+}
+
+/// The end of one batch in `Recording::requests` and `Recording::events`.
+pub(crate) struct RecordedBatch {
+    pub trading_date: Date,
+    pub request_end: usize,
+    pub event_end: usize,
 }
 
 /// The encoded operations, results and events of some batches.
@@ -33,14 +44,13 @@ pub(crate) struct RecordedRequest {
 pub(crate) struct Recording {
     pub bytes: Vec<u8>,
     pub requests: Vec<RecordedRequest>,
-    pub private_events: Vec<(ClientId, Range<usize>)>,
+    pub events: Vec<(Audience, Range<usize>)>,
+    pub batches: Vec<RecordedBatch>,
     pub clock_steps: Vec<ClockStep>,
     /// The `monotonic_us` of the first row of the orders file, from which its column `time_us` counts.
     pub origin_us: u64,
-    /// Of the request that is executing.
-    first_public_event: Option<Range<usize>>,
-    /// The next depth update is that of an order which no request named, such as an expired one.
-    follows_cancellation: bool,
+    /// The number of events at the previous outcome.
+    event_start: usize,
 }
 
 impl Recording {
@@ -51,7 +61,8 @@ impl Recording {
     }
 
     fn record_outcome(&mut self, outcome: &RequestOutcome<'_>, monotonic_us: u64) {
-        let first_public_event = self.first_public_event.take();
+        let events = self.event_start..self.events.len();
+        self.event_start = events.end;
         let Some(applied) = outcome.applied.filter(|_| has_position(outcome)) else {
             return;
         };
@@ -60,9 +71,16 @@ impl Recording {
             monotonic_us,
             operation: self.append_bytes(applied.operation),
             result: self.append_bytes(applied.result),
-            first_public_event,
+            events,
         };
         self.requests.push(request);
+    }
+
+    fn discard_rows(&mut self) {
+        self.bytes.clear();
+        self.requests.clear();
+        self.events.clear();
+        self.event_start = 0;
     }
 }
 
@@ -78,20 +96,13 @@ struct Recorder<'a>(&'a RefCell<Recording>);
 impl EventSink for Recorder<'_> {
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
         let mut recording = self.0.borrow_mut();
-        if let Audience::Client(client) = audience {
-            let range = recording.append_bytes(event);
-            recording.private_events.push((client, range));
-            recording.follows_cancellation |= Event::is_cancellation(event);
-        } else if audience == Audience::PublicState
-            && !std::mem::take(&mut recording.follows_cancellation)
-            && recording.first_public_event.is_none()
-        {
-            recording.first_public_event = Some(recording.append_bytes(event));
-        }
+        let range = recording.append_bytes(event);
+        recording.events.push((audience, range));
     }
 }
 
 pub(crate) struct Replayer {
+    cluster: Arc<Cluster>,
     pub engine: Engine<Book>,
     /// The batches through this sequence only advance the state. Their rows are in an earlier export.
     pub rows_after: Sequence,
@@ -110,6 +121,7 @@ impl Replayer {
             None => Engine::create(cluster.clone(), Mode::Final)?,
         };
         Ok(Self {
+            cluster: cluster.clone(),
             rows_after: engine.get_point().sequence,
             engine,
             recording: RefCell::default(),
@@ -155,27 +167,46 @@ impl Replayer {
             },
         );
 
+        let trading_date = self.find_trading_date();
+        let recording = self.recording.get_mut();
         if batch.get_sequence() <= self.rows_after {
-            let recording = self.recording.get_mut();
-            recording.bytes.clear();
-            recording.requests.clear();
-            recording.private_events.clear();
+            recording.discard_rows();
+        } else {
+            recording.batches.push(RecordedBatch {
+                trading_date,
+                request_end: recording.requests.len(),
+                event_end: recording.events.len(),
+            });
         }
         execution
     }
 
+    /// The first rules have no trading day, and use the date in UTC.
+    fn find_trading_date(&self) -> Date {
+        let status = self.engine.get_state_machine().get_market_status();
+        let day_count = self.engine.get_timestamp().0 / DAY_US;
+        let utc_date = || u16::try_from(day_count).map_or(Date::MAX, Date);
+        status.map_or_else(utc_date, |status| status.trading_date)
+    }
+
     /// Returns what the batches since the last call did.
-    pub fn take_recording(&mut self) -> Recording {
+    pub fn take_recording(&mut self, filter: &RowFilter) -> Recording {
         let current = self.recording.get_mut();
         let next = Recording {
             bytes: Vec::with_capacity(current.bytes.len().next_power_of_two()),
             requests: Vec::with_capacity(current.requests.len().next_power_of_two()),
+            events: Vec::with_capacity(current.events.len().next_power_of_two()),
             ..Recording::default()
         };
         let mut recording = std::mem::replace(current, next);
 
         if self.origin_us.is_none() {
-            self.origin_us = recording.iter_orders().next().map(|row| row.monotonic_us);
+            let source = RowSource {
+                recording: &recording,
+                cluster: &self.cluster,
+                filter,
+            };
+            self.origin_us = source.iter_orders().next().map(|row| row.monotonic_us);
         }
         recording.origin_us = self.origin_us.unwrap_or(0);
         recording

@@ -89,6 +89,11 @@ impl<Sink: EventSink> Call<'_, Sink> {
 }
 
 impl Book {
+    /// Returns `None` before the first batch of rules version 2.
+    pub fn get_market_status(&self) -> Option<crate::MarketStatus> {
+        Some(self.store.market.status).filter(|status| *status != crate::MarketStatus::INITIAL)
+    }
+
     fn from_store(configuration: BookConfiguration, store: Store, mode: Mode) -> Self {
         Self {
             configuration,

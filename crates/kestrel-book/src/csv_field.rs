@@ -10,15 +10,19 @@ fn is_formula(text: &str) -> bool {
         .starts_with(['=', '+', '-', '@'])
 }
 
+/// Returns `text`, after an apostrophe if it would begin a formula. It adds no CSV quotes.
+pub fn escape_formula(text: &str) -> Cow<'_, str> {
+    if is_formula(text) {
+        format!("'{text}").into()
+    } else {
+        text.into()
+    }
+}
+
 impl Symbol {
     /// Returns the symbol, after an apostrophe if it would begin a formula. It adds no CSV quotes.
     pub fn to_csv_field(&self) -> Cow<'_, str> {
-        let text = self.as_str();
-        if is_formula(text) {
-            format!("'{text}").into()
-        } else {
-            text.into()
-        }
+        escape_formula(self.as_str())
     }
 
     /// Parses a plain symbol, or the output of [`Self::to_csv_field`].

@@ -15,7 +15,6 @@ const NEW_TAG: u8 = 0;
 const CANCEL_TAG: u8 = 1;
 const REPLACE_TAG: u8 = 2;
 const ACCEPTED_TAG: u8 = 0;
-const CANCELLATION_TAG: u8 = 1;
 const DEPTH_TAG: u8 = 3;
 const ORDER_UPDATE_TAG: u8 = 5;
 
@@ -129,14 +128,6 @@ pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
         output.extend_from_slice(
             postcard::to_slice(event, &mut buffer).expect("an event fits in ENCODED_BYTES_MAX"),
         );
-    }
-}
-
-impl Event {
-    /// Returns whether `encoded` is a [`EventKind::Cancellation`], without decoding the rest.
-    pub fn is_cancellation(encoded: &[u8]) -> bool {
-        let mut reader = Reader(encoded);
-        reader.read_u64().is_some() && reader.read_byte() == Some(CANCELLATION_TAG)
     }
 }
 

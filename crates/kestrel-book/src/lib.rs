@@ -45,6 +45,7 @@ pub use calendar::{
     format_timestamp, parse_timestamp,
 };
 pub use configuration::{BookConfiguration, ClientLimits};
+pub use csv_field::escape_formula;
 pub use event::{
     CancelReason, Cancellation, CopiedChange, DepthUpdate, DropCopy, Event, EventKind, Execution,
     Liquidity, Trade, TradeId,

@@ -1,7 +1,8 @@
-//! Executes one request at a time, and prints each latency in nanoseconds. The Python benchmark compares with it.
+//! The Rust side of the Python client's benchmark. For each number on standard input, it executes that many orders, one
+//! at a time, and prints their latencies in nanoseconds.
 //!
 //! ```text
-//! cargo run --release -p kestrel-client --example latency -- demo 1000
+//! echo 100 | cargo run --release -p kestrel-client --example latency -- demo
 //! ```
 
 use std::sync::Arc;
@@ -9,18 +10,15 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side, TimeInForce};
-use kestrel_client::{Acknowledgement, Client, ClientId, Endpoints, Options, SessionId};
+use kestrel_client::{Acknowledgement, Client, ClientId, Endpoints, Options, Session, SessionId};
 use kestrel_config::ClusterDirectory;
 
 const CLIENT_ID: ClientId = ClientId(0);
-const USAGE: &str = "usage: latency CLUSTER_DIRECTORY ORDER_COUNT";
+const USAGE: &str = "usage: latency CLUSTER_DIRECTORY";
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
-    let mut arguments = std::env::args().skip(1);
-    let directory = ClusterDirectory::new(arguments.next().context(USAGE)?);
-    let order_count: u64 = arguments.next().context(USAGE)?.parse()?;
-
+    let directory = ClusterDirectory::new(std::env::args().nth(1).context(USAGE)?);
     let config = directory.load_config()?;
     let key = Arc::new(directory.load_client_key(&config, CLIENT_ID)?);
     let endpoints = Endpoints::from_config(&config);
@@ -29,6 +27,15 @@ async fn main() -> anyhow::Result<()> {
         .open_session(SessionId(9), Acknowledgement::OnDelivery)
         .await?;
 
+    for line in std::io::stdin().lines() {
+        let latencies = measure_latencies(&session, line?.trim().parse()?).await?;
+        println!("{latencies:?}");
+    }
+    client.close().await;
+    Ok(())
+}
+
+async fn measure_latencies(session: &Session, order_count: u64) -> anyhow::Result<Vec<u128>> {
     let symbol = "LATENCY".parse()?;
     let mut latencies = Vec::new();
     for id in (1..=order_count).map(ClientOrderId) {
@@ -45,8 +52,5 @@ async fn main() -> anyhow::Result<()> {
             "order {id} traded"
         );
     }
-
-    client.close().await;
-    println!("{latencies:?}");
-    Ok(())
+    Ok(latencies)
 }

@@ -10,21 +10,40 @@ with kestrel.connect("demo", client_id=0) as client:
 from . import aio
 from .blocking import Client, Pending, Session, Stream, connect
 from .errors import ConfigurationError, KestrelError, NotSentError, OutcomeUnknownError, RejectedError, StreamError
-from .events import Cancellation, DepthUpdate, Event, Execution, OtherEvent, SymbolStatus, Topic, Trade, Update
+from .events import (
+    Cancellation,
+    CopiedRequest,
+    DepthUpdate,
+    DropCopy,
+    Event,
+    Execution,
+    KillSwitch,
+    MarketUpdate,
+    OtherEvent,
+    SymbolStatus,
+    Topic,
+    Trade,
+    Update,
+)
 from .operations import Cancel, NewOrder, Operation, PriceLike, Replace, SelfTradePrevention, Side
-from .results import Depth, DepthLevel, Order, OrderResult, Quantities, Response
+from .results import Depth, DepthLevel, MarketStatus, Order, OrderResult, Quantities, Response
 
 __all__ = [
     "Cancel",
     "Cancellation",
     "Client",
     "ConfigurationError",
+    "CopiedRequest",
     "Depth",
     "DepthLevel",
     "DepthUpdate",
+    "DropCopy",
     "Event",
     "Execution",
     "KestrelError",
+    "KillSwitch",
+    "MarketStatus",
+    "MarketUpdate",
     "NewOrder",
     "NotSentError",
     "Operation",

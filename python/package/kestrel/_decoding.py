@@ -2,13 +2,13 @@
 
 import dataclasses
 from collections.abc import Callable, Mapping
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from functools import cache
 from types import NoneType, UnionType
 from typing import Any, TypeVar, get_args, get_origin, get_type_hints
 
-from . import _native, events, results
+from . import _native, events, operations, results
 
 _T = TypeVar("_T")
 _Converter = Callable[[Any], Any]
@@ -21,11 +21,13 @@ _EVENT_CLASSES: dict[str, type[events.Event]] = {
     "trade": events.Trade,
     "symbol_status": events.SymbolStatus,
     "depth": events.DepthUpdate,
+    "kill_switch": events.KillSwitch,
 }
+_TIMESTAMP_US_MAX = (datetime.max.replace(tzinfo=UTC) - EPOCH) // MICROSECOND
 
 
 def _decode_timestamp(timestamp_us: int) -> datetime:
-    return EPOCH + timestamp_us * MICROSECOND
+    return EPOCH + min(timestamp_us, _TIMESTAMP_US_MAX) * MICROSECOND
 
 
 def _find_converter(annotation: Any) -> _Converter | None:
@@ -34,6 +36,8 @@ def _find_converter(annotation: Any) -> _Converter | None:
         return Decimal
     if annotation is datetime:
         return _decode_timestamp
+    if annotation is date:
+        return date.fromisoformat
     if isinstance(annotation, type) and dataclasses.is_dataclass(annotation):
         return lambda fields: decode_record(annotation, fields)
 
@@ -49,14 +53,20 @@ def _find_converter(annotation: Any) -> _Converter | None:
 
 
 @cache
-def _list_converters(record_class: Any) -> list[tuple[str, _Converter | None]]:
+def _list_fields(record_class: Any) -> list[tuple[str, Any, _Converter | None]]:
+    """Return the name, the default and the converter of each field."""
     annotations = get_type_hints(record_class)
-    return [(field.name, _find_converter(annotations[field.name])) for field in dataclasses.fields(record_class)]
+    fields = dataclasses.fields(record_class)
+    return [(field.name, field.default, _find_converter(annotations[field.name])) for field in fields]
 
 
 def decode_record(record_class: type[_T], fields: Mapping[str, Any]) -> _T:
-    converters = _list_converters(record_class)  # type: ignore[arg-type]
-    return record_class(*[fields[name] if convert is None else convert(fields[name]) for name, convert in converters])
+    """Return an instance from the `fields` that it has. The serializer omits some that have their default."""
+    values = []
+    for name, default, convert in _list_fields(record_class):  # type: ignore[arg-type]
+        value = fields[name] if default is dataclasses.MISSING else fields.get(name, default)
+        values.append(value if convert is None else convert(value))
+    return record_class(*values)
 
 
 def decode_response(fields: "_native._ResponseFields") -> results.Response:
@@ -64,20 +74,71 @@ def decode_response(fields: "_native._ResponseFields") -> results.Response:
     return results.Response(number, position, reject_reason, results.Quantities(**quantities) if quantities else None)
 
 
+def _decode_time_in_force(value: str | Mapping[str, Any]) -> str:
+    """Return the text that `NewOrder` accepts."""
+    if isinstance(value, str):
+        return value
+    if "gtd" in value:
+        return f"gtd:{value['gtd']}"
+    return f"gtt:{_decode_timestamp(value['gtt']).isoformat()}".replace("+00:00", "Z")
+
+
+def _decode_labels(tag: str | None) -> dict[str, str | None]:
+    # The serializer writes a tag's bytes with backslash escapes.
+    cl_ord_id, account = _native.parse_labels((tag or "").encode().decode("unicode_escape").encode("latin-1"))
+    return {"cl_ord_id": cl_ord_id, "account": account}
+
+
 def decode_order(order: Mapping[str, Any]) -> results.Order:
-    cl_ord_id, account = _native.parse_labels(order["annotation"]["tag"]) if order["annotation"] else (None, None)
-    return decode_record(results.Order, {**order["state"], "cl_ord_id": cl_ord_id, "account": account})
+    state = order["state"]
+    labels = _decode_labels(order["annotation"] and order["annotation"]["tag"])
+    time_in_force = _decode_time_in_force(state["time_in_force"])
+    return decode_record(results.Order, {**state, **labels, "time_in_force": time_in_force})
 
 
-def _decode_event(resume_cursor: str, event: Mapping[str, Any]) -> events.Event:
-    ((kind, content),) = event["kind"].items()
-    event_class = _EVENT_CLASSES.get(kind)
-    if event_class is None:
-        return events.OtherEvent(event["position"], resume_cursor, kind, content)
-    return decode_record(event_class, {**content, "position": event["position"], "resume_cursor": resume_cursor})
+def decode_market_status(result: Mapping[str, Any]) -> results.MarketStatus:
+    return decode_record(results.MarketStatus, result["Market"]["status"])
+
+
+def _decode_operation(operation: Mapping[str, Any], tag: str | None) -> operations.Operation:
+    ((kind, content),) = operation.items()
+    fields = {**content, **_decode_labels(tag)}
+    if fields.get("price") is not None:
+        fields["price"] = Decimal(fields["price"])
+    if kind == "New":
+        return operations.NewOrder(**{**fields, "time_in_force": _decode_time_in_force(fields["time_in_force"])})
+    return operations.Cancel(**fields) if kind == "Cancel" else operations.Replace(**fields)
+
+
+def _decode_request(position: int, resume_cursor: str, request: Mapping[str, Any]) -> events.CopiedRequest:
+    quantities = request["outcome"].get("Ok")
+    return events.CopiedRequest(
+        position,
+        resume_cursor,
+        _decode_timestamp(request["timestamp"]),
+        request["session"],
+        _decode_operation(request["operation"], request["tag"]),
+        request["outcome"].get("Err"),
+        results.Quantities(**quantities) if quantities else None,
+    )
+
+
+def _decode_event(position: int, resume_cursor: str, variant: Mapping[str, Any]) -> Any:
+    """Return the `Event` for a variant of the book's `EventKind` or `CopiedChange`."""
+    ((kind, content),) = variant.items()
+    if event_class := _EVENT_CLASSES.get(kind):
+        return decode_record(event_class, {**content, "position": position, "resume_cursor": resume_cursor})
+    if kind == "market_status":
+        return events.MarketUpdate(position, resume_cursor, decode_record(results.MarketStatus, content))
+    if kind == "drop_copy":
+        change = _decode_event(position, resume_cursor, content["change"])
+        return events.DropCopy(position, resume_cursor, content["client"], change)
+    if kind == "request":
+        return _decode_request(position, resume_cursor, content)
+    return events.OtherEvent(position, resume_cursor, kind, content)
 
 
 def decode_update(fields: "_native._UpdateFields") -> events.Update:
     encoded_events, resume_cursor, timestamp_us = fields
-    decoded_events = [_decode_event(cursor, event) for cursor, event in encoded_events]
+    decoded_events = [_decode_event(event["position"], cursor, event["kind"]) for cursor, event in encoded_events]
     return events.Update(decoded_events, resume_cursor, _decode_timestamp(timestamp_us) if timestamp_us else None)

@@ -21,11 +21,11 @@ from ._base import (
     encode_expiry,
     is_explicit,
 )
-from ._decoding import decode_order, decode_record
+from ._decoding import decode_market_status, decode_order, decode_record
 from ._event_loop import await_call
 from .events import Event, Topic, Update
 from .operations import Operation, PriceLike, Side
-from .results import Depth, Order, OrderResult
+from .results import Depth, MarketStatus, Order, OrderResult
 
 __all__ = ["Client", "Pending", "Session", "Stream", "connect"]
 
@@ -68,6 +68,13 @@ class Session(BaseSession):
         """Return the best price levels, or those beyond the given prices."""
         result = await await_call(self._session.get_depth(symbol, bids_below, asks_above))
         return decode_record(Depth, result["Depth"])
+
+    async def get_market_status(self) -> MarketStatus:
+        return decode_market_status(await await_call(self._session.get_market()))
+
+    async def set_kill_switch(self, is_engaged: bool, *, covers_client: bool = False) -> None:
+        """Cancel the orders of this session, or of the whole client, and refuse new ones until it is released."""
+        await await_call(self._session.set_kill_switch(is_engaged, covers_client))
 
     async def close(self) -> None:
         """Wait for the submitted requests, and remove the session from the cluster. Its resting orders stay."""

@@ -16,10 +16,10 @@ from ._base import (
     encode_expiry,
     is_explicit,
 )
-from ._decoding import decode_order, decode_record
+from ._decoding import decode_market_status, decode_order, decode_record
 from .events import Event, Topic, Update
 from .operations import Operation, PriceLike, Side
-from .results import Depth, Order, OrderResult
+from .results import Depth, MarketStatus, Order, OrderResult
 
 
 class Pending(BasePending):
@@ -59,6 +59,13 @@ class Session(BaseSession):
     ) -> Depth:
         """Return the best price levels, or those beyond the given prices."""
         return decode_record(Depth, self._session.get_depth(symbol, bids_below, asks_above).wait()["Depth"])
+
+    def get_market_status(self) -> MarketStatus:
+        return decode_market_status(self._session.get_market().wait())
+
+    def set_kill_switch(self, is_engaged: bool, *, covers_client: bool = False) -> None:
+        """Cancel the orders of this session, or of the whole client, and refuse new ones until it is released."""
+        self._session.set_kill_switch(is_engaged, covers_client).wait()
 
     def close(self) -> None:
         """Wait for the submitted requests, and remove the session from the cluster. Its resting orders stay."""

@@ -5,8 +5,8 @@ from datetime import datetime
 from decimal import Decimal
 from typing import Any, Literal, TypeAlias
 
-from .operations import Side
-from .results import DepthLevel
+from .operations import Operation, Side
+from .results import DepthLevel, MarketStatus, Quantities
 
 Topic: TypeAlias = Literal["executions", "trades", "depth"]
 
@@ -34,6 +34,9 @@ class Execution(Event):
     quantity: int
     leaves_quantity: int
     cumulative_quantity: int
+    # The same on both sides, in the `Trade` and in the export. A fill from before the upgrade from 0.1.0 has none.
+    trade_id: str | None = None
+    is_short_sale: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,6 +51,7 @@ class Cancellation(Event):
     price: Decimal
     canceled_quantity: int
     cumulative_quantity: int
+    # mass_cancel, self_trade_prevention, firm, expired, disconnect or kill_switch
     reason: str
 
 
@@ -58,6 +62,7 @@ class Trade(Event):
     taker_side: Side
     price: Decimal
     quantity: int
+    trade_id: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +78,40 @@ class DepthUpdate(Event):
     symbol: str
     side: Side
     level: DepthLevel
+
+
+@dataclass(frozen=True, slots=True)
+class MarketUpdate(Event):
+    """The venue has opened, closed, halted or resumed, or has a new trading day."""
+
+    status: MarketStatus
+
+
+@dataclass(frozen=True, slots=True)
+class KillSwitch(Event):
+    # `None` for the switch of the whole client.
+    session: int | None
+    is_engaged: bool
+
+
+@dataclass(frozen=True, slots=True)
+class CopiedRequest(Event):
+    """An order, cancel or replace in a `DropCopy`. It follows the executions that it caused."""
+
+    timestamp: datetime
+    session: int
+    operation: Operation
+    # Exactly one of the two is `None`.
+    reject_reason: str | None
+    quantities: Quantities | None
+
+
+@dataclass(frozen=True, slots=True)
+class DropCopy(Event):
+    """What a firm's drop copy key learns of the firm's `client`."""
+
+    client: int
+    change: CopiedRequest | Execution | Cancellation
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,7 +5,9 @@ from decimal import Decimal
 from typing import ClassVar, Literal, TypeAlias
 
 Side: TypeAlias = Literal["buy", "sell"]
-SelfTradePrevention: TypeAlias = Literal["off", "cancel-incoming", "cancel-resting"]
+SelfTradePrevention: TypeAlias = Literal[
+    "off", "cancel-incoming", "cancel-resting", "cancel-incoming-firm", "cancel-resting-firm"
+]
 # A `float` is refused, because it cannot hold most prices exactly.
 PriceLike: TypeAlias = Decimal | int | str
 
@@ -30,7 +32,9 @@ class NewOrder(_Identifiers):
     quantity: int
     price: PriceLike | None
     _: KW_ONLY
+    # gtc, ioc, fok, day, gtd:2027-01-08 or gtt:2027-01-08T15:00:00Z
     time_in_force: str = "gtc"
+    is_short_sale: bool = False
     is_post_only: bool = False
     self_trade_prevention: SelfTradePrevention = "off"
 

@@ -1,6 +1,7 @@
 """The answers to requests."""
 
 from dataclasses import dataclass
+from datetime import date, datetime
 from decimal import Decimal
 
 from .operations import Side
@@ -51,14 +52,14 @@ class Order:
     client_order_id: int
     symbol: str
     side: Side
-    # `None` for a market order, which only an event can show.
-    price: Decimal | None
+    price: Decimal
     open_quantity: int
     cumulative_quantity: int
     time_in_force: str
     is_post_only: bool
     cl_ord_id: str | None
     account: str | None
+    is_short_sale: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,3 +79,15 @@ class Depth:
     asks: list[DepthLevel]
     has_more_bids: bool
     has_more_asks: bool
+
+
+@dataclass(frozen=True, slots=True)
+class MarketStatus:
+    """The venue accepts orders while it `is_open` and not `is_halted`."""
+
+    is_open: bool
+    is_halted: bool
+    # The current trading day, or the next one while the venue is closed.
+    trading_date: date
+    opens_at: datetime
+    closes_at: datetime

@@ -71,7 +71,8 @@ fn find_columns(
 
     let mut columns = Vec::new();
     for (expected_index, &column) in table.get_columns().iter().enumerate() {
-        let is_optional = matches!(column.content, Content::TextOf(_))
+        let is_optional = column.is_appended
+            || matches!(column.content, Content::TextOf(_))
             || table
                 .find_text_column(column.name)
                 .and_then(find_title)

@@ -35,10 +35,12 @@ pub(super) fn is_equivalent(column: &Column, actual: &[u8], expected: &[u8]) -> 
     }
     let trimmed = actual.trim_ascii();
     match column.content {
-        Content::Symbol => false,
+        Content::Symbol | Content::Label => false,
         // Data frame libraries write a column with empty fields as floating-point numbers.
         Content::Integer => trimmed.strip_suffix(b".0").unwrap_or(trimmed) == expected,
-        Content::Keyword | Content::TextOf(_) => trimmed.eq_ignore_ascii_case(expected),
+        Content::Keyword | Content::Date | Content::TextOf(_) => {
+            trimmed.eq_ignore_ascii_case(expected)
+        }
         Content::Price => {
             trimmed == expected
                 || parse_price(trimmed).is_some_and(|price| Some(price) == parse_price(expected))
@@ -109,7 +111,9 @@ fn find_cause(table: Table, column: &Column, actual: &[u8], expected: &[u8]) -> 
         Content::Price if has_separator && has_same_digits => {
             "Save prices with a decimal point, and without thousands separators or signs"
         }
-        Content::TextOf(_) => "If a spreadsheet has converted the column, import it as text",
+        Content::TextOf(_) | Content::Label | Content::Date => {
+            "If a spreadsheet has converted the column, import it as text"
+        }
         _ => return None,
     };
     Some(cause.to_owned())

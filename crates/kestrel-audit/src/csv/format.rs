@@ -1,140 +1,61 @@
-//! The CSV text of orders and trades. Only a symbol can hold text that a client chose.
+//! The CSV text of orders, trades and cancellations.
 
 use kestrel_book::{
-    ClientOrderId, Operation, Price, Quantity, Replacement, SelfTradePrevention, Side, Symbol,
+    ClientOrderId, Operation, OrderLabels, Price, Quantity, Replacement, SelfTradePrevention, Side,
+    TimeInForce,
 };
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::Timestamp;
 
+use super::columns::{TABLE_COUNT, Table};
+use super::fields::{Displayed, Field, IdText, Label, Variant, write_row};
+use super::positions::Positions;
+use crate::filter::RowFilter;
 use crate::notice::{ClockStep, format_time};
 use crate::replay::Recording;
-use crate::rows::{OrderRow, RowCounts, TradeRow};
+use crate::rows::{CancellationRow, OrderRow, RowCounts, RowSource, TradeRow, TradeSide};
 
 /// A little more than the usual line of the orders file.
-const ORDER_LINE_BYTES: usize = 176;
-
-/// A value that appends its CSV field.
-trait Field {
-    fn write_field(&self, output: &mut Vec<u8>);
-}
-
-impl Field for u64 {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(itoa::Buffer::new().format(*self).as_bytes());
-    }
-}
-
-impl Field for u32 {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        u64::from(*self).write_field(output);
-    }
-}
-
-/// Keywords, which need no quotes.
-impl Field for &str {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(self.as_bytes());
-    }
-}
-
-impl Field for Price {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        (self.0 / Self::SCALE).write_field(output);
-        // Adding the scale gives the fraction its leading zeros, after a 1 that becomes the decimal point.
-        let point_index = output.len();
-        (Self::SCALE + self.0 % Self::SCALE).write_field(output);
-        output[point_index] = b'.';
-    }
-}
-
-impl Field for Symbol {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        let text = self.to_csv_field();
-        // A spreadsheet may split at a semicolon or trim spaces.
-        if text
-            .bytes()
-            .any(|byte| matches!(byte, b',' | b'"' | b';' | b' '))
-        {
-            output.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
-        } else {
-            output.extend_from_slice(text.as_bytes());
-        }
-    }
-}
-
-/// An id after `#`, so that a spreadsheet keeps it as text.
-struct IdText(ClientOrderId);
-
-impl Field for IdText {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        output.push(b'#');
-        self.0.write_field(output);
-    }
-}
-
-impl Field for ClientOrderId {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        self.0.write_field(output);
-    }
-}
-
-impl<T: Field> Field for Option<T> {
-    fn write_field(&self, output: &mut Vec<u8>) {
-        self.iter().for_each(|value| value.write_field(output));
-    }
-}
-
-macro_rules! write_row {
-    ($output:expr; $($field:expr),+ $(,)?) => {{
-        $(
-            $field.write_field($output);
-            $output.push(b',');
-        )+
-        $output.pop();
-        $output.push(b'\n');
-    }};
-}
+const ORDER_LINE_BYTES: usize = 184;
 
 /// The columns whose content depends on the action.
 #[derive(Default)]
 struct Terms {
     action: &'static str,
-    symbol: Option<Symbol>,
-    side: Option<Side>,
     price: Option<Price>,
     quantity: Option<u64>,
-    time_in_force: &'static str,
+    time_in_force: Option<TimeInForce>,
     original_id: Option<ClientOrderId>,
-    options: &'static str,
+    options: [&'static str; 2],
+    is_short_sale: bool,
+}
+
+fn select_word(condition: bool, word: &'static str) -> &'static str {
+    if condition { word } else { "" }
 }
 
 fn extract_terms(row: &OrderRow) -> Terms {
-    let (symbol, side) = row.target.unzip();
     match row.operation {
-        Operation::New(order) => Terms {
-            action: "new",
-            symbol: Some(order.symbol),
-            side: Some(order.side),
-            price: order.price,
-            quantity: Some(order.quantity.0),
-            time_in_force: order.time_in_force.as_str(),
-            original_id: None,
-            options: match (order.is_post_only, order.self_trade_prevention) {
-                (false, SelfTradePrevention::Off) => "",
-                (false, prevention) => prevention.as_str(),
-                (true, SelfTradePrevention::Off) => "post-only",
-                (true, SelfTradePrevention::CancelIncoming) => "post-only cancel-incoming",
-                (true, SelfTradePrevention::CancelResting) => "post-only cancel-resting",
-                (true, SelfTradePrevention::CancelIncomingFirm) => "post-only cancel-incoming-firm",
-                (true, SelfTradePrevention::CancelRestingFirm) => "post-only cancel-resting-firm",
-            },
-        },
+        Operation::New(order) => {
+            let prevention = order.self_trade_prevention;
+            Terms {
+                action: "new",
+                price: order.price,
+                quantity: Some(order.quantity.0),
+                time_in_force: Some(order.time_in_force),
+                original_id: None,
+                options: [
+                    select_word(order.is_post_only, "post-only"),
+                    select_word(prevention != SelfTradePrevention::Off, prevention.as_str()),
+                ],
+                is_short_sale: order.is_short_sale,
+            }
+        }
         Operation::Cancel {
             original_client_order_id,
             ..
         } => Terms {
             action: "cancel",
-            symbol,
-            side,
             original_id: Some(original_client_order_id),
             ..Terms::default()
         },
@@ -143,28 +64,18 @@ fn extract_terms(row: &OrderRow) -> Terms {
             let includes_fills = replacement.includes_fills && open_quantity.is_none();
             Terms {
                 action: "replace",
-                symbol,
-                side,
                 price: Some(replacement.price),
                 quantity: Some(open_quantity.unwrap_or(replacement.quantity).0),
-                time_in_force: "",
                 original_id: Some(replacement.original_client_order_id),
-                options: match (row.sets_post_only, includes_fills) {
-                    (false, false) => "",
-                    (false, true) => "includes-fills",
-                    (true, false) => "post-only",
-                    (true, true) => "post-only includes-fills",
-                },
+                options: [
+                    select_word(row.sets_post_only, "post-only"),
+                    select_word(includes_fills, "includes-fills"),
+                ],
+                ..Terms::default()
             }
         }
-        Operation::MassCancel {
-            symbol,
-            side,
-            start,
-        } => Terms {
+        Operation::MassCancel { start, .. } => Terms {
             action: "mass_cancel",
-            symbol,
-            side,
             original_id: start,
             ..Terms::default()
         },
@@ -196,44 +107,68 @@ impl TimeCache {
     }
 }
 
-/// Which files need text. The rows of both are counted in any case.
+/// Which rows need text. The selected rows of the other tables are only counted.
 #[derive(Clone, Copy)]
-pub(crate) struct TableSelection {
-    pub has_orders: bool,
-    pub has_trades: bool,
+pub(crate) struct RowSelection<'a> {
+    pub cluster: &'a Cluster,
+    pub filter: &'a RowFilter,
+    /// Indexed by [`Table`].
+    pub has_table: [bool; TABLE_COUNT],
 }
 
-/// The lines that one [`Recording`] adds to the two files.
+/// What one [`Recording`] adds to the files.
 #[derive(Default)]
 pub(crate) struct CsvText {
     pub orders: Vec<u8>,
     pub trades: Vec<u8>,
+    pub cancellations: Vec<u8>,
+    pub positions: Positions,
     pub counts: RowCounts,
     pub clock_steps: Vec<ClockStep>,
 }
 
 impl CsvText {
-    pub fn from_recording(recording: Recording, selection: TableSelection) -> Self {
-        let mut text = Self::default();
+    pub fn from_recording(mut recording: Recording, selection: RowSelection<'_>) -> Self {
+        let mut text = Self {
+            clock_steps: std::mem::take(&mut recording.clock_steps),
+            ..Self::default()
+        };
+        let has_table = |table: Table| selection.has_table[table as usize];
+        let filter = selection.filter;
+        let source = RowSource {
+            recording: &recording,
+            cluster: selection.cluster,
+            filter,
+        };
+
         let mut times = TimeCache::default();
-        if selection.has_orders {
+        if has_table(Table::Orders) {
             text.orders
                 .reserve(recording.requests.len() * ORDER_LINE_BYTES);
         }
-
-        for row in recording.iter_orders() {
+        for row in source.iter_orders() {
             text.counts.request_count += 1;
-            if selection.has_orders {
+            if has_table(Table::Orders) {
                 write_order(&row, recording.origin_us, &mut times, &mut text.orders);
             }
         }
-        for row in recording.iter_trades() {
-            text.counts.trade_count += 1;
-            if selection.has_trades {
-                write_trade(&row, &mut times, &mut text.trades);
+
+        let rows = source.collect_event_rows();
+        text.counts.trade_count = rows.trades.len() as u64;
+        text.counts.cancellation_count = rows.cancellations.len() as u64;
+        for row in &rows.trades {
+            if has_table(Table::Trades) {
+                write_trade(row, filter, &mut times, &mut text.trades);
+            }
+            if has_table(Table::Positions) {
+                text.positions.add_trade(row, filter);
             }
         }
-        text.clock_steps = recording.clock_steps;
+        if has_table(Table::Cancellations) {
+            for row in &rows.cancellations {
+                write_cancellation(row, &mut times, &mut text.cancellations);
+            }
+        }
         text
     }
 }
@@ -243,15 +178,15 @@ fn write_order(row: &OrderRow, origin_us: u64, times: &mut TimeCache, output: &m
     let context = &row.context;
     let terms = extract_terms(row);
     let id = row.operation.get_client_order_id();
-    let reject_reason = row.result.err().map(|reason| serde_json::json!(reason));
     let quantities = row.result.unwrap_or_default();
+    let labels = OrderLabels::from_tag(&row.tag);
     write_row!(output;
         row.monotonic_us.saturating_sub(origin_us),
         context.session.0,
         terms.action,
         id,
-        terms.symbol,
-        terms.side.map(Side::as_str),
+        row.symbol,
+        row.side.map(Side::as_str),
         terms.price,
         terms.quantity,
         terms.time_in_force,
@@ -260,35 +195,81 @@ fn write_order(row: &OrderRow, origin_us: u64, times: &mut TimeCache, output: &m
         context.client.0,
         context.timestamp.0,
         if row.result.is_ok() { "accepted" } else { "rejected" },
-        reject_reason.as_ref().and_then(serde_json::Value::as_str),
+        row.result.err().map(Variant),
         quantities.filled_quantity.0,
         quantities.open_quantity.0,
         terms.options,
         times.format_time(context.timestamp),
         id.map(IdText),
         terms.original_id.map(IdText),
+        u32::from(context.firm.0),
+        Label(labels.cl_ord_id),
+        Label(labels.account),
+        select_word(terms.is_short_sale, "short"),
     );
 }
 
-/// The fields follow `TRADE_COLUMNS`.
-fn write_trade(row: &TradeRow, times: &mut TimeCache, output: &mut Vec<u8>) {
-    let taker = &row.taker.execution;
-    let maker = &row.maker.execution;
+/// The fields follow `TRADE_COLUMNS`. Those of a side that `filter` excludes are empty.
+fn write_trade(row: &TradeRow, filter: &RowFilter, times: &mut TimeCache, output: &mut Vec<u8>) {
+    let trade = &row.taker.execution;
+    let sides = [&row.taker, &row.maker]
+        .map(|side| Some(side).filter(|side| filter.includes_firm(side.party.firm)));
+    let sessions = sides.map(|side| Some(side?.execution.session.0));
+    let ids = sides.map(|side| Some(side?.execution.client_order_id));
+    let clients = sides.map(|side| Some(side?.party.client.0));
+    let firms = sides.map(|side| Some(u32::from(side?.party.firm.0)));
+    let labels = sides.map(|side| side.map(|side| OrderLabels::from_tag(&side.party.tag)));
+    let labels = labels.map(Option::unwrap_or_default);
+    let is_short_sale = |side: &TradeSide| side.execution.is_short_sale;
+
     write_row!(output;
-        taker.symbol,
-        taker.price,
-        taker.quantity.0,
-        taker.side.as_str(),
-        taker.session.0,
-        taker.client_order_id,
-        maker.session.0,
-        maker.client_order_id,
+        trade.symbol,
+        trade.price,
+        trade.quantity.0,
+        trade.side.as_str(),
+        sessions[0],
+        ids[0],
+        sessions[1],
+        ids[1],
+        row.id.position.0,
+        trade.timestamp.0,
+        clients[0],
+        clients[1],
+        times.format_time(trade.timestamp),
+        ids[0].map(IdText),
+        ids[1].map(IdText),
+        Displayed(row.id),
+        Displayed(row.trading_date),
+        firms[0],
+        firms[1],
+        Label(labels[0].cl_ord_id),
+        Label(labels[1].cl_ord_id),
+        Label(labels[0].account),
+        Label(labels[1].account),
+        select_word(sides.into_iter().flatten().any(is_short_sale), "short"),
+    );
+}
+
+/// The fields follow `CANCELLATION_COLUMNS`.
+fn write_cancellation(row: &CancellationRow, times: &mut TimeCache, output: &mut Vec<u8>) {
+    let order = &row.cancellation;
+    let labels = OrderLabels::from_tag(&row.party.tag);
+    write_row!(output;
         row.position.0,
-        taker.timestamp.0,
-        row.taker.client.0,
-        row.maker.client.0,
-        times.format_time(taker.timestamp),
-        IdText(taker.client_order_id),
-        IdText(maker.client_order_id),
+        order.timestamp.0,
+        times.format_time(order.timestamp),
+        Variant(order.reason),
+        u32::from(row.party.firm.0),
+        row.party.client.0,
+        order.session.0,
+        order.client_order_id,
+        IdText(order.client_order_id),
+        Label(labels.cl_ord_id),
+        Label(labels.account),
+        order.symbol,
+        order.side.as_str(),
+        order.price,
+        order.canceled_quantity.0,
+        order.cumulative_quantity.0,
     );
 }

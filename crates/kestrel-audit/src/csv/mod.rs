@@ -1,10 +1,15 @@
-//! The orders file and the trades file.
+//! The CSV files: orders, trades, cancellations and positions.
 
 mod columns;
 mod comparison;
 mod field_comparison;
+mod fields;
 mod format;
+mod positions;
+mod sink;
 
-pub(crate) use columns::Table;
+pub(crate) use columns::{TABLE_COUNT, Table};
 pub(crate) use comparison::CsvComparison;
-pub(crate) use format::{CsvText, TableSelection};
+pub(crate) use format::{CsvText, RowSelection};
+pub use sink::CsvTargets;
+pub(crate) use sink::{CsvWriter, RowCollector, RowSink};

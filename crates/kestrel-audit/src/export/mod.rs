@@ -20,8 +20,10 @@ use kestrel_storage::{Disk, FinalReader, RealDisk, StorageOptions, Store};
 use self::marker::{ExportState, ExportedRange};
 pub use self::prune::PruneScope;
 pub use self::targets::ExportTargets;
+pub(crate) use self::targets::{check_targets, has_content};
 use self::writer::HistoryWriter;
 use crate::error::{AuditError, Result};
+use crate::filter::RowFilter;
 use crate::notice::Notice;
 use crate::output_file::OutputFile;
 use crate::rows::RowCounts;
@@ -36,6 +38,8 @@ const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct ExportOptions {
     /// The files to write.
     pub targets: ExportTargets,
+    /// The rows of the CSV files.
+    pub filter: RowFilter,
     /// Export only the batches after the last signed log, instead of all that the replica holds.
     pub is_incremental: bool,
     /// Replace existing files even if they may be the only copy of earlier history.
@@ -115,7 +119,7 @@ impl ReplicaRecord {
     ) -> Result<ExportReport> {
         let targets = &options.targets;
         let mut report = ExportReport::default();
-        self.check_targets(targets)?;
+        check_targets(targets.iter_paths(), Some(&self.data_directory))?;
         if !options.can_overwrite {
             targets.check_replacements(&self.cluster, Sequence(0))?;
         }
@@ -175,10 +179,11 @@ impl ReplicaRecord {
 
         let mut writer =
             HistoryWriter::create(&self.cluster, &options.targets, &mut reader, continuation)?;
-        writer.write_runs(reader, options.thread_count, observer)?;
-        report.counts = writer.counts;
+        writer.write_runs(reader, &options.filter, options.thread_count, observer)?;
         let end = writer.point;
-        let Some(log) = writer.finish_rows()? else {
+        let (counts, log) = writer.finish_rows()?;
+        report.counts = counts;
+        let Some(log) = log else {
             return Ok(());
         };
 

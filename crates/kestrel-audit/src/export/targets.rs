@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::Sequence;
 
-use super::ReplicaRecord;
+use crate::csv::CsvTargets;
 use crate::error::{AuditError, Result};
 use crate::output_file::resolve_target;
 use crate::signed_file::is_signed_log;
@@ -14,10 +14,8 @@ use crate::signed_file::is_signed_log;
 /// The files of one export. `-` is standard output.
 #[derive(Clone, Debug, Default)]
 pub struct ExportTargets {
-    /// The executed requests, as CSV.
-    pub orders: Option<PathBuf>,
-    /// The trades, as CSV.
-    pub trades: Option<PathBuf>,
+    /// The CSV files.
+    pub csv: CsvTargets,
     /// The signed log.
     pub log: Option<PathBuf>,
     /// The replica's evidence of equivocation.
@@ -27,9 +25,7 @@ pub struct ExportTargets {
 impl ExportTargets {
     /// Iterates over the targets that hold batches or rows.
     pub(super) fn iter_history_paths(&self) -> impl Iterator<Item = &Path> {
-        [&self.orders, &self.trades, &self.log]
-            .into_iter()
-            .filter_map(Option::as_deref)
+        self.csv.iter_paths().chain(self.log.as_deref())
     }
 
     /// Iterates over all targets.
@@ -43,10 +39,6 @@ impl ExportTargets {
         cluster: &Cluster,
         after_sequence: Sequence,
     ) -> Result<()> {
-        let has_content = |path: &Path| {
-            path.metadata()
-                .is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
-        };
         let refuse = |path: &Path, content: &str| {
             let path = path.display();
             Err(AuditError::Refused(format!(
@@ -73,30 +65,38 @@ impl ExportTargets {
     }
 }
 
-impl ReplicaRecord {
-    /// Fails if two targets name one file, or if one would replace a key, a configuration or the replica's data.
-    pub(super) fn check_targets(&self, targets: &ExportTargets) -> Result<()> {
-        let data_directory = self.data_directory.canonicalize().ok();
-        let mut resolved_paths = BTreeSet::new();
-        for path in targets.iter_paths() {
-            let resolved = resolve_target(path).map_err(AuditError::wrap_io("create", path))?;
-            let resolved = resolved.unwrap_or_else(|| path.to_owned());
-            let extension = resolved.extension().unwrap_or_default();
-            let is_data = data_directory
-                .as_ref()
-                .is_some_and(|directory| resolved.starts_with(directory));
+pub(crate) fn has_content(path: &Path) -> bool {
+    path.metadata()
+        .is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
+}
 
-            if extension == "key" || extension == "toml" || is_data {
-                return Err(AuditError::Refused(format!(
-                    "{} names a key, a configuration or the replica's data; use another path",
-                    path.display()
-                )));
-            }
-            if !resolved_paths.insert(resolved) {
-                let reason = "--orders, --trades, --log and --evidence must name different files";
-                return Err(AuditError::Refused(reason.to_owned()));
-            }
+/// Fails if two of `paths` name one file, or if one would replace a key, a configuration or a replica's data.
+pub(crate) fn check_targets<'a>(
+    paths: impl Iterator<Item = &'a Path>,
+    data_directory: Option<&Path>,
+) -> Result<()> {
+    let data_directory = data_directory.and_then(|directory| directory.canonicalize().ok());
+    let mut resolved_paths = BTreeSet::new();
+    for path in paths {
+        let resolved = resolve_target(path).map_err(AuditError::wrap_io("create", path))?;
+        let resolved = resolved.unwrap_or_else(|| path.to_owned());
+        let extension = resolved.extension().unwrap_or_default();
+        let is_data = data_directory
+            .as_ref()
+            .is_some_and(|directory| resolved.starts_with(directory));
+
+        if extension == "key" || extension == "toml" || is_data {
+            return Err(AuditError::Refused(format!(
+                "{} names a key, a configuration or the replica's data; use another path",
+                path.display()
+            )));
         }
-        Ok(())
+        if !resolved_paths.insert(resolved) {
+            return Err(AuditError::Refused(format!(
+                "the outputs must name different files, and two name {}",
+                path.display()
+            )));
+        }
     }
+    Ok(())
 }

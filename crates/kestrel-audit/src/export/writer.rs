@@ -15,8 +15,9 @@ use kestrel_protocol::ids::Sequence;
 use kestrel_storage::{Checkpoint, EncodedRun, FinalReader, StorageError};
 
 use super::ExportTargets;
-use crate::csv::{CsvText, Table, TableSelection};
+use crate::csv::{CsvText, CsvWriter, RowCollector, RowSelection, RowSink};
 use crate::error::{AuditError, Result};
+use crate::filter::RowFilter;
 use crate::notice::{Notice, Progress};
 use crate::output_file::OutputFile;
 use crate::pipeline::{
@@ -83,15 +84,6 @@ fn report_invalid_proof(kind: &str, point: HistoryPoint) -> AuditError {
     ))
 }
 
-fn create_csv_file(path: Option<&Path>, table: Table) -> Result<Option<OutputFile>> {
-    let Some(path) = path else {
-        return Ok(None);
-    };
-    let mut file = OutputFile::create(path)?;
-    file.write_bytes(table.format_header().as_bytes())?;
-    Ok(Some(file))
-}
-
 /// Batches, with what they did.
 struct Replayed {
     /// A later thread frees them, which saves the replay's time.
@@ -101,12 +93,16 @@ struct Replayed {
 
 impl Replayed {
     /// Without a `replayer`, the recording is empty.
-    fn from_batches(batches: Vec<Arc<Batch>>, replayer: Option<&mut Replayer>) -> Self {
+    fn from_batches(
+        batches: Vec<Arc<Batch>>,
+        replayer: Option<&mut Replayer>,
+        filter: &RowFilter,
+    ) -> Self {
         let recording = replayer.map(|replayer| {
             for batch in &batches {
                 replayer.replay_batch(batch, false, |_| {});
             }
-            replayer.take_recording()
+            replayer.take_recording(filter)
         });
         Self {
             batches,
@@ -115,7 +111,7 @@ impl Replayed {
     }
 
     /// Returns the sequence of the last batch, and the rows.
-    fn format_rows(self, selection: TableSelection) -> (Sequence, CsvText) {
+    fn format_rows(self, selection: RowSelection<'_>) -> (Sequence, CsvText) {
         let last = self.batches.last().expect("an item has a batch");
         (
             last.get_sequence(),
@@ -147,14 +143,13 @@ fn copy_run(
 
 /// The files of one export, before they have their names.
 pub(super) struct HistoryWriter {
-    orders: Option<OutputFile>,
-    trades: Option<OutputFile>,
+    cluster: Arc<Cluster>,
+    rows: RowCollector<CsvWriter>,
     log: Option<LogWriter>,
     /// `None` without a CSV file.
     replayer: Option<Replayer>,
     /// The end of the runs so far.
     pub point: HistoryPoint,
-    pub counts: RowCounts,
 }
 
 impl HistoryWriter {
@@ -165,14 +160,13 @@ impl HistoryWriter {
         reader: &mut FinalReader,
         continuation: Option<HistoryPoint>,
     ) -> Result<Self> {
-        let orders = create_csv_file(targets.orders.as_deref(), Table::Orders)?;
-        let trades = create_csv_file(targets.trades.as_deref(), Table::Trades)?;
+        let rows = RowCollector::new(CsvWriter::create(&targets.csv)?);
         let create_log = |path| LogWriter::create(path, cluster, reader, continuation);
         let log = targets.log.as_deref().map(create_log).transpose()?;
 
         let base = reader.base.take();
         let snapshot = base.as_ref().map(|base| &base.snapshot[..]);
-        let has_rows = orders.is_some() || trades.is_some();
+        let has_rows = targets.csv.iter_paths().next().is_some();
         let mut replayer = has_rows
             .then(|| Replayer::create(cluster, snapshot))
             .transpose()?;
@@ -180,26 +174,27 @@ impl HistoryWriter {
             replayer.rows_after = point.sequence;
         }
         Ok(Self {
-            orders,
-            trades,
+            cluster: cluster.clone(),
+            rows,
             log,
             replayer,
             point: base.map_or(cluster.get_genesis_point(), |base| base.manifest.point),
-            counts: RowCounts::default(),
         })
     }
 
     pub fn write_runs(
         &mut self,
         mut reader: FinalReader,
+        filter: &RowFilter,
         thread_count: Option<NonZeroUsize>,
         mut observer: impl FnMut(Notice),
     ) -> Result<()> {
         let start_sequence = self.point.sequence;
         let total = reader.last_sequence.0 - start_sequence.0;
-        let selection = TableSelection {
-            has_orders: self.orders.is_some(),
-            has_trades: self.trades.is_some(),
+        let selection = RowSelection {
+            cluster: &self.cluster,
+            filter,
+            has_table: self.rows.sink.list_tables(),
         };
         let thread_count = count_threads(thread_count);
 
@@ -211,8 +206,13 @@ impl HistoryWriter {
             Ok(items) => items.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         };
-        let replay =
-            |batches: Result<_>| Ok(Replayed::from_batches(batches?, self.replayer.as_mut()));
+        let replay = |batches: Result<_>| {
+            Ok(Replayed::from_batches(
+                batches?,
+                self.replayer.as_mut(),
+                filter,
+            ))
+        };
         let format = move |replayed: Result<Replayed>| {
             replayed.map(|replayed| replayed.format_rows(selection))
         };
@@ -226,21 +226,14 @@ impl HistoryWriter {
             for item in spawn_parallel_stage(scope, "audit-format", thread_count, replayed, format)
             {
                 let (sequence, text) = item?;
-                self.orders
-                    .iter_mut()
-                    .try_for_each(|file| file.write_bytes(&text.orders))?;
-                self.trades
-                    .iter_mut()
-                    .try_for_each(|file| file.write_bytes(&text.trades))?;
-                self.counts += text.counts;
-
-                text.clock_steps
-                    .into_iter()
-                    .for_each(|step| observer(Notice::ClockStep(step)));
+                for step in &text.clock_steps {
+                    observer(Notice::ClockStep(*step));
+                }
+                self.rows.add_text(0, text)?;
                 observer(Notice::Progress(Progress {
                     completed: sequence.0 - start_sequence.0,
                     total,
-                    request_count: self.counts.request_count,
+                    request_count: self.rows.counts.request_count,
                 }));
             }
             Ok(())
@@ -248,10 +241,9 @@ impl HistoryWriter {
     }
 
     /// Completes the CSV files, and returns the signed log for the caller to finish.
-    pub fn finish_rows(self) -> Result<Option<OutputFile>> {
-        for file in [self.orders, self.trades].into_iter().flatten() {
-            file.finish()?;
-        }
-        self.log.map(|log| log.entries.close()).transpose()
+    pub fn finish_rows(self) -> Result<(RowCounts, Option<OutputFile>)> {
+        let counts = self.rows.finish_files()?;
+        let log = self.log.map(|log| log.entries.close()).transpose()?;
+        Ok((counts, log))
     }
 }

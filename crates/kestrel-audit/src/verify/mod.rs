@@ -10,8 +10,10 @@
 //! | [`envelopes`], in parallel | The clients' signatures. It also formats the rows |
 //! | The calling thread | The CSV files |
 
+mod csv_files;
 mod envelopes;
 mod evidence;
+mod extract;
 mod log_files;
 mod receipt;
 mod receipt_search;
@@ -30,16 +32,19 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{Position, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use self::csv_files::CsvFiles;
 pub use self::envelopes::{EnvelopeFault, InvalidEnvelope};
 pub use self::evidence::verify_evidence;
+pub use self::extract::{ExtractOptions, extract_rows};
 use self::log_files::LogFiles;
 pub use self::receipt::{OperationEvidence, ReceiptOutcome, ReceiptReport, verify_receipt};
 use self::receipt_search::ReceiptSearch;
 use self::results::{Replayed, ResultChecker};
 use self::series::LogSeries;
 use self::state::{StateHeader, read_state, write_state};
-use crate::csv::{CsvComparison, CsvText, Table, TableSelection};
-use crate::error::{AuditError, Result};
+use crate::csv::{CsvText, RowCollector, RowSelection, RowSink};
+use crate::error::Result;
+use crate::filter::RowFilter;
 use crate::notice::{Notice, Progress};
 use crate::output_file::OutputFile;
 use crate::pipeline::{count_threads, spawn_parallel_stage, spawn_stage};
@@ -55,6 +60,12 @@ pub struct LogInputs {
     pub orders: Vec<PathBuf>,
     /// The same for the trades.
     pub trades: Vec<PathBuf>,
+    /// The same for the cancellations.
+    pub cancellations: Vec<PathBuf>,
+    /// The positions from the trades of all logs.
+    pub positions: Option<PathBuf>,
+    /// The filter with which the CSV files were written.
+    pub filter: RowFilter,
     /// A file that records what has been verified. If it exists, the logs must continue it, and only their later
     /// batches are replayed. It is created or replaced after a success.
     pub state: Option<PathBuf>,
@@ -117,7 +128,7 @@ struct Checked {
 }
 
 impl Checked {
-    fn from_replayed(cluster: &Cluster, selection: TableSelection, replayed: Replayed) -> Self {
+    fn from_replayed(selection: RowSelection<'_>, replayed: Replayed) -> Self {
         let batches = &replayed.batches;
         Self {
             file_index: replayed.file_index,
@@ -127,7 +138,7 @@ impl Checked {
                 .map(|entry| entry.batch.envelopes.len() as u64)
                 .sum(),
             invalid_envelopes: envelopes::find_invalid_envelopes(
-                cluster,
+                selection.cluster,
                 &replayed.registry,
                 batches,
             ),
@@ -136,86 +147,59 @@ impl Checked {
     }
 }
 
-/// The CSV files of one table: none, one for all logs, or one per log.
-struct CsvSeries(Vec<CsvComparison>);
-
-impl CsvSeries {
-    fn open(paths: &[PathBuf], table: Table, log_count: usize) -> Result<Self> {
-        if paths.len() > 1 && paths.len() != log_count {
-            return Err(AuditError::Refused(format!(
-                "there are {} {}s; expected one, or one for each of the {log_count} logs",
-                paths.len(),
-                table.get_kind()
-            )));
-        }
-        let files = paths.iter().map(|path| CsvComparison::open(path, table));
-        files.collect::<Result<_>>().map(Self)
-    }
-
-    fn compare_rows(
-        &mut self,
-        file_index: usize,
-        expected_text: &[u8],
-        row_count: u64,
-    ) -> Result<()> {
-        let index = if self.0.len() == 1 { 0 } else { file_index };
-        let file = self.0.get_mut(index);
-        file.map_or(Ok(()), |file| file.compare_rows(expected_text, row_count))
-    }
-
-    fn check_ends(&mut self) -> Result<()> {
-        self.0.iter_mut().try_for_each(CsvComparison::check_end)
-    }
-}
-
 /// The last stage.
-struct RowChecker {
-    orders: CsvSeries,
-    trades: CsvSeries,
+struct RowChecker<S> {
+    rows: RowCollector<S>,
     total_bytes: u64,
-    counts: RowCounts,
     envelope_count: u64,
     invalid_envelope_count: u64,
 }
 
-impl RowChecker {
-    fn open(inputs: &LogInputs, total_bytes: u64) -> Result<Self> {
-        Ok(Self {
-            orders: CsvSeries::open(&inputs.orders, Table::Orders, inputs.logs.len())?,
-            trades: CsvSeries::open(&inputs.trades, Table::Trades, inputs.logs.len())?,
-            total_bytes,
-            counts: RowCounts::default(),
-            envelope_count: 0,
-            invalid_envelope_count: 0,
-        })
-    }
-
+impl<S: RowSink> RowChecker<S> {
     fn handle_checked(
         &mut self,
         checked: Checked,
         observer: &mut impl FnMut(Notice),
     ) -> Result<()> {
-        let text = checked.text;
-        self.counts += text.counts;
         self.envelope_count += checked.envelope_count;
         self.invalid_envelope_count += checked.invalid_envelopes.len() as u64;
+        for step in &checked.text.clock_steps {
+            observer(Notice::ClockStep(*step));
+        }
+        for envelope in checked.invalid_envelopes {
+            observer(Notice::InvalidEnvelope(envelope));
+        }
 
-        let steps = text.clock_steps.into_iter().map(Notice::ClockStep);
-        let envelopes = checked
-            .invalid_envelopes
-            .into_iter()
-            .map(Notice::InvalidEnvelope);
-        let progress = Notice::Progress(Progress {
+        self.rows.add_text(checked.file_index, checked.text)?;
+        observer(Notice::Progress(Progress {
             completed: checked.read_bytes,
             total: self.total_bytes,
-            request_count: self.counts.request_count,
-        });
-        steps.chain(envelopes).chain([progress]).for_each(observer);
+            request_count: self.rows.counts.request_count,
+        }));
+        Ok(())
+    }
 
-        self.orders
-            .compare_rows(checked.file_index, &text.orders, text.counts.request_count)?;
-        self.trades
-            .compare_rows(checked.file_index, &text.trades, text.counts.trade_count)
+    /// Completes the files, and returns the report.
+    fn finish_report(
+        self,
+        earlier: Option<StateHeader>,
+        results: &ResultChecker,
+    ) -> Result<LogReport> {
+        let engine = &results.replayer.engine;
+        Ok(LogReport {
+            start: earlier.map_or(results.start, |header| header.start),
+            new_start: results.start,
+            row_start: results.row_start,
+            end: engine.get_point(),
+            next_position: engine.get_next_position(),
+            end_timestamp: engine.get_timestamp(),
+            counts: self.rows.finish_files()?,
+            envelope_count: self.envelope_count,
+            proof_count: results.proof_count,
+            invalid_envelope_count: self.invalid_envelope_count,
+            earlier_invalid_envelope_count: earlier
+                .map_or(0, |header| header.invalid_envelope_count),
+        })
     }
 }
 
@@ -248,6 +232,23 @@ pub fn verify_logs(
     cluster: &Arc<Cluster>,
     inputs: &LogInputs,
     receipts: &mut [ReceiptReport],
+    observer: impl FnMut(Notice),
+) -> Result<LogReport> {
+    replay_logs(
+        cluster,
+        inputs,
+        || CsvFiles::open(inputs),
+        receipts,
+        observer,
+    )
+}
+
+/// Verifies `inputs.logs`, and passes their rows to the result of `open_sink`.
+fn replay_logs<S: RowSink>(
+    cluster: &Arc<Cluster>,
+    inputs: &LogInputs,
+    open_sink: impl FnOnce() -> Result<S>,
+    receipts: &mut [ReceiptReport],
     mut observer: impl FnMut(Notice),
 ) -> Result<LogReport> {
     let state_path = inputs.state.as_deref();
@@ -263,12 +264,17 @@ pub fn verify_logs(
     let covered = earlier.map(|_| replayer.engine.get_point());
     let files = LogFiles::open(cluster, &inputs.logs)?;
     let headers: VecDeque<_> = files.iter_headers().collect();
-    let mut rows = RowChecker::open(inputs, headers.iter().map(|header| header.file_bytes).sum())?;
-    let search = ReceiptSearch::new(receipts);
-    let mut results = ResultChecker::new(cluster, replayer, search, inputs.orders.len() > 1);
-    let selection = TableSelection {
-        has_orders: !inputs.orders.is_empty(),
-        has_trades: !inputs.trades.is_empty(),
+    let mut rows = RowChecker {
+        rows: RowCollector::new(open_sink()?),
+        total_bytes: headers.iter().map(|header| header.file_bytes).sum(),
+        envelope_count: 0,
+        invalid_envelope_count: 0,
+    };
+    let mut results = ResultChecker::new(cluster, replayer, ReceiptSearch::new(receipts), inputs);
+    let selection = RowSelection {
+        cluster,
+        filter: &inputs.filter,
+        has_table: rows.rows.sink.list_tables(),
     };
 
     thread::scope(|scope| {
@@ -283,18 +289,16 @@ pub fn verify_logs(
             proven.filter_map(|item| item.and_then(|item| results.handle_item(item)).transpose());
         let replayed = spawn_stage(scope, "audit-replay", replayed);
         let check = |replayed: Result<_>| {
-            replayed.map(|replayed| Checked::from_replayed(cluster, selection, replayed))
+            replayed.map(|replayed| Checked::from_replayed(selection, replayed))
         };
         spawn_parallel_stage(scope, "audit-check", thread_count, replayed, check)
             .try_for_each(|checked| rows.handle_checked(checked?, &mut observer))
     })?;
-    rows.orders.check_ends()?;
-    rows.trades.check_ends()?;
+    let report = rows.finish_report(earlier, &results)?;
     for receipt in receipts {
         results.receipts.compare_receipt(receipt, results.start)?;
     }
 
-    let report = create_report(earlier, &results, &rows);
     if let Some(file) = state_file {
         let header = StateHeader {
             start: report.start,
@@ -304,25 +308,4 @@ pub fn verify_logs(
         write_state(file, header, &results.replayer)?;
     }
     Ok(report)
-}
-
-fn create_report(
-    earlier: Option<StateHeader>,
-    results: &ResultChecker,
-    rows: &RowChecker,
-) -> LogReport {
-    let engine = &results.replayer.engine;
-    LogReport {
-        start: earlier.map_or(results.start, |header| header.start),
-        new_start: results.start,
-        row_start: results.row_start,
-        end: engine.get_point(),
-        next_position: engine.get_next_position(),
-        end_timestamp: engine.get_timestamp(),
-        counts: rows.counts,
-        envelope_count: rows.envelope_count,
-        proof_count: results.proof_count,
-        invalid_envelope_count: rows.invalid_envelope_count,
-        earlier_invalid_envelope_count: earlier.map_or(0, |header| header.invalid_envelope_count),
-    }
 }

@@ -9,13 +9,14 @@ use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::engine::ClientProfile;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, Sequence};
 
-use super::HistoryStart;
 use super::envelopes::{
     EnvelopeFault, Registration, Registry, ReplayedBatch, find_invalid_envelopes,
 };
 use super::receipt_search::ReceiptSearch;
 use super::series::{ChainBreak, ProvenBatches, SeriesItem};
+use super::{HistoryStart, LogInputs};
 use crate::error::{AuditError, Defect, Result};
+use crate::filter::RowFilter;
 use crate::replay::{Recording, Replayer, has_position};
 
 /// Replayed batches, whose envelopes and rows other threads check.
@@ -39,6 +40,7 @@ pub(super) struct ResultChecker {
     pub proof_count: u64,
     /// Whether each log has an orders file of its own.
     has_orders_per_log: bool,
+    filter: RowFilter,
     /// The logs so far.
     paths: Vec<PathBuf>,
     registry: Arc<Registry>,
@@ -51,7 +53,7 @@ impl ResultChecker {
         cluster: &Arc<Cluster>,
         replayer: Replayer,
         receipts: ReceiptSearch,
-        has_orders_per_log: bool,
+        inputs: &LogInputs,
     ) -> Self {
         let mut checker = Self {
             cluster: cluster.clone(),
@@ -60,7 +62,8 @@ impl ResultChecker {
             row_start: HistoryStart::default(),
             receipts,
             proof_count: 0,
-            has_orders_per_log,
+            has_orders_per_log: inputs.orders.len() > 1,
+            filter: inputs.filter.clone(),
             paths: Vec::new(),
             registry: Arc::default(),
             primary: None,
@@ -142,7 +145,7 @@ impl ResultChecker {
             read_bytes: proven.read_bytes,
             batches,
             registry: self.registry.clone(),
-            recording: self.replayer.take_recording(),
+            recording: self.replayer.take_recording(&self.filter),
         })
     }
 
@@ -193,7 +196,7 @@ impl ResultChecker {
             if batch.parent == self.replayer.engine.get_point() {
                 let (batch, _) = self.replay_batch(batch, false);
                 replayed.push(batch);
-                self.replayer.take_recording();
+                self.replayer.take_recording(&self.filter);
                 if index < chain_break.index {
                     start = self.get_next_start();
                 }

@@ -122,7 +122,10 @@ fn change_that_loses_or_obscures_a_value_fails_with_its_cause() {
             "has client_order_id_text",
         ),
         (
-            edit("Z,#1234567890123451,", "Z,#1234567890123451,,note"),
+            edit(
+                "Z,#1234567890123451,,0,,,",
+                "Z,#1234567890123451,,0,,,,note",
+            ),
             "outside the columns",
         ),
         (

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_audit::{
-    AuditError, ExportOptions, ExportReport, ExportTargets, LogInputs, LogReport, Notice,
-    ReceiptReport, ReplicaRecord, verify_logs,
+    AuditError, CsvTargets, ExportOptions, ExportReport, ExportTargets, LogInputs, LogReport,
+    Notice, ReceiptReport, ReplicaRecord, verify_logs,
 };
 use kestrel_book::{Book, ClientOrderId, NewOrder, Operation, Quantity, Side};
 use kestrel_config::{ClusterConfig, ClusterDirectory, DevelopmentOptions};
@@ -210,12 +210,15 @@ impl Venue {
     /// Returns the next request of `client`: an order for 1000 ACME at 10.25, whose id has 16 digits.
     pub fn sign_order(&mut self, client: u32, side: Side) -> Envelope {
         const FIRST_ID: u64 = 1_234_567_890_123_450;
+        let id = FIRST_ID + self.numbers[client as usize] + 1;
+        self.sign_operation(client, &encode_order(id, side, "10.25"))
+    }
+
+    /// Returns the next request of `client`.
+    pub fn sign_operation(&mut self, client: u32, operation: &[u8]) -> Envelope {
         let number = &mut self.numbers[client as usize];
         *number += 1;
-        let body = encode_request(
-            *number,
-            Action::Execute(&encode_order(FIRST_ID + *number, side, "10.25")),
-        );
+        let body = encode_request(*number, Action::Execute(operation));
         self.sign_envelope(ClientId(client), &body, false)
     }
 
@@ -329,8 +332,11 @@ impl Venue {
         let get_target = |extension| Some(self.get_path(&format!("{name}.{extension}")));
         ExportOptions {
             targets: ExportTargets {
-                orders: get_target("orders"),
-                trades: get_target("trades"),
+                csv: CsvTargets {
+                    orders: get_target("orders"),
+                    trades: get_target("trades"),
+                    ..CsvTargets::default()
+                },
                 log: get_target("log"),
                 evidence: None,
             },

@@ -6,4 +6,5 @@ mod envelopes;
 mod fixture;
 mod prune;
 mod receipts;
+mod reconciliation;
 mod series;

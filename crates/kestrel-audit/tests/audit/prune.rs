@@ -80,7 +80,7 @@ fn export_that_fails_or_is_interrupted_permits_no_prune() {
     venue.trade_past_checkpoints(3);
 
     let mut options = venue.create_options("second", true);
-    options.targets.trades = Some("/dev/full".into());
+    options.targets.csv.trades = Some("/dev/full".into());
     assert_error(
         venue.get_record().export_history(&options, |_| {}),
         "cannot write /dev/full",
@@ -170,7 +170,7 @@ fn export_replaces_no_log_that_a_prune_relies_on() {
 
     let path = Some(venue.get_path("day.log"));
     let mut replacements = [(); 3].map(|()| ExportOptions::default());
-    replacements[0].targets.orders.clone_from(&path);
+    replacements[0].targets.csv.orders.clone_from(&path);
     replacements[1].targets.evidence.clone_from(&path);
     replacements[2].is_incremental = true;
     replacements[2].targets = ExportTargets {

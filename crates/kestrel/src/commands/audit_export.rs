@@ -2,21 +2,36 @@
 
 use std::path::PathBuf;
 
-use anyhow::bail;
-use kestrel_audit::{ExportOptions, ExportReport, ExportTargets, Notice, ReplicaRecord};
+use anyhow::anyhow;
+use kestrel_audit::{
+    AuditError, ExportOptions, ExportReport, ExportTargets, Notice, ReplicaRecord,
+};
 use kestrel_protocol::ids::Sequence;
 
 use super::audit_resources::{ResourceArguments, measure_directory, update_progress};
+use super::audit_rows::{
+    CSV_ARGUMENT_IDS, CsvArguments, FilterArguments, describe_counts, warn_if_empty,
+};
 use crate::arguments::{DataArguments, LocalReplica};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
-use crate::output::{OutputClosed, format_count};
+use crate::output::{OutputClosed, Progress, format_count};
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("csv").args(CSV_ARGUMENT_IDS).multiple(true))]
+#[command(group = clap::ArgGroup::new("targets").args(CSV_ARGUMENT_IDS).args(["log", "evidence"]).multiple(true).required(true))]
 pub struct Arguments {
     #[command(flatten)]
     data: DataArguments,
     #[command(flatten)]
-    targets: Targets,
+    csv: CsvArguments,
+    /// Write the signed log, for `kestrel audit verify`; only this export permits a prune
+    #[arg(long, value_name = "F")]
+    log: Option<PathBuf>,
+    /// Write the replica's evidence of equivocation, for `kestrel audit verify`
+    #[arg(long, value_name = "F")]
+    evidence: Option<PathBuf>,
+    #[command(flatten)]
+    filter: FilterArguments,
     /// Export only the batches after the last --log export of this replica
     #[arg(long = "new")]
     is_incremental: bool,
@@ -27,39 +42,17 @@ pub struct Arguments {
     resources: ResourceArguments,
 }
 
-#[derive(clap::Args)]
-#[group(required = true)]
-struct Targets {
-    /// Write the executed requests as CSV, in final order; - is standard output
-    #[arg(long, value_name = "F")]
-    orders: Option<PathBuf>,
-    /// Write the trades as CSV
-    #[arg(long, value_name = "F")]
-    trades: Option<PathBuf>,
-    /// Write the signed log, for `kestrel audit verify`; only this export permits a prune
-    #[arg(long, value_name = "F")]
-    log: Option<PathBuf>,
-    /// Write the replica's evidence of equivocation, for `kestrel audit verify`
-    #[arg(long, value_name = "F")]
-    evidence: Option<PathBuf>,
-}
-
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let replica = arguments.data.load()?;
-    let Targets {
-        orders,
-        trades,
-        log,
-        evidence,
-    } = arguments.targets;
-    let has_history = orders.is_some() || trades.is_some() || log.is_some();
+    let csv = arguments.csv.into_targets();
+    let has_history = csv.iter_paths().next().is_some() || arguments.log.is_some();
     let options = ExportOptions {
         targets: ExportTargets {
-            orders,
-            trades,
-            log,
-            evidence,
+            csv,
+            log: arguments.log,
+            evidence: arguments.evidence,
         },
+        filter: arguments.filter.to_filter(&replica.config)?,
         is_incremental: arguments.is_incremental,
         can_overwrite: arguments.can_overwrite,
         awaited_sequence: has_history
@@ -77,22 +70,35 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
     let record = ReplicaRecord::new(&replica.directory, replica.config.cluster, replica.id);
     let mut progress_bar = None;
-    let result = record.export_history(&options, |notice| match notice {
-        Notice::Progress(progress) => update_progress(&mut progress_bar, "exporting", progress),
-        Notice::ClockStep(step) => print_notice!("{step}"),
-        Notice::InvalidEnvelope(envelope) => print_notice!("{envelope}"),
+    let result = record.export_history(&options, |notice| {
+        print_export_notice(&mut progress_bar, notice);
     });
     drop(progress_bar);
 
-    match result {
-        Ok(report) => print_report(&options.targets, &report),
-        Err(error) if !error.is_broken_pipe() => bail!(error),
-        Err(_) if options.targets.iter_paths().count() > 1 => {
-            bail!("a pipe was closed, so the export is incomplete")
-        }
-        Err(_) => bail!(OutputClosed),
-    }
+    let target_count = options.targets.iter_paths().count();
+    let report = result.map_err(|error| convert_export_error(error, target_count))?;
+    warn_if_empty(&options.filter, report.counts);
+    print_report(&options.targets, &report);
     Ok(())
+}
+
+/// Prints to standard error, because standard output may be a target.
+pub fn print_export_notice(progress_bar: &mut Option<Progress>, notice: Notice) {
+    match notice {
+        Notice::Progress(progress) => update_progress(progress_bar, "exporting", progress),
+        Notice::ClockStep(step) => print_notice!("{step}"),
+        Notice::InvalidEnvelope(envelope) => print_notice!("{envelope}"),
+    }
+}
+
+pub fn convert_export_error(error: AuditError, target_count: usize) -> anyhow::Error {
+    if !error.is_broken_pipe() {
+        anyhow!(error)
+    } else if target_count > 1 {
+        anyhow!("a pipe was closed, so the export is incomplete")
+    } else {
+        anyhow!(OutputClosed)
+    }
 }
 
 /// Returns the last batch that a running replica has executed, if a quorum is active and so will make it final.
@@ -116,10 +122,9 @@ fn print_report(targets: &ExportTargets, report: &ExportReport) {
 
     let batches = format_count(report.last_sequence.0 - report.after_sequence.0, "batch");
     let range = format!("{batches} through sequence {}", report.last_sequence);
-    if targets.orders.is_some() || targets.trades.is_some() {
-        let requests = format_count(report.counts.request_count, "request");
-        let trades = format_count(report.counts.trade_count, "trade");
-        print_notice!("Exported {range}: {requests} and {trades}.");
+    if targets.csv.iter_paths().next().is_some() {
+        let counts = describe_counts(&targets.csv, report.counts);
+        print_notice!("Exported {range}: {counts}.");
     } else if targets.log.is_some() {
         print_notice!("Exported {range}.");
     }

@@ -1,7 +1,6 @@
 //! `kestrel audit verify`: checks logs, CSV exports, receipts and evidence with `cluster.toml` alone.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::bail;
 use kestrel_audit::{
@@ -16,18 +15,37 @@ use kestrel_protocol::engine::{AdminOperation, AdminResult};
 use kestrel_protocol::ids::RulesVersion;
 
 use super::audit_resources::{ResourceArguments, measure_files, update_progress};
+use super::audit_rows::{CSV_ARGUMENT_IDS, FilterArguments};
 use crate::describe::{describe_operation, describe_result};
 use crate::output::format_count;
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("inputs").args(["log", "receipt", "evidence"]).multiple(true).required(true))]
-pub struct Arguments {
+pub struct ClusterArguments {
     /// The path of cluster.toml
     #[arg(long, value_name = "FILE", required_unless_present = "directory")]
     cluster: Option<PathBuf>,
     /// A directory that holds cluster.toml, in place of --cluster
     #[arg(long = "dir", value_name = "D", env = "KESTREL_DIR")]
     directory: Option<PathBuf>,
+}
+
+impl ClusterArguments {
+    pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {
+        let path = match (&self.cluster, &self.directory) {
+            (Some(path), _) => path.clone(),
+            (None, Some(root)) => ClusterDirectory::new(root).get_cluster_path(),
+            (None, None) => unreachable!("one of the two arguments is required"),
+        };
+        Ok(ClusterConfig::load(&path)?)
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("csv").args(CSV_ARGUMENT_IDS).multiple(true))]
+#[command(group = clap::ArgGroup::new("inputs").args(["log", "receipt", "evidence"]).multiple(true).required(true))]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
     /// Signed logs from `kestrel audit export --log`, oldest first; they may overlap
     #[arg(long, value_name = "F", num_args = 1..)]
     log: Vec<PathBuf>,
@@ -37,6 +55,14 @@ pub struct Arguments {
     /// A trades file that must hold exactly the trades of the logs, or one such file per log
     #[arg(long, value_name = "F", num_args = 1.., requires = "log")]
     trades: Vec<PathBuf>,
+    /// A cancellations file that must hold exactly those of the logs, or one such file per log
+    #[arg(long, value_name = "F", num_args = 1.., requires = "log")]
+    cancellations: Vec<PathBuf>,
+    /// A positions file that must hold exactly the sums of the logs' trades
+    #[arg(long, value_name = "F", requires = "log")]
+    positions: Option<PathBuf>,
+    #[command(flatten)]
+    filter: FilterArguments,
     /// Continue the verification that this file records, if it exists, and then record this one in it
     #[arg(long, value_name = "F", requires = "log")]
     state: Option<PathBuf>,
@@ -53,11 +79,12 @@ pub struct Arguments {
 /// Every check has passed, and the history holds invalid envelopes. It has an exit status of its own.
 #[derive(Debug, thiserror::Error)]
 #[error("the history holds {}; everything else is valid", format_count(*.0, "invalid envelope"))]
-pub struct InvalidEnvelopes(u64);
+pub struct InvalidEnvelopes(pub u64);
 
 /// A closed pipe never ends the checks early, and never hides their exit status.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let cluster = load_cluster(&arguments)?;
+    let config = arguments.cluster.load_config()?;
+    let cluster = config.cluster.clone();
     let receipts = arguments
         .receipt
         .iter()
@@ -69,7 +96,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
     let has_logs = !arguments.log.is_empty();
     let report = has_logs
-        .then(|| check_logs(&cluster, &arguments, &mut receipts))
+        .then(|| check_logs(&config, &arguments, &mut receipts))
         .transpose()?;
 
     let mut lines = vec![format!("Cluster {}", cluster.id)];
@@ -89,18 +116,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn load_cluster(arguments: &Arguments) -> anyhow::Result<Arc<Cluster>> {
-    let path = match (&arguments.cluster, &arguments.directory) {
-        (Some(path), _) => path.clone(),
-        (None, Some(root)) => ClusterDirectory::new(root).get_cluster_path(),
-        (None, None) => unreachable!("one of the two arguments is required"),
-    };
-    Ok(ClusterConfig::load(&path)?.cluster)
-}
-
 /// Prints clock steps and invalid envelopes as they are found, since their number has no limit.
 fn check_logs(
-    cluster: &Arc<Cluster>,
+    config: &ClusterConfig,
     arguments: &Arguments,
     receipts: &mut [ReceiptReport],
 ) -> anyhow::Result<LogReport> {
@@ -108,6 +126,9 @@ fn check_logs(
         logs: arguments.log.clone(),
         orders: arguments.orders.clone(),
         trades: arguments.trades.clone(),
+        cancellations: arguments.cancellations.clone(),
+        positions: arguments.positions.clone(),
+        filter: arguments.filter.to_filter(config)?,
         state: arguments.state.clone(),
         thread_count: arguments.resources.thread_count,
     };
@@ -116,7 +137,7 @@ fn check_logs(
         .prepare_process(measure_files(&inputs.logs));
 
     let mut progress_bar = None;
-    let report = verify_logs(cluster, &inputs, receipts, |notice| match notice {
+    let report = verify_logs(&config.cluster, &inputs, receipts, |notice| match notice {
         Notice::Progress(progress) => update_progress(&mut progress_bar, "verifying", progress),
         Notice::ClockStep(step) => _ = print_line!("{step}"),
         Notice::InvalidEnvelope(envelope) => _ = print_line!("{envelope}"),
@@ -163,6 +184,16 @@ fn describe_logs(report: &LogReport, arguments: &Arguments) -> Vec<String> {
             report.counts.request_count,
         ),
         ("trades", arguments.trades.len(), report.counts.trade_count),
+        (
+            "cancellations",
+            arguments.cancellations.len(),
+            report.counts.cancellation_count,
+        ),
+        (
+            "positions",
+            arguments.positions.iter().len(),
+            report.counts.position_count,
+        ),
     ];
     for (name, file_count, row_count) in tables {
         let rows = format_count(row_count, "row");

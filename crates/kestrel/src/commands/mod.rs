@@ -1,8 +1,10 @@
 //! The commands, one per file.
 
 mod audit_export;
+mod audit_extract;
 mod audit_prune;
 mod audit_resources;
+mod audit_rows;
 mod audit_verify;
 mod book;
 mod cluster_assemble;
@@ -84,6 +86,8 @@ pub enum AuditCommand {
     Export(audit_export::Arguments),
     /// Check signed logs, CSV exports, receipts and evidence offline, with cluster.toml alone
     Verify(audit_verify::Arguments),
+    /// Verify signed logs, and write their rows as CSV, with cluster.toml alone
+    Extract(audit_extract::Arguments),
     /// Remove the archived history that has been exported as a signed log
     Prune(audit_prune::Arguments),
 }
@@ -109,6 +113,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Relay(arguments) => relay::run_command(arguments),
         Command::Audit(AuditCommand::Export(arguments)) => audit_export::run_command(arguments),
         Command::Audit(AuditCommand::Verify(arguments)) => audit_verify::run_command(arguments),
+        Command::Audit(AuditCommand::Extract(arguments)) => audit_extract::run_command(arguments),
         Command::Audit(AuditCommand::Prune(arguments)) => audit_prune::run_command(arguments),
         Command::Keys(command) => keys::run_command(command),
         Command::Firm(command) => firm::run_command(command),
