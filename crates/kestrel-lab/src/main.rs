@@ -19,6 +19,8 @@ enum Command {
     Bench(Box<bench::BenchArguments>),
     /// Times one engine with the real book, without network, authentication or log.
     BenchEngine(engine_bench::EngineBenchArguments),
+    /// Measures the peak memory of a replica's state with every quota of every firm full.
+    BenchMemory(engine_bench::memory::MemoryBenchArguments),
     /// Measures the latency of the bare I/O that a request cannot avoid.
     Floor(Box<floor::Arguments>),
     /// Merges the reports of several bench or floor processes.
@@ -44,6 +46,7 @@ enum Command {
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Bench(arguments) => bench::run(&arguments),
+        Command::BenchMemory(arguments) => engine_bench::memory::run_command(arguments),
         Command::BenchEngine(arguments) => engine_bench::run_command(arguments),
         Command::Floor(arguments) => floor::run(&arguments),
         Command::Merge(arguments) => bench::run_merge(&arguments),

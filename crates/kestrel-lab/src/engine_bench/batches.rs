@@ -18,15 +18,24 @@ use crate::workload::{Generator, GeneratorOptions, RequestSource, ScheduledReque
 const CLIENT_COUNT: u32 = 16;
 /// Requests per second of all keys. It decides how many requests an order with a lifetime in seconds outlives.
 const RATE: f64 = 1e6;
-const REPLICA_COUNT: u8 = 7;
+pub(super) const REPLICA_COUNT: u8 = 7;
 /// A request is acknowledged by its session's first request at least this many batches later.
 const ACKNOWLEDGEMENT_LAG_BATCHES: usize = 4;
 const SETUP_BATCH_REQUEST_COUNT: usize = 4096;
 /// A time in 2027, so that timestamps have their real encoded size.
-const FIRST_TIMESTAMP: Timestamp = Timestamp(1_800_000_000_000_000);
+pub(super) const FIRST_TIMESTAMP: Timestamp = Timestamp(1_800_000_000_000_000);
 
 /// Returns a cluster whose keys are placeholders, because an engine verifies no signature.
 pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
+    create_cluster_with_quotas(limits, Quotas::DEVELOPMENT, CLIENT_COUNT)
+}
+
+/// Client `i` belongs to firm `i % REPLICA_COUNT`.
+pub(super) fn create_cluster_with_quotas(
+    limits: Limits,
+    quotas: Quotas,
+    client_count: u32,
+) -> Arc<Cluster> {
     let create_key = |byte| PublicKey {
         signing: [byte; 32],
         exchange: [byte; 32],
@@ -43,12 +52,21 @@ pub fn create_cluster(limits: Limits) -> Arc<Cluster> {
     let genesis = Genesis {
         name: "engine benchmark".into(),
         members: (0..REPLICA_COUNT).map(create_member).collect(),
-        clients: (0..CLIENT_COUNT).map(create_client).collect(),
+        clients: (0..client_count).map(create_client).collect(),
         limits,
         application: BookConfiguration::default().encode(),
-        quotas: Some(Quotas::DEVELOPMENT),
+        quotas: Some(quotas),
     };
     Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).expect("the genesis is valid"))
+}
+
+pub(super) fn create_envelope(client: ClientId, body: Vec<u8>) -> Envelope {
+    let header = EnvelopeHeader {
+        client,
+        nonce: 0,
+        needs_receipt: false,
+    };
+    Envelope::from((header, body.into_boxed_slice().into(), Signature([0; 64])))
 }
 
 /// One chain of batches: the sessions' opening, the preload, and then the timed flow.
@@ -173,18 +191,10 @@ impl BatchSource {
     }
 
     fn create_batch(&mut self, bodies: Vec<Vec<u8>>) -> Batch {
-        let create_envelope = |(client, body): (u32, Vec<u8>)| {
-            let header = EnvelopeHeader {
-                client: ClientId(client),
-                nonce: 0,
-                needs_receipt: false,
-            };
-            Envelope::from((header, body.into_boxed_slice().into(), Signature([0; 64])))
-        };
         let envelopes = (0..)
             .zip(bodies)
             .filter(|(_, body)| !body.is_empty())
-            .map(create_envelope)
+            .map(|(client, body)| create_envelope(ClientId(client), body))
             .collect();
         let batch = Batch::from(BatchContent {
             parent: self.point,

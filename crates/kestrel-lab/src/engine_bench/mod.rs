@@ -1,6 +1,8 @@
 //! `kestrel-lab bench-engine`: the cost of execution alone, with the real book, on one thread.
 
 mod batches;
+mod full_quotas;
+pub mod memory;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
