@@ -28,7 +28,7 @@ impl Book {
     ) -> Result<bool, RejectReason> {
         if !self.is_ordinary(Demand::new(taker, reach)) {
             let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
-            self.work_units += compute_sum_work_units(ladder.len());
+            self.work_units += compute_sum_work_units(ladder.get_length());
         }
         let quantity = u128::from(taker.open_quantity);
         let totals = self.sum_levels(reach, |totals| totals.quantity >= quantity);
@@ -59,10 +59,12 @@ impl Book {
     }
 
     fn sum_levels(&self, reach: Reach, is_enough: impl Fn(Totals) -> bool) -> Totals {
-        let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
         let iter_levels = |start_rank| {
-            let levels = ladder.range(start_rank..=reach.limit_rank);
-            levels.map(|(&rank, &slot)| (rank, Totals::from_level(&self.store.levels[slot])))
+            let levels = self
+                .store
+                .iter_ladder(reach.listing, reach.maker_side, start_rank);
+            let levels = levels.take_while(|(rank, _)| *rank <= reach.limit_rank);
+            levels.map(|(rank, slot)| (rank, Totals::from_level(&self.store.levels[slot])))
         };
         let ladder_id = (reach.listing, reach.maker_side);
         (self.store.spans).sum_levels(ladder_id, reach.limit_rank, is_enough, iter_levels)

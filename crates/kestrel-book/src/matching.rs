@@ -201,11 +201,10 @@ impl Book {
 
     /// Iterates over the levels in `reach`, best first.
     pub(crate) fn iter_levels(&self, reach: Reach) -> impl Iterator<Item = (Slot, &Level)> {
-        let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
-        let levels = ladder.iter();
+        let levels = self.store.iter_ladder(reach.listing, reach.maker_side, 0);
         levels
-            .take_while(move |(rank, _)| **rank <= reach.limit_rank)
-            .map(|(_, &slot)| (slot, &self.store.levels[slot]))
+            .take_while(move |(rank, _)| *rank <= reach.limit_rank)
+            .map(|(_, slot)| (slot, &self.store.levels[slot]))
     }
 
     /// Trades `taker` against the orders in `reach`. Its open quantity becomes what may still rest.

@@ -4,7 +4,7 @@
 //! one kind of operation by one load. The passes are short loops, because a prefetch that misses the TLB overlaps only
 //! with those among the next few hundred instructions. A wrong guess only wastes a load.
 
-use kestrel_memory::{NO_SLOT, Slot};
+use kestrel_memory::{Descent, NO_SLOT, Slot, prefetch_line};
 
 use crate::store::{LEVEL_LIST, LevelKey, Order, Owner, SESSION_LIST, Store, compute_rank};
 use crate::{Operation, Price, Side};
@@ -26,6 +26,15 @@ struct EntryChain {
     listing: u32,
     maker_side: Side,
     limit_rank: u64,
+    may_rest: bool,
+}
+
+/// A level that will probably be created or removed.
+#[derive(Clone, Copy)]
+struct LevelChange {
+    listing: Slot,
+    side: Side,
+    rank: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -35,6 +44,8 @@ struct ReplaceChain {
     order: u32,
     session: u32,
     level: u32,
+    /// The level of the original order.
+    original: Slot,
     price: Price,
 }
 
@@ -47,6 +58,8 @@ pub struct Chains {
     replacements: Vec<ReplaceChain>,
     /// The best level that each crossing order reaches, and then that level's first order.
     makers: Vec<Slot>,
+    level_changes: Vec<LevelChange>,
+    descents: Vec<Descent>,
 }
 
 impl Store {
@@ -55,7 +68,9 @@ impl Store {
         self.prefetch_buckets(chains);
         self.prefetch_records(chains);
         self.prefetch_linked_records(chains);
+        self.prefetch_emptied_levels(chains);
         self.prefetch_new_levels_and_makers(chains);
+        self.prefetch_ladders(chains);
     }
 
     fn start_chains(&self, operations: &[PreparedOperation], chains: &mut Chains) {
@@ -63,6 +78,7 @@ impl Store {
         chains.removals.clear();
         chains.replacements.clear();
         chains.makers.clear();
+        chains.level_changes.clear();
         for &PreparedOperation {
             owner,
             ref operation,
@@ -85,6 +101,7 @@ impl Store {
                         limit_rank: order
                             .price
                             .map_or(u64::MAX, |price| compute_rank(maker_side, price)),
+                        may_rest: order.price.is_some(),
                     });
                 }
                 Some(Operation::Cancel {
@@ -101,6 +118,7 @@ impl Store {
                         order: self.hash_order(owner, replacement.client_order_id),
                         session: self.hash_session(owner),
                         level: 0,
+                        original: NO_SLOT,
                         price: replacement.price,
                     });
                     chains
@@ -170,7 +188,55 @@ impl Store {
             {
                 self.levels.prefetch(level);
                 chains.makers.push(level);
+            } else if chain.level == NO_SLOT && chain.may_rest {
+                let change = LevelChange {
+                    listing: chain.listing,
+                    side: chain.maker_side.get_opposite(),
+                    rank: !chain.limit_rank,
+                };
+                self.prefetch_listing(change, &mut chains.level_changes);
             }
+        }
+    }
+
+    /// Follows each order that is alone at its level to the level's bucket and to its listing.
+    fn prefetch_emptied_levels(&self, chains: &mut Chains) {
+        for order in chains
+            .removals
+            .iter()
+            .filter_map(|&slot| self.orders.get(slot))
+        {
+            let level = &self.levels[order.containers[LEVEL_LIST]];
+            self.listings.prefetch(level.listing);
+            if level.order_count == 1 {
+                self.level_index.prefetch(self.hash_level(level.get_key()));
+                let change = LevelChange {
+                    listing: level.listing,
+                    side: level.side,
+                    rank: compute_rank(level.side, level.price),
+                };
+                self.prefetch_listing(change, &mut chains.level_changes);
+            }
+        }
+    }
+
+    /// Starts loading the roots of the ladders that `change` needs, and queues it for [`Self::prefetch_ladders`].
+    #[inline(always)]
+    fn prefetch_listing(&self, change: LevelChange, level_changes: &mut Vec<LevelChange>) {
+        if let Some(listing) = self.listings.get(change.listing) {
+            prefetch_line(&raw const listing.ladders);
+            level_changes.push(change);
+        }
+    }
+
+    fn prefetch_ladders(&self, chains: &mut Chains) {
+        let descents = chains.level_changes.iter().filter_map(|change| {
+            let ladder = &self.listings[change.listing].ladders[change.side as usize];
+            self.ladder_nodes.begin_descent(ladder, change.rank)
+        });
+        chains.descents.extend(descents);
+        while !chains.descents.is_empty() {
+            (chains.descents).retain_mut(|descent| self.ladder_nodes.advance_descent(descent));
         }
     }
 
@@ -181,6 +247,7 @@ impl Store {
             removals,
             replacements,
             makers,
+            level_changes,
             ..
         }: &mut Chains,
     ) {
@@ -195,7 +262,7 @@ impl Store {
                 ..original.get_key()
             });
             self.level_index.prefetch(chain.level);
-            self.listings.prefetch(original.listing);
+            chain.original = order.containers[LEVEL_LIST];
         }
         for maker in makers.iter_mut() {
             *maker = self.levels[*maker].queue.first;
@@ -204,6 +271,16 @@ impl Store {
         for chain in replacements.iter_mut() {
             chain.level = self.level_index.guess_slot(chain.level);
             self.levels.prefetch(chain.level);
+            if chain.level == NO_SLOT
+                && let Some(original) = self.levels.get(chain.original)
+            {
+                let change = LevelChange {
+                    listing: original.listing,
+                    side: original.side,
+                    rank: compute_rank(original.side, chain.price),
+                };
+                self.prefetch_listing(change, level_changes);
+            }
         }
         makers.iter().for_each(|&slot| self.prefetch_removal(slot));
         replacements

@@ -1,7 +1,5 @@
 //! The paged reads.
 
-use std::ops::Bound;
-
 use kestrel_memory::{NO_SLOT, Slot};
 use kestrel_protocol::ids::Position;
 
@@ -74,27 +72,24 @@ impl Book {
         symbol: Symbol,
         cursors: [Option<Price>; 2],
     ) -> Result<OperationResult, RejectReason> {
-        let listing = self
-            .resolve_symbol(symbol)?
-            .map(|slot| &self.store.listings[slot]);
+        let listing = self.resolve_symbol(symbol)?;
         let read_side = |side: Side| -> (Vec<DepthLevel>, bool) {
-            let Some(listing) = listing else {
+            let cursor = cursors[side as usize];
+            let first_rank =
+                cursor.map_or(Some(0), |price| compute_rank(side, price).checked_add(1));
+            let (Some(listing), Some(first_rank)) = (listing, first_rank) else {
                 return (Vec::new(), false);
             };
-            let cursor = cursors[side as usize];
-            let start = cursor.map_or(Bound::Unbounded, |price| {
-                Bound::Excluded(compute_rank(side, price))
-            });
-            let mut levels = listing.ladders[side as usize].range((start, Bound::Unbounded));
+            let mut levels = self.store.iter_ladder(listing, side, first_rank);
             let page = levels
                 .by_ref()
                 .take(DEPTH_PAGE_LEVELS)
-                .map(|(_, &slot)| self.store.levels[slot].get_totals());
+                .map(|(_, slot)| self.store.levels[slot].get_totals());
             (page.collect(), levels.next().is_some())
         };
         let ((bids, has_more_bids), (asks, has_more_asks)) =
             (read_side(Side::Buy), read_side(Side::Sell));
-        let is_halted = listing.is_some_and(|listing| listing.is_halted);
+        let is_halted = listing.is_some_and(|slot| self.store.listings[slot].is_halted);
         self.work_units += RESULT_ENTRY_WORK_UNITS * (bids.len() + asks.len()) as u64;
         Ok(OperationResult::Depth(Box::new(Depth {
             position,

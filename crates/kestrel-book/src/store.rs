@@ -3,9 +3,9 @@
 //! Each order is in two doubly linked lists: the queue of its price level, and the list of its session. Levels and
 //! sessions exist only while they have orders. Nothing here checks trading rules or writes the undo log.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use kestrel_memory::{NO_SLOT, SegmentedArray, Slab, Slot, SlotIndex};
+use kestrel_memory::{Forest, NO_SLOT, SegmentedArray, Slab, Slot, SlotIndex, Tree};
 use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 
 use crate::accounts::Accounts;
@@ -201,7 +201,7 @@ pub struct Listing {
     /// False for a free slot.
     pub is_listed: bool,
     /// For each [`Side`], the level slots by rank. They are used only when a level is created or removed, and by reads.
-    pub ladders: [BTreeMap<u64, Slot>; 2],
+    pub ladders: [Tree; 2],
 }
 
 const _: () = assert!(std::mem::offset_of!(Listing, ladders) == 64);
@@ -238,6 +238,8 @@ pub struct Store {
     pub listing_index: SlotIndex,
     /// The listed symbols, for reads in order.
     pub listed_symbols: BTreeSet<Symbol>,
+    /// The nodes of all [`Listing::ladders`].
+    pub ladder_nodes: Forest,
     /// Listings that may have become unused during the current operation.
     pub emptied_listings: Vec<Slot>,
     pub accounts: Accounts,
@@ -337,7 +339,6 @@ impl Store {
     pub fn remove_listing(&mut self, slot: Slot) {
         let listing = &mut self.listings[slot];
         listing.is_listed = false;
-        listing.ladders = Default::default();
 
         let symbol = listing.symbol;
         self.listings.release(slot);
@@ -365,7 +366,8 @@ impl Store {
         let listing = &mut self.listings[listing];
         let side = key.side as usize;
         let rank = compute_rank(key.side, key.price);
-        listing.ladders[side].insert(rank, slot);
+        self.ladder_nodes
+            .insert_entry(&mut listing.ladders[side], rank, slot);
         if rank <= listing.best_ranks[side] {
             listing.best_ranks[side] = rank;
             listing.best_levels[side] = slot;
@@ -381,15 +383,28 @@ impl Store {
 
         let listing = &mut self.listings[listing_slot];
         let side = key.side as usize;
-        listing.ladders[side].remove(&compute_rank(key.side, key.price));
+        let ladder = &mut listing.ladders[side];
+        self.ladder_nodes
+            .remove_entry(ladder, compute_rank(key.side, key.price));
         if listing.best_levels[side] == slot {
-            let best = listing.ladders[side].first_key_value();
-            listing.best_ranks[side] = best.map_or(u64::MAX, |(&rank, _)| rank);
-            listing.best_levels[side] = best.map_or(NO_SLOT, |(_, &slot)| slot);
+            let best = self.ladder_nodes.iter_entries(ladder, 0).next();
+            listing.best_ranks[side] = best.map_or(u64::MAX, |(rank, _)| rank);
+            listing.best_levels[side] = best.map_or(NO_SLOT, |(_, slot)| slot);
             if !listing.has_levels() {
                 self.emptied_listings.push(listing_slot);
             }
         }
+    }
+
+    /// Iterates over the rank and the slot of each level of one side, from `first_rank` on.
+    pub fn iter_ladder(
+        &self,
+        listing: Slot,
+        side: Side,
+        first_rank: u64,
+    ) -> impl Iterator<Item = (u64, Slot)> {
+        let ladder = &self.listings[listing].ladders[side as usize];
+        self.ladder_nodes.iter_entries(ladder, first_rank)
     }
 
     pub fn holds_level(&self, level: Slot, firm: FirmIndex) -> bool {

@@ -2,11 +2,13 @@
 //! can be prefetched. `journal/book-memory-layout.md` has the measurements.
 
 mod array;
+mod forest;
 mod index;
 mod segment;
 mod undo_queue;
 
 pub use array::{NO_SLOT, SegmentedArray, Slab, Slot};
+pub use forest::{Descent, Forest, Tree};
 pub use index::SlotIndex;
 pub use segment::start_prefault_thread;
 pub use undo_queue::UndoQueue;
