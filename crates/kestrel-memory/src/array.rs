@@ -207,6 +207,15 @@ impl<T> Slab<T> {
         self.elements.get_length() as Slot - 1
     }
 
+    /// Starts loading the free elements that the next `count` insertions reuse.
+    #[inline]
+    pub fn prefetch_free_elements(&self, count: usize) {
+        let free_count = self.free_slots.get_length();
+        for index in (free_count.saturating_sub(count)..free_count).rev() {
+            self.elements.prefetch(self.free_slots[index as u32]);
+        }
+    }
+
     #[inline]
     pub fn release(&mut self, slot: Slot) {
         self.free_slots.push(slot);

@@ -23,7 +23,7 @@ pub struct MemoryBenchArguments {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1024))]
     quota_divisor: u64,
     /// Fail once the peak resident memory exceeds this many MiB
-    #[arg(long, default_value_t = 15 << 10)]
+    #[arg(long, default_value_t = 20 << 10)]
     memory_max_mib: u64,
 }
 

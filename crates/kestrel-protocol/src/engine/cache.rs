@@ -1,11 +1,14 @@
-//! One entry of a reply cache: an outcome, and what identifies the request that produced it.
+//! The entries of the reply caches: each an outcome, and what identifies the request that produced it.
 
+use kestrel_memory::{NO_SLOT, Slab, Slot};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::request::Action;
 
-/// Longest entry that needs no allocation. It makes a [`CachedOutcome`] 64 bytes.
-const INLINE_BYTES_MAX: usize = 61;
+/// An entry of up to this length needs no allocation.
+const BLOCK_BYTES: usize = 64;
+/// The longest outcome with its identity that a [`CachedOutcome`] can describe.
+pub(super) const ENTRY_BYTES_MAX: usize = u16::MAX as usize;
 /// Precedes a stored fingerprint. A request's content begins with the tag of its expiry, which is 0 or 1.
 const FINGERPRINT_TAG: u8 = 0xff;
 /// The fingerprint of a voided request number in a version 1 snapshot.
@@ -50,7 +53,7 @@ impl<'a> RequestIdentity<'a> {
         }
     }
 
-    /// Reads the bytes that [`CachedOutcome::fill`] wrote.
+    /// Reads the bytes that [`OutcomePool::store_outcome`] wrote.
     pub fn from_bytes(bytes: &'a [u8]) -> Self {
         match bytes {
             [] => Self::Void,
@@ -62,34 +65,53 @@ impl<'a> RequestIdentity<'a> {
     }
 }
 
-/// A [`CachedOutcome`] that owns no allocation.
+/// Names an encoded outcome and its encoded [`RequestIdentity`] in an [`OutcomePool`]. It holds the lengths, so that an
+/// acknowledgement does not read the bytes.
 #[derive(Clone, Copy)]
-pub(super) struct InlineOutcome {
-    outcome_length: u8,
-    length: u8,
-    bytes: [u8; INLINE_BYTES_MAX],
-}
-
-/// An encoded outcome that the client has not acknowledged, followed by its encoded [`RequestIdentity`].
-pub(super) enum CachedOutcome {
-    Inline(InlineOutcome),
-    Heap {
-        outcome_length: u32,
-        bytes: Box<[u8]>,
-    },
+pub(super) struct CachedOutcome {
+    slot: Slot,
+    outcome_length: u16,
+    length: u16,
 }
 
 impl CachedOutcome {
-    pub const EMPTY: Self = Self::Inline(InlineOutcome {
+    /// Fills unused elements of an array.
+    pub const NONE: Self = Self {
+        slot: NO_SLOT,
         outcome_length: 0,
         length: 0,
-        bytes: [0; _],
-    });
+    };
 
-    /// Fills an entry that is [`Self::EMPTY`]. It writes in place, because moving an entry whose parts have just been
-    /// written stalls the processor. For the same reason it returns [`Self::get_lengths`].
+    /// Returns the length of the outcome, and that of the outcome with the identity.
     #[inline(always)]
-    pub fn fill(&mut self, outcome: &[u8], identity: RequestIdentity<'_>) -> (usize, usize) {
+    pub fn get_lengths(self) -> (usize, usize) {
+        (self.outcome_length.into(), self.length.into())
+    }
+
+    #[inline(always)]
+    fn is_in_block(self) -> bool {
+        usize::from(self.length) <= BLOCK_BYTES
+    }
+}
+
+#[repr(align(64))]
+struct Block([u8; BLOCK_BYTES]);
+
+/// The bytes of all reply caches. Its slots are not replicated state.
+#[derive(Default)]
+pub(super) struct OutcomePool {
+    blocks: Slab<Block>,
+    long_entries: Slab<Box<[u8]>>,
+}
+
+impl OutcomePool {
+    /// The two parts together must not exceed [`ENTRY_BYTES_MAX`].
+    #[inline(always)]
+    pub fn store_outcome(
+        &mut self,
+        outcome: &[u8],
+        identity: RequestIdentity<'_>,
+    ) -> CachedOutcome {
         let mut fingerprint_bytes = [FINGERPRINT_TAG; 9];
         let identity = match identity {
             RequestIdentity::Void => &[],
@@ -101,43 +123,57 @@ impl CachedOutcome {
         };
 
         let length = outcome.len() + identity.len();
-        if let Self::Inline(inline) = self
-            && length <= INLINE_BYTES_MAX
-        {
-            inline.outcome_length = outcome.len() as u8;
-            inline.length = length as u8;
-            inline.bytes[..outcome.len()].copy_from_slice(outcome);
-            inline.bytes[outcome.len()..length].copy_from_slice(identity);
+        let slot = if length <= BLOCK_BYTES {
+            // It writes in place, because moving a block whose parts have just been written stalls the processor.
+            let slot = self.blocks.insert(Block([0; _]));
+            let Block(bytes) = &mut self.blocks[slot];
+            bytes[..outcome.len()].copy_from_slice(outcome);
+            bytes[outcome.len()..length].copy_from_slice(identity);
+            slot
         } else {
-            *self = Self::Heap {
-                outcome_length: outcome.len() as u32,
-                bytes: [outcome, identity].concat().into(),
-            };
+            assert!(
+                length <= ENTRY_BYTES_MAX,
+                "a cache entry has {length} bytes"
+            );
+            self.long_entries
+                .insert([outcome, identity].concat().into())
+        };
+        CachedOutcome {
+            slot,
+            outcome_length: outcome.len() as u16,
+            length: length as u16,
         }
-        (outcome.len(), length)
     }
 
-    /// Returns the length of the outcome, and that of the outcome with the identity.
     #[inline(always)]
-    pub fn get_lengths(&self) -> (usize, usize) {
-        match self {
-            Self::Inline(inline) => (inline.outcome_length.into(), inline.length.into()),
-            Self::Heap {
-                outcome_length,
-                bytes,
-            } => (*outcome_length as usize, bytes.len()),
+    pub fn free_outcome(&mut self, entry: CachedOutcome) {
+        if entry.is_in_block() {
+            self.blocks.release(entry.slot);
+        } else {
+            self.long_entries[entry.slot] = Box::default();
+            self.long_entries.release(entry.slot);
         }
     }
 
     /// Returns the encoded outcome and the encoded identity.
-    pub fn get_parts(&self) -> (&[u8], &[u8]) {
-        let (outcome_length, length) = self.get_lengths();
-        let bytes: &[u8] = match self {
-            Self::Inline(inline) => &inline.bytes,
-            Self::Heap { bytes, .. } => bytes,
+    pub fn get_parts(&self, entry: CachedOutcome) -> (&[u8], &[u8]) {
+        let (outcome_length, length) = entry.get_lengths();
+        let bytes: &[u8] = if entry.is_in_block() {
+            &self.blocks[entry.slot].0
+        } else {
+            &self.long_entries[entry.slot]
         };
         bytes[..length].split_at(outcome_length)
     }
-}
 
-const _: () = assert!(size_of::<CachedOutcome>() == 64);
+    /// Starts loading the blocks that the next `count` outcomes will be stored in.
+    #[inline(always)]
+    pub fn prefetch_free_blocks(&self, count: usize) {
+        self.blocks.prefetch_free_elements(count);
+    }
+
+    /// Returns the number of stored outcomes.
+    pub fn get_count(&self) -> usize {
+        self.blocks.get_count() + self.long_entries.get_count()
+    }
+}

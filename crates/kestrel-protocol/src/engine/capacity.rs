@@ -138,7 +138,8 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
     ) -> Admission {
         let state = &self.state;
         let session_window = state.configuration.limits.session_window as usize;
-        if state.sessions[session].get_cache().len() >= session_window || !self.replies.has_budget()
+        if state.sessions[session].get_cached_count() >= session_window
+            || !self.replies.has_budget()
         {
             return Admission::Defer;
         }
@@ -176,7 +177,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
 
         // Other sessions may have filled the reserve too, so a session without cached outcomes always has room for one.
         let add_reserve = |limit: u64| limit + limit / RESERVE_DIVISOR;
-        let has_reserve = self.state.sessions[session].get_cache().is_empty()
+        let has_reserve = self.state.sessions[session].get_cached_count() == 0
             || self
                 .state
                 .find_reached_cache_limit(client, add_reserve)

@@ -234,9 +234,9 @@ impl ClientRegistry {
         self.update_usage(index, |usage| usage.sessions -= 1);
     }
 
-    /// Accounts for an entry with the given [`CachedOutcome::get_lengths`].
     #[inline(always)]
-    pub fn add_cached(&mut self, index: ClientIndex, (outcome_length, length): (usize, usize)) {
+    pub fn add_cached(&mut self, index: ClientIndex, outcome: CachedOutcome) {
+        let (outcome_length, length) = outcome.get_lengths();
         self[index].cached_outcome_bytes += outcome_length as u64;
         self.update_usage(index, |usage| {
             usage.cached_results += 1;
@@ -245,7 +245,7 @@ impl ClientRegistry {
     }
 
     #[inline(always)]
-    pub fn remove_cached(&mut self, index: ClientIndex, outcome: &CachedOutcome) {
+    pub fn remove_cached(&mut self, index: ClientIndex, outcome: CachedOutcome) {
         let (outcome_length, length) = outcome.get_lengths();
         self[index].cached_outcome_bytes -= outcome_length as u64;
         self.update_usage(index, |usage| {

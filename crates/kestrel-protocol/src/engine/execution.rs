@@ -126,6 +126,7 @@ impl<S: StateMachine> Engine<S> {
         if get_numbers(&self.state) != previous_numbers {
             execution.changed_configuration = Some(self.state.configuration.to_state());
         }
+        self.undo.end_batch(&mut self.state.sessions.outcomes);
         events.end_batch(batch.timestamp, is_checkpoint);
         if needs_replies {
             execution.replies = self.reply_writer.build_replies(batch);
@@ -230,6 +231,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         group
             .iter()
             .for_each(|step| sessions.prefetch_cache(step.session));
+        sessions.outcomes.prefetch_free_blocks(group.len());
     }
 
     #[inline(always)]

@@ -265,6 +265,11 @@ impl<S: StateMachine> Engine<S> {
         self.state.sessions.get_count()
     }
 
+    /// Returns the number of outcomes in memory: the unacknowledged ones, and those that a rollback may restore.
+    pub fn get_stored_outcome_count(&self) -> usize {
+        self.state.sessions.outcomes.get_count()
+    }
+
     /// Returns the key of a registered client, revoked or not.
     pub fn get_client_key(&self, client: ClientId) -> Option<PublicKey> {
         self.state

@@ -105,9 +105,14 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             Action::Administer(_) => self.state.sessions.get_index(client, request.session),
             _ => session,
         };
-        let entry = self.state.sessions.push_newest(session);
-        let lengths = entry.fill(self.replies.get_bytes_from(offset), identity);
-        self.state.clients.add_cached(client, lengths);
+        let outcome = self.replies.get_bytes_from(offset);
+        let entry = self
+            .state
+            .sessions
+            .outcomes
+            .store_outcome(outcome, identity);
+        self.state.sessions.push_newest(session, entry);
+        self.state.clients.add_cached(client, entry);
         self.undo.record_caching(session);
         Ok(())
     }
@@ -142,7 +147,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         }
         for _ in session.get_acknowledged_through().0..number.0 {
             let outcome = self.state.sessions.pop_oldest(index);
-            self.state.clients.remove_cached(client, &outcome);
+            self.state.clients.remove_cached(client, outcome);
             self.undo.record_release(index, outcome);
         }
     }
@@ -162,7 +167,8 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             .0
             .checked_sub(session.get_acknowledged_through().0 + 1);
         let offset = offset.ok_or(SessionError::AlreadyAcknowledged)?;
-        let (outcome, original) = session.get_cache()[offset as usize].get_parts();
+        let entry = session.get_cached(offset as usize);
+        let (outcome, original) = self.state.sessions.outcomes.get_parts(entry);
         let original = RequestIdentity::from_bytes(original);
 
         let is_bound = match (original, identity) {

@@ -5,16 +5,16 @@ use std::ops::{Index, IndexMut};
 
 use kestrel_memory::{NO_SLOT, SegmentedArray, Slot, SlotIndex, prefetch_line};
 
-use super::cache::CachedOutcome;
+use super::cache::{CachedOutcome, OutcomePool};
 use super::clients::ClientIndex;
 use crate::ids::{Epoch, RequestNumber, SessionId};
 
-/// Entries by which a busy session prefetches ahead in its reply cache.
-const PREFETCH_DISTANCE: usize = 4;
-/// Capacity that a reply cache always keeps.
-const RETAINED_CAPACITY: usize = 4;
-/// Unused entries (16 MiB) that all reply caches together may keep beyond [`RETAINED_CAPACITY`]. Below this limit,
-/// bursts of busy sessions cause no allocation.
+/// Entries that fit in a [`Session`] itself. Most sessions have no more in flight.
+const INLINE_ENTRY_COUNT: usize = 3;
+/// The first capacity of a ring buffer. One that has not grown is freed when it is empty.
+const RING_CAPACITY_MIN: usize = 8;
+/// Unused entries (2 MiB) that all ring buffers together may keep. Below this limit, bursts of busy sessions cause no
+/// allocation.
 const SPARE_CAPACITY_MAX: usize = 1 << 18;
 
 /// Index of a session in the table. It changes when another session is closed.
@@ -39,7 +39,27 @@ pub(super) struct Session {
     pub nonce: u64,
     acknowledged_through: RequestNumber,
     /// The outcomes of the requests after `acknowledged_through`.
-    cache: VecDeque<CachedOutcome>,
+    cache: ReplyCache,
+    cached_count: u32,
+}
+
+const _: () = assert!(size_of::<Session>() == 64);
+
+/// Oldest first.
+enum ReplyCache {
+    Inline([CachedOutcome; INLINE_ENTRY_COUNT]),
+    Ring(VecDeque<CachedOutcome>),
+}
+
+impl ReplyCache {
+    const EMPTY: Self = Self::Inline([CachedOutcome::NONE; _]);
+
+    fn get_ring_capacity(&self) -> usize {
+        match self {
+            Self::Inline(_) => 0,
+            Self::Ring(ring) => ring.capacity(),
+        }
+    }
 }
 
 impl Session {
@@ -56,7 +76,8 @@ impl Session {
             epoch,
             nonce,
             acknowledged_through: acknowledged,
-            cache: VecDeque::new(),
+            cache: ReplyCache::EMPTY,
+            cached_count: 0,
         }
     }
 
@@ -65,11 +86,35 @@ impl Session {
     }
 
     pub fn get_next_number(&self) -> RequestNumber {
-        RequestNumber(self.acknowledged_through.0 + self.cache.len() as u64 + 1)
+        RequestNumber(self.acknowledged_through.0 + u64::from(self.cached_count) + 1)
     }
 
-    pub fn get_cache(&self) -> &VecDeque<CachedOutcome> {
-        &self.cache
+    pub fn get_cached_count(&self) -> usize {
+        self.cached_count as usize
+    }
+
+    /// `offset` must be below [`Self::get_cached_count`].
+    pub fn get_cached(&self, offset: usize) -> CachedOutcome {
+        match &self.cache {
+            ReplyCache::Inline(entries) => entries[..self.get_cached_count()][offset],
+            ReplyCache::Ring(ring) => ring[offset],
+        }
+    }
+
+    /// Moves the entries to a ring buffer of `capacity`, or inline if they fit. Returns the ring buffer's capacity.
+    #[inline(never)]
+    fn resize_cache(&mut self, capacity: usize) -> usize {
+        let entries = (0..self.get_cached_count()).map(|offset| self.get_cached(offset));
+        self.cache = if entries.len() < INLINE_ENTRY_COUNT {
+            let mut inline = [CachedOutcome::NONE; _];
+            (inline.iter_mut().zip(entries)).for_each(|(element, entry)| *element = entry);
+            ReplyCache::Inline(inline)
+        } else {
+            let mut ring = VecDeque::with_capacity(capacity);
+            ring.extend(entries);
+            ReplyCache::Ring(ring)
+        };
+        self.cache.get_ring_capacity()
     }
 }
 
@@ -77,6 +122,7 @@ impl Session {
 pub(super) struct SessionTable {
     sessions: SegmentedArray<Session>,
     index: SlotIndex,
+    pub outcomes: OutcomePool,
     /// Sums over all reply caches. They decide only when memory is returned, and are not replicated state.
     cache_capacity: usize,
     cache_length: usize,
@@ -146,20 +192,16 @@ impl SessionTable {
         self.sessions.prefetch(hint.0);
     }
 
-    /// Prefetches the oldest cached outcome and the next free entry, which the next request usually releases and writes.
+    /// Prefetches both ends of the session's ring buffer, if it has one.
     #[inline(always)]
     pub fn prefetch_cache(&self, hint: SessionHint) {
-        if let Some(session) = self.sessions.get(hint.0) {
-            // The free entry follows one of the ring buffer's two parts. An entry can span two cache lines.
-            let (front, back) = session.cache.as_slices();
-            for entry in [
-                front.as_ptr(),
-                front.as_ptr_range().end,
-                back.as_ptr_range().end,
-            ] {
-                prefetch_line(entry);
-                prefetch_line(entry.wrapping_add(1).wrapping_byte_sub(1));
-            }
+        if let Some(ReplyCache::Ring(ring)) =
+            self.sessions.get(hint.0).map(|session| &session.cache)
+        {
+            let (front, back) = ring.as_slices();
+            let last_part = if back.is_empty() { front } else { back };
+            prefetch_line(front.as_ptr());
+            prefetch_line(last_part.as_ptr_range().end);
         }
     }
 
@@ -182,7 +224,8 @@ impl SessionTable {
             self.compute_hash(session.client, session.id),
             self.get_count() as Slot,
         );
-        self.cache_capacity -= std::mem::take(&mut session.cache).capacity();
+        self.cache_capacity -=
+            std::mem::replace(&mut session.cache, ReplyCache::EMPTY).get_ring_capacity();
         session
     }
 
@@ -203,26 +246,26 @@ impl SessionTable {
         self.sessions.push(session);
     }
 
-    /// Consumes the number of the session's next request, and returns the empty entry for its outcome.
+    /// Consumes the number of the session's next request, whose outcome is `entry`.
     #[inline(always)]
-    pub fn push_newest(&mut self, index: SessionIndex) -> &mut CachedOutcome {
-        let cache = &mut self.reserve_entry(index).cache;
-        let is_busy = cache.capacity() > PREFETCH_DISTANCE;
-        let entry = cache.push_back_mut(CachedOutcome::EMPTY);
-        if is_busy {
-            prefetch_line(std::ptr::from_ref(entry).wrapping_add(PREFETCH_DISTANCE));
+    pub fn push_newest(&mut self, index: SessionIndex, entry: CachedOutcome) {
+        let session = self.reserve_entry(index);
+        match &mut session.cache {
+            ReplyCache::Inline(entries) => entries[session.cached_count as usize] = entry,
+            ReplyCache::Ring(ring) => ring.push_back(entry),
         }
-        entry
+        session.cached_count += 1;
     }
 
     /// Reverts [`Self::push_newest`].
     pub fn pop_newest(&mut self, index: SessionIndex) -> CachedOutcome {
-        let outcome = self[index]
-            .cache
-            .pop_back()
-            .expect("each undo entry matches one cached outcome");
+        let session = &mut self[index];
+        let entry = session.get_cached(session.get_cached_count() - 1);
+        if let ReplyCache::Ring(ring) = &mut session.cache {
+            ring.pop_back();
+        }
         self.release_entry(index);
-        outcome
+        entry
     }
 
     /// Acknowledges the oldest cached outcome. The cache must not be empty.
@@ -230,51 +273,59 @@ impl SessionTable {
     pub fn pop_oldest(&mut self, index: SessionIndex) -> CachedOutcome {
         let session = &mut self[index];
         session.acknowledged_through.0 += 1;
-        if let Some(later) = session.cache.get(PREFETCH_DISTANCE) {
-            prefetch_line(std::ptr::from_ref(later));
-        }
-        let outcome = session
-            .cache
-            .pop_front()
-            .expect("only executed requests are acknowledged");
+        let entry = match &mut session.cache {
+            ReplyCache::Inline(entries) => {
+                let oldest = entries[0];
+                entries.copy_within(1.., 0);
+                oldest
+            }
+            ReplyCache::Ring(ring) => ring
+                .pop_front()
+                .expect("only executed requests are acknowledged"),
+        };
         self.release_entry(index);
-        outcome
+        entry
     }
 
     /// Reverts [`Self::pop_oldest`].
-    pub fn push_oldest(&mut self, index: SessionIndex, outcome: CachedOutcome) {
+    pub fn push_oldest(&mut self, index: SessionIndex, entry: CachedOutcome) {
         let session = self.reserve_entry(index);
         session.acknowledged_through.0 -= 1;
-        session.cache.push_front(outcome);
+        match &mut session.cache {
+            ReplyCache::Inline(entries) => {
+                entries.rotate_right(1);
+                entries[0] = entry;
+            }
+            ReplyCache::Ring(ring) => ring.push_front(entry),
+        }
+        session.cached_count += 1;
     }
 
-    /// Makes room for one entry. Capacity starts at 1, because most sessions have one request in flight.
+    /// Ensures capacity for one more entry.
     #[inline(always)]
     fn reserve_entry(&mut self, index: SessionIndex) -> &mut Session {
         self.cache_length += 1;
-        let cache = &mut self[index].cache;
-        let capacity = cache.capacity();
-        if cache.len() == capacity {
-            cache.reserve_exact(capacity.max(1));
-            self.cache_capacity += cache.capacity() - capacity;
+        let session = &mut self.sessions[index.0];
+        let capacity = session.cache.get_ring_capacity();
+        if session.get_cached_count() == capacity.max(INLINE_ENTRY_COUNT) {
+            self.cache_capacity +=
+                session.resize_cache(RING_CAPACITY_MIN.max(2 * capacity)) - capacity;
         }
-        &mut self[index]
+        session
     }
 
     /// Accounts for a removed entry, and shrinks a sparse cache if the table holds too much unused capacity.
     #[inline(always)]
     fn release_entry(&mut self, index: SessionIndex) {
         self.cache_length -= 1;
-        if self.cache_capacity
-            <= 2 * self.cache_length + RETAINED_CAPACITY * self.get_count() + SPARE_CAPACITY_MAX
-        {
-            return;
-        }
-        let cache = &mut self[index].cache;
-        let capacity = cache.capacity();
-        if capacity > RETAINED_CAPACITY && cache.len() <= capacity / 4 {
-            cache.shrink_to(RETAINED_CAPACITY.max(capacity / 2));
-            self.cache_capacity -= capacity - cache.capacity();
+        let session = &mut self.sessions[index.0];
+        session.cached_count -= 1;
+
+        let capacity = session.cache.get_ring_capacity();
+        let is_sparse = self.cache_capacity > 2 * self.cache_length + SPARE_CAPACITY_MAX;
+        let count = session.get_cached_count();
+        if (capacity == RING_CAPACITY_MIN && count == 0) || (is_sparse && count < capacity / 4) {
+            self.cache_capacity -= capacity - session.resize_cache(capacity / 2);
         }
     }
 }

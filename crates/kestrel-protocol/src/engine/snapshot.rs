@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::approvals::Approvals;
-use super::cache::RequestIdentity;
+use super::cache::{ENTRY_BYTES_MAX, RequestIdentity};
 use super::clients::{ClientIndex, ClientRegistry, ClientState, Registration};
 use super::sessions::{Session, SessionTable};
 use super::work::WorkShares;
@@ -84,11 +84,14 @@ impl<S: StateMachine> Engine<S> {
                 epoch: session.epoch,
                 nonce: session.nonce,
                 acknowledged_through: session.get_acknowledged_through(),
-                cached_count: session.get_cache().len() as u32,
+                cached_count: session.get_cached_count() as u32,
             };
             codec::encode_into(&header, output);
-            for entry in session.get_cache() {
-                let (outcome, identity) = entry.get_parts();
+            for offset in 0..session.get_cached_count() {
+                let (outcome, identity) = state
+                    .sessions
+                    .outcomes
+                    .get_parts(session.get_cached(offset));
                 if has_initial_rules {
                     output.extend_from_slice(
                         &RequestIdentity::from_bytes(identity)
@@ -246,6 +249,7 @@ fn restore_session(
     clients.add_session(client, id);
 
     for _ in 0..cached_count {
+        let remaining_length = input.len();
         let identity = if version == INITIAL_VERSION {
             RequestIdentity::from_fingerprint(u64::from_le_bytes(codec::decode_prefix(input)?))
         } else {
@@ -254,9 +258,17 @@ fn restore_session(
         let start = *input;
         codec::decode_prefix::<Outcome<'_>>(input)?;
 
-        let entry = sessions.push_newest(index);
-        let lengths = entry.fill(&start[..start.len() - input.len()], identity);
-        clients.add_cached(client, lengths);
+        // A stored fingerprint has one byte more than in the snapshot.
+        if remaining_length - input.len() >= ENTRY_BYTES_MAX {
+            return Err(DecodeError::Invalid(
+                "a cached outcome of the engine snapshot is too long",
+            ));
+        }
+
+        let outcome = &start[..start.len() - input.len()];
+        let entry = sessions.outcomes.store_outcome(outcome, identity);
+        sessions.push_newest(index, entry);
+        clients.add_cached(client, entry);
     }
     Ok(())
 }

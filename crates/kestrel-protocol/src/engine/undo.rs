@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use kestrel_memory::UndoQueue;
 
 use super::approvals::ApprovalChange;
-use super::cache::{CachedOutcome, InlineOutcome};
+use super::cache::{CachedOutcome, OutcomePool};
 use super::clients::{ClientIndex, ClientState};
 use super::sessions::{Session, SessionIndex};
 use super::work::WorkShares;
@@ -27,7 +27,6 @@ enum Entry {
 
 /// One infrequent change of the engine's own state, with what is needed to revert it.
 pub(super) enum Change {
-    Released(SessionIndex, CachedOutcome),
     SessionCreated,
     SessionReopened {
         session: SessionIndex,
@@ -58,13 +57,17 @@ struct Frame {
     state_machine_mark: UndoMark,
 }
 
-/// Holds the uncommitted batches only, so the speculation window bounds it. It stays empty in [`Mode::Final`].
+/// Holds the uncommitted batches only, so the speculation window bounds it. In [`Mode::Final`] it is empty
+/// between batches.
 pub(super) struct UndoLog {
     is_enabled: bool,
     frames: VecDeque<Frame>,
     entries: UndoQueue<Entry>,
     changes: UndoQueue<Change>,
-    released_outcomes: UndoQueue<InlineOutcome>,
+    /// They stay in the [`OutcomePool`] until their batch is committed.
+    released_outcomes: VecDeque<CachedOutcome>,
+    /// The number of released outcomes before those.
+    freed_count: u64,
 }
 
 impl UndoLog {
@@ -75,7 +78,8 @@ impl UndoLog {
             frames: VecDeque::new(),
             entries: UndoQueue::default(),
             changes: UndoQueue::default(),
-            released_outcomes: UndoQueue::default(),
+            released_outcomes: VecDeque::new(),
+            freed_count: 0,
         }
     }
 
@@ -85,7 +89,7 @@ impl UndoLog {
             work_shares: state.work_shares,
             entry_count: self.entries.get_mark(),
             change_count: self.changes.get_mark(),
-            released_count: self.released_outcomes.get_mark(),
+            released_count: self.freed_count + self.released_outcomes.len() as u64,
             state_machine_mark: state.state_machine.get_undo_mark(),
         }
     }
@@ -105,13 +109,23 @@ impl UndoLog {
 
     #[inline(always)]
     pub fn record_release(&mut self, session: SessionIndex, outcome: CachedOutcome) {
-        match outcome {
-            _ if !self.is_enabled => {}
-            CachedOutcome::Inline(outcome) => {
-                self.entries.push(Entry::Released(session));
-                self.released_outcomes.push(outcome);
-            }
-            _ => self.record_change(Change::Released(session, outcome)),
+        self.released_outcomes.push_back(outcome);
+        if self.is_enabled {
+            self.entries.push(Entry::Released(session));
+        }
+    }
+
+    /// Frees the batch's released outcomes in [`Mode::Final`]. A block that is reused at once could not be prefetched.
+    pub fn end_batch(&mut self, pool: &mut OutcomePool) {
+        if !self.is_enabled {
+            self.free_outcomes(self.released_outcomes.len(), pool);
+        }
+    }
+
+    fn free_outcomes(&mut self, count: usize, pool: &mut OutcomePool) {
+        self.freed_count += count as u64;
+        for outcome in self.released_outcomes.drain(..count) {
+            pool.free_outcome(outcome);
         }
     }
 
@@ -148,10 +162,9 @@ impl<S: StateMachine> Engine<S> {
             match entry {
                 Entry::Cached(session) => self.state.revert_caching(session),
                 Entry::Released(session) => {
-                    let outcome = self.undo.released_outcomes.pop_after(frame.released_count);
+                    let outcome = self.undo.released_outcomes.pop_back();
                     let outcome = outcome.expect("each release has recorded its outcome");
-                    self.state
-                        .revert_release(session, CachedOutcome::Inline(outcome));
+                    self.state.revert_release(session, outcome);
                 }
                 Entry::Changed => {
                     let change = self.undo.changes.pop_after(frame.change_count);
@@ -180,9 +193,9 @@ impl<S: StateMachine> Engine<S> {
             .unwrap_or_else(|| self.undo.create_frame(&self.state));
         self.undo.entries.discard_before(frame.entry_count);
         self.undo.changes.discard_before(frame.change_count);
+        let final_count = (frame.released_count - self.undo.freed_count) as usize;
         self.undo
-            .released_outcomes
-            .discard_before(frame.released_count);
+            .free_outcomes(final_count, &mut self.state.sessions.outcomes);
         self.state
             .state_machine
             .discard_undo(frame.state_machine_mark);
@@ -193,18 +206,18 @@ impl<S: StateMachine> State<S> {
     fn revert_caching(&mut self, session: SessionIndex) {
         let outcome = self.sessions.pop_newest(session);
         self.clients
-            .remove_cached(self.sessions[session].client, &outcome);
+            .remove_cached(self.sessions[session].client, outcome);
+        self.sessions.outcomes.free_outcome(outcome);
     }
 
     fn revert_release(&mut self, session: SessionIndex, outcome: CachedOutcome) {
         self.clients
-            .add_cached(self.sessions[session].client, outcome.get_lengths());
+            .add_cached(self.sessions[session].client, outcome);
         self.sessions.push_oldest(session, outcome);
     }
 
     fn revert_change(&mut self, change: Change) {
         match change {
-            Change::Released(session, outcome) => self.revert_release(session, outcome),
             Change::SessionCreated => drop(self.pop_session()),
             Change::SessionClosed(index, session) => {
                 self.push_session(*session);

@@ -65,6 +65,13 @@ fn rollback_and_restore_equal_straight_execution() {
                         "seed {seed}: restore"
                     );
                     restored = Engine::restore(cluster.clone(), &snapshot, Mode::Final).unwrap();
+
+                    // A restored engine has leaked no outcome.
+                    let expected_count = restored.get_stored_outcome_count();
+                    assert_eq!(straight.get_stored_outcome_count(), expected_count);
+                    if uncommitted.is_empty() {
+                        assert_eq!(speculative.get_stored_outcome_count(), expected_count);
+                    }
                 }
                 _ => {}
             }
