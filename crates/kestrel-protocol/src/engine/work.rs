@@ -1,4 +1,4 @@
-//! Shares execution by deterministic work units, per firm and then per client (rule F6, journal/work-shares.md).
+//! Shares execution by deterministic work units, per firm and then per client (rule F6, journal/work-sharing.md).
 //!
 //! The primary's queue shares bytes, which bounds the work of ordinary requests. What a request does beyond that is
 //! known only afterwards, so it is charged as a debt in batch time. A debt throttles only requests that may be costly.
