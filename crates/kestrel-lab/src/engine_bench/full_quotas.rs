@@ -1,6 +1,6 @@
 //! Fills every quota of every firm, in the shape that takes the most memory.
 //!
-//! Every order has a tag and values of the longest encoding, every session has orders and cached results, and no two
+//! Every order has a tag, an expiry of its own and values of the longest encoding, every session has orders and cached results, and no two
 //! firms share a symbol.
 
 use std::sync::Arc;
@@ -8,14 +8,14 @@ use std::sync::Arc;
 use anyhow::{Context as _, bail, ensure};
 use kestrel_book::{
     Book, ClientOrderId, ClientTag, ExtendedOperation, NewOrder, Operation, Price, Quantity, Side,
-    TaggedOperation,
+    TaggedOperation, TimeInForce,
 };
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::{AdminOperation, AdminResult, Engine, RESERVE_DIVISOR};
 use kestrel_protocol::envelope::Envelope;
-use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
 use kestrel_protocol::quota::{Quotas, Resource};
 use kestrel_protocol::request::{Action, Outcome, Request};
 use kestrel_protocol::state_machine::NoEvents;
@@ -25,6 +25,7 @@ use super::execute_and_commit;
 
 const FIRM_COUNT: u64 = REPLICA_COUNT as u64;
 const BATCH_REQUEST_COUNT: usize = 1024;
+const ORDER_LIFETIME_US: u64 = 3_600_000_000;
 /// Ids, prices and quantities from this value on take eight bytes in a snapshot.
 const LARGE_VALUE: u64 = 1 << 60;
 /// The bytes of a tagged cancel's cache entry besides its tag, which is in both the request and the result.
@@ -96,13 +97,18 @@ fn create_order(quotas: &Quotas, firm: u64, index: u64) -> anyhow::Result<NewOrd
         0 => (Side::Buy, LARGE_VALUE - depth),
         _ => (Side::Sell, LARGE_VALUE + depth),
     };
-    Ok(NewOrder::new(
+    let expiry = Timestamp(FIRST_TIMESTAMP.0 + ORDER_LIFETIME_US + index * FIRM_COUNT + firm);
+    let order = NewOrder::new(
         ClientOrderId(LARGE_VALUE + index),
         symbol,
         side,
         Some(Price(price)),
         Quantity(LARGE_VALUE),
-    ))
+    );
+    Ok(NewOrder {
+        time_in_force: TimeInForce::Gtt(expiry),
+        ..order
+    })
 }
 
 fn create_batch(engine: &Engine<Book>, envelopes: Vec<Envelope>) -> Batch {
