@@ -16,8 +16,8 @@ use crate::message::consensus::compute_results_digest;
 use crate::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
 use crate::state_machine::{Authority, BatchContext, Context, EventSink, StateMachine};
 
-/// Requests that are prefetched together. Their records fit in the L1 cache. See `journal/session-table.md`.
-const GROUP_SIZE: usize = 64;
+/// Requests that are prefetched together. Each pass waits for its last load once per group. See `journal/session-table.md`.
+const GROUP_SIZE: usize = 128;
 
 /// A decoded request, with the lookups made before its group executes.
 #[derive(Clone, Copy)]
