@@ -7,9 +7,11 @@
 mod background;
 mod client;
 mod connection;
+mod depth;
 mod driver;
 mod endpoints;
 mod error;
+mod lease;
 mod operation;
 mod paging;
 mod response;
@@ -21,6 +23,7 @@ mod stream;
 mod subscriptions;
 
 pub use client::{Client, Options};
+pub use depth::{DepthError, DepthFeed};
 pub use driver::{Driver, Waker};
 pub use endpoints::Endpoints;
 pub use error::{Error, NotSent, Rejection, UnknownCause};
@@ -33,6 +36,7 @@ pub use kestrel_protocol::message::client::Overload;
 pub use kestrel_protocol::quota::ReachedLimit;
 pub use kestrel_protocol::request::SessionError;
 pub use kestrel_protocol::stream::{Cursor, Start, StreamError, StreamEvent, Topic, Update};
+pub use lease::SessionLease;
 pub use operation::{Operation, RawOperation};
 pub use response::Response;
 pub use session::{Pending, Session};

@@ -41,6 +41,13 @@ impl Operation for kestrel_book::ExtendedOperation {
     }
 }
 
+/// Its result is a [`kestrel_book::OperationResult`].
+impl Operation for kestrel_book::MarketOperation {
+    fn encode_into(&self, output: &mut Vec<u8>) {
+        output.extend(self.encode());
+    }
+}
+
 /// Its result is a [`kestrel_protocol::engine::AdminResult`].
 impl Operation for AdminOperation<'_> {
     const IS_ADMINISTRATIVE: bool = true;

@@ -72,6 +72,15 @@ impl Response {
         }
     }
 
+    /// Returns any result of the book. Its refusal is [`Error::Rejected`].
+    pub fn get_book_result(&self) -> Result<OperationResult, Error> {
+        let result: OperationResult = self.decode()?;
+        match result.get_reject_reason() {
+            Some(reason) => Err(Rejection::Book(reason).into()),
+            None => Ok(result),
+        }
+    }
+
     fn describe_unexpected(&self, error: DecodeError) -> Error {
         Error::OutcomeUnknown {
             number: self.number,

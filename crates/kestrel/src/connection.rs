@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use kestrel_book::OperationResult;
+use kestrel_book::{OperationResult, Symbol};
 use kestrel_client::{
-    Acknowledgement, Client, Endpoints, Error, Operation, Options, RequestOptions, Response,
-    Session,
+    Acknowledgement, Client, DepthFeed, Endpoints, Error, Operation, Options, RequestOptions,
+    Response, Session,
 };
 use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigError};
 use kestrel_protocol::crypto::SecretKey;
@@ -185,15 +185,22 @@ impl Connection {
         })
     }
 
+    pub fn join_depth(&self, symbol: Symbol) -> anyhow::Result<DepthFeed> {
+        let join = async {
+            tokio::time::timeout(self.timeout, DepthFeed::join(&self.session, symbol)).await
+        };
+        Ok(self
+            .runtime
+            .block_on(join)
+            .context("the snapshot took longer than --timeout")??)
+    }
+
     pub fn close_session(&self) -> anyhow::Result<()> {
         Ok(self.runtime.block_on(self.session.close())?)
     }
 
     /// Executes one operation of the book, and decodes its result.
-    pub fn query_book(
-        &self,
-        operation: &kestrel_book::Operation,
-    ) -> anyhow::Result<OperationResult> {
+    pub fn query_book(&self, operation: &impl Operation) -> anyhow::Result<OperationResult> {
         Ok(self
             .execute(operation, RequestOptions::default())?
             .decode()?)

@@ -15,6 +15,11 @@ pub fn describe_operation(operation: &Operation) -> String {
             } else {
                 ""
             };
+            let short_sale = if order.is_short_sale {
+                ", short sale"
+            } else {
+                ""
+            };
             let prevention = match order.self_trade_prevention {
                 SelfTradePrevention::Off => String::new(),
                 mode => format!(", {mode}"),
@@ -26,7 +31,7 @@ pub fn describe_operation(operation: &Operation) -> String {
                 order.symbol,
             );
             format!(
-                "order {id} ({side} {quantity} {symbol} at {price}, {}{post_only}{prevention})",
+                "order {id} ({side} {quantity} {symbol} at {price}, {}{post_only}{short_sale}{prevention})",
                 order.time_in_force
             )
         }

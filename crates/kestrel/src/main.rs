@@ -9,6 +9,7 @@ mod commands;
 mod connection;
 mod describe;
 mod logging;
+mod market_arguments;
 mod process_setup;
 mod processes;
 mod symbol_check;

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::approvals::APPROVALS_PER_FIRM_MAX;
-use super::{QuorumChange, SignatureEvidence};
-use crate::crypto::PublicKey;
+use super::{ListedApproval, ListedClient, ListedSession, QuorumChange, SignatureEvidence};
+use crate::crypto::{Digest, PublicKey};
 use crate::ids::{ClientId, ReplicaId, RulesVersion, Sequence, SessionId};
 use crate::membership::CONFIGURATION_NUMBER_MAX;
 use crate::quota::{BookUsage, InvalidQuota, Quotas, ReachedLimit, Resource, Usage};
@@ -71,6 +71,19 @@ pub enum AdminOperation<'a> {
     },
     /// Returns [`AdminResult::ClientKey`] for a client of any firm.
     GetClientKey(ClientId),
+    /// Returns one page of the firm's clients, from `start` on.
+    ListClients {
+        start: ClientId,
+    },
+    /// Returns one page of the sessions of one of the firm's clients, from `start` on.
+    ListSessions {
+        client: ClientId,
+        start: SessionId,
+    },
+    /// Returns one page of the pending approvals of all firms. The first page starts at the default digest.
+    ListApprovals {
+        start: Digest,
+    },
 }
 
 impl AdminOperation<'_> {
@@ -117,6 +130,19 @@ pub enum AdminResult {
         count: u32,
     },
     ClientKey(PublicKey),
+    /// In this and the next two, `next` is the start of the next page, or `None` at the end.
+    Clients {
+        clients: Vec<ListedClient>,
+        next: Option<ClientId>,
+    },
+    Sessions {
+        sessions: Vec<ListedSession>,
+        next: Option<SessionId>,
+    },
+    Approvals {
+        approvals: Vec<ListedApproval>,
+        next: Option<Digest>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -50,8 +50,12 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 Ok(self.apply_operation(client, session, Authority::Firm(firm), operation))
             }
             AdminOperation::Approve { round, operation } => {
-                let pending =
-                    self.count_approval(firm, round, compute_operation_digest(operation))?;
+                let pending = self.count_approval(
+                    firm,
+                    round,
+                    compute_operation_digest(operation),
+                    AdminOperation::Withdraw { operation },
+                )?;
                 Ok(pending.unwrap_or_else(|| {
                     self.apply_operation(sender, session, Authority::Quorum, operation)
                 }))
@@ -82,6 +86,11 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 let client = &self.state.clients[self.find_client(client)?];
                 Ok(AdminResult::ClientKey(client.registration.key))
             }
+            AdminOperation::ListClients { start } => Ok(self.state.list_clients(firm, start)),
+            AdminOperation::ListSessions { client, start } => Ok(self
+                .state
+                .list_sessions(self.find_own_client(firm, client)?, start)),
+            AdminOperation::ListApprovals { start } => Ok(self.state.list_approvals(start)),
             AdminOperation::GetQuotas(client) => self.get_quotas(firm, client),
             AdminOperation::CloseSessions {
                 client,
@@ -218,6 +227,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         firm: ReplicaId,
         round: u64,
         digest: Digest,
+        withdrawal: AdminOperation<'_>,
     ) -> Result<Option<AdminResult>, AdminError> {
         let now = self.state.counters.timestamp;
         let approvals = &mut self.state.approvals;
@@ -227,6 +237,10 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         }
         if !approvals.add_approval(firm, digest, now, self.undo) {
             return Err(AdminError::TooManyApprovals);
+        }
+
+        if !self.state.configuration.has_initial_rules() {
+            approvals.set_withdrawal(digest, Some(codec::encode(&withdrawal)), self.undo);
         }
 
         let firms = approvals.list_firms(&digest, now);

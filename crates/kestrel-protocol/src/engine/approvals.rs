@@ -1,6 +1,6 @@
 //! The firms' pending approvals of operations that need a quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +8,7 @@ use super::undo::{Change, UndoLog};
 use crate::crypto::Digest;
 use crate::ids::{ReplicaId, Timestamp};
 
-/// Pending approvals of one firm. It allows a bulk listing of symbols, in 40 KiB of state per firm.
+/// Pending approvals of one firm. It allows a bulk listing of symbols, in at most 330 KiB of state per firm.
 pub const APPROVALS_PER_FIRM_MAX: usize = 1024;
 /// An approval expires after 24 hours of batch time, so that a forgotten one cannot complete a later quorum.
 pub const APPROVAL_LIFETIME_US: u64 = 24 * 3600 * 1_000_000;
@@ -20,6 +20,8 @@ pub(super) enum ApprovalChange {
         previous_expiry: Option<Timestamp>,
     },
     RoundEnded(Digest),
+    /// Holds the previous value.
+    Withdrawal(Digest, Option<Vec<u8>>),
 }
 
 /// Operations are identified by their digests.
@@ -29,6 +31,9 @@ pub(super) struct Approvals {
     pending: Vec<BTreeMap<Digest, Timestamp>>,
     /// Number of times that each operation has executed. Only a quorum can add an entry.
     rounds: BTreeMap<Digest, u64>,
+    /// What each pending operation is, for listings. Snapshots of version 2 store it separately.
+    #[serde(skip)]
+    pub withdrawals: BTreeMap<Digest, Vec<u8>>,
 }
 
 fn compute_expiry(now: Timestamp) -> Timestamp {
@@ -40,6 +45,7 @@ impl Approvals {
         Self {
             pending: vec![BTreeMap::new(); firm_count],
             rounds: BTreeMap::new(),
+            withdrawals: BTreeMap::new(),
         }
     }
 
@@ -62,6 +68,29 @@ impl Approvals {
             .map(ReplicaId)
             .filter(has_approved)
             .collect()
+    }
+
+    /// Returns the lowest `count` operations from `start` on that have an approval, expired or not.
+    pub fn list_digests(&self, start: Digest, count: usize) -> Vec<Digest> {
+        let entries = self
+            .pending
+            .iter()
+            .flat_map(|pending| pending.range(start..).take(count));
+        let digests = BTreeSet::from_iter(entries.map(|(digest, _)| *digest));
+        digests.into_iter().take(count).collect()
+    }
+
+    pub fn set_withdrawal(
+        &mut self,
+        operation: Digest,
+        withdrawal: Option<Vec<u8>>,
+        undo: &mut UndoLog,
+    ) {
+        let previous = self.withdrawals.remove(&operation);
+        self.withdrawals
+            .extend(withdrawal.map(|bytes| (operation, bytes)));
+        let change = ApprovalChange::Withdrawal(operation, previous);
+        undo.record_change(Change::Approval(Box::new(change)));
     }
 
     /// Adds or renews an approval. Returns false if `firm` is at [`APPROVALS_PER_FIRM_MAX`].
@@ -128,6 +157,14 @@ impl Approvals {
             operation,
             previous_expiry,
         })));
+
+        if !self
+            .pending
+            .iter()
+            .any(|pending| pending.contains_key(&operation))
+        {
+            self.set_withdrawal(operation, None, undo);
+        }
         previous_expiry
     }
 
@@ -152,6 +189,11 @@ impl Approvals {
                 let pending = &mut self.pending[firm.to_index()];
                 pending.remove(&operation);
                 pending.extend(previous_expiry.map(|expiry| (operation, expiry)));
+            }
+            ApprovalChange::Withdrawal(operation, previous) => {
+                self.withdrawals.remove(&operation);
+                self.withdrawals
+                    .extend(previous.map(|bytes| (operation, bytes)));
             }
             ApprovalChange::RoundEnded(operation) => {
                 let round = self.rounds.remove(&operation).filter(|round| *round > 1);

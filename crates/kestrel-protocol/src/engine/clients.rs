@@ -89,7 +89,8 @@ pub struct ClientProfile {
     pub firm_log_bytes_per_second: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum ClientStatus {
     Active,
     /// Its firm has revoked the key. It can still read the cached outcomes of its earlier requests.
@@ -178,6 +179,24 @@ impl ClientRegistry {
     pub fn iter_registered(&self, firm: ReplicaId) -> impl Iterator<Item = ClientIndex> {
         let ids = ClientId::from_firm(firm).next()..ClientId::from_firm(firm.next());
         self.indexes.range(ids).map(|(_, index)| *index)
+    }
+
+    /// Iterates over the genesis and registered clients of `firm` by id, from `start` on.
+    pub fn iter_own_clients(
+        &self,
+        firm: ReplicaId,
+        start: ClientId,
+    ) -> impl Iterator<Item = &Client> {
+        let ranges = [
+            ClientId(0)..ClientId(ClientId::RANGE_SIZE),
+            ClientId::from_firm(firm).next()..ClientId::from_firm(firm.next()),
+        ];
+        let entries = ranges
+            .into_iter()
+            .flat_map(move |ids| self.indexes.range(start.clamp(ids.start, ids.end)..ids.end));
+        entries
+            .map(|(_, index)| &self[*index])
+            .filter(move |client| client.registration.firm == firm)
     }
 
     pub fn iter_clients(&self) -> impl Iterator<Item = &Client> {

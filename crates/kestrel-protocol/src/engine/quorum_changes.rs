@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::clients::ClientIndex;
 use super::execution::Executor;
-use super::{AdminError, AdminResult, LimitChanges};
+use super::{AdminError, AdminOperation, AdminResult, LimitChanges};
 use crate::crypto::{Digest, Domain, Signature, SignatureCheck};
 use crate::envelope::Envelope;
 use crate::ids::{ClientId, ReplicaId, Sequence};
@@ -69,7 +69,10 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         evidence: Option<SignatureEvidence>,
     ) -> Result<AdminResult, AdminError> {
         self.check_change(change, evidence)?;
-        if let Some(pending) = self.count_approval(firm, round, change.compute_digest())? {
+        let withdrawal = AdminOperation::WithdrawChange(change);
+        if let Some(pending) =
+            self.count_approval(firm, round, change.compute_digest(), withdrawal)?
+        {
             return Ok(pending);
         }
 

@@ -72,6 +72,7 @@ impl<S: StateMachine> Engine<S> {
         } else {
             codec::encode_into(&(CURRENT_VERSION, header, &state.configuration), output);
             codec::encode_into(&state.work_shares, output);
+            codec::encode_into(&state.approvals.withdrawals, output);
             for client in state.clients.iter_clients() {
                 codec::encode_into(&client.state, output);
             }
@@ -120,7 +121,7 @@ impl<S: StateMachine> Engine<S> {
                 "the engine snapshot has an unsupported version",
             ));
         }
-        let header: Header = codec::decode_prefix(&mut snapshot)?;
+        let mut header: Header = codec::decode_prefix(&mut snapshot)?;
         if header.cluster_id != cluster.id
             || header.approvals.get_firm_count() != cluster.get_replica_count()
         {
@@ -133,6 +134,7 @@ impl<S: StateMachine> Engine<S> {
         if version != INITIAL_VERSION {
             configuration = restore_configuration(&mut snapshot, &cluster)?;
             work_shares = codec::decode_prefix(&mut snapshot)?;
+            header.approvals.withdrawals = codec::decode_prefix(&mut snapshot)?;
         }
 
         let mut clients = restore_clients(&mut snapshot, version, &header.clients, &cluster)?;

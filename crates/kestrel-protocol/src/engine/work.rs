@@ -138,6 +138,11 @@ impl AdminOperation<'_> {
                 },
             ) => CURVE_OPERATION_UNITS,
             Ok(AdminOperation::CloseSessions { .. }) => 2 * super::CLOSED_SESSIONS_MAX as u64,
+            Ok(
+                AdminOperation::ListClients { .. }
+                | AdminOperation::ListSessions { .. }
+                | AdminOperation::ListApprovals { .. },
+            ) => 4 * BASE_UNITS,
             _ => BASE_UNITS,
         }
     }

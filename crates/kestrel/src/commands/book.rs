@@ -1,7 +1,7 @@
 //! `kestrel book`: the price levels of one symbol.
 
 use anyhow::bail;
-use kestrel_book::{Depth, DepthLevel, Operation, OperationResult, Symbol};
+use kestrel_book::{Depth, DepthLevel, Operation, OperationResult, Side, Symbol};
 
 use super::order_list::connect_reader;
 use crate::connection::{ClientArguments, Connection};
@@ -16,6 +16,9 @@ pub struct Arguments {
     /// Price levels to show on each side
     #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     levels: u32,
+    /// Show all levels as of one position, and the cursor from which `watch depth --after` continues them
+    #[arg(long, conflicts_with = "levels")]
+    snapshot: bool,
     /// Print the levels as JSON
     #[arg(long)]
     json: bool,
@@ -23,18 +26,52 @@ pub struct Arguments {
     client: ClientArguments,
 }
 
+#[derive(serde::Serialize)]
+struct Report {
+    #[serde(flatten)]
+    depth: Depth,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor: Option<String>,
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let symbol = arguments.symbol;
     let (connection, _) = connect_reader(arguments.client)?;
-    let result = read_depth(&connection, symbol, arguments.levels as usize);
+    let level_count = if arguments.snapshot {
+        1
+    } else {
+        arguments.levels as usize
+    };
+    let result = read_depth(&connection, symbol, level_count);
     if !result.as_ref().is_ok_and(has_levels) {
         suggest_upper_case(&connection, symbol);
     }
 
-    let depth = result?;
-    if arguments.json {
-        return print_line!("{}", serde_json::to_string(&depth)?);
+    let mut depth = result?;
+    let mut cursor = None;
+    if arguments.snapshot {
+        let feed = connection.join_depth(symbol)?;
+        depth = Depth {
+            position: feed.get_position(),
+            is_halted: depth.is_halted,
+            bids: feed.list_levels(Side::Buy),
+            asks: feed.list_levels(Side::Sell),
+            has_more_bids: false,
+            has_more_asks: false,
+        };
+        cursor = Some(feed.get_cursor().to_string());
     }
+
+    if arguments.json {
+        return print_line!("{}", serde_json::to_string(&Report { depth, cursor })?);
+    }
+    print_levels(symbol, &depth)?;
+    cursor.map_or(Ok(()), |cursor| {
+        print_line!("Continue with `kestrel watch depth --after {cursor}`.")
+    })
+}
+
+fn print_levels(symbol: Symbol, depth: &Depth) -> anyhow::Result<()> {
     print_line!(
         "{symbol} at position {}{}",
         depth.position,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use kestrel_book::{BookConfiguration, Symbol};
+use kestrel_book::{BookConfiguration, ClientRules, Date, MarketRules, Symbol};
 use kestrel_config::{Address, CLUSTER_FILE_VERSION, ClusterFile};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::ids::ReplicaId;
@@ -11,6 +11,7 @@ use kestrel_protocol::quota::Quotas;
 
 use super::keys::read_firm_file;
 use crate::arguments::{DirectoryArgument, parse_list_element};
+use crate::market_arguments::{ClientRuleArguments, ScheduleArguments, SymbolRuleArguments};
 
 /// Revoked clients count toward `clients_per_firm_max`, so it leaves room to replace the keys of a full quota of clients.
 const REGISTRATIONS_PER_FIRM_MAX: u32 = 8 * Quotas::STANDARD.clients as u32;
@@ -28,6 +29,15 @@ pub struct Arguments {
     /// Further relays, each with the id of the firm that runs it; a client uses only its own firm's relays
     #[arg(long, value_name = "FIRM=HOST:PORT,...", value_delimiter = ',', value_parser = parse_firm_relay)]
     relays: Vec<(ReplicaId, Address)>,
+    #[command(flatten)]
+    schedule: ScheduleArguments,
+    /// Dates without a trading day
+    #[arg(long, value_name = "YYYY-MM-DD,...", value_delimiter = ',', value_parser = parse_list_element::<Date>)]
+    holidays: Vec<Date>,
+    #[command(flatten)]
+    symbol_rules: SymbolRuleArguments,
+    #[command(flatten)]
+    client_rules: ClientRuleArguments,
     /// The public file of every firm, in any order
     #[arg(value_name = "FIRM_FILE", required = true)]
     firm_files: Vec<PathBuf>,
@@ -74,6 +84,12 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
         book: BookConfiguration {
             accepts_any_symbol: false,
             symbols: arguments.symbols,
+            market: Some(MarketRules {
+                holidays: arguments.holidays.into_iter().collect(),
+                schedule: arguments.schedule.to_schedule()?,
+                symbols: arguments.symbol_rules.to_rules(),
+                clients: arguments.client_rules.apply_to(ClientRules::STANDARD),
+            }),
             ..Default::default()
         },
         replicas,

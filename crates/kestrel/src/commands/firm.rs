@@ -2,13 +2,15 @@
 
 mod approvals;
 mod evidence;
+mod listings;
+mod market_changes;
 mod members;
 mod quotas;
 
 use std::path::PathBuf;
 
 use anyhow::{anyhow, bail};
-use kestrel_book::{ClientLimits, Operation, OperationResult, Quantity};
+use kestrel_book::{ClientLimits, MarketOperation, Operation, OperationResult, Quantity};
 use kestrel_client::RequestOptions;
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::{AdminOperation, AdminResult, CLOSED_SESSIONS_MAX};
@@ -16,9 +18,11 @@ use kestrel_protocol::ids::{ClientId, SessionId};
 
 use self::approvals::ChangeArguments;
 use self::quotas::QuotaAssignment;
+use super::market::{print_market, print_symbols};
 use super::order::cancel_in_pages;
 use crate::connection::{Connection, FirmArguments};
 use crate::describe::describe_result;
+use crate::market_arguments::{ClientRuleArguments, describe_client_rules};
 use crate::output::format_count;
 
 #[derive(clap::Subcommand)]
@@ -50,6 +54,53 @@ pub enum Command {
         #[arg(long, value_name = "COUNT")]
         open_orders_max: u32,
     },
+    /// Change a client's notional limit or self-trade prevention; an omitted option keeps its value
+    SetRules {
+        #[command(flatten)]
+        target: TargetArguments,
+        #[command(flatten)]
+        rules: ClientRuleArguments,
+        /// Follow the venue's default again
+        #[arg(long, conflicts_with = "ClientRuleArguments")]
+        reset: bool,
+    },
+    /// Cancel the orders of a client or of one session and refuse new ones, or end that
+    KillSwitch {
+        action: KillSwitchAction,
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Only this session, such as one trader of a gateway
+        #[arg(long, value_name = "ID")]
+        session: Option<u32>,
+    },
+    /// Make a client read-only, and copy the orders and fills of all this firm's clients to its `executions` stream
+    DropCopy {
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Make it an ordinary client again
+        #[arg(long)]
+        off: bool,
+    },
+    /// List this firm's clients with their status and limits
+    Clients(ListingArguments),
+    /// List the sessions of a client
+    Sessions {
+        /// The client id
+        client: u32,
+        #[command(flatten)]
+        listing: ListingArguments,
+    },
+    /// List the resting orders of this firm, or of one of its clients
+    Orders {
+        /// The client id
+        client: Option<u32>,
+        #[command(flatten)]
+        listing: ListingArguments,
+    },
+    /// As `kestrel market`, with the firm's key
+    Market(ListingArguments),
+    /// As `kestrel symbols`, with the firm's key
+    Symbols(ListingArguments),
     /// Cancel the resting orders of all sessions of a client
     CancelOrders(TargetArguments),
     /// Close sessions of a client, and discard their unacknowledged results; their resting orders stay
@@ -85,8 +136,23 @@ pub enum Command {
     Approve(ChangeArguments),
     /// Withdraw this firm's pending approvals
     Withdraw(ChangeArguments),
-    /// Show which firms have approved a change
+    /// Show which firms have approved a change, or list all pending changes
     Approvals(ChangeArguments),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum KillSwitchAction {
+    Engage,
+    Release,
+}
+
+#[derive(clap::Args)]
+pub struct ListingArguments {
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    firm: FirmArguments,
 }
 
 #[derive(clap::Args)]
@@ -115,6 +181,28 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 open_orders_max,
             },
         ),
+        Command::SetRules {
+            target,
+            rules,
+            reset,
+        } => set_rules(&target, (!reset).then_some(&rules)),
+        Command::KillSwitch {
+            action,
+            target,
+            session,
+        } => set_kill_switch(&target, session.map(SessionId), action),
+        Command::DropCopy { target, off } => set_drop_copy(&target, !off),
+        Command::Clients(listing) => {
+            listings::print_clients(&listing.firm.connect()?, listing.json)
+        }
+        Command::Sessions { client, listing } => {
+            listings::print_sessions(&listing.firm.connect()?, ClientId(client), listing.json)
+        }
+        Command::Orders { client, listing } => {
+            listings::print_orders(&listing.firm.connect()?, client.map(ClientId), listing.json)
+        }
+        Command::Market(listing) => print_market(&listing.firm.connect()?, listing.json),
+        Command::Symbols(listing) => print_symbols(&listing.firm.connect()?, listing.json),
         Command::CancelOrders(target) => {
             cancel_orders(&target.firm.connect()?, ClientId(target.client))
         }
@@ -187,6 +275,63 @@ fn set_limits(target: &TargetArguments, limits: ClientLimits) -> anyhow::Result<
     )
 }
 
+/// `None` restores the venue's default.
+fn set_rules(
+    target: &TargetArguments,
+    changes: Option<&ClientRuleArguments>,
+) -> anyhow::Result<()> {
+    let connection = target.firm.connect()?;
+    let client = ClientId(target.client);
+    let current = listings::read_client(&connection, client)?.rules;
+    let operation =
+        MarketOperation::SetClientRules(changes.map(|changes| changes.apply_to(current)));
+    check_applied(&execute_for_client(&connection, client, &operation)?)?;
+
+    let rules = listings::read_client(&connection, client)?.rules;
+    print_line!("client {client} has {}", describe_client_rules(&rules))
+}
+
+fn set_kill_switch(
+    target: &TargetArguments,
+    session: Option<SessionId>,
+    action: KillSwitchAction,
+) -> anyhow::Result<()> {
+    let client = ClientId(target.client);
+    let is_engaged = action == KillSwitchAction::Engage;
+    let operation = MarketOperation::SetKillSwitch {
+        session,
+        is_engaged,
+    };
+    check_applied(&execute_for_client(
+        &target.firm.connect()?,
+        client,
+        &operation,
+    )?)?;
+
+    let scope = session
+        .map(|id| format!("session {id} of "))
+        .unwrap_or_default();
+    let state = if is_engaged { "engaged" } else { "released" };
+    print_line!("the kill switch of {scope}client {client} is {state}")
+}
+
+fn set_drop_copy(target: &TargetArguments, is_enabled: bool) -> anyhow::Result<()> {
+    let client = ClientId(target.client);
+    let operation = MarketOperation::SetDropCopy(is_enabled);
+    check_applied(&execute_for_client(
+        &target.firm.connect()?,
+        client,
+        &operation,
+    )?)?;
+
+    let role = if is_enabled {
+        "a read-only drop copy"
+    } else {
+        "an ordinary client"
+    };
+    print_line!("client {client} is {role}")
+}
+
 /// Returns the number of sessions that were closed.
 fn close_sessions(
     connection: &Connection,
@@ -231,15 +376,16 @@ fn execute_admin_operation(
 fn execute_for_client(
     connection: &Connection,
     client: ClientId,
-    operation: &Operation,
+    operation: &impl kestrel_client::Operation,
 ) -> anyhow::Result<OperationResult> {
-    let operation = &codec::encode(operation);
+    let mut encoded = Vec::new();
+    operation.encode_into(&mut encoded);
     match execute_admin_operation(
         connection,
         &AdminOperation::ExecuteForClient {
             client,
             session: SessionId(0),
-            operation,
+            operation: &encoded,
         },
     )? {
         AdminResult::Executed { result } => Ok(codec::decode(&result)?),

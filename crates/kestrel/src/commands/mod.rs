@@ -17,6 +17,7 @@ mod demo;
 mod firm;
 mod gateway;
 mod keys;
+mod market;
 mod order;
 mod order_list;
 mod relay;
@@ -48,6 +49,10 @@ pub enum Command {
     Session(session::Command),
     /// Show the price levels of a symbol
     Book(book::Arguments),
+    /// Show whether the venue is open, its trading day and its rules
+    Market(market::Arguments),
+    /// List the symbols with their tick sizes and price bands
+    Symbols(market::Arguments),
     /// Print final executions, trades or depth updates, one JSON object per line
     Watch(watch::Arguments),
     /// Merge the traffic of many small clients; a relay has no key and needs no trust
@@ -108,6 +113,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Order(command) => order::run_command(command),
         Command::Session(command) => session::run_command(command),
         Command::Book(arguments) => book::run_command(arguments),
+        Command::Market(arguments) => market::run_command(arguments, market::print_market),
+        Command::Symbols(arguments) => market::run_command(arguments, market::print_symbols),
         Command::Watch(arguments) => watch::run_command(arguments),
         Command::Gateway(arguments) => gateway::run_command(arguments),
         Command::Relay(arguments) => relay::run_command(arguments),

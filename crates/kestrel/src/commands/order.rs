@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
 use kestrel_book::{
@@ -9,9 +10,11 @@ use kestrel_book::{
     Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
 };
 use kestrel_client::{Path, RequestOptions, Response};
+use kestrel_protocol::ids::Timestamp;
 use serde_json::json;
 
 use super::order_list::{list_orders, print_order, read_orders};
+use crate::arguments::parse_seconds;
 use crate::connection::{ClientArguments, Connection};
 use crate::describe::{describe_operation, describe_result};
 use crate::output::format_count;
@@ -82,6 +85,9 @@ pub struct RequestArguments {
     /// Write a receipt, which `kestrel audit verify` checks, to this new file
     #[arg(long, value_name = "FILE")]
     receipt: Option<PathBuf>,
+    /// Refuse the request if it is not ordered within this time, by this machine's clock
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    max_age: Option<Duration>,
     #[command(flatten)]
     session: SessionArguments,
 }
@@ -95,16 +101,21 @@ pub struct NewArguments {
     /// The limit price, with up to 4 decimal places
     #[arg(long, required_unless_present = "market")]
     price: Option<Price>,
-    /// Trade at any price, and discard the remainder
+    /// Trade at any price within the symbol's band, and discard the remainder
     #[arg(long, conflicts_with_all = ["price", "post_only"])]
     market: bool,
-    /// gtc (the remainder rests), ioc (it is discarded) or fok (trade in full or not at all)
+    /// gtc (the remainder rests), day, gtd:YYYY-MM-DD or gtt:YYYY-MM-DDTHH:MM:SSZ (until then), ioc (it is discarded) or
+    /// fok (trade in full or not at all)
     #[arg(long, value_name = "TIF", default_value = "gtc", visible_alias = "tif")]
     time_in_force: TimeInForce,
     /// Reject the order if it would trade on arrival
     #[arg(long)]
     post_only: bool,
-    /// On reaching an order of the same session: off (trade), cancel-incoming or cancel-resting
+    /// Record a sell order as a short sale
+    #[arg(long)]
+    short: bool,
+    /// On reaching an order of the same session: cancel-incoming or cancel-resting; of the same firm: either with the
+    /// suffix -firm; off applies the client's rule
     #[arg(
         long,
         value_name = "MODE",
@@ -175,6 +186,7 @@ fn enter_order(side: Side, arguments: &NewArguments) -> anyhow::Result<()> {
         Operation::New(NewOrder {
             time_in_force: arguments.time_in_force,
             is_post_only: arguments.post_only,
+            is_short_sale: arguments.short,
             self_trade_prevention: arguments.self_trade_prevention,
             ..NewOrder::new(
                 id,
@@ -203,7 +215,11 @@ fn send_request(
         anyhow::Ok((file, path))
     });
     let receipt_file = receipt_file.transpose().context("nothing was sent")?;
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
     let options = RequestOptions {
+        expiry: arguments
+            .max_age
+            .map(|age| Timestamp((now + age).as_micros() as u64)),
         needs_receipt: receipt_file.is_some(),
         ..Default::default()
     };

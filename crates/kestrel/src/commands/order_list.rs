@@ -3,9 +3,9 @@
 use anyhow::{Context, bail};
 use kestrel_book::{
     ClientOrderId, ExtendedOperation, ListedOrder, OperationResult, OrderLister, Price, Quantity,
-    Side, Symbol,
+    Side, Symbol, TimeInForce,
 };
-use kestrel_client::{RawOperation, SessionId};
+use kestrel_client::{ClientId, SessionId};
 use kestrel_gateway::FixTag;
 use serde::Serialize;
 
@@ -28,14 +28,13 @@ fn execute_reads(
     connection: &Connection,
     operations: &[ExtendedOperation],
 ) -> anyhow::Result<Vec<OperationResult>> {
-    let encoded: Vec<_> = operations.iter().map(ExtendedOperation::encode).collect();
-    let (last, earlier) = encoded.split_last().expect("there is an operation");
+    let (last, earlier) = operations.split_last().expect("there is an operation");
     for operation in earlier {
         // Its result waits among the unclaimed ones. A session's requests complete in order.
-        drop(connection.session.submit(&RawOperation(operation))?);
+        drop(connection.session.submit(operation)?);
     }
 
-    let last_response = connection.execute(&RawOperation(last), Default::default())?;
+    let last_response = connection.execute(last, Default::default())?;
     let mut responses = connection.session.take_unclaimed();
     responses.push(last_response);
     Ok(responses
@@ -49,9 +48,16 @@ pub fn read_orders(
     connection: &Connection,
     session: SessionId,
 ) -> anyhow::Result<Vec<ListedOrder>> {
+    collect_orders(session, |operations| execute_reads(connection, operations))
+}
+
+pub fn collect_orders(
+    session: SessionId,
+    execute_operations: impl Fn(&[ExtendedOperation]) -> anyhow::Result<Vec<OperationResult>>,
+) -> anyhow::Result<Vec<ListedOrder>> {
     let mut lister = OrderLister::new(session);
     loop {
-        let results = execute_reads(connection, &lister.list_operations())?;
+        let results = execute_operations(&lister.list_operations())?;
         if let Some(orders) = lister.handle_results(results)? {
             return Ok(orders);
         }
@@ -59,15 +65,28 @@ pub fn read_orders(
 }
 
 #[derive(Serialize)]
-struct OrderRow {
+pub struct OrderRow {
+    #[serde(flatten)]
+    owner: Option<OrderOwner>,
     client_order_id: ClientOrderId,
     symbol: Symbol,
     side: Side,
     price: Price,
     open_quantity: Quantity,
     cumulative_quantity: Quantity,
+    /// `None` for `gtc`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time_in_force: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_short_sale: bool,
     #[serde(flatten)]
     fix_fields: Option<FixFields>,
+}
+
+#[derive(Serialize)]
+struct OrderOwner {
+    client: ClientId,
+    session: SessionId,
 }
 
 /// The names of an order that a FIX gateway has entered.
@@ -79,7 +98,14 @@ struct FixFields {
 }
 
 impl OrderRow {
-    fn from_order(ListedOrder { state, annotation }: &ListedOrder) -> Self {
+    pub fn with_owner(self, client: ClientId, session: SessionId) -> Self {
+        Self {
+            owner: Some(OrderOwner { client, session }),
+            ..self
+        }
+    }
+
+    pub fn from_order(ListedOrder { state, annotation }: &ListedOrder) -> Self {
         let fix_fields = annotation.as_ref().and_then(|annotation| {
             let tag = FixTag::parse(&annotation.tag)?;
             Some(FixFields {
@@ -89,6 +115,10 @@ impl OrderRow {
             })
         });
         Self {
+            owner: None,
+            time_in_force: (state.time_in_force != TimeInForce::Gtc)
+                .then(|| state.time_in_force.to_string()),
+            is_short_sale: state.is_short_sale,
             client_order_id: state.client_order_id,
             symbol: state.symbol,
             side: state.side,
@@ -99,15 +129,34 @@ impl OrderRow {
         }
     }
 
-    fn format_cells(&self) -> Vec<String> {
-        let mut cells = vec![
+    fn format_cells(&self, shows_time_in_force: bool) -> Vec<String> {
+        let owner_cells = self
+            .owner
+            .iter()
+            .flat_map(|owner| [owner.client.to_string(), owner.session.to_string()]);
+        let mut cells = Vec::from_iter(owner_cells);
+        cells.extend([
             self.client_order_id.to_string(),
             self.symbol.to_string(),
-            self.side.to_string(),
+            (if self.is_short_sale {
+                "short"
+            } else {
+                self.side.as_str()
+            })
+            .to_owned(),
             self.price.to_string(),
             self.open_quantity.to_string(),
             self.cumulative_quantity.to_string(),
-        ];
+        ]);
+        if shows_time_in_force {
+            cells.push(
+                self.time_in_force
+                    .as_deref()
+                    .unwrap_or(TimeInForce::Gtc.as_str())
+                    .to_owned(),
+            );
+        }
+
         // A trader's text must not control the terminal.
         if let Some(fields) = &self.fix_fields {
             cells.push(fields.cl_ord_id.escape_debug().to_string());
@@ -117,7 +166,7 @@ impl OrderRow {
     }
 }
 
-fn print_table(rows: &[OrderRow]) -> anyhow::Result<()> {
+pub fn print_table(rows: &[OrderRow]) -> anyhow::Result<()> {
     let mut columns = vec![
         ("ORDER", Right),
         ("SYMBOL", Left),
@@ -126,11 +175,19 @@ fn print_table(rows: &[OrderRow]) -> anyhow::Result<()> {
         ("OPEN", Right),
         ("FILLED", Right),
     ];
+    if rows.iter().any(|row| row.owner.is_some()) {
+        columns.splice(..0, [("CLIENT", Right), ("SESSION", Right)]);
+    }
+    let shows_time_in_force = rows.iter().any(|row| row.time_in_force.is_some());
+    columns.extend(shows_time_in_force.then_some(("TIF", Left)));
     if rows.iter().any(|row| row.fix_fields.is_some()) {
         columns.extend([("CLORDID", Left), ("ACCOUNT", Left)]);
     }
 
-    let cells: Vec<_> = rows.iter().map(OrderRow::format_cells).collect();
+    let cells: Vec<_> = rows
+        .iter()
+        .map(|row| row.format_cells(shows_time_in_force))
+        .collect();
     print_line!("{}", format_table(&columns, &cells))
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_book::{Event, Symbol};
+use kestrel_book::{Event, EventKind, Symbol};
 use kestrel_client::{
     Client, ClientId, Cursor, Endpoints, EventStream, Options, Start, StreamError, Topic,
 };
@@ -18,9 +18,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Stream {
-    /// The client's own fills and unrequested cancellations
+    /// The client's own fills and unrequested cancellations, or its firm's for a drop copy
     Executions,
-    /// All trades, and changes of symbol status
+    /// All trades, and changes of the status of symbols and of the venue
     Trades,
     /// The new totals of each changed price level
     Depth,
@@ -103,6 +103,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
+/// An event without a symbol concerns all of them. Only the sender of tagged operations needs their events.
+fn is_selected(event: &Event, symbols: &[Symbol]) -> bool {
+    let is_internal = matches!(event.kind, EventKind::OrderUpdate(_) | EventKind::Marker(_));
+    !is_internal
+        && event
+            .get_symbol()
+            .is_none_or(|symbol| symbols.is_empty() || symbols.contains(&symbol))
+}
+
 async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow::Result<()> {
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
     while remaining_count > 0 {
@@ -119,9 +128,7 @@ async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow:
                 cursor: event.cursor.to_string(),
                 event: event.decode()?,
             };
-            let is_selected = line.event.get_symbol().is_some_and(|symbol| {
-                arguments.symbols.is_empty() || arguments.symbols.contains(&symbol)
-            });
+            let is_selected = is_selected(&line.event, &arguments.symbols);
             if is_selected && remaining_count > 0 {
                 lines.extend([serde_json::to_string(&line)?.as_str(), "\n"]);
                 remaining_count -= 1;

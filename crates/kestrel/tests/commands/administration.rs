@@ -17,7 +17,7 @@ use serde_json::json;
 use crate::fixture::{Fixture, TIMEOUT, assert_contains};
 
 /// Runs `firm approve` as firms 0 to 2, which are a quorum of four, and returns the last output.
-fn approve_as_quorum(fixture: &Fixture, change: &str) -> String {
+pub fn approve_as_quorum(fixture: &Fixture, change: &str) -> String {
     let [first, _, last] =
         [0, 1, 2].map(|firm| fixture.run(&format!("firm approve {change} --firm {firm}")));
     assert_contains(&first, "pending, 1 of 3 approvals");

@@ -8,6 +8,7 @@ mod fixture;
 mod gateway;
 mod hosts;
 mod impairments;
+mod market;
 mod members;
 mod monitoring;
 mod operations;

@@ -6,30 +6,36 @@ use std::str::FromStr;
 
 use anyhow::{Context, bail};
 use clap::error::ErrorKind;
-use kestrel_book::{Operation, OperationResult, RejectReason, Symbol};
+use kestrel_book::{
+    ExtendedOperation, MarketOperation, Operation, OperationResult, RejectReason, Request, Symbol,
+};
 use kestrel_config::format_public_key;
 use kestrel_protocol::codec;
+use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::engine::{
     AdminError, AdminOperation, AdminResult, QuorumChange, SignatureEvidence,
 };
-use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::quota::{Quotas, Resource};
 
 use super::evidence::find_evidence;
+use super::market_changes::{MarketChangeArguments, describe_change, is_change_in_effect};
 use super::members::{
     check_member_change, format_limit_changes, parse_limit_changes, read_member_change,
 };
 use super::quotas::{QuotaAssignment, format_quota};
 use super::{check_applied, execute_admin_operation};
+use crate::commands::market::read_pages;
 use crate::connection::{Connection, FirmArguments};
 use crate::describe::describe_result;
+use crate::output::escape_control_characters;
 
 const IN_EFFECT: &str = "already in effect";
 /// Stands for the quotas that `kestrel cluster assemble` writes.
 const STANDARD_QUOTAS: &str = "standard";
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum ChangeKind {
+pub enum ChangeKind {
     /// List symbols
     List,
     /// Halt symbols
@@ -46,14 +52,39 @@ enum ChangeKind {
     Member,
     /// Replace limits of the cluster, each given as NAME=VALUE
     Limits,
+    /// Replace the trading hours
+    Schedule,
+    /// Add holidays, each given as YYYY-MM-DD
+    Holiday,
+    /// Remove holidays
+    NoHoliday,
+    /// Halt all symbols
+    HaltMarket,
+    /// End the halt of all symbols
+    ResumeMarket,
+    /// Replace the tick size and the band of symbols, or without a symbol the venue's default
+    SymbolRules,
+    /// Let symbols follow the venue's default again
+    NoSymbolRules,
+    /// Move the centre of bands, each given as SYMBOL=PRICE
+    ReferencePrice,
+    /// Replace the default notional limit and self-trade prevention; an omitted option has its standard value
+    ClientRules,
+}
+
+impl Display for ChangeKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let value = clap::ValueEnum::to_possible_value(self).expect("no variant is skipped");
+        formatter.write_str(value.get_name())
+    }
 }
 
 #[derive(clap::Args)]
 pub struct ChangeArguments {
     /// The kind of change
-    change: ChangeKind,
-    /// The symbols, quotas, limits, client ids or the firm file
-    #[arg(required = true, value_delimiter = ',')]
+    change: Option<ChangeKind>,
+    /// The symbols, quotas, limits, dates, client ids or the firm file
+    #[arg(value_delimiter = ',')]
     values: Vec<String>,
     /// For `quotas`: the firms whose quotas change [default: all]
     #[arg(long, value_name = "N,...", value_delimiter = ',')]
@@ -63,24 +94,23 @@ pub struct ChangeArguments {
     sequence: Option<u64>,
     #[command(flatten)]
     firm: FirmArguments,
+    #[command(flatten)]
+    market: MarketChangeArguments,
 }
 
 /// One change that the firms approve.
-#[expect(clippy::large_enum_variant, reason = "a command holds few changes")]
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Change {
     Symbol(ChangeKind, Symbol),
     Engine(QuorumChange),
+    Market(MarketOperation),
 }
 
 impl Display for Change {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Self::Symbol(kind, symbol) => {
-                let kind =
-                    clap::ValueEnum::to_possible_value(&kind).expect("no variant is skipped");
-                write!(formatter, "{} {symbol}", kind.get_name())
-            }
+            Self::Symbol(kind, symbol) => write!(formatter, "{kind} {symbol}"),
+            Self::Market(ref operation) => formatter.write_str(&describe_change(operation)),
             Self::Engine(QuorumChange::SetQuota {
                 firm,
                 resource,
@@ -111,11 +141,11 @@ impl Display for Change {
     }
 }
 
-fn exit_with_usage_error(message: impl Display) -> ! {
+pub fn exit_with_usage_error(message: impl Display) -> ! {
     clap::Error::raw(ErrorKind::ValueValidation, format!("{message}\n")).exit()
 }
 
-fn parse_value<T: FromStr<Err: Display>>(text: &str) -> T {
+pub fn parse_value<T: FromStr<Err: Display>>(text: &str) -> T {
     let result = text.trim().parse();
     result.unwrap_or_else(|error| {
         exit_with_usage_error(format_args!("invalid value {text:?}: {error}"))
@@ -124,16 +154,23 @@ fn parse_value<T: FromStr<Err: Display>>(text: &str) -> T {
 
 impl ChangeArguments {
     fn list_changes(&self) -> anyhow::Result<Vec<Change>> {
-        if !self.of_firms.is_empty() && self.change != ChangeKind::Quotas {
+        let kind = self
+            .change
+            .unwrap_or_else(|| exit_with_usage_error("the kind of change is missing; see --help"));
+        if !self.of_firms.is_empty() && kind != ChangeKind::Quotas {
             exit_with_usage_error("--of-firms applies to quotas only");
         }
-        if self.sequence.is_some() && self.change != ChangeKind::Suspend {
+        if self.sequence.is_some() && kind != ChangeKind::Suspend {
             exit_with_usage_error("--sequence applies to suspend only");
+        }
+
+        if let Some(operations) = self.market.list_operations(kind, &self.values)? {
+            return Ok(operations.into_iter().map(Change::Market).collect());
         }
 
         let values = self.values.iter();
         let parse_client = |text: &String| ClientId(parse_value(text));
-        Ok(match self.change {
+        Ok(match kind {
             ChangeKind::Quotas => self.list_quota_changes()?,
             ChangeKind::Suspend => values
                 .map(|text| Change::Engine(QuorumChange::Suspend(parse_client(text))))
@@ -199,12 +236,12 @@ impl ChangeArguments {
     /// Calls `process` for each change, and prints the state that it returns.
     fn process_changes(
         &self,
-        process: impl Fn(&Connection, Change) -> anyhow::Result<String>,
+        process: impl Fn(&Connection, &Change) -> anyhow::Result<String>,
     ) -> anyhow::Result<()> {
         let changes = self.list_changes()?;
         let connection = self.firm.connect()?;
         for change in changes {
-            let state = process(&connection, change).with_context(|| change.to_string())?;
+            let state = process(&connection, &change).with_context(|| change.to_string())?;
             print_line!("{change}: {state}")?;
         }
         Ok(())
@@ -215,7 +252,14 @@ pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
     arguments.process_changes(|connection, change| {
         // The round is read first, so that a quorum after any later read makes the approval fail.
         let (round, _) = read_approvals(connection, change)?;
-        match change {
+        match *change {
+            Change::Market(ref operation) if is_change_in_effect(connection, operation)? => {
+                Ok(IN_EFFECT.to_owned())
+            }
+            Change::Market(ref operation) => {
+                let operation = &operation.encode();
+                send_approval(connection, &AdminOperation::Approve { round, operation })
+            }
             Change::Symbol(kind, symbol)
                 if is_symbol_change_in_effect(connection, kind, symbol)? =>
             {
@@ -245,7 +289,10 @@ pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
 
 pub fn withdraw_approvals(arguments: &ChangeArguments) -> anyhow::Result<()> {
     arguments.process_changes(|connection, change| {
-        let operation = match change {
+        let operation = match *change {
+            Change::Market(ref operation) => AdminOperation::Withdraw {
+                operation: &operation.encode(),
+            },
             Change::Symbol(kind, symbol) => AdminOperation::Withdraw {
                 operation: &encode_symbol_change(kind, symbol),
             },
@@ -257,10 +304,61 @@ pub fn withdraw_approvals(arguments: &ChangeArguments) -> anyhow::Result<()> {
 }
 
 pub fn show_approvals(arguments: &ChangeArguments) -> anyhow::Result<()> {
+    if arguments.change.is_none() {
+        return list_pending_changes(&arguments.firm.connect()?);
+    }
     arguments.process_changes(|connection, change| {
         let (_, firms) = read_approvals(connection, change)?;
         Ok(describe_approvals(connection, &firms))
     })
+}
+
+fn list_pending_changes(connection: &Connection) -> anyhow::Result<()> {
+    let approvals = read_pages(Digest::default(), |start| {
+        match execute_admin_operation(connection, &AdminOperation::ListApprovals { start })? {
+            AdminResult::Approvals { approvals, next } => Ok((approvals, next)),
+            result => bail!("unexpected result {result:?}"),
+        }
+    })?;
+    if approvals.is_empty() {
+        return print_line!("There are no pending approvals.");
+    }
+
+    let mut lines = Vec::from_iter(approvals.iter().map(|approval| {
+        let change = decode_change(&approval.withdrawal)
+            .map_or("an unknown change".to_owned(), |change| change.to_string());
+        escape_control_characters(&format!(
+            "{change}: {}",
+            describe_approvals(connection, &approval.firms)
+        ))
+    }));
+    lines.sort_unstable();
+    print_line!("{}", lines.join("\n"))
+}
+
+/// Another firm can approve any bytes.
+fn decode_change(withdrawal: &[u8]) -> Option<Change> {
+    let operation = match codec::decode(withdrawal).ok()? {
+        AdminOperation::WithdrawChange(change) => return Some(Change::Engine(change)),
+        AdminOperation::Withdraw { operation } => operation,
+        _ => return None,
+    };
+    match Request::decode(operation, RulesVersion::CURRENT)? {
+        Request::Basic(Operation::ListSymbol(symbol)) => {
+            Some(Change::Symbol(ChangeKind::List, symbol))
+        }
+        Request::Basic(Operation::HaltSymbol(symbol)) => {
+            Some(Change::Symbol(ChangeKind::Halt, symbol))
+        }
+        Request::Basic(Operation::ResumeSymbol(symbol)) => {
+            Some(Change::Symbol(ChangeKind::Resume, symbol))
+        }
+        Request::Extended(extended) => match *extended {
+            ExtendedOperation::Market(operation) => Some(Change::Market(operation)),
+            _ => None,
+        },
+        _ => None,
+    }
 }
 
 fn encode_symbol_change(kind: ChangeKind, symbol: Symbol) -> Vec<u8> {
@@ -275,9 +373,12 @@ fn encode_symbol_change(kind: ChangeKind, symbol: Symbol) -> Vec<u8> {
 /// Returns the current round of `change`, and the firms that have approved it in that round.
 fn read_approvals(
     connection: &Connection,
-    change: Change,
+    change: &Change,
 ) -> anyhow::Result<(u64, Vec<ReplicaId>)> {
-    let operation = match change {
+    let operation = match *change {
+        Change::Market(ref operation) => AdminOperation::GetApprovals {
+            operation: &operation.encode(),
+        },
         Change::Symbol(kind, symbol) => AdminOperation::GetApprovals {
             operation: &encode_symbol_change(kind, symbol),
         },

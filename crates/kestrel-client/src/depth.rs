@@ -1,0 +1,165 @@
+//! A symbol's whole depth at one point of the total order, and the updates that follow it.
+//!
+//! The pages of a read hold at different positions. An update carries a level's totals, so applying every update from
+//! before the first page through a marker after the last one gives the exact depth at that marker.
+
+use std::collections::BTreeMap;
+
+use kestrel_book::{
+    DepthLevel, DepthUpdate, Event, EventKind, ExtendedOperation, Operation, OperationResult,
+    Price, Side, Symbol,
+};
+use kestrel_protocol::codec::DecodeError;
+use kestrel_protocol::ids::Position;
+
+use crate::{Cursor, Error, EventStream, Session, Start, StreamError, StreamEvent, Topic};
+
+#[derive(Debug, thiserror::Error)]
+pub enum DepthError {
+    #[error(transparent)]
+    Request(#[from] Error),
+    /// After `StreamError::Expired`, join again.
+    #[error(transparent)]
+    Stream(#[from] StreamError),
+    #[error("cannot decode the depth: {0}")]
+    Decode(#[from] DecodeError),
+}
+
+/// The price levels of one symbol, which follow the depth stream.
+pub struct DepthFeed {
+    symbol: Symbol,
+    /// Indexed by [`Side`].
+    levels: [BTreeMap<Price, DepthLevel>; 2],
+    position: Position,
+    cursor: Cursor,
+    stream: EventStream,
+    /// The events that arrived together with the last ones of the snapshot.
+    later_events: Vec<StreamEvent>,
+}
+
+impl DepthFeed {
+    /// Reads the whole depth of `symbol` in `session`. Afterwards the levels are exactly those at [`Self::get_position`].
+    pub async fn join(session: &Session, symbol: Symbol) -> Result<Self, DepthError> {
+        let client = &session.client;
+        let stream = client.subscribe(Topic::PublicState, Start::Latest).await?;
+        let levels = read_pages(session, symbol).await?;
+        let (position, cursor) = locate_marker(session).await?;
+
+        let mut feed = Self {
+            symbol,
+            levels,
+            position,
+            cursor,
+            stream,
+            later_events: Vec::new(),
+        };
+        while feed.stream.get_cursor() < cursor {
+            let mut events = feed.stream.next().await?.events;
+            feed.later_events =
+                events.split_off(events.partition_point(|event| event.cursor < cursor));
+            feed.apply_events(&events)?;
+        }
+        (feed.position, feed.cursor) = (position, cursor);
+        Ok(feed)
+    }
+
+    /// Waits for the next updates of the symbol, applies them and returns them. It is cancel-safe.
+    pub async fn next(&mut self) -> Result<Vec<DepthUpdate>, DepthError> {
+        loop {
+            let mut events = std::mem::take(&mut self.later_events);
+            if events.is_empty() {
+                events = self.stream.next().await?.events;
+            }
+
+            let updates = self.apply_events(&events)?;
+            if !updates.is_empty() {
+                return Ok(updates);
+            }
+        }
+    }
+
+    /// Returns the levels of `side`, best first.
+    pub fn list_levels(&self, side: Side) -> Vec<DepthLevel> {
+        let levels = self.levels[side as usize].values().copied();
+        match side {
+            Side::Buy => levels.rev().collect(),
+            Side::Sell => levels.collect(),
+        }
+    }
+
+    /// Returns the position of the snapshot, or of the last update that has been applied since.
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    /// Returns the cursor of the same event. The updates that have not been applied begin at its `next()`.
+    pub fn get_cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    fn apply_events(&mut self, events: &[StreamEvent]) -> Result<Vec<DepthUpdate>, DecodeError> {
+        let mut updates = Vec::new();
+        for stream_event in events {
+            let event: Event = stream_event.decode()?;
+            if let EventKind::Depth(update) = event.kind
+                && update.symbol == self.symbol
+            {
+                let levels = &mut self.levels[update.side as usize];
+                match update.level.order_count {
+                    0 => levels.remove(&update.level.price),
+                    _ => levels.insert(update.level.price, update.level),
+                };
+                (self.position, self.cursor) = (event.position, stream_event.cursor);
+                updates.push(update);
+            }
+        }
+        Ok(updates)
+    }
+}
+
+async fn read_pages(
+    session: &Session,
+    symbol: Symbol,
+) -> Result<[BTreeMap<Price, DepthLevel>; 2], DepthError> {
+    let [mut bids, mut asks] = [BTreeMap::new(), BTreeMap::new()];
+    loop {
+        let operation = Operation::GetDepth {
+            symbol,
+            bids_below: bids.keys().next().copied(),
+            asks_above: asks.keys().next_back().copied(),
+        };
+        let OperationResult::Depth(page) = session.execute(&operation).await?.get_book_result()?
+        else {
+            return Err(DecodeError::Invalid("not the result of GetDepth").into());
+        };
+
+        bids.extend(page.bids.iter().map(|level| (level.price, *level)));
+        asks.extend(page.asks.iter().map(|level| (level.price, *level)));
+        if !page.has_more_bids && !page.has_more_asks {
+            return Ok([bids, asks]);
+        }
+    }
+}
+
+/// Returns the position and the cursor of a new marker. All topics share one order of cursors.
+async fn locate_marker(session: &Session) -> Result<(Position, Cursor), DepthError> {
+    let mut stream = session
+        .client
+        .subscribe(Topic::Private, Start::Latest)
+        .await?;
+    let value = rand::random();
+
+    session
+        .execute(&ExtendedOperation::Mark(value))
+        .await?
+        .get_book_result()?;
+
+    loop {
+        for stream_event in stream.next().await?.events {
+            let event: Event = stream_event.decode()?;
+            if event.kind == EventKind::Marker(value) {
+                return Ok((event.position, stream_event.cursor));
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The options that set the venue's rules, in `cluster assemble` and in the firms' commands.
+
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use kestrel_book::{
+    ClientRules, Price, Schedule, SelfTradePrevention, SymbolRules, TimeOfDay, Weekday,
+};
+
+use crate::arguments::parse_list_element;
+
+const ZONE_DIRECTORY: &str = "/usr/share/zoneinfo";
+const UNLIMITED: &str = "unlimited";
+/// A percentage parses as a [`Price`], whose unit is a hundredth of a basis point.
+const PRICE_UNITS_PER_BASIS_POINT: u64 = Price::SCALE / 100;
+
+#[derive(clap::Args, Default, PartialEq)]
+pub struct ScheduleArguments {
+    /// The local trading hours, such as 09:30-16:00; an opening after the close is on the previous date [default: 00:00-24:00]
+    #[arg(long, value_name = "OPEN-CLOSE", value_parser = parse_hours)]
+    hours: Option<(TimeOfDay, TimeOfDay)>,
+    /// A name such as America/New_York, which is stored as its POSIX TZ rule, or such a rule [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = parse_time_zone)]
+    time_zone: Option<String>,
+    /// The days on which a trading day closes [default: all]
+    #[arg(long, value_name = "mon,tue,...", value_delimiter = ',', value_parser = parse_list_element::<Weekday>)]
+    weekdays: Vec<Weekday>,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+pub struct SymbolRuleArguments {
+    /// Limit prices must be multiples of this [default: 0.01]
+    #[arg(long, value_name = "PRICE", value_parser = parse_tick_size)]
+    tick_size: Option<Price>,
+    /// How far an order may buy above the last trade, or sell below it; 0 is no band [default: 10]
+    #[arg(long = "band-percent", value_name = "PERCENT", value_parser = parse_band)]
+    band_basis_points: Option<u32>,
+}
+
+#[derive(clap::Args, Default, PartialEq)]
+pub struct ClientRuleArguments {
+    /// The largest price times quantity of one order, or `unlimited` [standard: 10000000]
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_notional)]
+    order_notional_max: Option<NotionalLimit>,
+    /// The self-trade prevention of an order that has none [standard: cancel-incoming-firm]
+    #[arg(long, value_name = "MODE", visible_alias = "stp")]
+    self_trade_prevention: Option<SelfTradePrevention>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct NotionalLimit(Option<Price>);
+
+impl ScheduleArguments {
+    pub fn to_schedule(&self) -> anyhow::Result<Schedule> {
+        let mut schedule = Schedule::default();
+        if let Some(hours) = self.hours {
+            (schedule.open, schedule.close) = hours;
+        }
+        if let Some(time_zone) = &self.time_zone {
+            schedule.time_zone.clone_from(time_zone);
+        }
+        if !self.weekdays.is_empty() {
+            schedule.weekdays = self.weekdays.iter().copied().collect();
+        }
+
+        schedule
+            .validate()
+            .map_err(|problem| anyhow!("invalid schedule: {problem}"))?;
+        Ok(schedule)
+    }
+}
+
+impl SymbolRuleArguments {
+    pub fn to_rules(&self) -> SymbolRules {
+        let standard = SymbolRules::STANDARD;
+        SymbolRules {
+            tick_size: self.tick_size.unwrap_or(standard.tick_size),
+            band_basis_points: self.band_basis_points.unwrap_or(standard.band_basis_points),
+        }
+    }
+}
+
+impl ClientRuleArguments {
+    /// Returns `base` with the values of the options that were given.
+    pub fn apply_to(&self, base: ClientRules) -> ClientRules {
+        ClientRules {
+            order_notional_max: (self.order_notional_max)
+                .map_or(base.order_notional_max, |limit| limit.0),
+            self_trade_prevention: (self.self_trade_prevention)
+                .unwrap_or(base.self_trade_prevention),
+        }
+    }
+}
+
+fn parse_hours(text: &str) -> anyhow::Result<(TimeOfDay, TimeOfDay)> {
+    let (open, close) = (text.split_once('-'))
+        .ok_or_else(|| anyhow!("expected OPEN-CLOSE, such as 09:30-16:00"))?;
+    Ok((open.trim().parse()?, close.trim().parse()?))
+}
+
+/// Only this command reads the time zone database. Its files end with the POSIX TZ rule for the future.
+fn parse_time_zone(text: &str) -> anyhow::Result<String> {
+    let is_rule = |rule: &str| {
+        let time_zone = rule.to_owned();
+        Schedule {
+            time_zone,
+            ..Schedule::default()
+        }
+        .validate()
+        .is_ok()
+    };
+    if text == "UTC" {
+        return Ok(Schedule::default().time_zone);
+    } else if is_rule(text) {
+        return Ok(text.to_owned());
+    }
+
+    let directory = std::env::var_os("TZDIR").map_or(ZONE_DIRECTORY.into(), PathBuf::from);
+    let path = directory.join(text);
+    let content = path.is_file().then(|| std::fs::read(&path).ok()).flatten();
+    let content = String::from_utf8_lossy(content.as_deref().unwrap_or_default()).into_owned();
+    let rule = content.lines().last().filter(|rule| is_rule(rule));
+    rule.map(str::to_owned).ok_or_else(|| {
+        anyhow!(
+            "expected a zone in {}, or a POSIX TZ rule such as EST5EDT,M3.2.0,M11.1.0",
+            directory.display()
+        )
+    })
+}
+
+fn parse_tick_size(text: &str) -> anyhow::Result<Price> {
+    let tick_size: Price = text.parse()?;
+    anyhow::ensure!(tick_size.0 > 0, "expected a tick size above 0");
+    Ok(tick_size)
+}
+
+fn parse_band(text: &str) -> anyhow::Result<u32> {
+    let units = text.parse().ok().map(|Price(units)| units);
+    (units.filter(|units| units.is_multiple_of(PRICE_UNITS_PER_BASIS_POINT)))
+        .and_then(|units| u32::try_from(units / PRICE_UNITS_PER_BASIS_POINT).ok())
+        .ok_or_else(|| anyhow!("expected a percentage with up to 2 decimal places"))
+}
+
+fn parse_notional(text: &str) -> anyhow::Result<NotionalLimit> {
+    let amount = (text != UNLIMITED).then(|| text.parse());
+    Ok(NotionalLimit(amount.transpose()?))
+}
+
+pub fn format_band(rules: &SymbolRules) -> String {
+    match rules.band_basis_points {
+        0 => "none".to_owned(),
+        points => format!("{}.{:02}%", points / 100, points % 100),
+    }
+}
+
+pub fn format_notional(rules: &ClientRules) -> String {
+    (rules.order_notional_max).map_or(UNLIMITED.to_owned(), |amount| amount.to_string())
+}
+
+pub fn describe_schedule(schedule: &Schedule) -> String {
+    let weekdays = Vec::from_iter(schedule.weekdays.iter().map(|day| day.as_str()));
+    // Another firm may have chosen the text.
+    let time_zone = schedule.time_zone.escape_debug();
+    format!(
+        "{}-{} in {time_zone} on {}",
+        schedule.open,
+        schedule.close,
+        weekdays.join(",")
+    )
+}
+
+pub fn describe_symbol_rules(rules: &SymbolRules) -> String {
+    format!("tick size {}, band {}", rules.tick_size, format_band(rules))
+}
+
+pub fn describe_client_rules(rules: &ClientRules) -> String {
+    format!(
+        "order_notional_max {}, self-trade prevention {}",
+        format_notional(rules),
+        rules.self_trade_prevention
+    )
+}
