@@ -7,6 +7,8 @@ seconds=${1:-60}
 targets=("${@:2}")
 # Without a sanitizer, the stable compiler suffices.
 options=(--sanitizer none --debug-assertions --codegen-units 16)
+# By default the inputs grow so slowly that a short run of a slow target tries only single bytes.
+fuzzer_options=(-max_total_time="$seconds" -timeout=20 -len_control=0 -max_len=256)
 
 cp Cargo.lock fuzz/
 ((${#targets[@]} > 0)) || mapfile -t targets < <(cargo fuzz list)
@@ -15,7 +17,7 @@ cargo fuzz build "${options[@]}"
 mkdir --parents fuzz/artifacts
 process_ids=()
 for target in "${targets[@]}"; do
-  cargo fuzz run "${options[@]}" "$target" -- -max_total_time="$seconds" -timeout=20 &>"fuzz/artifacts/$target.log" &
+  cargo fuzz run "${options[@]}" "$target" -- "${fuzzer_options[@]}" &>"fuzz/artifacts/$target.log" &
   process_ids+=($!)
 done
 
