@@ -8,6 +8,7 @@
 mod arguments;
 mod call;
 mod client;
+mod depth;
 mod errors;
 mod operations;
 mod session;
@@ -20,9 +21,11 @@ mod _native {
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]
+    use crate::depth::DepthFeed;
+    #[pymodule_export]
     use crate::operations::parse_labels;
     #[pymodule_export]
-    use crate::session::{Pending, Session};
+    use crate::session::{Lease, Pending, Session};
     #[pymodule_export]
     use crate::stream::Stream;
 }

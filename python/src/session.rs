@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_book::{ClientOrderId, ExtendedOperation, MarketOperation, Operation, OperationResult};
+use kestrel_book::{ClientOrderId, ExtendedOperation, MarketOperation, Operation};
 use kestrel_client::{
-    Error, RawOperation, RequestNumber, RequestOptions, Response, SessionId, UnknownCause,
+    Error, RawOperation, RequestNumber, RequestOptions, Response, SessionId, SessionLease,
+    UnknownCause,
 };
 use kestrel_protocol::ids::Timestamp;
 use pyo3::prelude::*;
@@ -17,6 +18,7 @@ use crate::arguments::{
     convert_integer, convert_optional, convert_price, convert_timeout, parse_text,
 };
 use crate::call::{Call, Timers};
+use crate::depth::DepthFeed;
 use crate::errors::{convert_error, encode_receipt, format_reason};
 use crate::operations::convert_operation;
 
@@ -70,18 +72,6 @@ fn convert_responses<'py>(
 fn convert_value<T: Serialize>(py: Python<'_>, result: Result<T, Error>) -> PyResult<Py<PyAny>> {
     let value = result.map_err(|error| convert_error(py, error, None))?;
     Ok(pythonize(py, &value)?.unbind())
-}
-
-/// Executes a read or a control. The book's refusal is an error.
-async fn query_book(
-    session: kestrel_client::Session,
-    operation: impl kestrel_client::Operation,
-) -> Result<OperationResult, Error> {
-    let result: OperationResult = session.execute(&operation).await?.decode()?;
-    match result.get_reject_reason() {
-        Some(reason) => Err(kestrel_client::Rejection::Book(reason).into()),
-        None => Ok(result),
-    }
 }
 
 #[pyclass(frozen, module = "kestrel._native")]
@@ -138,7 +128,8 @@ impl Session {
         &self,
         operation: impl kestrel_client::Operation + Send + Sync + 'static,
     ) -> Call {
-        let future = query_book(self.session.clone(), operation);
+        let session = self.session.clone();
+        let future = async move { session.execute(&operation).await?.get_book_result() };
         self.timers.create_call(future, convert_value)
     }
 }
@@ -233,6 +224,31 @@ impl Session {
         }))
     }
 
+    fn join_depth(&self, symbol: &Bound<'_, PyAny>) -> PyResult<Call> {
+        let symbol = parse_text("symbol", symbol)?;
+        let session = self.session.clone();
+        let timers = self.timers.clone();
+        Ok(self.timers.create_call(
+            async move { kestrel_client::DepthFeed::join(&session, symbol).await },
+            |py, result| DepthFeed::from_result(py, result, timers),
+        ))
+    }
+
+    /// Protects the session `protected_id`, with renewals in this one.
+    fn start_lease(&self, protected_id: &Bound<'_, PyAny>, timeout: f64) -> PyResult<Call> {
+        let protected_id = convert_integer("session_id", protected_id)?;
+        let timeout = convert_timeout("lease_seconds", timeout)?;
+        let timers = self.timers.clone();
+        let future = SessionLease::start(self.session.clone(), SessionId(protected_id), timeout);
+        Ok(self.timers.create_call(future, |py, result| {
+            let lease = result.map_err(|error| convert_error(py, error, None))?;
+            Ok(Lease {
+                lease: Some(lease),
+                timers,
+            })
+        }))
+    }
+
     fn get_market(&self) -> Call {
         self.create_query(ExtendedOperation::Market(MarketOperation::GetMarket))
     }
@@ -247,6 +263,27 @@ impl Session {
     fn close(&self) -> Call {
         let session = self.session.clone();
         let future = async move { session.close().await };
+        self.timers.create_call(future, convert_value)
+    }
+}
+
+#[pyclass(module = "kestrel._native")]
+pub struct Lease {
+    /// `None` once its end has begun.
+    lease: Option<SessionLease>,
+    timers: Arc<Timers>,
+}
+
+#[pymethods]
+impl Lease {
+    fn end(&mut self, cancels_orders: bool) -> Call {
+        let lease = self.lease.take();
+        let future = async move {
+            match lease {
+                Some(lease) => lease.end(cancels_orders).await,
+                None => Ok(()),
+            }
+        };
         self.timers.create_call(future, convert_value)
     }
 }

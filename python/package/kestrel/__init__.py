@@ -8,7 +8,7 @@ with kestrel.connect("demo", client_id=0) as client:
 """
 
 from . import aio
-from .blocking import Client, Pending, Session, Stream, connect
+from .blocking import Client, DepthFeed, Pending, Session, Stream, connect
 from .errors import ConfigurationError, KestrelError, NotSentError, OutcomeUnknownError, RejectedError, StreamError
 from .events import (
     Cancellation,
@@ -35,6 +35,7 @@ __all__ = [
     "ConfigurationError",
     "CopiedRequest",
     "Depth",
+    "DepthFeed",
     "DepthLevel",
     "DepthUpdate",
     "DropCopy",

@@ -3,13 +3,15 @@
 import time
 from collections import deque
 from datetime import datetime, timedelta
+from decimal import Decimal
 from os import PathLike
 from typing import Literal, TypeAlias
 
 from . import _native
-from ._decoding import EPOCH, MICROSECOND, decode_response, decode_update
+from ._decoding import EPOCH, MICROSECOND, decode_record, decode_response, decode_update
 from .events import Event, Update
-from .results import Response
+from .operations import Side
+from .results import DepthLevel, Response
 
 Acknowledgement: TypeAlias = Literal["on-delivery", "explicit"]
 Expiry: TypeAlias = datetime | timedelta | None
@@ -40,6 +42,19 @@ def encode_expiry(expiry: Expiry) -> int | None:
 class BaseClient:
     def __init__(self, client: _native.Client) -> None:
         self._client = client
+        # The client holds them, because a lease that is garbage-collected lapses.
+        self._leases: dict[int, _native.Lease] = {}
+
+    def _check_lease(self, session_id: int, renewal_session_id: int) -> None:
+        if session_id == renewal_session_id:
+            raise ValueError(f"renewal_session_id must differ from the session's id, {session_id}")
+        if session_id in self._leases:
+            raise ValueError(f"cancel on disconnect is already armed for session {session_id}")
+
+    def _take_lease(self, session_id: int) -> _native.Lease:
+        if session_id not in self._leases:
+            raise ValueError(f"cancel on disconnect is not armed for session {session_id}")
+        return self._leases.pop(session_id)
 
     def get_overload(self) -> str | None:
         """Return the limit for which the primary has refused this client within two seconds. The client retries."""
@@ -132,3 +147,32 @@ class BaseStream:
         self._unread_events.clear()
         self._resume_cursor = update.resume_cursor
         return update
+
+
+class BaseDepthFeed:
+    def __init__(self, feed: _native.DepthFeed, snapshot: "_native._DepthSnapshot") -> None:
+        self._feed = feed
+        self._position, bids, asks = snapshot
+        self._levels: dict[Side, dict[Decimal, DepthLevel]] = {"buy": {}, "sell": {}}
+        updates = [{"side": "buy", "level": level} for level in bids]
+        self._apply_updates((self._position, updates + [{"side": "sell", "level": level} for level in asks]))
+
+    def get_position(self) -> int:
+        """Return the position at which the levels hold."""
+        return self._position
+
+    def list_levels(self, side: Side) -> list[DepthLevel]:
+        """Return all levels of `side`, best first."""
+        return sorted(self._levels[side].values(), key=lambda level: level.price, reverse=side == "buy")
+
+    def _apply_updates(self, fields: "_native._DepthUpdates | None") -> list[tuple[Side, DepthLevel]]:
+        if fields is None:
+            return []
+        self._position, updates = fields
+        changes = [(update["side"], decode_record(DepthLevel, update["level"])) for update in updates]
+        for side, level in changes:
+            if level.order_count:
+                self._levels[side][level.price] = level
+            else:
+                self._levels[side].pop(level.price, None)
+        return changes

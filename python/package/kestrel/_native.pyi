@@ -4,12 +4,14 @@ from typing import Any, Generic, Self, TypeAlias, TypeVar, final
 
 from .operations import Operation, PriceLike
 
-__all__ = ["Call", "Client", "Notifier", "Pending", "Session", "Stream", "parse_labels"]
+__all__ = ["Call", "Client", "DepthFeed", "Lease", "Notifier", "Pending", "Session", "Stream", "parse_labels"]
 
 _T_co = TypeVar("_T_co", covariant=True)
 _OrderFields: TypeAlias = tuple[int, int, int, int, int, int, int, bytes | None]
 _ResponseFields: TypeAlias = tuple[int, int | None, str | None, dict[str, int] | None]
 _UpdateFields: TypeAlias = tuple[list[tuple[str, dict[str, Any]]], str, int]
+_DepthSnapshot: TypeAlias = tuple[int, list[dict[str, Any]], list[dict[str, Any]]]
+_DepthUpdates: TypeAlias = tuple[int, list[dict[str, Any]]]
 
 @final
 class Notifier:
@@ -54,9 +56,19 @@ class Session:
     def get_depth(
         self, symbol: str, bids_below: PriceLike | None, asks_above: PriceLike | None
     ) -> Call[dict[str, Any]]: ...
+    def join_depth(self, symbol: str) -> Call[tuple[DepthFeed, _DepthSnapshot]]: ...
+    def start_lease(self, protected_id: int, timeout: float) -> Call[Lease]: ...
     def get_market(self) -> Call[dict[str, Any]]: ...
     def set_kill_switch(self, is_engaged: bool, covers_client: bool) -> Call[object]: ...
     def close(self) -> Call[None]: ...
+
+@final
+class Lease:
+    def end(self, cancels_orders: bool) -> Call[None]: ...
+
+@final
+class DepthFeed:
+    def read_updates(self, timeout: float) -> Call[_DepthUpdates | None]: ...
 
 @final
 class Pending:

@@ -13,6 +13,7 @@ from ._base import (
     DEFAULT_REQUEST_TIMEOUT,
     Acknowledgement,
     BaseClient,
+    BaseDepthFeed,
     BasePending,
     BaseSession,
     BaseStream,
@@ -25,9 +26,9 @@ from ._decoding import decode_market_status, decode_order, decode_record
 from ._event_loop import await_call
 from .events import Event, Topic, Update
 from .operations import Operation, PriceLike, Side
-from .results import Depth, MarketStatus, Order, OrderResult
+from .results import Depth, DepthLevel, MarketStatus, Order, OrderResult
 
-__all__ = ["Client", "Pending", "Session", "Stream", "connect"]
+__all__ = ["Client", "DepthFeed", "Pending", "Session", "Stream", "connect"]
 
 
 class Pending(BasePending):
@@ -41,6 +42,14 @@ class Pending(BasePending):
 
     def __await__(self) -> Generator[Any, None, OrderResult]:
         return self.wait().__await__()
+
+
+class DepthFeed(BaseDepthFeed):
+    """All price levels of one symbol. They change only in `read_updates`. Deleting it ends its subscription."""
+
+    async def read_updates(self, timeout: float = math.inf) -> list[tuple[Side, DepthLevel]]:  # noqa: ASYNC109
+        """Wait for changes, apply them and return them. The list is empty after `timeout` seconds."""
+        return self._apply_updates(await await_call(self._feed.read_updates(timeout)))
 
 
 class Session(BaseSession):
@@ -68,6 +77,10 @@ class Session(BaseSession):
         """Return the best price levels, or those beyond the given prices."""
         result = await await_call(self._session.get_depth(symbol, bids_below, asks_above))
         return decode_record(Depth, result["Depth"])
+
+    async def join_depth(self, symbol: str) -> DepthFeed:
+        """Return the whole depth at one position, from which it follows the stream."""
+        return DepthFeed(*(await await_call(self._session.join_depth(symbol))))
 
     async def get_market_status(self) -> MarketStatus:
         return decode_market_status(await await_call(self._session.get_market()))
@@ -122,8 +135,24 @@ class Client(BaseClient):
         """Follow `topic` from `latest`, `earliest` or a `resume_cursor`."""
         return Stream(await await_call(self._client.subscribe(topic, start)))
 
+    async def arm_cancel_on_disconnect(
+        self, session_id: int, renewal_session_id: int, lease_seconds: float = 0
+    ) -> None:
+        """Have the book cancel the orders of `session_id` once this client has been silent for `lease_seconds`.
+
+        The book raises that to its minimum, 7 s by default. A thread renews the lease in `renewal_session_id`.
+        """
+        self._check_lease(session_id, renewal_session_id)
+        renewal_session = await await_call(self._client.open_session(renewal_session_id, False))
+        self._leases[session_id] = await await_call(renewal_session.start_lease(session_id, lease_seconds))
+
+    async def disarm_cancel_on_disconnect(self, session_id: int, *, cancels_orders: bool = False) -> None:
+        """End the lease. After an error it may still be armed, and then lapses."""
+        (await await_call(self._take_lease(session_id).end(cancels_orders)))
+
     async def close(self) -> None:
         """Disconnect. Unfinished requests raise `OutcomeUnknownError`, and the sessions can be resumed."""
+        self._leases.clear()
         await await_call(self._client.close())
 
     async def __aenter__(self) -> Self:

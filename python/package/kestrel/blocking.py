@@ -8,6 +8,7 @@ from ._base import (
     DEFAULT_REQUEST_TIMEOUT,
     Acknowledgement,
     BaseClient,
+    BaseDepthFeed,
     BasePending,
     BaseSession,
     BaseStream,
@@ -19,7 +20,7 @@ from ._base import (
 from ._decoding import decode_market_status, decode_order, decode_record
 from .events import Event, Topic, Update
 from .operations import Operation, PriceLike, Side
-from .results import Depth, MarketStatus, Order, OrderResult
+from .results import Depth, DepthLevel, MarketStatus, Order, OrderResult
 
 
 class Pending(BasePending):
@@ -33,6 +34,14 @@ class Pending(BasePending):
         The default is the client's `request_timeout`.
         """
         return OrderResult(*self._pending.wait(timeout).wait())
+
+
+class DepthFeed(BaseDepthFeed):
+    """All price levels of one symbol. They change only in `read_updates`. Deleting it ends its subscription."""
+
+    def read_updates(self, timeout: float = math.inf) -> list[tuple[Side, DepthLevel]]:
+        """Wait for changes, apply them and return them. The list is empty after `timeout` seconds."""
+        return self._apply_updates(self._feed.read_updates(timeout).wait())
 
 
 class Session(BaseSession):
@@ -59,6 +68,10 @@ class Session(BaseSession):
     ) -> Depth:
         """Return the best price levels, or those beyond the given prices."""
         return decode_record(Depth, self._session.get_depth(symbol, bids_below, asks_above).wait()["Depth"])
+
+    def join_depth(self, symbol: str) -> DepthFeed:
+        """Return the whole depth at one position, from which it follows the stream."""
+        return DepthFeed(*self._session.join_depth(symbol).wait())
 
     def get_market_status(self) -> MarketStatus:
         return decode_market_status(self._session.get_market().wait())
@@ -108,8 +121,22 @@ class Client(BaseClient):
         """Follow `topic` from `latest`, `earliest` or a `resume_cursor`."""
         return Stream(self._client.subscribe(topic, start).wait())
 
+    def arm_cancel_on_disconnect(self, session_id: int, renewal_session_id: int, lease_seconds: float = 0) -> None:
+        """Have the book cancel the orders of `session_id` once this client has been silent for `lease_seconds`.
+
+        The book raises that to its minimum, 7 s by default. A thread renews the lease in `renewal_session_id`.
+        """
+        self._check_lease(session_id, renewal_session_id)
+        renewal_session = self._client.open_session(renewal_session_id, False).wait()
+        self._leases[session_id] = renewal_session.start_lease(session_id, lease_seconds).wait()
+
+    def disarm_cancel_on_disconnect(self, session_id: int, *, cancels_orders: bool = False) -> None:
+        """End the lease. After an error it may still be armed, and then lapses."""
+        self._take_lease(session_id).end(cancels_orders).wait()
+
     def close(self) -> None:
         """Disconnect. Unfinished requests raise `OutcomeUnknownError`, and the sessions can be resumed."""
+        self._leases.clear()
         self._client.close().wait()
 
     def __enter__(self) -> Self:
