@@ -54,6 +54,18 @@ fn fast_path_is_not_expected_once_a_backup_ignores_its_clients() {
     });
 }
 
+#[test]
+fn fast_path_is_expected_again_after_a_backup_has_answered_its_clients_late() {
+    run_scenario(|world| {
+        let backup = Endpoint::Node(get_backup(world, 1));
+        let is_dropped = move |packet: &Packet| packet.source == backup && is_to_client(packet);
+        assert!(find_expectation(world, 300, |_| false)?);
+        assert!(!find_expectation(world, 200, is_dropped)?);
+        assert!(find_expectation(world, 400, |_| false)?);
+        Ok(())
+    });
+}
+
 /// Orders one request that no certificate covers, and returns how many replicas take its batch for unanimous.
 fn count_unanimous(world: &mut World, skipped: Option<usize>) -> Result<u64, Violation> {
     world.run_for(to_duration(20))?;

@@ -16,7 +16,9 @@ const LAG_FACTOR_MAX: u32 = 8;
 const LAG_FACTOR_LIMIT: u32 = 2;
 /// A client's report counts only after the fast path has been expected for this long, because an earlier one can
 /// result from the pacing itself.
-const REPORT_DELAY: Duration = Duration::from_millis(200);
+const REPORT_DELAY: Duration = Duration::from_millis(100);
+/// The first report of a view counts only for this long, because a burst that one replica executes late causes one too.
+const FIRST_REPORT_DURATION: Duration = Duration::from_millis(250);
 
 /// The state of one view.
 #[derive(Default)]
@@ -30,6 +32,8 @@ pub(super) struct FastPathMonitor {
     excluded_at: Duration,
     /// Some replica answers its peers, but not its clients.
     has_client_report: bool,
+    /// When the current or the last report stops counting.
+    report_end: Option<Duration>,
     is_denied_by_primary: bool,
 }
 
@@ -51,7 +55,13 @@ impl FastPathMonitor {
 
     /// Notes that a client keeps completing on the commit path.
     pub fn note_client_report(&mut self, now: Duration) {
-        self.has_client_report |= now >= self.excluded_at + REPORT_DELAY;
+        if !self.has_client_report && now >= self.excluded_at + REPORT_DELAY {
+            self.has_client_report = true;
+            self.report_end = Some(
+                self.report_end
+                    .map_or(now + FIRST_REPORT_DURATION, |_| Duration::MAX),
+            );
+        }
     }
 
     /// Times the slowest replica, at the primary. `commit_cost` is what the commit path adds to a quorum's replies.
@@ -76,7 +86,8 @@ impl FastPathMonitor {
         if quorum_rank > slowest_rank {
             self.timed_batch.get_or_insert((quorum_rank, now));
         }
-        if self.is_lagging {
+        self.has_client_report &= Some(now) < self.report_end;
+        if self.is_lagging || self.has_client_report {
             self.excluded_at = now;
         }
     }
