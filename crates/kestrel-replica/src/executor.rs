@@ -14,10 +14,12 @@ pub fn run<S: StateMachine>(shared: &Shared, mut executor: Executor<S>) {
         let Some(result) = executor.run_task(task) else {
             continue;
         };
+        let duration = started_at.elapsed();
         shared
             .metrics
             .execution_seconds
-            .observe(started_at.elapsed().as_secs_f64());
+            .observe(duration.as_secs_f64());
+        *shared.execution_time.lock() += duration;
 
         // Results pass through the inbox in either case, which keeps their order.
         shared.node.defer_result(result);

@@ -181,12 +181,10 @@ impl Followup {
             shared.log.notify();
         }
         // The primary needs this replica's notice to close the next batch. The other peers can wait for the replies.
-        let is_inline = self.has_client_output
-            && client_writes == ClientWrites::InlineIfIdle
-            && shared.log.is_empty();
-        if is_inline && !self.has_proposals {
+        let is_idle = || client_writes == ClientWrites::InlineIfIdle && shared.log.is_empty();
+        if self.has_client_output && !self.has_proposals && is_idle() {
             shared.peers.flush_primary(shared);
-            shared.clients.send_output(true, shared.start_time);
+            shared.clients.send_output(is_idle, shared.start_time);
         }
         if self.has_peer_messages {
             shared.peers.flush_all(shared);
@@ -195,7 +193,7 @@ impl Followup {
             shared.executor.notify();
         }
         if self.has_client_output {
-            shared.clients.send_output(is_inline, shared.start_time);
+            shared.clients.send_output(is_idle, shared.start_time);
         }
         if self.has_ledger_tasks {
             shared.ledger.tasks.notify();

@@ -3,10 +3,11 @@
 //! A scheduler may queue a woken thread behind a running one although other CPUs are idle. The slowest of all replicas
 //! sets the latency of the fast path, so each such wait shows in the tail.
 
-use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
+use std::time::Duration;
+use std::{io, mem};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -14,6 +15,9 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 const SHORT_SLICE_NS: u64 = 100_000;
 /// CPUs per replica below which pinning would leave too few for the other threads.
 const CPUS_PER_REPLICA_MIN: usize = 3;
+/// The executor's busy share of the time above which it gets a CPU of its own, and below which it shares one again.
+const EXECUTOR_SHARE_HIGH: f64 = 0.6;
+const EXECUTOR_SHARE_LOW: f64 = 0.35;
 /// Linux shows this setting only in the host's own network namespace.
 const HOST_NAMESPACE_MARKER: &str = "/proc/sys/net/core/netdev_max_backlog";
 
@@ -56,6 +60,35 @@ impl Placement {
     }
 }
 
+/// The peers thread shares the executor's CPU, so that the log thread is never queued behind it. While the executor
+/// needs a whole CPU, it shares the log thread's instead.
+#[derive(Debug, Default)]
+pub(crate) struct PeersPlacement {
+    pub beside_executor: Placement,
+    beside_log: Placement,
+    is_beside_log: bool,
+    /// The time of the last update, and the executor's total busy time until then.
+    updated_at: Duration,
+    execution_time: Duration,
+}
+
+impl PeersPlacement {
+    /// Takes the executor's total busy time, and returns the placement to move to, if it changes.
+    pub fn update(&mut self, now: Duration, execution_time: Duration) -> Option<&Placement> {
+        let busy_time =
+            execution_time.saturating_sub(mem::replace(&mut self.execution_time, execution_time));
+        let busy_share = busy_time.div_duration_f64(now - mem::replace(&mut self.updated_at, now));
+        let (share_limit, other_placement) = if self.is_beside_log {
+            (EXECUTOR_SHARE_LOW, &self.beside_executor)
+        } else {
+            (EXECUTOR_SHARE_HIGH, &self.beside_log)
+        };
+
+        let is_busy = busy_share > share_limit;
+        (mem::replace(&mut self.is_beside_log, is_busy) != is_busy).then_some(other_placement)
+    }
+}
+
 /// `rustix` has no `sched_setattr`.
 fn request_short_slice() -> io::Result<()> {
     // SAFETY: `sched_attr` holds only integers, and both calls access at most `size_of::<sched_attr>()` bytes of it.
@@ -93,9 +126,8 @@ pub struct CpuLayout {
 
 /// The placements of one replica's threads.
 pub(crate) struct ReplicaPlacements {
-    /// For the peers thread and the log thread.
-    pub consensus: Placement,
-    /// Only the primary's client threads are busy, and they may need more CPUs than the replicas share.
+    pub peers: PeersPlacement,
+    pub log: Placement,
     pub clients: Placement,
     pub executor: Placement,
     /// For the threads that no request waits for.
@@ -160,30 +192,31 @@ impl CpuLayout {
     pub(crate) fn place_replica(&mut self, replica_index: usize) -> ReplicaPlacements {
         let pair = self
             .dedicated
-            .as_chunks::<2>()
+            .as_chunks()
             .0
             .iter()
             .cycle()
             .nth(replica_index)
             .copied();
-        let (pair, shared, pairs_and_shared) = match pair.filter(|pair| self.reserve_cpus(pair)) {
-            Some(pair) => (
-                pair.to_vec(),
-                self.shared.clone(),
-                [&self.dedicated[..], &self.shared].concat(),
-            ),
+        let (first, second, shared) = match pair.filter(|pair| self.reserve_cpus(pair)) {
+            Some([first, second]) => (vec![first], vec![second], self.shared.clone()),
             None => Default::default(),
         };
 
-        let create_placement = |cpus, has_short_slice| Placement {
-            cpus,
+        let create_placement = |cpus: &[usize], has_short_slice| Placement {
+            cpus: cpus.to_vec(),
             has_short_slice,
         };
         ReplicaPlacements {
-            consensus: create_placement(pair.clone(), true),
-            executor: create_placement(pair, false),
-            clients: create_placement(pairs_and_shared, true),
-            bulk: create_placement(shared, false),
+            peers: PeersPlacement {
+                beside_executor: create_placement(&first, true),
+                beside_log: create_placement(&second, true),
+                ..PeersPlacement::default()
+            },
+            log: create_placement(&second, true),
+            executor: create_placement(&first, false),
+            clients: create_placement(&shared, true),
+            bulk: create_placement(&shared, false),
         }
     }
 
@@ -216,8 +249,7 @@ mod tests {
         let cpus = create_cpus(32);
         let mut layout = CpuLayout::divide(cpus.clone(), 7);
         let last = layout.place_replica(6);
-        assert_eq!(last.consensus.cpus, cpus[12..14]);
-        assert_eq!(last.clients.cpus, cpus[..24]);
+        assert_eq!([last.executor.cpus, last.log.cpus].concat(), cpus[12..14]);
         assert_eq!(last.bulk.cpus, cpus[14..24]);
         assert_eq!(
             (0..9)
@@ -234,10 +266,10 @@ mod tests {
             CpuLayout::divide(cpus.clone(), 7),
             CpuLayout::divide(cpus.clone(), 7),
         );
-        assert_eq!(first.place_replica(0).consensus.cpus, cpus[..2]);
+        assert_eq!(first.place_replica(0).log.cpus, [cpus[1]]);
         assert!(second.place_replica(0).bulk.cpus.is_empty());
         drop(first);
-        assert_eq!(second.place_replica(0).consensus.cpus, cpus[..2]);
+        assert_eq!(second.place_replica(0).log.cpus, [cpus[1]]);
     }
 
     #[test]
@@ -245,8 +277,8 @@ mod tests {
         let cpus = create_cpus(22);
         let mut first = CpuLayout::divide(cpus[..21].to_vec(), 7);
         let mut second = CpuLayout::divide(cpus[1..].to_vec(), 7);
-        assert_eq!(first.place_replica(0).consensus.cpus, cpus[..2]);
-        assert!(second.place_replica(0).consensus.cpus.is_empty());
+        assert_eq!(first.place_replica(0).log.cpus, [cpus[1]]);
+        assert!(second.place_replica(0).log.cpus.is_empty());
     }
 
     #[test]
@@ -262,9 +294,27 @@ mod tests {
         assert!(
             CpuLayout::divide(create_cpus(2), 7)
                 .place_replica(5)
-                .consensus
+                .log
                 .cpus
                 .is_empty()
+        );
+    }
+
+    #[test]
+    fn peers_thread_leaves_the_cpu_of_a_busy_executor() {
+        let cpus = create_cpus(21);
+        let mut placement = CpuLayout::divide(cpus.clone(), 7).place_replica(0).peers;
+        let (mut now, mut execution_time) = (Duration::ZERO, Duration::ZERO);
+        let moves = [2, 5, 7, 5, 3, 5].map(|busy_ms| {
+            now += Duration::from_millis(10);
+            execution_time += Duration::from_millis(busy_ms);
+            placement
+                .update(now, execution_time)
+                .map(|placement| placement.cpus[0])
+        });
+        assert_eq!(
+            moves,
+            [None, None, Some(cpus[1]), None, Some(cpus[0]), None]
         );
     }
 

@@ -199,6 +199,7 @@ impl Server {
             streams,
             log: Default::default(),
             executor: Default::default(),
+            execution_time: Default::default(),
             ledger: Default::default(),
             sample: Default::default(),
             machine_faults: options.machine_faults,
@@ -219,7 +220,7 @@ impl Server {
             threads: Vec::new(),
             _layout: layout,
         };
-        server.spawn("log", &placements.consensus, move |shared| {
+        server.spawn("log", &placements.log, move |shared| {
             log_writer::run(shared, log)
         })?;
         server.spawn("ledger", &placements.bulk, move |shared| {
@@ -232,8 +233,9 @@ impl Server {
             executor::run(shared, executor);
             Ok(())
         })?;
-        server.spawn("peers", &placements.consensus, move |shared| {
-            peers::run(shared, peers_poll)
+        let initial_placement = placements.peers.beside_executor.clone();
+        server.spawn("peers", &initial_placement, move |shared| {
+            peers::run(shared, peers_poll, placements.peers)
         })?;
         server.spawn("decoder", &placements.bulk, |shared| {
             peers::run_decoder(shared);

@@ -40,6 +40,8 @@ pub struct Shared {
     /// The node bounds the work in these three queues.
     pub log: WorkQueue<LogWrite>,
     pub executor: WorkQueue<ExecutionTask>,
+    /// The total time that the executor has been busy.
+    pub execution_time: Mutex<Duration>,
     pub ledger: LedgerQueue,
     pub sample: EnvelopeSample,
     pub machine_faults: Arc<MachineFaults>,

@@ -55,7 +55,7 @@ pub struct BenchArguments {
     #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "7")]
     pub subscribers: Option<u32>,
     /// Shortest sleep of a load thread. A request that becomes due during it waits, and the wait counts as latency
-    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
+    #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     pub send_interval_us: u64,
     /// Connect through these relays instead of those in cluster.toml
     #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',')]

@@ -165,20 +165,20 @@ impl ClientQueues {
         }
     }
 
-    /// Has the queued output sent. If `is_inline` and there is little, the calling thread does that, which saves the
+    /// Has the queued output sent. While `is_idle` holds and there is little, the calling thread does that, which saves the
     /// client threads' wake-ups. It never waits for a client thread.
-    pub fn send_output(&self, is_inline: bool, start_time: Instant) {
+    pub fn send_output(&self, is_idle: impl Fn() -> bool, start_time: Instant) {
         let link_counts = self
             .threads
             .iter()
             .map(|thread| thread.link_count.load(Ordering::Relaxed));
-        let is_inline = is_inline && link_counts.sum::<usize>() <= INLINE_LINK_COUNT_MAX;
+        let has_few_links = link_counts.sum::<usize>() <= INLINE_LINK_COUNT_MAX;
         for thread in &self.threads {
             let output = thread.output.lock();
             if output.entries.is_empty() {
                 continue;
             }
-            let is_inline = is_inline && output.byte_count <= INLINE_BYTES_MAX;
+            let is_inline = has_few_links && output.byte_count <= INLINE_BYTES_MAX && is_idle();
             drop(output);
 
             match is_inline.then(|| thread.connections.try_lock()).flatten() {

@@ -207,7 +207,9 @@ impl PeerLinks {
                     "a large frame answers no request",
                 ));
             }
-            PeerMessageKind::Proposal if self.primary.load(Ordering::Relaxed) == peer.0 => {}
+            PeerMessageKind::Proposal if self.primary.load(Ordering::Relaxed) == peer.0 => {
+                shared.log.announce_item()
+            }
             _ => budget.charge_message(frame.len(), now),
         }
         Ok(Received::Message(Box::new(codec::decode(frame)?)))

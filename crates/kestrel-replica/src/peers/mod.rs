@@ -18,12 +18,13 @@ pub use self::links::PeerLinks;
 use self::links::{LinkChange, Received};
 use crate::error::ServerError;
 use crate::node_runner::ClientWrites;
+use crate::placement::PeersPlacement;
 use crate::shared::Shared;
 
 /// Messages and bytes that one peer may deliver per iteration, so that a flood cannot starve the other peers.
 const MESSAGES_PER_ITERATION_MAX: usize = 64;
 const BYTES_PER_ITERATION_MAX: usize = 256 << 10;
-/// Interval at which the status and the gauges are refreshed.
+/// Interval at which the status, the gauges and the thread's placement are refreshed.
 const STATUS_INTERVAL: Duration = Duration::from_millis(5);
 
 struct PeersThread<'a> {
@@ -34,15 +35,17 @@ struct PeersThread<'a> {
     read_at: Option<Duration>,
     messages: Vec<(ReplicaId, PeerMessage)>,
     status_due_at: Duration,
+    placement: PeersPlacement,
 }
 
-pub fn run(shared: &Shared, mut poll: Poll) -> Result<(), ServerError> {
+pub fn run(shared: &Shared, mut poll: Poll, placement: PeersPlacement) -> Result<(), ServerError> {
     let mut thread = PeersThread {
         shared,
         readable: ReplicaSet::default(),
         read_at: None,
         messages: Vec::new(),
         status_due_at: Duration::ZERO,
+        placement,
     };
     let mut events = Events::with_capacity(64);
     while !shared.is_stopping() {
@@ -167,6 +170,11 @@ impl PeersThread<'_> {
                 .record_backlog(backlog, shared.peers.get_unsent_bytes());
             shared.metrics.record_status(&status);
             *shared.status.lock() = status;
+
+            let execution_time = *shared.execution_time.lock();
+            if let Some(placement) = self.placement.update(received_at, execution_time) {
+                placement.apply();
+            }
         }
     }
 
