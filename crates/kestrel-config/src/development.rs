@@ -49,7 +49,7 @@ impl Default for DevelopmentOptions {
             hosts: Vec::new(),
             metrics_base_port: None,
             relays: Vec::new(),
-            limits: Limits::default(),
+            limits: Limits::create_recommended(),
             quotas: Quotas::DEVELOPMENT,
             book: BookConfiguration::default(),
         }

@@ -60,6 +60,18 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    /// Returns the limits that a new cluster is created with. [`Self::default`] holds the values of settings that a
+    /// file omits, which cannot change, because the cluster id hashes them.
+    pub fn create_recommended() -> Self {
+        Self {
+            // A restart replays the log since the last checkpoint.
+            checkpoint_interval_us: 15_000_000,
+            ..Self::default()
+        }
+    }
+}
+
 /// The public keys of one firm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {

@@ -78,7 +78,7 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
         relays: Vec::new(),
         limits: Limits {
             clients_per_firm_max: REGISTRATIONS_PER_FIRM_MAX,
-            ..Limits::default()
+            ..Limits::create_recommended()
         },
         quotas: Some(Quotas::STANDARD),
         book: BookConfiguration {
