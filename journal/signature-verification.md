@@ -36,3 +36,27 @@ the same.
 
 On the 8-core test machines an envelope still costs the primary's client threads about 35 us, with reading and the reply.
 That is 2.8 cores at 83,000 envelopes/s. Clients that coalesce more gained far more than faster arithmetic did.
+
+## Eight signatures at a time
+
+With the ordering work out of the way, the stage trace showed envelopes waiting in the primary's client threads. Microseconds per
+signature, by the number verified together, on a processor with AVX-512 IFMA:
+
+| Verifier | 1 | 4 | 12 | 128 |
+|---|---|---|---|---|
+| `ed25519-zebra` | 34 | 26 | 24 | 14 |
+| `ed25519-dalek` with the keys kept decompressed | 27 | 19.5 | 16.7 | 10.5 |
+| `ed25519-simd`, eight lanes (on a loaded machine) | 60 | 14 | 9.8 | 8 |
+
+| Option | 1,000 keys across machines, ms | Verdict |
+|---|---|---|
+| Before | 36 to 48 / 75 to 127 | |
+| A pool of verifier threads | 48 / 90 against 36 to 40 / 75 to 82 | Removed. The machine had no idle CPU, and the hand-offs cost more |
+| Eight lanes where the processor has IFMA, and `ed25519-dalek` for a single signature and elsewhere | 22.6 / 45 | Chosen |
+| A relay or a backup vouches for the signatures | | Rejected. A relay is trusted for nothing, and one backup could put unattributable requests into the log |
+
+The vector library needs its target features at compile time. `.cargo/rustc` enables them for that crate alone, and
+`kestrel-ifma` calls it only after a run-time check. Without IFMA, an envelope still costs the primary about 36 us.
+
+Client MACs are now SipHash-2-4 with 128 bits. A keyed BLAKE3 call per replica and envelope had been a visible share of the
+client's and the backups' profiles; the change was not timed by itself.

@@ -1,0 +1,74 @@
+# When a batch closes, when the log syncs, and how much work the commit path gets
+
+## Problem
+
+At 0cd7bdb a batch closed on a quorum's votes, and a vote left after the sync. Across machines that left the network idle:
+400 batches per second, and 230 with 1,000 keys. The commit path cost two syncs in a row, so the slowest of seven machines
+set every request's latency. The policy existed twice, in the server and in the simulator.
+
+## Conditions
+
+Times are p50 / p99 in microseconds at 150,000 requests/s, unless a table says otherwise. "One machine" is a 32-core virtual
+machine without AVX-512, 3 s runs against 200,000 resting orders. "Across machines" is 7 x 8 cores, 16 client machines and 16
+relays, with a round trip of 2.7 ms. These runs compare options: they are short, mostly single, and not verified. Commit
+426bb51 has the switches (`K_*` in the environment), and its successor removes them.
+
+## The commit path
+
+Votes now leave before the sync (`votes-before-the-sync.md`), so a certificate can share a sync with its batch or with the
+next one. The question was how eagerly to make certificates while the fast path works.
+
+| Option, one machine, 16 keys | Latency |
+|---|---|
+| 0cd7bdb | 2,139 / 3,941 |
+| Always eager: wait for the certificate, then one sync covers both | 2,983 / 4,711 |
+| Always eager, without that wait | 3,485 / 5,843 |
+| Lazy while the fast path is expected: every fourth quorum is verified, at the start of a sync | 2,397 / 5,227 |
+| Lazy, against verifying each quorum at once (another machine) | 2,795 / 5,611 against 3,499 / 6,659 |
+| Each replica decides by itself whether a peer lags | 3,567 / 6,371 |
+| The primary decides, and its proposals carry the decision; one backup dead | 2,965 / 4,807 |
+
+Local decisions flapped: a replica that waits for a certificate looks slow to the others, which then wait too. So the primary
+decides (`node/fast_path.rs`). Lazy verification is used only while a sync and a round trip together take under 2 ms. On a
+network the node has time to spare, and the two paths race.
+
+A client's report that it lacks the fast path first held for the whole view. One run in about twenty then stayed on the
+commit path from its preload on (3,061 / 5,175), because one replica had executed a burst late. The first report of a view now
+expires after 250 ms.
+
+## When a batch closes
+
+| Option, one machine | p50 |
+|---|---|
+| On the `Stored` notices of 2, 4 and 6 replicas | 2,769, 2,415, 2,335 |
+| On 5 (chosen), 6 and 7, three runs each | 2,369, 2,405, 2,373 (medians; no difference) |
+| On a timer: 100% and 70% of a sync | 2,707, 3,269 |
+
+The wrong guess was that shorter intervals must help, as they do in the floor. Seven replicas share one disk here, and the
+kernel merges flushes that wait together. A test of seven writers without Kestrel gave 370, 492 and 535 us for the first, the
+median and the last sync when they start together, and 392, 720 and 833 us when they start 60 us apart. A timer also makes the
+slowest replica wait for two syncs.
+
+Across machines the 2 ms limit closes most batches. Limits of 1 ms and less were worse, because each batch costs every replica
+about 30 packets, and a test machine pays about 25 us of CPU for each.
+
+## Across machines, by step
+
+| Step | 16 keys, ms | 1,000 keys through relays, ms |
+|---|---|---|
+| 0cd7bdb | 18.3 / 35.6 | 45 / 96 to 104 |
+| One node, no per-envelope work under its lock, one vote per link and batch | 9.9 / 16.2 | 45 to 48 / 90 to 127 |
+| Eight signatures at a time (`signature-verification.md`) | | 22.6 / 45 |
+| Relays write every 2 ms at most, and a certificate shares the next batch's sync | | 19.3 / 35.1 |
+| Floor on those machines | 5.8 / 15.5 | |
+
+No gain across machines: pinned threads (20.4 / 39.2), seven client threads, always leaving the node to the peers thread, the
+`reno` congestion control, delayed acknowledgements, and the default time slice. Without the longer coalescing of small
+envelopes the primary fell behind. At 15,000 requests/s, 1,000 keys took 19 / 32 ms, so the remaining latency is not load.
+
+## Rejected without a build
+
+| Option | Reason |
+|---|---|
+| Clients send in phase with the batches | It would remove half of the batch wait, but needs a clock model per client, and makes all envelopes arrive at once |
+| No local commits while the fast path is expected | Finality, and so checkpoints, need them |
