@@ -105,7 +105,7 @@ impl ClientThread<'_> {
             if turn_frame_count == frame_count_max
                 && let Some(connection) = self.connections.links.get(&token)
             {
-                self.readable.push_link(token, connection.firm);
+                self.readable.return_link(token, connection.firm, now);
             }
             frame_count += turn_frame_count;
         }

@@ -11,12 +11,12 @@ use mio::Token;
 
 /// Frames that one link may deliver before the next firm's turn.
 const FRAMES_PER_TURN_MAX: usize = 16;
-/// 20,000 frames per second. The links take turns frame by frame, so the attach of a new one waits about 50 ms at most
-/// behind all that the port admits.
-const ANONYMOUS_FRAME_COST: Duration = Duration::from_micros(50);
+/// 2,000 frames per second, or about 5% of a core if each needs an answer. The links take turns frame by frame, so the attach of
+/// a new one waits at most 0.5 s behind all that the port admits.
+const ANONYMOUS_FRAME_COST: Duration = Duration::from_micros(500);
 const ANONYMOUS_BURST: Duration = Duration::from_millis(100);
 /// Credit that accumulates before the thread wakes for links without a key.
-const ANONYMOUS_WAKE_INTERVAL: Duration = Duration::from_millis(1);
+const ANONYMOUS_WAKE_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The links that may have frames to read.
 #[derive(Default)]
@@ -46,16 +46,21 @@ impl ReadQueue {
         }
     }
 
+    /// Adds a link that has used its whole turn. A valid attach has given it a `firm`, and so costs no budget.
+    pub fn return_link(&mut self, token: Token, firm: Option<ReplicaId>, now: Duration) {
+        if firm.is_none() {
+            self.anonymous_budget.charge(now, ANONYMOUS_FRAME_COST);
+        }
+        self.push_link(token, firm);
+    }
+
     /// Removes the link whose turn it is at `now`, and returns it with the number of frames that it may deliver.
     pub fn take_turn(&mut self, now: Duration) -> Option<(Token, usize)> {
         self.is_anonymous_turn = !self.is_anonymous_turn || self.firms.is_empty();
-        let has_credit = |_: &mut Token| {
-            self.is_anonymous_turn
-                && self
-                    .anonymous_budget
-                    .try_charge(now, ANONYMOUS_FRAME_COST, ANONYMOUS_BURST)
-        };
-        if let Some(token) = self.anonymous.pop_front_if(has_credit) {
+        if self.is_anonymous_turn
+            && self.anonymous_budget.get_debt(now) < ANONYMOUS_BURST
+            && let Some(token) = self.anonymous.pop_front()
+        {
             return Some((token, 1));
         }
 
@@ -112,16 +117,20 @@ mod tests {
     #[test]
     fn links_without_a_key_wait_for_their_budget() {
         let mut queue = ReadQueue::default();
-        (0..3 * LINK_COUNT).for_each(|index| queue.push_link(Token(index), None));
+        queue.push_link(Token(0), None);
         let mut take_turns = |now| {
-            let turn_count = std::iter::from_fn(|| queue.take_turn(now)).count();
+            let mut turn_count = 0;
+            while let Some((token, _)) = queue.take_turn(now) {
+                queue.return_link(token, None, now);
+                turn_count += 1;
+            }
             (turn_count, queue.get_deadline(now))
         };
 
         assert_eq!(
             take_turns(Duration::ZERO),
-            (2000, Some(ANONYMOUS_WAKE_INTERVAL))
+            (200, Some(ANONYMOUS_WAKE_INTERVAL))
         );
-        assert_eq!(take_turns(ANONYMOUS_WAKE_INTERVAL).0, 20);
+        assert_eq!(take_turns(ANONYMOUS_WAKE_INTERVAL).0, 10);
     }
 }

@@ -292,13 +292,13 @@ async fn flood_is_refused_and_other_clients_are_served() {
 }
 
 #[test]
-fn links_without_a_key_share_one_budget_and_do_not_delay_an_attach() {
+fn links_without_a_key_share_one_budget() {
     let fixture = Fixture::start(|options| options.client_thread_count = 1);
     let mut links = Vec::from_iter((0..4).map(|_| RawClient::connect(&fixture)));
     let mut client = RawClient::connect(&fixture);
     let start_time = Instant::now();
     for link in &mut links {
-        (0..5000).for_each(|_| link.send(&ToReplica::Detach { client: CLIENT }));
+        (0..500).for_each(|_| link.send(&ToReplica::Detach { client: CLIENT }));
         link.send_now(&ToReplica::StatusRequest);
     }
 
@@ -307,7 +307,7 @@ fn links_without_a_key_share_one_budget_and_do_not_delay_an_attach() {
         link.receive(|frame| matches!(frame, FromReplica::Status(_)))
             .unwrap();
     }
-    // A thread reads 20,000 such frames per second, after a burst of 2,000.
+    // A thread reads 2,000 such frames per second, after a burst of 200.
     assert!(start_time.elapsed() > Duration::from_millis(850));
 }
 
