@@ -1,0 +1,109 @@
+# The independent check
+
+A model that wrote none of the product listed the promises, read the code that is new since 0cd7bdb, recorded what clients sent
+and received under faults, and compared the record with the promises. Other work loaded the 32-core machine throughout, with load
+averages of 35 to 180, so no latency of these runs means anything.
+
+## Promises and records
+
+| Promise | Record | Result |
+|---|---|---|
+| P1 to P4, through the library, a relay and the gateway | `kestrel-lab chaos --relay --fix-rate 400`, seeds 9101 to 9103, 680 s: 162 rounds, 68 with a lying primary | 25.4 million completed, none refused or unanswered, no violation |
+| The same through Python, with voids and killed client processes | Six sessions for 70 s, with up to all replicas killed or three paused, against the export | 143,517 executed once, with the reported position and fill, in real-time order. None of 55 voided ones executed |
+| The same in the simulator | Seeds 77,000,000 (4,000) and 78,000,000 (20,000) | No failure |
+| The reference load verifies; streams lose nothing | A fresh cluster, 60 s, nine keys with subscribers | 11.0 million verified; no gap or miss in 70 million events |
+| The upgrade keeps everything | 0cd7bdb killed under the reference load, then 60 s on the new build | 14.5 million verified. The old log, trades file, receipt and backup verify or restore, and the old log continues into a new one |
+| A change of members needs nothing from clients | All seven seats replaced under load: one old replica paused, one killed, and all killed at one fifth approval | 749,258 verified, 4,686 FIX orders with one fill each, and a complete `watch`. The log and receipts verify with the first `cluster.toml` alone |
+| Evicted keys are out | The old replica and firm keys; a pending approval of the old firm key; a new key on the old disk and on a backup of 0cd7bdb | Refused; withdrawn; both rejoin |
+| Recovery uses every intact byte | Every checkpoint deleted, truncated or flipped, a zeroed block in every log, and one disk gone. Again in configuration 5, with six damaged copies of the chain | Nothing lost |
+| Prune needs a signed log | After exports of trades, of evidence and to `/dev/null`; with a truncated and an empty log | Refused |
+| A FIX order trades as meant, or is refused | 30 orders with other tags, repeated tags and odd numbers; replaces and resends | As documented |
+| A revoked key is out | Streams, `book`, `order list`, `session close` | Refused, and open subscriptions end |
+
+Not repeated here: real power losses, 100,000 seeds, and 30 minutes of chaos at the reference load.
+
+## Faults found
+
+**The client threads gave each link an equal turn.** A firm could open thousands of links, and a stranger 1,024, each with a turn of 16
+frames. Now the firms take turns, and the links without a key share one rate (`clients/read_queue.rs`). With 100 such links sending
+`Detach` frames to one replica, the client threads used 1.8, 2.1 and 3.2 s of CPU time in 3 s before, and 0.11 to 0.14 s after.
+
+- The first rate, 20,000 frames per second and thread, was a wrong guess. Links take turns frame by frame, so each status request costs
+  a write, about 24 us on the loaded machine, and a flood of those cost more than before. The rate is now 2,000.
+- At that rate 8,192 reconnecting clients would wait for seconds, so a valid attach is not charged.
+- Closing a link past its rate was rejected: a relay's link has no key until its first client attaches, and strangers at the relay
+  could get it closed.
+
+**The gateway identified a ClOrdID by a 64-bit xxh3,** whose collisions can be constructed. A session that carries several parties' orders
+could cancel the wrong one. A ClOrdID of up to 23 bytes is now its own key, and a longer one has 128 bits of BLAKE3. Found by reading; no collision was built.
+
+**After a lossy `data recover` the gateway kept lost orders open.** The gateway's own fix landed first. Three tests of a second, independent
+fix passed against it unchanged: a lost order known from its event or from its result alone, a lost fill and cancel, and a loss of other
+clients' requests only, each before and after the new history passed the lost positions.
+
+Rule O10 was cited by the code and missing from the manual.
+
+## What the reading found safe
+
+| Mechanism | Why |
+|---|---|
+| Three signature implementations | The two fast ones only accept, and their equation implies that of ZIP 215; each refusal goes to `ed25519-zebra`. New tests compare them on all 64 pairs of torsion components, unreduced scalars, points outside the curve and errors that cancel, in every vector lane |
+| Votes before the sync | Replies, local commits, reports and `Stored` notices wait for the sync, and a restarted process votes on no proposal in its start view |
+| Events before a commit proof (O10) | It is the fast path's condition. The recorder skips batches that it has seen, and `data recover` moves aside events past the certain history |
+| Lazy quorums, shared syncs | They change when a signature is verified or a record synced, and never what leaves before that. A liar delays the commit path by at most two 4 ms timers |
+| SipHash MACs | The key is secret to one pair, the domain is the last byte, and a reply is covered through its BLAKE3 digest. Only the key's holders can find collisions, and they can forge anyway |
+
+## Left open
+
+None of these gives a wrong answer.
+
+| Party | Can | Why it was left |
+|---|---|---|
+| A client | Make each backup verify its signatures under the node's lock, with wrong MACs | The primary cannot see a wrong MAC. Backups would have to report the client, and the primary to slow it on `f + 1` reports. Not measured |
+| A client | Cost a replica one write per link and batch, on up to 64 links per thread | Its copies are charged in bytes only, and a charge per copy would drop those of a key with many processes |
+| A stranger at a relay | Take a link's turn for each of 1,024 connections | The relay has no keys, and its clients fail over |
+| The holder of five keys of one old configuration | Deceive a replica with an empty disk, or the verifier of a log that begins at a checkpoint, although both know a later configuration | The manual tells firms to destroy old keys |
+| A bad sector in the archive's base | Stop that replica's exports, and so its pruning | `data inspect --archive` names it, the other replicas hold the batches, and `audit prune --log` takes their exports |
+
+## Tests of the known faults
+
+| Row | Test |
+|---|---|
+| A1 | `operation_with_the_same_fingerprint_is_a_mismatch_except_under_the_initial_rules`, `receipt_that_was_forged_against_the_release_is_never_shown_as_a_trade` |
+| A2 | `each_invalid_envelope_is_reported_and_the_later_trades_verify`, `sample_finds_an_invalid_signature_that_a_primary_has_ordered_for_its_own_client`, `quorum_suspends_only_a_client_with_an_invalid_signature_in_the_final_history` |
+| A3 | `time_returns_after_every_clock_has_run_a_day_ahead`, `step_back_of_all_clocks_changes_no_sequence_number_and_loses_no_report` |
+| A4 | `request_does_not_execute_a_minute_after_its_expiry` |
+| A5 | `revoked_key_reads_no_stream_and_its_open_subscriptions_end` |
+| A6 | `client_uses_only_the_relays_that_its_firm_names` |
+| A7 | `only_a_durable_signed_log_permits_a_prune` |
+| A8 | `void_of_an_executed_request_returns_the_receipt_of_its_operation` |
+| A9 | `key_of_small_order_is_refused_and_one_from_the_initial_rules_is_revoked` |
+| A10 | `lost_directory_executes_no_order_twice`, `resend_that_is_not_provably_new_is_refused` |
+| A11 | `reads_leave_a_session_to_its_process`, `session_that_cannot_open_stops_no_other`, `standby_waits_while_the_holder_runs_and_through_an_outage` |
+| A12 | `removed_session_gets_its_fills_when_it_is_back` |
+| A13 | `field_that_could_change_the_meaning_is_refused_by_its_tag` |
+| A14 | `replace_to_the_filled_quantity_or_less_leaves_nothing_open` |
+| A15 | `sessions_share_no_order_id_or_execution_id` |
+| A16 | `reports_state_the_terms_that_the_book_applies` |
+| A17 | `names_that_imitate_a_frame_survive_restarts`, `power_loss_at_every_disk_operation_loses_and_doubles_nothing` |
+| A18 | `reset_repeats_the_reports_that_the_trader_has_not_confirmed` |
+| A19 | `own_scripts_pass`, with `gaps.def` |
+| A20 | `replace_takes_its_own_instruction_and_account`, `request_behind_a_rejected_replace_applies_to_the_last_accepted_order`, `possible_resend_gets_the_status_of_a_known_order_and_enters_an_unknown_one` |
+| A21 | `subscriber_waits_for_stopped_replicas_that_may_hold_its_events`, `replacing_every_disk_in_turn_loses_no_fill` |
+| A22 | `damage_in_every_checkpoint_needs_no_operator`, `lost_state_is_named_instead_of_a_silent_empty_book` |
+| A23 | `orders_that_remain_only_in_seven_damaged_logs_survive` |
+| A24 | `damaged_archive_block_costs_only_that_block_and_is_fetched_again` |
+| A25 | `prune_drops_the_export_however_many_checkpoints_have_passed`, `trading_replica_prunes_each_export_and_the_series_verifies` |
+| A26 | `order_does_not_complete_while_every_sync_is_blocked` |
+| B1 | `firm_cannot_exceed_its_orders_through_limits_or_further_clients`, `sessions_are_bounded_per_firm_and_closing_one_frees_it`, `symbols_and_accounts_are_freed_with_their_last_order` |
+| B2 | `large_reply_is_copied_to_only_a_few_of_its_clients_links` |
+| B3 | `envelopes_of_random_bytes_are_not_ordered`, `revoked_key_adds_next_to_nothing_to_the_log` |
+| B4 | `obsolete_checkpoint_offers_cost_a_restarted_replica_one_retry` |
+| B5 | `large_frame_that_answers_no_request_closes_its_link_undecoded` |
+| B6 | `relay_that_collects_attaches_displaces_only_its_own_route` |
+| B7 | `envelopes_whose_digests_share_64_bits_are_told_apart`, `client_that_gives_each_replica_another_envelope_cannot_depose_the_primary` |
+| B8 | `connections_without_a_key_shut_out_no_client_peer_scraper_or_file`, `idle_connections_shut_out_no_trader` |
+| B9 | `unreadable_log_fences_and_is_kept`, `damaged_archive_block_costs_only_that_block_and_is_fetched_again` |
+| B10 | `status_names_the_wrong_clock_and_the_hung_disk_behind_an_outage`, `status_readiness_and_metric_name_a_hung_disk` |
+| B11 | `key_whose_process_died_with_a_full_cache_gets_a_named_refusal_and_can_cancel` |
+| B12 | `backup_that_replays_a_clients_large_envelopes_does_not_delay_that_client`, `replay_of_any_earlier_envelope_does_not_end_a_live_session`, `replica_that_sends_large_frames_is_read_slowly_and_closes_no_client_link` |
