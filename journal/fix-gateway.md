@@ -66,6 +66,30 @@ ClOrdIDs were first keyed by BLAKE3. Hashing and the cache misses in the name tr
 the last eight bytes in order cut the main thread from 20 to between 15 and 17 us a request, for ClOrdIDs that end in a counter; random
 ones still miss. The release took 14 us. The rest of the profile is flat. These are single runs on an overloaded machine, whose latencies were noise.
 
+### Stages and instructions
+
+The stage histograms of `/metrics` show where a request waits. At 50,000 requests/s no sync is in series with the cluster's: `sync_wait`
+counted 2 to 7 outputs in runs of 500,000 to 750,000 requests, about what their Logons account for. The journal syncs up to 100
+times a second beside the requests. What remains is two hand-overs between threads, and the main thread's own work with the queue in
+front of it. The machine had a load of 40 to 99 on 32 cores, where the client library alone had a p50 of 3 to 17 ms and the main
+thread was saturated, so the changes were measured in its instructions per request, with 60,000 requests in large rounds.
+
+| Change | Instructions | Note |
+|---|---|---|
+| Before | 58,000 | 12.6 to 17.4 us of CPU on that machine |
+| Rows packed into pages of neighbouring keys, instead of an allocation each | 56,400 | The allocator's share of the samples fell from 22% to 19%. The guess was that it would nearly vanish |
+| Reports written without `core::fmt` | 50,700 | Formatting and sending a report fell from 11,400 to 5,700 |
+| Pages of 16 instead of 32 rows, names compared by their suffix first, and the ClOrdID read without parsing the tag | 49,300 | Measured together |
+
+Of those, reading and validating the message take 15,600, applying the result 11,300, the client library with decryption and decoding 10,900,
+the report 5,700, and submitting and the stream about 2,200 each. No function has more than 4%, apart from `memcpy` with 11%.
+
+A round sent at most 1,024 reports of a session, and could read about 1,600 of its requests. Once the thread fell behind, the reports
+queued for seconds, and it never caught up: p50 went from 0.7 s in one run to 3 s in the next. The limit is now 4,096.
+
+Not tried: moving the client library and the formatting to other threads would take a third off the main thread, and add a hand-over each
+way. Writing the journal only for syncs would save a system call a round, but a kill would then repeat reports.
+
 ## A cluster that loses history
 
 `data recover` can remove batches whose events the gateway has reported. The gateway then kept orders that no longer existed, and
@@ -87,3 +111,35 @@ an outage, or an event of the new history would replace the one to compare.
 Pending requests used to wait, and executed at the reinstatement, perhaps days later. A refusal does not prove that a request has not
 executed, because it may answer a retransmission. A marker would prove it, but a suspended key cannot send one. The batch of the refusal
 serves instead: what is still pending when the stream has passed it never executed.
+
+## Days
+
+A stock engine starts each day at MsgSeqNum 1 without saying so, and got "too low" on the second day.
+
+| Option | Verdict |
+|---|---|
+| Reset by a timer at the day's end | A clock that is a day ahead for seconds resets a live session, and engines without a schedule break |
+| Accept MsgSeqNum 1 at any time | FIX demands the Logout, which protects an engine that has lost its store |
+| The venue's trading date as the day | An engine that resets at midnight is refused on Sunday and Monday, which share a trading date with Saturday |
+| **A low number resets if the session's day has changed** | The day is the schedule's, or either the UTC date or the trading date |
+
+Finished ClOrdIDs are not removed at the day's end, which would pause for 250,000 rows and forget what a resend needs. Each keeps the time
+of its use, and a new request may take one from before the day's start. A first design compared order ids with a mark. A gateway without
+state has no such mark, and a power loss could move it past executed orders. Expired orders are a special case, because their event falls
+into the next day. A retransmission takes an old name only if that was retired in an earlier sequence.
+
+## Cancel on disconnect
+
+`EndSessionLease` in the gateway's own session can overtake the trader's pending orders, or hit those of the next connection. A mass cancel
+in the trader's session has its exact place between them. The book's lease covers only the gateway's death.
+
+## Halts
+
+Reading all symbols each second takes a request for every 24. The gateway follows the public stream instead, and reads the symbols once
+after its start. That costs it the decoding of all trades. The venue's phase is one small read, with each renewal of the lease.
+
+## Drop copy
+
+The book's copy of a fill has no ClOrdID or Account, and a copied cancel has no side, which an ExecutionReport requires. Reports without
+state would have been fills without accounts, so the session keeps the firm's open orders. Left open: the orders from before its start
+could be read from the cluster, if a read-only key could list its firm's orders.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use kestrel_book::Date;
 use kestrel_client::SessionId;
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::quota::ReachedLimit;
@@ -46,6 +47,14 @@ pub trait Application {
         GatewayState::Active
     }
 
+    /// Returns the venue's current trading date, or the next one while it is closed.
+    fn get_trading_date(&self) -> Option<Date> {
+        None
+    }
+
+    /// Called after a round in which the trader of `session` may have logged on or off.
+    fn handle_connection_change(&mut self, _session: SessionId) {}
+
     /// Replaces the configured sessions.
     fn set_sessions(&mut self, _sessions: &[SessionConfig], _store: &mut Store) {}
 
@@ -77,6 +86,8 @@ pub trait Application {
 pub enum BusinessRejection {
     #[error("Unsupported Message Type")]
     UnsupportedType,
+    #[error("A drop copy session accepts no requests")]
+    DropCopy,
     #[error("Too many requests or reports are waiting; this request was not sent")]
     NotAvailable,
     #[error("This request was not completed: {0}")]
@@ -100,6 +111,7 @@ impl BusinessRejection {
     fn get_code(self) -> u64 {
         match self {
             Self::UnsupportedType => 3,
+            Self::DropCopy => 6,
             Self::NotAvailable | Self::OverLimit(_) | Self::SessionRefused(_) => 4,
             Self::UnprovenResend | Self::RepeatedMassCancel | Self::UnknownOutcome => 0,
         }

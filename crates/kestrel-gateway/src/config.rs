@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use kestrel_book::SelfTradePrevention;
+use kestrel_book::{Schedule, SelfTradePrevention};
 use kestrel_client::{ClientId, SessionId};
 use serde::Deserialize;
 
@@ -90,15 +90,48 @@ pub struct SessionConfig {
     /// Reports that may wait for the trader. At this count, the gateway cancels the session's orders and refuses new ones.
     #[serde(default = "get_default_unsent_reports_max")]
     pub unsent_reports_max: NonZeroUsize,
+    /// The hours in which the trader may be logged on. Each of their days may start the sequences again.
+    pub schedule: Option<Schedule>,
+    /// Cancels the session's orders when its connection ends, or when the gateway stops renewing its lease.
+    #[serde(default)]
+    pub cancel_on_disconnect: bool,
+    /// An order or replace is rejected unless the cluster orders it within this time of its SendingTime.
+    pub order_age_max_ms: Option<NonZeroU32>,
+    /// The session receives the orders and fills of the whole firm, and sends no orders.
+    #[serde(default)]
+    pub drop_copy: bool,
 }
 
 impl SessionConfig {
     /// About 150 MB of memory.
     pub const DEFAULT_UNSENT_REPORTS_MAX: NonZeroUsize = NonZeroUsize::new(1_000_000).unwrap();
 
+    /// Returns a session with the default settings, which accepts a Logon without a password.
+    pub fn create_unauthenticated(comp_id: &str, id: SessionId) -> Self {
+        Self {
+            comp_id: comp_id.into(),
+            id,
+            password: None,
+            allow_unauthenticated: true,
+            reset_on_logon: false,
+            self_trade_prevention: None,
+            ignore_unknown_tags: false,
+            unsent_reports_max: Self::DEFAULT_UNSENT_REPORTS_MAX,
+            schedule: None,
+            cancel_on_disconnect: false,
+            order_age_max_ms: None,
+            drop_copy: false,
+        }
+    }
+
     fn validate(&self) -> Result<(), String> {
         let comp_id = &self.comp_id;
         check_comp_id(comp_id)?;
+        if let Some(Err(problem)) = self.schedule.as_ref().map(Schedule::validate) {
+            return Err(format!(
+                "the schedule of session {comp_id} is invalid: {problem}"
+            ));
+        }
         if RESERVED_SESSIONS.contains(&self.id.0) {
             return Err(format!(
                 "session {comp_id} has one of the gateway's own ids, {} to {}",

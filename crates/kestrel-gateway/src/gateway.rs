@@ -188,6 +188,9 @@ impl<A: Application> Gateway<A> {
         for update in self.acceptor.take_updates() {
             let session = update.session.map(|session| (update.connection, session));
             output.authenticated.extend(session);
+            if let Some(id) = update.session {
+                self.record_connection_state(id, update.is_closed);
+            }
             self.gate.hold_output(update, record_count, now.monotonic);
         }
 
@@ -198,6 +201,14 @@ impl<A: Application> Gateway<A> {
             output.timeout = Some(Duration::ZERO);
         }
         Ok(output)
+    }
+
+    fn record_connection_state(&mut self, id: SessionId, is_closed: bool) {
+        // The next connection of the session may have logged on already.
+        if is_closed && !self.acceptor.is_logged_on(id) {
+            self.store.change_session(id).is_logged_on = false;
+        }
+        self.application.handle_connection_change(id);
     }
 
     /// Returns the number of the record that covers the round.

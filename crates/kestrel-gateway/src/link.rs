@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_book::OperationResult;
+use kestrel_book::{EventKind, OperationResult, Symbol};
 use kestrel_client::{
     Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber,
     RequestOptions, SessionId, Start, StreamError, Topic, Tuning,
@@ -15,7 +15,7 @@ use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::{Outcome, SessionError};
-use kestrel_protocol::stream::{Subscriber, SubscriptionId};
+use kestrel_protocol::stream::{StreamEvent, Subscriber, SubscriptionId};
 
 use crate::GatewayError;
 use crate::metrics::{Metrics, Stage};
@@ -59,6 +59,11 @@ pub enum LinkEvent {
         token: u64,
         limit: ReachedLimit,
     },
+    /// Takes the place of `Completed` for a request whose expiry had passed. It has had no effect.
+    Expired {
+        session: SessionId,
+        token: u64,
+    },
     /// The session is closed, and its unanswered requests may have executed.
     Failed {
         session: SessionId,
@@ -70,7 +75,15 @@ pub enum LinkEvent {
         cursor: Cursor,
     },
     /// No replica retains the events before `resume`, where the stream continues.
-    Gap { resume: Cursor },
+    Gap {
+        resume: Cursor,
+    },
+    /// The public stream has started, or has skipped events. Every later halt and resumption follows as `SymbolStatus`.
+    PublicStreamStarted,
+    SymbolStatus {
+        symbol: Symbol,
+        is_halted: bool,
+    },
 }
 
 /// What the trading application needs from the cluster. [`DriverLink`] is the real one.
@@ -84,7 +97,23 @@ pub trait ClusterLink {
     fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement);
 
     /// Returns false, and sends nothing, if the session is not open or too many requests are unfinished.
-    fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool;
+    fn submit_command(&mut self, session: SessionId, command: Command<'_>) -> bool;
+
+    /// Like [`Self::submit_command`], without options.
+    fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool {
+        let options = RequestOptions::default();
+        self.submit_command(
+            session,
+            Command {
+                operation,
+                token,
+                options,
+            },
+        )
+    }
+
+    /// Starts the public stream again at its current end, or with `is_enabled` false ends it.
+    fn set_public_subscription(&mut self, is_enabled: bool);
 
     /// Returns a cursor after the batches that have answered in the latest poll with an answer.
     fn get_reply_cursor(&self) -> Cursor;
@@ -109,6 +138,8 @@ pub struct DriverLink {
     open_sessions: BTreeSet<SessionId>,
     subscriber: Option<Subscriber>,
     has_reported_start: bool,
+    public_subscriber: Option<Subscriber>,
+    has_reported_public_start: bool,
     /// The subscriber may hold an update that needs no further input.
     has_buffered_update: bool,
     reply_cursor: Cursor,
@@ -130,6 +161,15 @@ fn decode_answer(outcome: Outcome<'_>) -> Option<Answer> {
     Some(Answer { position, result })
 }
 
+fn decode_symbol_status(event: &StreamEvent) -> Option<LinkEvent> {
+    match event.decode::<kestrel_book::Event>().ok()?.kind {
+        EventKind::SymbolStatus { symbol, is_halted } => {
+            Some(LinkEvent::SymbolStatus { symbol, is_halted })
+        }
+        _ => None,
+    }
+}
+
 fn convert_completion(session: SessionId, token: u64, outcome: Outcome<'_>) -> LinkEvent {
     match outcome {
         Outcome::OverLimit(limit) => LinkEvent::Refused {
@@ -137,11 +177,11 @@ fn convert_completion(session: SessionId, token: u64, outcome: Outcome<'_>) -> L
             token,
             limit,
         },
+        Outcome::Expired => LinkEvent::Expired { session, token },
         _ => LinkEvent::Completed {
             session,
             token,
-            answer: decode_answer(outcome)
-                .expect("the gateway neither voids a request nor gives it an expiry"),
+            answer: decode_answer(outcome).expect("the gateway voids no request"),
         },
     }
 }
@@ -169,6 +209,8 @@ impl DriverLink {
             open_sessions: BTreeSet::new(),
             subscriber: None,
             has_reported_start: false,
+            public_subscriber: None,
+            has_reported_public_start: false,
             has_buffered_update: false,
             reply_cursor: Cursor::GENESIS,
             sample_times: BTreeMap::new(),
@@ -180,7 +222,11 @@ impl DriverLink {
     fn poll_driver(&mut self, timeout: Duration) -> Result<(), GatewayError> {
         let handle_event = |_, event: Event<'_>| match event {
             Event::Stream { replica, payload } => {
-                if let Some(subscriber) = &mut self.subscriber {
+                for subscriber in self
+                    .subscriber
+                    .iter_mut()
+                    .chain(&mut self.public_subscriber)
+                {
                     subscriber.handle_response(replica, &payload);
                 }
             }
@@ -237,6 +283,44 @@ impl DriverLink {
             self.reply_cursor = Cursor::from_sequence(sequence.next());
         }
         Ok(())
+    }
+
+    /// Ends `previous`, and returns the subscriber that replaces it.
+    fn replace_subscriber(
+        &mut self,
+        previous: Option<Subscriber>,
+        topic: Topic,
+        start: Option<Start>,
+    ) -> Option<Subscriber> {
+        if let Some(subscriber) = previous {
+            subscriber.send_unsubscribe(|replica, request| {
+                self.driver
+                    .send_stream_request(CLIENT_INDEX, replica, request);
+            });
+        }
+        let id = SubscriptionId(rand::random());
+        start.map(|start| Subscriber::new(&self.cluster, id, topic, start))
+    }
+
+    fn read_public_updates(&mut self) {
+        let now = self.get_time();
+        while let Some(subscriber) = &mut self.public_subscriber {
+            let result = subscriber.poll_update(now);
+            if subscriber.get_cursor().is_some()
+                && !std::mem::replace(&mut self.has_reported_public_start, true)
+            {
+                self.events.push(LinkEvent::PublicStreamStarted);
+            }
+
+            match result {
+                Ok(Some(update)) => self
+                    .events
+                    .extend(update.events.iter().filter_map(decode_symbol_status)),
+                Err(StreamError::Expired { .. }) => return self.set_public_subscription(true),
+                // The private stream has the other errors too.
+                Ok(None) | Err(_) => return,
+            }
+        }
     }
 
     /// Takes at most one update, so that a long replay does not delay the traders' input.
@@ -304,12 +388,7 @@ impl ClusterLink for DriverLink {
         }
     }
 
-    fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool {
-        let command = Command {
-            operation,
-            token,
-            options: RequestOptions::default(),
-        };
+    fn submit_command(&mut self, session: SessionId, command: Command<'_>) -> bool {
         let client = self.driver.get_client(CLIENT_INDEX);
         let result = client.submit(session, command);
         if let Ok(number) = result
@@ -325,18 +404,17 @@ impl ClusterLink for DriverLink {
     }
 
     fn set_subscription(&mut self, start: Option<Start>) {
-        if let Some(subscriber) = &self.subscriber {
-            subscriber.send_unsubscribe(|replica, request| {
-                self.driver
-                    .send_stream_request(CLIENT_INDEX, replica, request);
-            });
-        }
-
-        let id = SubscriptionId(rand::random());
-        self.subscriber =
-            start.map(|start| Subscriber::new(&self.cluster, id, Topic::Private, start));
+        let previous = self.subscriber.take();
+        self.subscriber = self.replace_subscriber(previous, Topic::Private, start);
         self.has_reported_start = false;
         self.has_buffered_update = true;
+    }
+
+    fn set_public_subscription(&mut self, is_enabled: bool) {
+        let previous = self.public_subscriber.take();
+        let start = is_enabled.then_some(Start::Latest);
+        self.public_subscriber = self.replace_subscriber(previous, Topic::Public, start);
+        self.has_reported_public_start = false;
     }
 
     fn poll_events(
@@ -345,12 +423,18 @@ impl ClusterLink for DriverLink {
         reads_events: bool,
     ) -> Result<Vec<LinkEvent>, GatewayError> {
         let now = self.get_time();
-        if let Some(subscriber) = &mut self.subscriber {
+        for subscriber in self
+            .subscriber
+            .iter_mut()
+            .chain(&mut self.public_subscriber)
+        {
             subscriber.send_requests(now, |replica, request| {
                 self.driver
                     .send_stream_request(CLIENT_INDEX, replica, request);
             });
             timeout = timeout.min(subscriber.get_next_deadline().saturating_sub(now));
+        }
+        if self.subscriber.is_some() {
             self.has_buffered_update |= !reads_events;
             if reads_events && self.has_buffered_update {
                 timeout = Duration::ZERO;
@@ -364,6 +448,7 @@ impl ClusterLink for DriverLink {
         if reads_events {
             self.read_update()?;
         }
+        self.read_public_updates();
         Ok(std::mem::take(&mut self.events))
     }
 

@@ -5,9 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_book::Symbol;
+
 use crate::message::Fields;
 use crate::tag;
 
+const SECURITY_STATUS: u8 = b'f';
 const TRADING_SESSION_STATUS: u8 = b'h';
 /// The venue has one trading session a day, for which FIX 5.0 has this TradingSessionID.
 const DAY_SESSION_ID: &[u8] = b"1";
@@ -17,11 +20,13 @@ const DAY_SESSION_ID: &[u8] = b"1";
 pub enum VenueStatus {
     Halted = 1,
     Open = 2,
+    Closed = 3,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     Venue,
+    Symbol(Symbol),
 }
 
 pub struct Notice {
@@ -65,6 +70,20 @@ impl Notices {
             fields,
             status == VenueStatus::Open,
         );
+    }
+
+    pub(crate) fn set_symbol_status(&mut self, symbol: Symbol, is_halted: bool) {
+        const TRADING_HALT: u64 = 2;
+        const RESUME: u64 = 3;
+
+        let fields = Fields::default()
+            .add_value(tag::SYMBOL, symbol)
+            .add_value(tag::UNSOLICITED_INDICATOR, 'Y')
+            .add_number(
+                tag::SECURITY_TRADING_STATUS,
+                if is_halted { TRADING_HALT } else { RESUME },
+            );
+        self.set_notice(Subject::Symbol(symbol), SECURITY_STATUS, fields, !is_halted);
     }
 
     fn set_notice(&mut self, subject: Subject, message_type: u8, fields: Fields, is_normal: bool) {

@@ -30,14 +30,13 @@ impl Runner {
     /// `TW44` is the trader of the QuickFIX scripts. `SECURE` has a password, ignores unknown tags, and keeps its sequence numbers.
     fn new() -> Self {
         let create_session = |comp_id: &str, id, password: Option<&str>| SessionConfig {
-            comp_id: comp_id.into(),
-            id: SessionId(id),
             password: password.map(Into::into),
             allow_unauthenticated: password.is_none(),
             reset_on_logon: password.is_none(),
-            self_trade_prevention: None,
+
             ignore_unknown_tags: password.is_some(),
             unsent_reports_max: 1000.try_into().unwrap(),
+            ..SessionConfig::create_unauthenticated(comp_id, SessionId(id))
         };
         let sessions = vec![
             create_session("TW44", 0, None),

@@ -118,7 +118,7 @@ impl SessionCall<'_> {
         application: &mut impl Application,
     ) {
         match *message.get_type() {
-            [LOGON] => self.handle_logon(message, number),
+            [LOGON] => self.handle_logon(message, number, application.get_trading_date()),
             [LOGOUT] => {
                 self.consume_if_expected(message);
                 self.answer_logout();

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use kestrel_book::Date;
+
 use super::message_type::LOGON;
+use super::schedule::{SessionHours, find_session_hours};
 use super::{DeliveryProbe, Phase, SessionCall};
 use crate::message::{Fields, Message};
 use crate::tag;
@@ -11,7 +14,12 @@ use crate::tag;
 const HEARTBEAT_SECONDS_MAX: u64 = 86_400;
 
 impl SessionCall<'_> {
-    pub(super) fn handle_logon(&mut self, message: &Message<'_>, number: u64) {
+    pub(super) fn handle_logon(
+        &mut self,
+        message: &Message<'_>,
+        number: u64,
+        trading_date: Option<Date>,
+    ) {
         let has_reset_flag = message.is_flag_set(tag::RESET_SEQ_NUM_FLAG);
         let is_first = self.session.phase == Phase::AwaitingLogon;
         if is_first {
@@ -22,9 +30,26 @@ impl SessionCall<'_> {
             return self.close_with_logout(text);
         }
 
-        let is_reset =
-            has_reset_flag || self.store.counters.needs_reset || self.session.config.reset_on_logon;
+        let hours = match find_session_hours(&self.session.config, trading_date, self.now.wall) {
+            Ok(hours) => hours,
+            Err(text) => return self.close_with_logout(&text),
+        };
+
+        // An engine numbers its unanswered Logons too, so the first of a day can be above 1.
+        let counters = &self.store.counters;
+        let is_new_day = counters.has_logged_on
+            && !counters.needs_reset
+            && counters
+                .sequence_day
+                .is_none_or(|day| day.differs_from(hours.day));
+        let is_reset = has_reset_flag
+            || counters.needs_reset
+            || self.session.config.reset_on_logon
+            || is_new_day && number < self.get_expected_number();
         if is_reset {
+            if is_new_day {
+                self.store.counters.day_reset_time = self.now.wall;
+            }
             self.store.reset_sequences();
             self.session.early_messages.clear();
             self.session.gap = None;
@@ -41,7 +66,7 @@ impl SessionCall<'_> {
             ));
         }
 
-        self.accept_logon(message, number);
+        self.accept_logon(message, number, &hours);
 
         // With NextExpectedMsgSeqNum, each side resends what the other lacks without a ResendRequest.
         if let Some(first_number) = remote_expected_number {
@@ -76,8 +101,13 @@ impl SessionCall<'_> {
         }
     }
 
-    fn accept_logon(&mut self, message: &Message<'_>, number: u64) {
+    fn accept_logon(&mut self, message: &Message<'_>, number: u64, hours: &SessionHours) {
+        self.session.end_time = hours.end_time;
+        self.store.logon_count += u64::from(self.session.phase == Phase::AwaitingLogon);
+        self.store.is_logged_on = true;
+
         let counters = &mut self.store.counters;
+        counters.sequence_day.get_or_insert(hours.day);
         // The trader has sent its earlier numbers elsewhere, perhaps to a gateway with another key.
         counters.has_incomplete_history |= !counters.has_logged_on && number != 1;
         counters.has_logged_on = true;

@@ -4,16 +4,18 @@ mod incoming;
 mod logon;
 mod outgoing;
 mod queue;
+mod schedule;
 mod timers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_protocol::ids::Now;
+use kestrel_protocol::ids::{Now, Timestamp};
 
 pub use self::incoming::is_sending_time_accurate;
 pub use self::outgoing::{OUTPUT_BYTES_MAX, Output, begin_rejection};
 pub use self::queue::{Content, QueuedMessage, SentRun};
+pub use self::schedule::SequenceDay;
 use crate::SessionConfig;
 use crate::message::Fields;
 use crate::store::SessionStore;
@@ -79,6 +81,8 @@ pub struct Session {
     phase: Phase,
     /// The mirrored routing fields of the Logon, for the session layer's own messages.
     logon_route: Fields,
+    /// When the schedule ends this connection.
+    end_time: Option<Timestamp>,
     heartbeat_interval: Duration,
     last_sent_time: Duration,
     last_received_time: Duration,
@@ -103,6 +107,7 @@ impl Session {
             tracks_delivery,
             phase: Phase::AwaitingLogon,
             logon_route: Fields::default(),
+            end_time: None,
             heartbeat_interval: Duration::ZERO,
             last_sent_time: Duration::ZERO,
             last_received_time: Duration::ZERO,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Fields;
 use crate::store::{Row, SessionStore, Table};
+use crate::tag;
 use crate::trading::format_update;
 
 /// Sent application messages per session that a ResendRequest or a reset can repeat. Older ones are gap-filled.
@@ -75,6 +76,20 @@ impl SessionStore {
         });
     }
 
+    /// Queues a News message. `cursor` is that of the event that implies it.
+    pub(crate) fn queue_news(&mut self, cursor: Option<Cursor>, headline: &str, text: &str) {
+        const NEWS: u8 = b'B';
+
+        let fields = Fields::default()
+            .add_value(tag::HEADLINE, headline)
+            .add_number(tag::LINES_OF_TEXT, 1)
+            .add_value(tag::TEXT, text);
+        self.queue_message(&QueuedMessage {
+            cursor,
+            content: Content::from_fields(NEWS, fields),
+        });
+    }
+
     pub(crate) fn count_unsent_messages(&self) -> u64 {
         self.counters.next_message_index - self.counters.first_unsent_index
     }
@@ -123,6 +138,8 @@ impl SessionStore {
         counters.reserved_outgoing = 0;
         counters.needs_reset = false;
         counters.sequence_start_time = None;
+        counters.sequence_day = None;
+        counters.reset_count = counters.reset_count.wrapping_add(1);
         counters.resend_end_index = counters.resend_end_index.max(counters.first_unsent_index);
         counters.first_unsent_index = counters.first_unconfirmed_index;
 

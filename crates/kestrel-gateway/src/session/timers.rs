@@ -43,6 +43,14 @@ impl SessionCall<'_> {
             Phase::LoggingOut { deadline, .. } if self.now.monotonic >= deadline => {
                 self.session.close_connection();
             }
+            Phase::LoggedOn
+                if self
+                    .session
+                    .end_time
+                    .is_some_and(|time| self.now.wall >= time) =>
+            {
+                self.request_logout("The session's hours have ended");
+            }
             Phase::LoggedOn => {
                 self.probe_delivery_if_due();
                 self.check_liveness();

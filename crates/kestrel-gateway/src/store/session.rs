@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rows::Rows;
 use super::{SessionChanges, SweepPosition};
+use crate::session::SequenceDay;
 
 /// About what a logged row takes in addition to its value.
 const ROW_OVERHEAD_BYTES: usize = 8;
@@ -29,6 +30,16 @@ pub struct Counters {
     pub has_logged_on: bool,
     /// The SendingTime of the first Logon of the current sequence.
     pub sequence_start_time: Option<Timestamp>,
+    /// The day of that Logon.
+    pub sequence_day: Option<SequenceDay>,
+    /// How often the sequences have started again.
+    pub reset_count: u32,
+    /// When they last started again for a new day.
+    pub day_reset_time: Timestamp,
+    /// That of the latest request or update.
+    pub activity_time: Timestamp,
+    /// The session was last configured as a drop copy.
+    pub is_drop_copy: bool,
     /// A ClOrdID may have executed although the state does not know it.
     pub has_incomplete_history: bool,
 
@@ -65,16 +76,20 @@ pub enum Table {
     EarlyUpdates,
     Messages,
     SentRuns,
+    CopiedOrders,
+    HeldExecutions,
 }
 
 impl Table {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 8] = [
         Self::Requests,
         Self::Orders,
         Self::RetiredNames,
         Self::EarlyUpdates,
         Self::Messages,
         Self::SentRuns,
+        Self::CopiedOrders,
+        Self::HeldExecutions,
     ];
 }
 
@@ -93,6 +108,9 @@ enum Change<'a> {
 pub struct SessionStore {
     pub(crate) id: SessionId,
     pub(crate) counters: Counters,
+    /// The logons that this process has accepted.
+    pub(crate) logon_count: u64,
+    pub(crate) is_logged_on: bool,
     tables: [Rows; Table::ALL.len()],
     /// The encoded changes that no record holds yet.
     changes: Vec<u8>,
@@ -110,6 +128,8 @@ impl SessionStore {
         Self {
             id,
             counters: Counters::default(),
+            logon_count: 0,
+            is_logged_on: false,
             tables: Default::default(),
 
             changes: Vec::new(),

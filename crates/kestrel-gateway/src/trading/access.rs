@@ -11,8 +11,9 @@ use crate::link::LinkEvent;
 /// Three intervals of the lease's renewal.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Access {
+    #[default]
     Available,
     /// The cluster has no quorum, or the gateway cannot reach it.
     Unanswered,
@@ -35,7 +36,10 @@ impl AccessMonitor {
 
     pub fn record_event(&mut self, event: &LinkEvent, now: Duration) {
         match *event {
-            LinkEvent::Events { .. } | LinkEvent::Gap { .. } => return,
+            LinkEvent::Events { .. }
+            | LinkEvent::Gap { .. }
+            | LinkEvent::PublicStreamStarted
+            | LinkEvent::SymbolStatus { .. } => return,
             LinkEvent::Opened { session, .. } if RESERVED_SESSIONS.contains(&session.0) => {
                 self.refusal = None
             }

@@ -11,12 +11,13 @@ use kestrel_book::{
     ClientOrderId, ClientTag, ExtendedOperation, Operation, OperationResult, OrderLister,
     TaggedOperation,
 };
-use kestrel_client::{Cursor, SessionId};
+use kestrel_client::{Command, Cursor, RequestOptions, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
 
 use super::control::{ControlSession, SessionOpener, is_lasting_refusal};
+use super::disconnect::DisconnectState;
 use super::orders::{OrderEntry, OrderIndex, PendingRequest, SessionOrders};
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
@@ -83,6 +84,7 @@ pub struct Channel {
     listed_ids: Option<BTreeSet<ClientOrderId>>,
     written_note: WrittenNote,
     is_overflowed: bool,
+    pub disconnect: DisconnectState,
 }
 
 pub fn decode_session_note(note: &ClientTag) -> Option<Cursor> {
@@ -104,6 +106,7 @@ impl Channel {
             listed_ids: None,
             written_note: WrittenNote::default(),
             is_overflowed: false,
+            disconnect: DisconnectState::default(),
         }
     }
 
@@ -308,10 +311,18 @@ impl Channel {
         let in_flight_count_max = self.in_flight_keys.len() + request_count_max;
         while self.is_ready()
             && self.in_flight_keys.len() < IN_FLIGHT_REQUESTS_MAX
-            && let Some((operation, next_position)) = self.find_next_operation(store, term)
+            && let Some((operation, expiry, next_position)) = self.find_next_operation(store, term)
         {
+            let command = Command {
+                operation: &operation.encode(),
+                token: term,
+                options: RequestOptions {
+                    expiry,
+                    ..RequestOptions::default()
+                },
+            };
             if self.in_flight_keys.len() == in_flight_count_max
-                || !link.submit_operation(store.id, &operation.encode(), term)
+                || !link.submit_command(store.id, command)
             {
                 return true;
             }
@@ -321,12 +332,12 @@ impl Channel {
         false
     }
 
-    /// Returns the next operation to submit, and the position after it.
+    /// Returns the next operation to submit, its expiry, and the position after it.
     fn find_next_operation(
         &self,
         store: &SessionStore,
         term: u64,
-    ) -> Option<(ExtendedOperation, SubmitPosition)> {
+    ) -> Option<(ExtendedOperation, Option<Timestamp>, SubmitPosition)> {
         let mut position = self.submit_position.clone();
         if let Some(&id) = self.index.untagged_ids.range(position.untagged_id..).next() {
             position.untagged_id = ClientOrderId(id.0 + 1);
@@ -338,7 +349,7 @@ impl Channel {
                 cumulative_quantity: order.state.cumulative_quantity,
                 annotation: order.annotation,
             };
-            return Some((attachment, position));
+            return Some((attachment, None, position));
         }
 
         let (key, request) = store
@@ -359,7 +370,7 @@ impl Channel {
             replaces_as_post_only: request.replaces_as_post_only,
             tag: request.tag,
         });
-        Some((operation, position))
+        Some((operation, request.expiry, position))
     }
 
     /// Stores in the cluster from where a gateway without this state must repeat the session's reports.
@@ -413,9 +424,17 @@ impl Channel {
         let is_overflowed = self.is_verified && unsent_count >= unsent_reports_max.get() as u64;
 
         if !std::mem::replace(&mut self.is_overflowed, is_overflowed) && is_overflowed {
-            tracing::warn!(session = %store.id, unsent_count, "canceling all orders of the session");
-            self.get_orders(store).cancel_all_orders("UNREAD-REPORTS");
+            tracing::warn!(session = %store.id, unsent_count, "too many reports are unread");
+            if store.counters.is_drop_copy {
+                store.queue_overflow_notice();
+            } else {
+                self.get_orders(store).cancel_all_orders("UNREAD-REPORTS");
+            }
         }
+    }
+
+    pub fn is_overflowed(&self) -> bool {
+        self.is_overflowed
     }
 }
 

@@ -7,25 +7,31 @@
 mod access;
 mod channel;
 mod control;
+mod disconnect;
+mod drop_copy;
 mod election;
 mod fix_tag;
 mod leader;
 mod orders;
 mod rebuild;
+mod rejections;
 mod reports;
 mod requests;
 mod stream;
 mod terms;
 mod updates;
+mod venue;
 
 use std::time::Duration;
 
+use kestrel_book::Date;
 use kestrel_client::{ClientId, SessionId};
 use kestrel_protocol::ids::Timestamp;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::access::{Access, AccessMonitor};
+use self::channel::Channel;
 use self::election::Election;
 pub use self::election::{
     RESERVED_SESSIONS, create_acquisition, draw_candidate_session, is_own_lease,
@@ -38,10 +44,11 @@ pub use self::orders::{
 pub use self::reports::{CancelRejection, ORDER_CANCEL_REJECT, format_update};
 use self::requests::Request;
 pub use self::updates::{derive_change, get_event_session};
+use self::venue::Venue;
 use crate::application::Readiness;
 use crate::link::{ClusterLink, LinkEvent};
 use crate::message::Message;
-use crate::notices::{Notices, VenueStatus};
+use crate::notices::Notices;
 use crate::store::{Header, SessionStore};
 use crate::{Application, GatewayConfig, GatewayError, GatewayState, SessionConfig, Store};
 
@@ -57,8 +64,7 @@ pub struct Trading<L> {
     sessions: Vec<SessionConfig>,
     role: Role,
     access_monitor: AccessMonitor,
-    access: Access,
-    notices: Notices,
+    venue: Venue,
     random: StdRng,
 }
 
@@ -68,8 +74,7 @@ impl<L: ClusterLink> Trading<L> {
         let takeover_timeout = Duration::from_secs(config.takeover_seconds.into());
         Self {
             access_monitor: AccessMonitor::new(link.get_time()),
-            access: Access::Available,
-            notices: Notices::default(),
+            venue: Venue::default(),
             link,
             client: config.client,
             takeover_timeout,
@@ -87,13 +92,15 @@ impl<L: ClusterLink> Trading<L> {
                     let marker_seed = self.random.r#gen();
                     let leader = Leader::new(&term, &self.sessions, marker_seed, store, &self.link);
                     self.role = Role::Leader(leader.into());
+                    self.link.set_public_subscription(true);
                 }
             }
             Role::Leader(leader) => {
-                match leader.handle_event(event, store, &self.link) {
+                match leader.handle_event(event, store, &self.link, &mut self.venue) {
                     // The election finds out whether another gateway has the lease, or the cluster has lost this term.
                     Err(GatewayError::StaleState) => {
                         self.link.set_subscription(None);
+                        self.link.set_public_subscription(false);
                         self.role =
                             Role::Candidate(Election::new(self.client, self.takeover_timeout));
                     }
@@ -106,30 +113,19 @@ impl<L: ClusterLink> Trading<L> {
 
     fn update_access(&mut self) {
         let access = self.access_monitor.get_access(self.link.get_time());
-        let previous = std::mem::replace(&mut self.access, access);
+        let previous = self.venue.get_access();
         if access == previous {
             return;
         }
 
-        let (status, text) = match access {
-            Access::Available => (VenueStatus::Open, "The cluster answers".to_owned()),
-            Access::Unanswered => (
-                VenueStatus::Halted,
-                "The gateway reaches no quorum of the cluster; requests wait".to_owned(),
-            ),
-            Access::Refused(error) => (
-                VenueStatus::Halted,
-                format!("The cluster refuses the gateway: {error}"),
-            ),
-        };
-        tracing::warn!(text, "the access to the cluster has changed");
-        self.notices.set_venue_status(status, &text);
-
+        tracing::warn!(?access, "the access to the cluster has changed");
+        self.venue.set_access(access);
         if let Role::Leader(leader) = &mut self.role {
             if access == Access::Unanswered {
                 leader.pause_events();
             } else if previous == Access::Unanswered {
                 leader.check_history();
+                self.link.set_public_subscription(true);
             }
         }
     }
@@ -151,8 +147,10 @@ impl<L: ClusterLink> Application for Trading<L> {
         let channel = leader
             .change_channel(session.id)
             .expect("the session is ready");
+        channel.cancel_if_disconnected(session);
         let request = Request {
             message,
+            opening_time: self.venue.get_opening_time(),
             config: channel.config.as_ref().expect("the trader has logged on"),
             term,
             refusal: channel.refusal,
@@ -178,7 +176,7 @@ impl<L: ClusterLink> Application for Trading<L> {
             {
                 Readiness::Ready
             }
-            _ if let Access::Refused(error) = self.access => Readiness::Refused(error),
+            _ if let Access::Refused(error) = self.venue.get_access() => Readiness::Refused(error),
             _ if counters
                 .is_some_and(|counters| counters.is_tracked && !counters.needs_listing) =>
             {
@@ -222,7 +220,7 @@ impl<L: ClusterLink> Application for Trading<L> {
     }
 
     fn get_state(&self) -> GatewayState {
-        match (&self.role, self.access) {
+        match (&self.role, self.venue.get_access()) {
             (_, Access::Unanswered) => GatewayState::NoQuorum,
             (_, Access::Refused(_)) => GatewayState::Refused,
             (Role::Candidate(election), _) if election.is_standby() => GatewayState::Standby,
@@ -239,7 +237,21 @@ impl<L: ClusterLink> Application for Trading<L> {
     }
 
     fn get_notices(&self) -> Option<&Notices> {
-        Some(&self.notices)
+        Some(self.venue.get_notices())
+    }
+
+    fn get_trading_date(&self) -> Option<Date> {
+        self.venue.get_trading_date()
+    }
+
+    fn handle_connection_change(&mut self, id: SessionId) {
+        if let Role::Leader(leader) = &mut self.role
+            && leader
+                .find_channel(id)
+                .is_some_and(Channel::cancels_on_disconnect)
+        {
+            leader.change_channel(id);
+        }
     }
 
     fn get_waker(&self) -> Box<dyn Fn() + Send + Sync> {

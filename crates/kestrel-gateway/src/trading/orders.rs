@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
 use kestrel_client::Cursor;
-use kestrel_protocol::ids::Position;
+use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::FixTag;
@@ -64,6 +64,8 @@ pub struct PendingRequest {
     pub operation: Operation,
     pub replaces_as_post_only: bool,
     pub tag: ClientTag,
+    /// The cluster does not execute it after this time.
+    pub expiry: Option<Timestamp>,
 }
 
 impl Row for PendingRequest {
@@ -78,6 +80,7 @@ pub enum OrderStatus {
     Rejected,
     /// It has left the book during events that the cluster no longer serves.
     Vanished,
+    Expired,
 }
 
 /// An order as it has been reported. Keyed by its client order id.
@@ -130,6 +133,10 @@ pub struct RetiredName {
     hash: NameHash,
     pub retirement: Retirement,
     pub order_id: Option<ClientOrderId>,
+    /// The ClOrdID is taken on the day of this time. It is 0 for an expired order, whose day may have ended.
+    pub use_time: Timestamp,
+    /// That of the session at the retirement.
+    pub reset_count: u32,
 }
 
 impl Row for RetiredName {
@@ -285,7 +292,11 @@ impl SessionOrders<'_> {
         self.store.put_row(id.0, entry);
         self.store.counters.last_id = self.store.counters.last_id.max(id.0);
         if !entry.is_open() {
-            return self.retire_name(hash, Retirement::Closed, Some(id));
+            let use_time = match entry.status {
+                OrderStatus::Expired => Timestamp(0),
+                _ => self.store.counters.activity_time,
+            };
+            return self.put_retired_name(hash, Retirement::Closed, Some(id), use_time);
         }
         self.index.open.insert(hash, id);
         if entry.is_untagged {
@@ -299,12 +310,29 @@ impl SessionOrders<'_> {
         retirement: Retirement,
         order_id: Option<ClientOrderId>,
     ) {
+        self.put_retired_name(
+            hash,
+            retirement,
+            order_id,
+            self.store.counters.activity_time,
+        );
+    }
+
+    fn put_retired_name(
+        &mut self,
+        hash: NameHash,
+        retirement: Retirement,
+        order_id: Option<ClientOrderId>,
+        use_time: Timestamp,
+    ) {
         let last_key = self.store.find_last_key(Table::RetiredNames, u64::MAX);
         let key = last_key.map_or(0, |key| key + 1);
         let name = RetiredName {
             hash,
             retirement,
             order_id,
+            use_time,
+            reset_count: self.store.counters.reset_count,
         };
         self.store.put_row(key, &name);
         self.index.retired.insert(hash, key);

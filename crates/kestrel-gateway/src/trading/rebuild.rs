@@ -2,22 +2,21 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_book::{ClientOrderId, ListedOrder, Operation, TaggedOrder};
+use kestrel_book::{ClientOrderId, ListedOrder, TaggedOrder};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::Timestamp;
 
 use super::FixTag;
 use super::orders::{
-    NameHash, OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
+    OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
 };
 use super::reports::{EXECUTION_REPORT, ExecutionId, ExecutionReport, code};
-use super::requests::{CANCEL, MASS_CANCEL, NEW_ORDER, REPLACE};
+
 use crate::application::BusinessRejection;
-use crate::message::Fields;
+
 use crate::store::{SessionStore, Table};
 use crate::tag;
 
-const NEWS: u8 = b'B';
 const MISSED_EVENTS_HEADLINE: &str = "Execution reports may be missing";
 const MISSED_EVENTS_TEXT: &str = "The gateway could not read some of the session's events. The \
     status of each open order follows. Reconcile the fills with the venue's trade record.";
@@ -58,7 +57,13 @@ impl SessionStore {
             counters.sequence_start_time = None;
             counters.resend_end_index = u64::MAX;
         }
-        self.remove_rows_before(Table::EarlyUpdates, u64::MAX);
+        for table in [
+            Table::EarlyUpdates,
+            Table::CopiedOrders,
+            Table::HeldExecutions,
+        ] {
+            self.remove_rows_before(table, u64::MAX);
+        }
     }
 }
 
@@ -98,11 +103,7 @@ impl SessionOrders<'_> {
             } else {
                 (MISSED_EVENTS_HEADLINE, MISSED_EVENTS_TEXT)
             };
-            let news = Fields::default()
-                .add_value(tag::HEADLINE, headline)
-                .add_number(tag::LINES_OF_TEXT, 1)
-                .add_value(tag::TEXT, text);
-            self.store.queue_fields(NEWS, news);
+            self.store.queue_news(None, headline, text);
 
             let requests: Vec<_> = self.store.iter_rows::<PendingRequest>(..).collect();
             for (_, request) in requests {
@@ -153,38 +154,6 @@ impl SessionOrders<'_> {
             request,
             Retirement::Answered,
             BusinessRejection::UnknownOutcome,
-        );
-    }
-
-    /// Answers the pending request `key`, which the cluster has refused without executing it.
-    pub fn reject_unexecuted_request(&mut self, key: u64, rejection: BusinessRejection) {
-        if let Some(request) = self.store.find_row::<PendingRequest>(key) {
-            self.remove_request(&request.tag, get_subject_id(&request.operation));
-            self.reject_request(&request, Retirement::Refused, rejection);
-        }
-    }
-
-    fn reject_request(
-        &mut self,
-        request: &PendingRequest,
-        retirement: Retirement,
-        rejection: BusinessRejection,
-    ) {
-        let hash = NameHash::from_tag(&request.tag);
-        self.retire_name(hash, retirement, get_subject_id(&request.operation));
-
-        let tag = FixTag::from_tag(&request.tag);
-        let message_type = match request.operation {
-            Operation::New(_) => NEW_ORDER,
-            Operation::Cancel { .. } => CANCEL,
-            Operation::Replace(_) => REPLACE,
-            _ => MASS_CANCEL,
-        };
-        rejection.queue_reject(
-            self.store,
-            tag.format_route(),
-            &[message_type],
-            tag.get_name(),
         );
     }
 }

@@ -4,8 +4,9 @@
 
 use kestrel_book::{
     CancelCause, CancelReason, Liquidity, Operation, OrderChange, OrderUpdate, Price, RejectReason,
-    Side, TaggedOrder, TimeInForce,
+    Side, TaggedOrder, TimeInForce, TradeId,
 };
+use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 
 use super::FixTag;
@@ -19,6 +20,8 @@ pub const ORDER_CANCEL_REJECT: u8 = b'9';
 pub const MASS_CANCEL_REPORT: u8 = b'r';
 /// The OrderID where there is no order.
 pub const NO_ORDER_ID: &str = "NONE";
+/// An `order_id` that is reported as [`NO_ORDER_ID`]. No position is this high.
+pub const ABSENT_ORDER_ID: u64 = u64::MAX;
 
 /// Values of ExecType and of OrdStatus, which share most of their codes.
 pub mod code {
@@ -31,6 +34,7 @@ pub mod code {
     pub const PENDING_CANCEL: u8 = b'6';
     pub const REJECTED: u8 = b'8';
     pub const PENDING_NEW: u8 = b'A';
+    pub const EXPIRED: u8 = b'C';
     pub const PENDING_REPLACE: u8 = b'E';
     pub const TRADE: u8 = b'F';
     pub const ORDER_STATUS: u8 = b'I';
@@ -39,11 +43,14 @@ pub mod code {
 /// An OrdRejReason.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum OrderRejectCode {
+    ExchangeOption = 0,
     UnknownSymbol = 1,
     ExchangeClosed = 2,
     ExceedsLimit = 3,
+    TooLateToEnter = 4,
     UnknownOrder = 5,
     Duplicate = 6,
+    Stale = 8,
     Unsupported = 11,
     IncorrectQuantity = 13,
     Other = 99,
@@ -69,7 +76,12 @@ impl Refusal {
         match (self.code, target_status) {
             (OrderRejectCode::UnknownOrder, None | Some(OrderStatus::Rejected)) => UNKNOWN_ORDER,
             (OrderRejectCode::UnknownOrder, Some(_)) => TOO_LATE,
-            (OrderRejectCode::ExchangeClosed | OrderRejectCode::ExceedsLimit, _) => EXCHANGE_OPTION,
+            (
+                OrderRejectCode::ExchangeOption
+                | OrderRejectCode::ExchangeClosed
+                | OrderRejectCode::ExceedsLimit,
+                _,
+            ) => EXCHANGE_OPTION,
             (OrderRejectCode::Duplicate, _) => OrderRejectCode::Duplicate as u64,
             _ => OrderRejectCode::Other as u64,
         }
@@ -87,8 +99,16 @@ impl From<RejectReason> for Refusal {
         let code = match reason {
             RejectReason::UnknownOrder => OrderRejectCode::UnknownOrder,
             RejectReason::UnknownSymbol => OrderRejectCode::UnknownSymbol,
-            RejectReason::SymbolHalted => OrderRejectCode::ExchangeClosed,
+            RejectReason::SymbolHalted
+            | RejectReason::MarketClosed
+            | RejectReason::MarketHalted => OrderRejectCode::ExchangeClosed,
+            RejectReason::KillSwitch | RejectReason::ReadOnly | RejectReason::RemovalInProgress => {
+                OrderRejectCode::ExchangeOption
+            }
+            RejectReason::InvalidExpiry => OrderRejectCode::TooLateToEnter,
             RejectReason::OrderQuantityLimit
+            | RejectReason::NotionalLimit
+            | RejectReason::PriceBand
             | RejectReason::OpenOrderLimit
             | RejectReason::TaggedOrderLimit
             | RejectReason::ClientOrderQuota
@@ -123,6 +143,10 @@ pub enum ExecutionId {
         session: u32,
         number: u64,
     },
+    /// In a drop copy, whose orders may have no known OrderID: one side of a trade.
+    CopiedFill(TradeId, Liquidity),
+    /// In a drop copy: another change, with the cursor of its event.
+    CopiedChange(Cursor),
     /// FIX prescribes 0 for a status report.
     Status,
 }
@@ -148,6 +172,22 @@ impl ExecutionId {
                 ("-", Some(session.into())),
                 ("-", Some(number)),
             ],
+            Self::CopiedFill(TradeId { position, index }, liquidity) => &[
+                ("T", Some(position.0)),
+                ("-", Some(index.into())),
+                (
+                    if liquidity == Liquidity::Maker {
+                        "-M"
+                    } else {
+                        "-T"
+                    },
+                    None,
+                ),
+            ],
+            Self::CopiedChange(cursor) => &[
+                ("E", Some(cursor.sequence.0)),
+                ("-", Some(cursor.index.into())),
+            ],
             Self::Status => &[("0", None)],
         };
         let mut bytes = Vec::with_capacity(CAPACITY);
@@ -162,6 +202,13 @@ impl ExecutionId {
 }
 
 impl OrderStatus {
+    pub fn from_cause(cause: &CancelCause) -> Self {
+        match cause {
+            CancelCause::Unsolicited(CancelReason::Expired) => Self::Expired,
+            _ => Self::Canceled,
+        }
+    }
+
     /// Returns the OrdStatus of `order` in this status.
     fn get_code(self, order: &TaggedOrder) -> u8 {
         match self {
@@ -171,6 +218,7 @@ impl OrderStatus {
             Self::Canceled => code::CANCELED,
             Self::Rejected => code::REJECTED,
             Self::Vanished => code::DONE_FOR_DAY,
+            Self::Expired => code::EXPIRED,
         }
     }
 }
@@ -226,11 +274,15 @@ impl<'a> ExecutionReport<'a> {
         };
         let side = match state.side {
             Side::Buy => b"1",
+            Side::Sell if state.is_short_sale => b"5",
             Side::Sell => b"2",
         };
 
         let fields = match status_code {
             code::PENDING_NEW => route.add_value(tag::ORDER_ID, NO_ORDER_ID),
+            _ if annotation.order_id == ABSENT_ORDER_ID => {
+                route.add_value(tag::ORDER_ID, NO_ORDER_ID)
+            }
             _ => route.add_number(tag::ORDER_ID, annotation.order_id),
         };
         let fields = fields
@@ -264,11 +316,19 @@ impl<'a> ExecutionReport<'a> {
         let state = &self.order.state;
         let order_type = if state.price.is_some() { b"2" } else { b"1" };
         let time_in_force = match state.time_in_force {
-            TimeInForce::Gtc if state.price.is_some() => b"1",
-            TimeInForce::Gtc | TimeInForce::Ioc => b"3",
             TimeInForce::Fok => b"4",
+            _ if state.price.is_none() => b"3",
             TimeInForce::Day => b"0",
+            TimeInForce::Gtc => b"1",
+            TimeInForce::Ioc => b"3",
             TimeInForce::Gtd(_) | TimeInForce::Gtt(_) => b"6",
+        };
+        let fields = match state.time_in_force {
+            TimeInForce::Gtd(date) => {
+                fields.add_value(tag::EXPIRE_DATE, date.to_string().replace('-', ""))
+            }
+            TimeInForce::Gtt(time) => fields.add_time(tag::EXPIRE_TIME, time),
+            _ => fields,
         };
         fields
             .add_bytes(tag::ORD_TYPE, order_type)
@@ -309,12 +369,18 @@ pub fn format_update(position: Position, update: &OrderUpdate) -> (u8, Fields) {
             let fields = report.format_fields(FixTag::from_tag(tag).format_route());
             Refusal::from(*reason).add_fields(fields)
         }
-        change => format_order_change(position, change, time),
+        change => format_order_change(position, change, time, None),
     };
     (EXECUTION_REPORT, fields)
 }
 
-fn format_order_change(position: Position, change: &OrderChange, time: Timestamp) -> Fields {
+/// Returns the ExecutionReport of a change that has an order. `execution_id` replaces the usual one.
+pub fn format_order_change(
+    position: Position,
+    change: &OrderChange,
+    time: Timestamp,
+    execution_id: Option<ExecutionId>,
+) -> Fields {
     let order = change.get_order().expect("the change has a report");
     let order_id = order.annotation.order_id;
     let status = match order.state.open_quantity.0 {
@@ -340,8 +406,8 @@ fn format_order_change(position: Position, change: &OrderChange, time: Timestamp
             };
         }
         OrderChange::Canceled { cause, .. } => {
-            report.status = OrderStatus::Canceled;
-            report.execution_type = code::CANCELED;
+            report.status = OrderStatus::from_cause(cause);
+            report.execution_type = report.status.get_code(order);
             report.execution_id = ExecutionId::Removal { order_id };
             if let CancelCause::TaggedRequest(tag) = cause {
                 route_tag = FixTag::from_tag(tag);
@@ -351,6 +417,7 @@ fn format_order_change(position: Position, change: &OrderChange, time: Timestamp
         }
         _ => unreachable!("apply_update queues no other update"),
     }
+    report.execution_id = execution_id.unwrap_or(report.execution_id);
     add_change_details(report.format_fields(route_tag.format_route()), change)
 }
 
@@ -360,6 +427,7 @@ fn add_change_details(fields: Fields, change: &OrderChange) -> Fields {
             price,
             quantity,
             liquidity,
+            trade_id,
             ..
         } => {
             let liquidity_code = match liquidity {
@@ -370,6 +438,7 @@ fn add_change_details(fields: Fields, change: &OrderChange) -> Fields {
                 .add_number(tag::LAST_QTY, quantity.0)
                 .add_price(tag::LAST_PX, *price)
                 .add_bytes(tag::LAST_LIQUIDITY_IND, liquidity_code)
+                .add_optional(tag::SECONDARY_EXEC_ID, *trade_id)
         }
         OrderChange::Canceled { cause, .. } => {
             let text = match cause {

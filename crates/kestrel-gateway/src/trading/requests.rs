@@ -2,7 +2,6 @@
 
 use kestrel_book::{
     ClientOrderId, ClientTag, NewOrder, Operation, RejectReason, Replacement, SelfTradePrevention,
-    TimeInForce,
 };
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::request::SessionError;
@@ -42,6 +41,8 @@ pub struct Request<'a> {
     pub term: u64,
     /// Why the cluster refuses the session, if it does.
     pub refusal: Option<SessionError>,
+    /// When the current trading day opened.
+    pub opening_time: Timestamp,
     pub now: Timestamp,
 }
 
@@ -57,6 +58,18 @@ impl<'a> Request<'a> {
 
     fn format_route(&self) -> Fields {
         Fields::default().add_reverse_route(|tag| self.message.get_value(tag))
+    }
+
+    /// Returns the time after which an order or replace must not execute.
+    fn compute_expiry(&self) -> Option<Timestamp> {
+        let age_max_us = u64::from(self.config.order_age_max_ms?.get()) * 1000;
+        let sending_times =
+            [tag::SENDING_TIME, tag::ORIG_SENDING_TIME].map(|tag| self.message.get_time(tag));
+        let start_time = sending_times
+            .into_iter()
+            .flatten()
+            .fold(self.now, Timestamp::min);
+        Some(Timestamp(start_time.0 + age_max_us))
     }
 
     fn build_tag(&self, account: &[u8], spare_bytes: usize) -> Result<ClientTag, Refusal> {
@@ -88,7 +101,12 @@ impl SessionOrders<'_> {
         else {
             return BusinessRejection::UnsupportedType.reject_message(self.store, message);
         };
-        let earlier_use = self
+        if request.config.drop_copy {
+            return BusinessRejection::DropCopy.reject_message(self.store, message);
+        }
+
+        self.store.counters.activity_time = request.now;
+        let mut earlier_use = self
             .find_name(request.get_value(tag::CL_ORD_ID))
             .filter(|name_use| !name_use.is_retired_as(Retirement::Refused));
         if request.get_type() == STATUS_REQUEST {
@@ -97,6 +115,18 @@ impl SessionOrders<'_> {
 
         let is_resend = message.is_flag_set(tag::POSS_RESEND);
         let is_duplicate = message.is_flag_set(tag::POSS_DUP_FLAG);
+        if let Some(NameUse::Retired(name)) = &earlier_use
+            && !is_resend
+            && name.use_time < self.get_day_start(request)
+        {
+            // A retransmission may repeat the earlier use, unless that precedes the sequence of its original.
+            let is_earlier_sequence = name.reset_count != self.store.counters.reset_count;
+            if is_duplicate && !(is_earlier_sequence && self.is_first_delivery(message)) {
+                return BusinessRejection::UnprovenResend.reject_message(self.store, message);
+            }
+            earlier_use = None;
+        }
+
         let rejection = match &earlier_use {
             Some(_) if is_resend && request.get_type() == MASS_CANCEL => {
                 BusinessRejection::RepeatedMassCancel
@@ -116,16 +146,23 @@ impl SessionOrders<'_> {
 
     /// Returns whether the original of a resend with an unknown ClOrdID cannot have executed.
     fn is_provably_new(&self, message: &Message<'_>) -> bool {
-        let counters = &self.store.counters;
-        if !counters.has_incomplete_history {
-            return true;
-        }
+        !self.store.counters.has_incomplete_history || self.is_first_delivery(message)
+    }
 
-        // A retransmission within the current sequence is delivered only if its original was not.
-        let original_time = message.get_time(tag::ORIG_SENDING_TIME);
+    /// A retransmission within the current sequence is delivered only if its original was not.
+    fn is_first_delivery(&self, message: &Message<'_>) -> bool {
+        let start_time = self.store.counters.sequence_start_time;
         !message.is_flag_set(tag::POSS_RESEND)
-            && counters.sequence_start_time.is_some()
-            && original_time >= counters.sequence_start_time
+            && start_time.is_some()
+            && message.get_time(tag::ORIG_SENDING_TIME) >= start_time
+    }
+
+    /// Returns the time before which finished ClOrdIDs may be used again.
+    fn get_day_start(&self, request: &Request<'_>) -> Timestamp {
+        // It is in the future after a step back of the clock.
+        let reset_time =
+            Some(self.store.counters.day_reset_time).filter(|time| *time <= request.now);
+        request.opening_time.max(reset_time.unwrap_or_default())
     }
 
     fn has_capacity(&self, config: &SessionConfig) -> bool {
@@ -146,6 +183,7 @@ impl SessionOrders<'_> {
                     operation,
                     replaces_as_post_only: false,
                     tag: request.build_tag(b"", CANCELED_COUNT_BYTES)?,
+                    expiry: None,
                 })
             }),
             _ => self.parse_amendment(request, id),
@@ -197,16 +235,26 @@ impl SessionOrders<'_> {
                 },
                 replaces_as_post_only: false,
                 tag: request.build_tag(b"", 0)?,
+                expiry: None,
             });
         }
 
         let terms = parse_order(request.message, target_id)?;
-        let price = terms
-            .price
-            .filter(|_| terms.time_in_force == TimeInForce::Gtc);
+        let price = terms.price.filter(|_| terms.time_in_force.is_resting());
         let price = price.ok_or_else(|| {
             refuse_unsupported("tags 40 and 59 of a replace must describe a resting limit order")
         })?;
+
+        let state = &target.entry.order.state;
+        let has_time_in_force = request.message.get_value(tag::TIME_IN_FORCE).is_some();
+        if target.entry.is_open() && has_time_in_force && terms.time_in_force != state.time_in_force
+        {
+            return Err(refuse_unsupported(
+                "a replace cannot change tags 59, 126 and 432",
+            ));
+        } else if terms.is_short_sale != state.is_short_sale {
+            return Err(refuse_unsupported("a replace cannot change tag 54 (Side)"));
+        }
 
         // Without an Account, the order keeps the one that the named request gives it.
         let original_tag = match &original_use {
@@ -230,6 +278,7 @@ impl SessionOrders<'_> {
             }),
             replaces_as_post_only: terms.is_post_only,
             tag: request.build_tag(account, 0)?,
+            expiry: request.compute_expiry(),
         })
     }
 
@@ -348,6 +397,7 @@ impl SessionOrders<'_> {
             },
             replaces_as_post_only: false,
             tag: build_plain_tag(format!("{name_prefix}-{id}").as_bytes(), b""),
+            expiry: None,
         };
         self.put_request(id, &request);
     }
@@ -363,6 +413,7 @@ fn parse_new_order(request: &Request<'_>, id: ClientOrderId) -> Result<PendingRe
         operation: Operation::New(order),
         replaces_as_post_only: false,
         tag: request.build_tag(request.get_value(tag::ACCOUNT), 0)?,
+        expiry: request.compute_expiry(),
     })
 }
 
@@ -375,7 +426,7 @@ fn check_target(
     let order = &target.entry.order;
     let symbol = request.message.get_value(tag::SYMBOL);
     let order_id = request.message.get_number(tag::ORDER_ID);
-    if parse_side(request.message)? != order.state.side
+    if parse_side(request.message)?.0 != order.state.side
         || symbol.is_some_and(|symbol| symbol != order.state.symbol.as_str().as_bytes())
     {
         Err(refuse_unsupported(

@@ -10,7 +10,9 @@ use crate::message::Message;
 use crate::tag::{self, Tag};
 
 /// The fields of a new order or replace that the gateway reads.
-const ORDER_TAGS: [Tag; 10] = [
+const ORDER_TAGS: [Tag; 12] = [
+    tag::EXPIRE_DATE,
+    tag::EXPIRE_TIME,
     tag::ACCOUNT,
     tag::CL_ORD_ID,
     tag::EXEC_INST,
@@ -108,11 +110,47 @@ fn parse_field<T: FromStr<Err = ParseError>>(
         .map_err(|error| Refusal::new(code, format!("tag {tag}: {error}")))
 }
 
-pub fn parse_side(message: &Message<'_>) -> Result<Side, Refusal> {
+/// Returns the side, and whether it is a short sale.
+pub fn parse_side(message: &Message<'_>) -> Result<(Side, bool), Refusal> {
     match message.get_value(tag::SIDE) {
-        Some(b"1") => Ok(Side::Buy),
-        Some(b"2") => Ok(Side::Sell),
-        _ => Err(refuse_unsupported("tag 54 (Side) must be 1 or 2")),
+        Some(b"1") => Ok((Side::Buy, false)),
+        Some(b"2") => Ok((Side::Sell, false)),
+        Some(b"5") => Ok((Side::Sell, true)),
+        _ => Err(refuse_unsupported("tag 54 (Side) must be 1, 2 or 5")),
+    }
+}
+
+fn parse_time_in_force(message: &Message<'_>) -> Result<TimeInForce, Refusal> {
+    let value = message.get_value(tag::TIME_IN_FORCE);
+    let expiry_tags = [tag::EXPIRE_TIME, tag::EXPIRE_DATE];
+    if value != Some(b"6")
+        && let Some(tag) = expiry_tags
+            .iter()
+            .find(|tag| message.get_value(**tag).is_some())
+    {
+        return Err(refuse_unsupported(format!("tag {tag} needs TimeInForce 6")));
+    }
+
+    match value {
+        None | Some(b"0") => Ok(TimeInForce::Day),
+        Some(b"1") => Ok(TimeInForce::Gtc),
+        Some(b"3") => Ok(TimeInForce::Ioc),
+        Some(b"4") => Ok(TimeInForce::Fok),
+        Some(b"6") => match (
+            message.get_time(tag::EXPIRE_TIME),
+            message.get_value(tag::EXPIRE_DATE),
+        ) {
+            (Some(time), None) => Ok(TimeInForce::Gtt(time)),
+            (None, Some(_)) => {
+                parse_field(message, tag::EXPIRE_DATE, OrderRejectCode::Other).map(TimeInForce::Gtd)
+            }
+            _ => Err(refuse_unsupported(
+                "TimeInForce 6 needs either tag 432 (ExpireDate) or tag 126 (ExpireTime)",
+            )),
+        },
+        _ => Err(refuse_unsupported(
+            "tag 59 (TimeInForce) must be 0, 1, 3, 4 or 6",
+        )),
     }
 }
 
@@ -138,15 +176,10 @@ pub fn parse_order(message: &Message<'_>, id: ClientOrderId) -> Result<NewOrder,
     check_fields(message, &ORDER_TAGS)?;
     let quantity = parse_field(message, tag::ORDER_QTY, OrderRejectCode::IncorrectQuantity)?;
     let price = parse_price(message)?;
-    let time_in_force = match message.get_value(tag::TIME_IN_FORCE) {
-        None | Some(b"0" | b"1") => TimeInForce::Gtc,
-        Some(b"3") => TimeInForce::Ioc,
-        Some(b"4") => TimeInForce::Fok,
-        _ => {
-            return Err(refuse_unsupported(
-                "tag 59 (TimeInForce) must be 0, 1, 3 or 4",
-            ));
-        }
+    let time_in_force = match parse_time_in_force(message)? {
+        // A market order never rests.
+        value if price.is_none() && value.is_resting() => TimeInForce::Gtc,
+        value => value,
     };
     let is_post_only = match message.get_value(tag::EXEC_INST) {
         None => false,
@@ -155,10 +188,12 @@ pub fn parse_order(message: &Message<'_>, id: ClientOrderId) -> Result<NewOrder,
     };
 
     let symbol = parse_field(message, tag::SYMBOL, OrderRejectCode::UnknownSymbol)?;
+    let (side, is_short_sale) = parse_side(message)?;
     Ok(NewOrder {
         time_in_force,
         is_post_only,
-        ..NewOrder::new(id, symbol, parse_side(message)?, price, quantity)
+        is_short_sale,
+        ..NewOrder::new(id, symbol, side, price, quantity)
     })
 }
 
@@ -178,11 +213,18 @@ pub fn parse_mass_cancel(message: &Message<'_>) -> Result<Operation, Refusal> {
             ));
         }
     };
-    let side = message.get_value(tag::SIDE).map(|_| parse_side(message));
-
+    let side = match message.get_value(tag::SIDE).map(|_| parse_side(message)) {
+        None => None,
+        Some(Ok((side, false))) => Some(side),
+        Some(_) => {
+            return Err(refuse_unsupported(
+                "tag 54 (Side) of a mass cancel must be 1 or 2",
+            ));
+        }
+    };
     Ok(Operation::MassCancel {
         symbol,
-        side: side.transpose()?,
+        side,
         start: None,
     })
 }

@@ -208,6 +208,7 @@ impl SessionOrders<'_> {
         update: OrderUpdate,
         report_cursor: Option<Cursor>,
     ) {
+        self.store.counters.activity_time = update.timestamp;
         let change = &update.change;
         let content = match change {
             OrderChange::Attached(order) => return self.apply_attachment(order, update.timestamp),
@@ -284,7 +285,7 @@ impl SessionOrders<'_> {
                     .contains(&order.state.client_order_id);
             }
             OrderChange::Canceled { order, cause } => {
-                entry.status = OrderStatus::Canceled;
+                entry.status = OrderStatus::from_cause(cause);
                 if let CancelCause::TaggedRequest(tag) = cause {
                     let account = FixTag::from_tag(&order.annotation.tag).get_account();
                     let name = FixTag::from_tag(tag).get_name();
@@ -327,6 +328,7 @@ impl SessionOrders<'_> {
         let fix_tag = FixTag::from_tag(tag);
         let total_count = fix_tag.get_canceled_count() + u64::from(canceled_count);
         let request = PendingRequest {
+            expiry: None,
             operation,
             replaces_as_post_only: false,
             tag: fix_tag.replace_canceled_count(total_count),

@@ -416,6 +416,7 @@ impl<'a> SessionUpgrade<'a> {
             _ => (operation, request.build_tag()),
         };
         PendingRequest {
+            expiry: None,
             operation,
             replaces_as_post_only: request.is_post_only
                 && matches!(operation, Operation::Replace(_)),
@@ -450,6 +451,8 @@ impl<'a> SessionUpgrade<'a> {
 
         let closed_count = names.len() + entries.iter().filter(|entry| !entry.is_open()).count();
         self.store.counters.has_incomplete_history = is_shared || closed_count >= CLOSED_ORDERS_MAX;
+        // The released state has no times, so its ClOrdIDs count as those of today.
+        self.store.counters.activity_time = self.timestamp;
         let mut orders = SessionOrders {
             store: self.store,
             index: &mut OrderIndex::default(),

@@ -5,18 +5,20 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_book::{Book, BookConfiguration, Event, OperationResult, Request};
-use kestrel_client::{Acknowledgement, ClientId, Cursor, RequestNumber, SessionId, Start};
+use kestrel_book::{Book, BookConfiguration, Event, EventKind, OperationResult, Request};
+use kestrel_client::{Acknowledgement, ClientId, Command, Cursor, RequestNumber, SessionId, Start};
 use kestrel_gateway::{Answer, ClusterLink, GatewayError, LinkEvent};
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{Now, Position, ReplicaId, RulesVersion, Sequence};
+use kestrel_protocol::ids::{Now, Position, ReplicaId, RulesVersion, Sequence, Timestamp};
 use kestrel_protocol::quota::{ReachedLimit, Resource};
 use kestrel_protocol::request::SessionError;
 use kestrel_protocol::state_machine::{
-    Audience, Authority, Context, EventSink, Mode, StateMachine,
+    Audience, Authority, BatchContext, Context, EventSink, Mode, StateMachine,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+
+const CLOCK_SKEW_MAX_US: u64 = 2_000_000;
 
 /// The chance in percent that one more item of a queue advances in a poll. 100 empties the queue, and 0 holds it.
 #[derive(Clone, Copy)]
@@ -36,7 +38,11 @@ impl Pace {
 
 enum Action {
     Open,
-    Execute { operation: Vec<u8>, token: u64 },
+    Execute {
+        operation: Vec<u8>,
+        token: u64,
+        expiry: Option<Timestamp>,
+    },
 }
 
 struct Submission {
@@ -55,14 +61,27 @@ struct Session {
 }
 
 #[derive(Default)]
-struct PrivateEvents(Vec<(ClientId, Event)>);
+struct Events {
+    private_events: Vec<(ClientId, Event)>,
+    symbol_statuses: Vec<LinkEvent>,
+}
 
-impl EventSink for PrivateEvents {
+impl EventSink for Events {
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
+        let event: Event = codec::decode(event).unwrap();
         if let Audience::Client(client) = audience {
-            self.0.push((client, codec::decode(event).unwrap()));
+            self.private_events.push((client, event));
+        } else if let EventKind::SymbolStatus { symbol, is_halted } = event.kind {
+            self.symbol_statuses
+                .push(LinkEvent::SymbolStatus { symbol, is_halted });
         }
     }
+}
+
+/// What the book has been given.
+enum Step {
+    Batch(BatchContext),
+    Operation(Context, Vec<u8>),
 }
 
 pub struct Cluster {
@@ -81,10 +100,10 @@ pub struct Cluster {
     /// For a session, how many of its next requests are refused at a limit.
     pub refusal_counts: BTreeMap<SessionId, u32>,
     book: Book,
-    history: Vec<(Context, Vec<u8>)>,
+    history: Vec<Step>,
     /// The sessions whose next request fails with `HistoryLost`.
     rolled_back_sessions: BTreeSet<(ClientId, SessionId)>,
-    events: PrivateEvents,
+    events: Events,
     sessions: BTreeMap<(ClientId, SessionId), Session>,
     /// Those of ended processes stay here, and may still execute.
     submissions: VecDeque<Submission>,
@@ -115,7 +134,7 @@ impl Cluster {
             rolled_back_sessions: BTreeSet::new(),
             refusal_counts: BTreeMap::new(),
             book: create_book(),
-            events: PrivateEvents::default(),
+            events: Events::default(),
             sessions: BTreeMap::new(),
             submissions: VecDeque::new(),
             results: Vec::new(),
@@ -124,7 +143,7 @@ impl Cluster {
     }
 
     pub fn get_events(&self) -> &[(ClientId, Event)] {
-        &self.events.0
+        &self.events.private_events
     }
 
     pub fn get_order_count(&self) -> usize {
@@ -157,7 +176,8 @@ impl Cluster {
             position,
             ..
         } = context;
-        self.history.push((context, operation.to_vec()));
+        self.history
+            .push(Step::Operation(context, operation.to_vec()));
         let mut output = Vec::new();
         self.book
             .execute(&context, operation, &mut output, &mut self.events);
@@ -170,6 +190,23 @@ impl Cluster {
         Answer { position, result }
     }
 
+    /// Gives the book the current time, unless the cluster executes nothing.
+    pub fn begin_batch(&mut self) {
+        if self.pace.execution_percent > 0 {
+            self.apply_batch(BatchContext {
+                position: Position(self.history.len() as u64),
+                timestamp: self.now.wall,
+                rules_version: RulesVersion::CURRENT,
+                clock_skew_max_us: CLOCK_SKEW_MAX_US,
+            });
+        }
+    }
+
+    fn apply_batch(&mut self, batch: BatchContext) {
+        self.book.begin_batch(&batch, &mut self.events);
+        self.history.push(Step::Batch(batch));
+    }
+
     pub fn get_history_length(&self) -> usize {
         self.history.len()
     }
@@ -177,13 +214,18 @@ impl Cluster {
     /// Keeps only the first `history_length` operations, as `kestrel data recover` can.
     pub fn truncate_history(&mut self, history_length: usize) {
         self.book = create_book();
-        self.events.0.clear();
+        self.events.private_events.clear();
         self.executions.clear();
-        for (context, operation) in std::mem::take(&mut self.history)
-            .iter()
+        for step in std::mem::take(&mut self.history)
+            .into_iter()
             .take(history_length)
         {
-            self.apply_operation(*context, operation);
+            match step {
+                Step::Batch(batch) => self.apply_batch(batch),
+                Step::Operation(context, operation) => {
+                    _ = self.apply_operation(context, &operation)
+                }
+            }
         }
 
         let sessions = self.sessions.iter();
@@ -247,9 +289,16 @@ impl Cluster {
                     next_number,
                 };
             }
-            Action::Execute { operation, token } if state.link_index == link_index => {
+            Action::Execute {
+                operation,
+                token,
+                expiry,
+            } if state.link_index == link_index => {
                 state.request_count += 1;
                 state.history_length = self.history.len() + 1;
+                if expiry.is_some_and(|expiry| self.now.wall > expiry) {
+                    return LinkEvent::Expired { session, token };
+                }
                 if let Some(count @ 1..) = self.refusal_counts.get_mut(&session) {
                     *count -= 1;
                     let limit = self.refusal_limit;
@@ -283,6 +332,7 @@ pub struct Link {
     /// The sessions that are open, or for `false`, opening.
     sessions: BTreeMap<SessionId, bool>,
     next_event_index: Option<usize>,
+    next_status_index: Option<usize>,
 }
 
 impl Link {
@@ -294,6 +344,7 @@ impl Link {
             client,
             sessions: BTreeMap::new(),
             next_event_index: None,
+            next_status_index: None,
         }
     }
 
@@ -315,8 +366,10 @@ impl Link {
         }
 
         let mut events = Vec::new();
-        while *index < cluster.events.0.len() && cluster.draw_progress(cluster.pace.event_percent) {
-            let (client, event) = &cluster.events.0[*index];
+        while *index < cluster.events.private_events.len()
+            && cluster.draw_progress(cluster.pace.event_percent)
+        {
+            let (client, event) = &cluster.events.private_events[*index];
             if *client == self.client {
                 events.push((create_cursor(*index), event.clone()));
             }
@@ -332,7 +385,7 @@ impl ClusterLink for Link {
         self.cluster.borrow().now.monotonic
     }
 
-    fn get_wall_time(&self) -> kestrel_protocol::ids::Timestamp {
+    fn get_wall_time(&self) -> Timestamp {
         self.cluster.borrow().now.wall
     }
 
@@ -341,23 +394,33 @@ impl ClusterLink for Link {
         self.submit_action(session, Action::Open);
     }
 
-    fn submit_operation(&mut self, session: SessionId, operation: &[u8], token: u64) -> bool {
+    fn submit_command(&mut self, session: SessionId, command: Command<'_>) -> bool {
         let is_open = self.sessions.get(&session) == Some(&true);
         if is_open {
-            let operation = operation.to_vec();
-            self.submit_action(session, Action::Execute { operation, token });
+            let action = Action::Execute {
+                operation: command.operation.to_vec(),
+                token: command.token,
+                expiry: command.options.expiry,
+            };
+            self.submit_action(session, action);
         }
         is_open
     }
 
+    fn set_public_subscription(&mut self, is_enabled: bool) {
+        let cluster = &mut *self.cluster.borrow_mut();
+        self.next_status_index = is_enabled.then_some(cluster.events.symbol_statuses.len());
+        cluster.results[self.index].extend(is_enabled.then_some(LinkEvent::PublicStreamStarted));
+    }
+
     fn get_reply_cursor(&self) -> Cursor {
-        create_cursor(self.cluster.borrow().events.0.len())
+        create_cursor(self.cluster.borrow().events.private_events.len())
     }
 
     fn set_subscription(&mut self, start: Option<Start>) {
         self.next_event_index = start.map(|start| match start {
             Start::At(cursor) => (cursor.sequence.0 as usize).saturating_sub(1),
-            _ => self.cluster.borrow().events.0.len(),
+            _ => self.cluster.borrow().events.private_events.len(),
         });
     }
 
@@ -394,6 +457,10 @@ impl ClusterLink for Link {
 
         if reads_events {
             events.extend(self.read_events(cluster));
+        }
+        if let Some(index) = &mut self.next_status_index {
+            events.extend(cluster.events.symbol_statuses.iter().skip(*index).cloned());
+            *index = cluster.events.symbol_statuses.len();
         }
         Ok(events)
     }

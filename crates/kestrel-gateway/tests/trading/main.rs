@@ -1,10 +1,13 @@
 //! The whole gateway on a simulated disk and clock, with the real book behind a simulated cluster.
 
 mod cluster;
+mod day;
+mod drop_copy;
 mod faults;
 mod fields;
 mod history;
 mod matrices;
+mod protections;
 mod recovery;
 mod refusals;
 mod trader;

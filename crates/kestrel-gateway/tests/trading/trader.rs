@@ -105,13 +105,18 @@ impl Trader {
         self.sent.push(sent);
     }
 
+    /// Starts both sequences at 1, as an engine does by itself on a new day.
+    pub fn reset_sequences(&mut self) {
+        self.sent.clear();
+        self.last_received = 0;
+    }
+
     pub fn connect(&mut self, is_reset: bool) {
         self.disconnect();
         self.is_connected = true;
         self.logout_text = None;
         if is_reset {
-            self.sent.clear();
-            self.last_received = 0;
+            self.reset_sequences();
         }
         self.send_message(if is_reset {
             "A 98=0|108=30|141=Y"

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side};
+use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side, parse_timestamp};
 use kestrel_client::{ClientId, SessionId};
 use kestrel_gateway::{
     ConnectionId, Gateway, GatewayConfig, GatewayError, JournalOptions, SessionConfig, Trading,
@@ -70,14 +70,8 @@ pub fn get_session_id(trader_index: usize) -> SessionId {
 
 fn create_config() -> GatewayConfig {
     let create_session = |index: usize| SessionConfig {
-        comp_id: COMP_IDS[index].into(),
-        id: get_session_id(index),
-        password: None,
-        allow_unauthenticated: true,
-        reset_on_logon: false,
-        self_trade_prevention: None,
         ignore_unknown_tags: index == BETA,
-        unsent_reports_max: SessionConfig::DEFAULT_UNSENT_REPORTS_MAX,
+        ..SessionConfig::create_unauthenticated(COMP_IDS[index], get_session_id(index))
     };
     GatewayConfig {
         client: CLIENT,
@@ -109,9 +103,17 @@ impl World {
         }
     }
 
-    /// Returns a running gateway with both traders logged on.
+    /// Returns a running gateway with both traders logged on. The time is Friday 2027-01-15, 08:00 UTC.
     pub fn start() -> Self {
+        Self::start_with_session(|_| {})
+    }
+
+    /// Like [`Self::start`], with changed settings of ALPHA.
+    pub fn start_with_session(configure: impl Fn(&mut SessionConfig)) -> Self {
         let mut world = Self::new(0);
+        for host in &mut world.hosts {
+            configure(&mut host.config.sessions[ALPHA]);
+        }
         world.start_gateway(0).unwrap();
         world.log_on(ALPHA, false);
         world.log_on(BETA, false);
@@ -224,12 +226,14 @@ impl World {
     }
 
     pub fn advance_clock(&mut self) {
-        let now = &mut self.cluster.borrow_mut().now;
+        let mut cluster = self.cluster.borrow_mut();
+        let now = &mut cluster.now;
         now.monotonic += STEP_DURATION;
         now.wall.0 += STEP_DURATION.as_micros() as u64;
         for trader in &mut self.traders {
             trader.now = now.wall;
         }
+        cluster.begin_batch();
     }
 
     /// Runs one round of the gateway of `host_index`, if there is one.
@@ -339,6 +343,21 @@ impl World {
         let operation = codec::encode(&Operation::New(order));
         let owner = (ClientId(9), SessionId(0));
         cluster.execute_operation(owner, Authority::Client, &operation);
+    }
+
+    /// Executes `operation` for the first gateway's client, and expects it to be accepted.
+    #[track_caller]
+    pub fn administer(&mut self, authority: Authority, operation: &[u8]) {
+        let answer =
+            self.get_cluster()
+                .execute_operation((CLIENT, SessionId(0)), authority, operation);
+        assert!(answer.result.is_accepted(), "{answer:?}");
+    }
+
+    /// Moves the wall clock of the cluster, the gateways and the traders.
+    pub fn set_wall_time(&mut self, time: &str) {
+        self.get_cluster().now.wall = parse_timestamp(time).unwrap();
+        self.run_for(Duration::from_secs(2));
     }
 
     /// Returns how many new orders of the gateway's keys the book has answered.

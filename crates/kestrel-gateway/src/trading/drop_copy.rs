@@ -1,0 +1,315 @@
+//! Turns the copies of a firm's requests, fills and cancellations into the ExecutionReports of a drop copy session.
+//!
+//! A copied fill has no ClOrdID or Account, so the session keeps the firm's resting orders. A taker's fills precede the
+//! copy of their request, and are held until it arrives. An order that the session has not seen enter is described from
+//! its fill or cancellation, so no fill is ever skipped.
+
+use kestrel_book::{
+    Annotation, CancelCause, ClientOrderId, ClientTag, CopiedChange, DropCopy, EventKind,
+    Execution, Liquidity, NewOrder, Operation, OrderChange, OrderResult, OrderState, Price,
+    Quantity, Side, Symbol, TaggedOrder,
+};
+use kestrel_client::{ClientId, Cursor, SessionId};
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::{Position, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::fix_tag::{FixTag, build_plain_tag};
+use super::reports::{ABSENT_ORDER_ID, EXECUTION_REPORT, ExecutionId, format_order_change};
+use super::updates::{derive_change, describe_new_order};
+use crate::session::{Content, QueuedMessage};
+use crate::store::{Row, SessionStore, Table};
+use crate::tag;
+
+const OVERFLOW_HEADLINE: &str = "Execution reports are missing";
+const OVERFLOW_TEXT: &str = "The session has reached unsent_reports_max, and gets no copies until it has read \
+    its reports. Reconcile the fills with the venue's trade record.";
+
+/// Names an order in the firm.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct OrderAddress {
+    client: ClientId,
+    session: SessionId,
+    id: ClientOrderId,
+}
+
+impl OrderAddress {
+    /// Of two orders with one key, the earlier one counts as not seen.
+    fn compute_key(&self) -> u64 {
+        let hash = blake3::hash(&codec::encode(self));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct CopiedOrder {
+    address: OrderAddress,
+    order: TaggedOrder,
+}
+
+impl Row for CopiedOrder {
+    const TABLE: Table = Table::CopiedOrders;
+}
+
+/// Keyed by the order of arrival.
+#[derive(Serialize, Deserialize)]
+struct HeldExecution(Execution);
+
+impl Row for HeldExecution {
+    const TABLE: Table = Table::HeldExecutions;
+}
+
+/// Returns a tag with the ClOrdID and Account of `tag`. Without them, the client order id is the ClOrdID.
+fn convert_tag(tag: Option<&ClientTag>, id: ClientOrderId) -> ClientTag {
+    match tag.and_then(FixTag::parse) {
+        Some(tag) => build_plain_tag(tag.get_name(), tag.get_account()),
+        None => build_plain_tag(id.to_string().as_bytes(), b""),
+    }
+}
+
+/// Returns an order that the session has not seen enter. Its earlier fills count at `price`.
+fn describe_unseen_order(
+    (id, symbol, side): (ClientOrderId, Symbol, Side),
+    price: Price,
+    open_quantity: Quantity,
+    cumulative_quantity: Quantity,
+) -> TaggedOrder {
+    let order = NewOrder::new(id, symbol, side, Some(price), open_quantity);
+    TaggedOrder {
+        state: OrderState {
+            cumulative_quantity,
+            ..OrderState::from_new_order(&order)
+        },
+        annotation: Annotation {
+            order_id: ABSENT_ORDER_ID,
+            notional: price.compute_notional(cumulative_quantity),
+            tag: convert_tag(None, id),
+        },
+    }
+}
+
+/// The application of one event to a drop copy session.
+struct CopyCall<'a> {
+    store: &'a mut SessionStore,
+    cursor: Cursor,
+    position: Position,
+    client: ClientId,
+    session: SessionId,
+    time: Timestamp,
+    is_reported: bool,
+}
+
+impl SessionStore {
+    /// Applies the event at `cursor`. Without `is_reported` it only changes the stored orders.
+    pub(super) fn apply_copy(
+        &mut self,
+        cursor: Cursor,
+        position: Position,
+        copy: &DropCopy,
+        is_reported: bool,
+    ) {
+        if cursor < self.counters.applied_cursor {
+            return;
+        }
+        let (session, time) = match &copy.change {
+            CopiedChange::Request {
+                session, timestamp, ..
+            } => (*session, *timestamp),
+            CopiedChange::Execution(fill) => (fill.session, fill.timestamp),
+            CopiedChange::Cancellation(removal) => (removal.session, removal.timestamp),
+        };
+        let mut call = CopyCall {
+            is_reported: is_reported && cursor >= self.counters.reported_cursor,
+            store: self,
+            cursor,
+            position,
+            client: copy.client,
+            session,
+            time,
+        };
+        call.apply_change(&copy.change);
+    }
+
+    pub(super) fn queue_overflow_notice(&mut self) {
+        self.queue_news(None, OVERFLOW_HEADLINE, OVERFLOW_TEXT);
+    }
+}
+
+impl CopyCall<'_> {
+    fn apply_change(&mut self, change: &CopiedChange) {
+        match *change {
+            CopiedChange::Execution(fill) if fill.liquidity == Liquidity::Taker => {
+                let key = self.store.count_rows(Table::HeldExecutions) as u64;
+                self.store.put_row(key, &HeldExecution(fill));
+            }
+            CopiedChange::Execution(fill) => {
+                let order = self.take_order(fill.client_order_id);
+                let order = self.report_fill(order, fill);
+                self.store_order(order);
+            }
+            CopiedChange::Cancellation(removal) => {
+                let order = self.take_order(removal.client_order_id).unwrap_or_else(|| {
+                    let identity = (removal.client_order_id, removal.symbol, removal.side);
+                    describe_unseen_order(
+                        identity,
+                        removal.price,
+                        removal.canceled_quantity,
+                        removal.cumulative_quantity,
+                    )
+                });
+                let cause = CancelCause::Unsolicited(removal.reason);
+                self.queue_report(
+                    &OrderChange::Canceled { order, cause },
+                    ExecutionId::CopiedChange(self.cursor),
+                );
+            }
+            CopiedChange::Request {
+                operation,
+                ref tag,
+                outcome: Ok(result),
+                ..
+            } => {
+                self.apply_request(operation, tag.as_ref(), result);
+            }
+            CopiedChange::Request { .. } => {}
+        }
+    }
+
+    fn apply_request(
+        &mut self,
+        operation: Operation,
+        tag: Option<&ClientTag>,
+        result: OrderResult,
+    ) {
+        let change = self.describe_acceptance(operation, tag);
+        if let Some(change) = &change {
+            self.queue_report(change, ExecutionId::Outcome(self.position));
+        }
+        if matches!(operation, Operation::Cancel { .. }) {
+            return;
+        }
+
+        let mut order = change.and_then(|change| change.get_order().cloned());
+        let fills: Vec<_> = self.store.iter_rows::<HeldExecution>(..).collect();
+        self.store
+            .remove_rows_before(Table::HeldExecutions, u64::MAX);
+        for (_, HeldExecution(fill)) in fills {
+            order = Some(self.report_fill(order, fill));
+        }
+
+        match order {
+            Some(order) if result.open_quantity.0 == 0 && order.state.open_quantity.0 > 0 => {
+                let cause = CancelCause::Remainder;
+                self.queue_report(
+                    &OrderChange::Canceled { order, cause },
+                    ExecutionId::CopiedChange(self.cursor),
+                );
+            }
+            Some(order) => self.store_order(order),
+            None => {}
+        }
+    }
+
+    /// Returns `None` for the cancel or replace of an order that the session has not seen.
+    fn describe_acceptance(
+        &mut self,
+        operation: Operation,
+        tag: Option<&ClientTag>,
+    ) -> Option<OrderChange> {
+        let tag = convert_tag(tag, operation.get_client_order_id()?);
+        if let Operation::New(order) = &operation {
+            return Some(OrderChange::Entered(describe_new_order(
+                order,
+                &tag,
+                self.position.0,
+            )));
+        }
+
+        let mut order = self.take_order(operation.get_target_id()?)?;
+        let Operation::Replace(replacement) = operation else {
+            let cause = CancelCause::TaggedRequest(tag);
+            return Some(OrderChange::Canceled { order, cause });
+        };
+        let earlier_quantity = if replacement.includes_fills {
+            order.state.cumulative_quantity.0
+        } else {
+            0
+        };
+        order.state.client_order_id = replacement.client_order_id;
+        order.state.price = Some(replacement.price);
+        order.state.open_quantity.0 = replacement.quantity.0.saturating_sub(earlier_quantity);
+
+        let previous_tag = std::mem::replace(&mut order.annotation.tag, tag);
+        Some(OrderChange::Replaced {
+            order,
+            previous_tag,
+        })
+    }
+
+    /// Returns the order after `fill`.
+    fn report_fill(&mut self, order: Option<TaggedOrder>, fill: Execution) -> TaggedOrder {
+        let mut order = order.unwrap_or_else(|| {
+            let identity = (fill.client_order_id, fill.symbol, fill.side);
+            let earlier_quantity = Quantity(fill.cumulative_quantity.0 - fill.quantity.0);
+            describe_unseen_order(identity, fill.price, fill.leaves_quantity, earlier_quantity)
+        });
+        order.state.is_short_sale = fill.is_short_sale;
+
+        let change =
+            derive_change(order, &EventKind::Execution(fill)).expect("a fill changes its order");
+        let trade_id = fill
+            .trade_id
+            .expect("the rules that copy a fill give it an id");
+        self.queue_report(&change, ExecutionId::CopiedFill(trade_id, fill.liquidity));
+        change.get_order().expect("a fill has an order").clone()
+    }
+
+    fn get_address(&self, id: ClientOrderId) -> OrderAddress {
+        OrderAddress {
+            client: self.client,
+            session: self.session,
+            id,
+        }
+    }
+
+    fn take_order(&mut self, id: ClientOrderId) -> Option<TaggedOrder> {
+        let address = self.get_address(id);
+        let key = address.compute_key();
+        let row = self
+            .store
+            .find_row::<CopiedOrder>(key)
+            .filter(|row| row.address == address)?;
+        self.store.remove_row(Table::CopiedOrders, key);
+        Some(row.order)
+    }
+
+    /// Keeps `order` if it rests.
+    fn store_order(&mut self, order: TaggedOrder) {
+        if order.state.open_quantity.0 > 0 {
+            let address = self.get_address(order.state.client_order_id);
+            self.store
+                .put_row(address.compute_key(), &CopiedOrder { address, order });
+        }
+    }
+
+    fn queue_report(&mut self, change: &OrderChange, execution_id: ExecutionId) {
+        if !self.is_reported {
+            return;
+        }
+        let id = change
+            .get_order()
+            .expect("the change has an order")
+            .state
+            .client_order_id;
+        let fields = format_order_change(self.position, change, self.time, Some(execution_id))
+            .add_value(
+                tag::SECONDARY_ORDER_ID,
+                format_args!("{}-{}-{id}", self.client, self.session),
+            )
+            .add_value(tag::COPY_MSG_INDICATOR, 'Y');
+        self.store.queue_message(&QueuedMessage {
+            cursor: Some(self.cursor),
+            content: Content::from_fields(EXECUTION_REPORT, fields),
+        });
+    }
+}

@@ -1,0 +1,342 @@
+//! Handles the cluster's results and events for the holder of the lease.
+
+use kestrel_book::{
+    Event, EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason,
+};
+use kestrel_client::{Cursor, SessionId};
+use kestrel_protocol::ids::Position;
+use kestrel_protocol::request::SessionError;
+
+use super::{Leader, RENEWAL_INTERVAL};
+use crate::application::BusinessRejection;
+use crate::link::{Answer, ClusterLink, LinkEvent};
+use crate::store::Table;
+use crate::trading::channel::{decode_session_note, get_marker_session};
+use crate::trading::election::CONTROL_SESSION;
+use crate::trading::orders::SessionOrders;
+use crate::trading::stream::HistoryLost;
+use crate::trading::updates::get_event_session;
+use crate::trading::venue::Venue;
+use crate::{GatewayError, Store};
+
+impl Leader {
+    pub fn handle_event(
+        &mut self,
+        event: LinkEvent,
+        store: &mut Store,
+        link: &impl ClusterLink,
+        venue: &mut Venue,
+    ) -> Result<(), GatewayError> {
+        let now = link.get_time();
+        match event {
+            LinkEvent::Opened {
+                session: CONTROL_SESSION,
+                ..
+            } => self.control.opener.handle_opened(now),
+            LinkEvent::Opened {
+                session,
+                next_number,
+            } => {
+                if let Some(channel) = self.change_channel(session) {
+                    channel.handle_opened(next_number.0 > 1, now);
+                }
+            }
+            LinkEvent::Failed { session, error } => self.handle_failure(session, error, link)?,
+            LinkEvent::Completed {
+                session,
+                token,
+                answer,
+            } if token == self.term => {
+                if answer.result == OperationResult::Rejected(RejectReason::StaleLease) {
+                    return Err(GatewayError::StaleState);
+                } else if session == CONTROL_SESSION {
+                    if !self.control.skip_obsolete_outcome() {
+                        self.handle_control_result(answer.result, store, link, venue);
+                    }
+                } else {
+                    self.handle_order_result(session, answer, store);
+                }
+            }
+            LinkEvent::Refused {
+                session,
+                token,
+                limit,
+            } if token == self.term => {
+                tracing::warn!(%session, %limit, "the cluster has refused a request");
+                match session {
+                    CONTROL_SESSION => self.control.handle_refusal(now),
+                    _ => {
+                        if let Some((mut orders, key)) =
+                            self.take_unexecuted_request(session, store)
+                        {
+                            orders.reject_unexecuted_request(
+                                key,
+                                BusinessRejection::OverLimit(limit),
+                            );
+                        }
+                    }
+                }
+            }
+            LinkEvent::Expired { session, token } if token == self.term => {
+                if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
+                    orders.reject_stale_request(key, token, link.get_wall_time());
+                }
+            }
+            LinkEvent::PublicStreamStarted => {
+                venue.handle_stream_start();
+                self.queue_market_operation(MarketOperation::ListSymbols { start: None });
+            }
+            LinkEvent::SymbolStatus { symbol, is_halted } => {
+                venue.handle_symbol_event(symbol, is_halted)
+            }
+            LinkEvent::Events { .. } | LinkEvent::Gap { .. } if !self.stream.accepts_events() => {}
+            LinkEvent::Events { events, cursor } => {
+                if self
+                    .handle_stream_events(events, cursor, store, link)
+                    .is_err()
+                {
+                    self.handle_history_loss(store);
+                }
+            }
+            LinkEvent::Gap { resume } => self.handle_gap(resume, store),
+            LinkEvent::Completed { .. }
+            | LinkEvent::Refused { .. }
+            | LinkEvent::Expired { .. }
+            | LinkEvent::Recovered { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn handle_failure(
+        &mut self,
+        session: SessionId,
+        error: SessionError,
+        link: &impl ClusterLink,
+    ) -> Result<(), GatewayError> {
+        GatewayError::check_key(error)?;
+        if session == CONTROL_SESSION {
+            self.control.handle_failure(link.get_time());
+        } else if let Some(channel) = self.change_channel(session) {
+            tracing::warn!(%session, %error, "a cluster session failed; reopening it");
+            self.in_flight_count -= channel.handle_failure(error, link);
+        }
+
+        // The lost requests may have had no event, or may have been reconciled already.
+        if error == SessionError::HistoryLost {
+            self.check_history();
+        }
+        Ok(())
+    }
+
+    fn handle_control_result(
+        &mut self,
+        result: OperationResult,
+        store: &mut Store,
+        link: &impl ClusterLink,
+        venue: &mut Venue,
+    ) {
+        match (self.control.take_completed(), result) {
+            (ExtendedOperation::Market(_), result) => self.handle_market_result(result, venue),
+            (ExtendedOperation::Mark(value), _) => {
+                let check = self
+                    .stream
+                    .check_marker_result(value, link.get_reply_cursor());
+                check.unwrap_or_else(|HistoryLost| self.handle_history_loss(store));
+            }
+            (ExtendedOperation::RenewLease { .. }, _) => {
+                self.renewal_time = Some(link.get_time() + RENEWAL_INTERVAL);
+            }
+            (ExtendedOperation::GetNote(id), OperationResult::Note(note)) => {
+                if let Some(cursor) = decode_session_note(&note) {
+                    let session = store.change_session(id);
+                    session.declare_state_lost();
+                    session.counters.reported_cursor = cursor;
+                    self.stream.request_rebuild(cursor);
+                }
+                self.unread_note_count -= 1;
+            }
+            (
+                ExtendedOperation::ListPage { session, .. }
+                | ExtendedOperation::ListPageStarts { session, .. },
+                result,
+            ) => {
+                let channel = self
+                    .channels
+                    .get_mut(&session)
+                    .expect("it has sent the request");
+                channel.handle_listing_result(
+                    store.change_session(session),
+                    result,
+                    &mut self.control,
+                );
+            }
+            (ExtendedOperation::SetNote { session, .. }, OperationResult::Rejected(reason)) => {
+                tracing::error!(%session, %reason, "cannot store the session's cursor in the cluster");
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_market_result(&mut self, result: OperationResult, venue: &mut Venue) {
+        match result {
+            OperationResult::Market(market) => venue.set_market(market.status),
+            OperationResult::Symbols { symbols, next } => {
+                venue.handle_symbol_page(&symbols);
+                if next.is_some() {
+                    self.queue_market_operation(MarketOperation::ListSymbols { start: next });
+                }
+            }
+            OperationResult::Client(client) if !client.is_drop_copy => {
+                tracing::error!(
+                    "a session has drop_copy = true, and gets no reports until `kestrel firm drop-copy` names the gateway's client"
+                );
+            }
+            OperationResult::Rejected(reason) => {
+                tracing::error!(%reason, "cannot arm or end cancel on disconnect");
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_order_result(&mut self, session: SessionId, answer: Answer, store: &mut Store) {
+        let cursor = self.stream.get_cursor();
+        self.in_flight_count -= 1;
+        let channel = self
+            .change_channel(session)
+            .expect("it has sent the request");
+        channel.in_flight_keys.pop_front();
+
+        match answer.result {
+            // Without a cursor the history is lost, and the listing shows the outcome.
+            OperationResult::Tagged(result) if let Some(cursor) = cursor => {
+                let mut orders = channel.get_orders(store.change_session(session));
+                orders.apply_result(answer.position, result.updates, cursor);
+            }
+            OperationResult::Rejected(
+                reason @ (RejectReason::TaggedOrderLimit
+                | RejectReason::ClientTagQuota
+                | RejectReason::FirmTagQuota),
+            ) => {
+                tracing::error!(%session, %reason, "cannot give an order of release 0.1.0 its tag");
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the key of the session's oldest request in flight. The request is not sent again, because it would then
+    /// follow later requests, such as its own cancel.
+    fn take_unexecuted_request<'a>(
+        &'a mut self,
+        session: SessionId,
+        store: &'a mut Store,
+    ) -> Option<(SessionOrders<'a>, u64)> {
+        self.in_flight_count -= 1;
+        let channel = self
+            .change_channel(session)
+            .expect("it has sent the request");
+        let key = channel.in_flight_keys.pop_front().flatten()?;
+        Some((channel.get_orders(store.change_session(session)), key))
+    }
+
+    fn handle_stream_events(
+        &mut self,
+        events: Vec<(Cursor, Event)>,
+        end_cursor: Cursor,
+        store: &mut Store,
+        link: &impl ClusterLink,
+    ) -> Result<(), HistoryLost> {
+        self.stream
+            .record_events(&events, end_cursor, &mut store.header, link.get_time())?;
+        for (cursor, event) in events {
+            match event.kind {
+                EventKind::Marker(value) => {
+                    self.handle_marker(value, event.position, store, link)?
+                }
+                EventKind::DropCopy(copy) => {
+                    for &id in &self.drop_copy_ids {
+                        let channel = self
+                            .channels
+                            .get_mut(&id)
+                            .expect("the session has a channel");
+                        let session = store.change_session(id);
+                        channel.limit_unsent_reports(session);
+                        session.apply_copy(cursor, event.position, &copy, !channel.is_overflowed());
+                    }
+                }
+                EventKind::KillSwitch {
+                    session,
+                    is_engaged,
+                } => {
+                    for &id in self
+                        .channels
+                        .keys()
+                        .filter(|id| session.is_none_or(|other| other == **id))
+                    {
+                        store.change_session(id).announce_kill_switch(
+                            cursor,
+                            session.is_none(),
+                            is_engaged,
+                        );
+                    }
+                }
+                _ => {
+                    if let Some(id) = get_event_session(&event)
+                        && let Some(channel) = self.change_channel(id)
+                    {
+                        channel
+                            .get_orders(store.change_session(id))
+                            .apply_event(cursor, event);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_marker(
+        &mut self,
+        value: u64,
+        position: Position,
+        store: &mut Store,
+        link: &impl ClusterLink,
+    ) -> Result<(), HistoryLost> {
+        let id = get_marker_session(value);
+        let channel = self.change_channel(id);
+        if let Some(channel) = channel.filter(|channel| channel.awaits_marker(value)) {
+            let session = store.change_session(id);
+            // The marker follows the events of all results.
+            if session.count_rows(Table::EarlyUpdates) > 0 {
+                return Err(HistoryLost);
+            }
+            channel.finish_recovery(session, position, link.get_wall_time());
+        }
+        Ok(())
+    }
+
+    fn handle_history_loss(&mut self, store: &mut Store) {
+        tracing::error!("the cluster has lost reported events; reading the open orders again");
+        self.stream.reset_cursors(&mut store.header);
+        for (&id, channel) in &mut self.channels {
+            store.change_session(id).declare_history_lost();
+            channel.index.stream_position = None;
+            channel.is_verified = false;
+            channel.restart_recovery();
+            self.active_channels.insert(id);
+        }
+    }
+
+    fn handle_gap(&mut self, resume: Cursor, store: &mut Store) {
+        let cursor = store.header.cursor.unwrap_or_default();
+        for (&id, channel) in &mut self.channels {
+            let session = store.change_session(id);
+            if channel.get_orders(session).get_cursor(cursor) < resume {
+                session.declare_events_missed();
+                channel.is_verified = false;
+            }
+            // The gap may hold the channel's marker, or the events that close a listed order.
+            channel.restart_recovery();
+            self.active_channels.insert(id);
+        }
+        self.stream.skip_events(resume, &mut store.header);
+    }
+}

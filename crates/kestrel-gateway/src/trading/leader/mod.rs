@@ -1,0 +1,211 @@
+//! The gateway during one term of the lease: it renews the lease, recovers its sessions, and trades.
+
+mod answers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_book::{ExtendedOperation, MarketOperation};
+use kestrel_client::SessionId;
+
+use super::channel::{Channel, RecoveryContext};
+use super::control::ControlSession;
+use super::election::{LeaseNote, Term};
+use super::stream::EventStream;
+use crate::link::ClusterLink;
+use crate::store::Header;
+use crate::{SessionConfig, Store};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Orders of all sessions that are in the client library at once. Their results fit the replicas' cache of one client.
+const IN_FLIGHT_REQUESTS_MAX: usize = 32_768;
+
+pub struct Leader {
+    pub term: u64,
+    control: ControlSession,
+    channels: BTreeMap<SessionId, Channel>,
+    /// The channels that are not ready, or that may have requests to submit.
+    active_channels: BTreeSet<SessionId>,
+    /// The event stream starts when these notes have been read, because they may move its start back.
+    unread_note_count: usize,
+    stream: EventStream,
+    drop_copy_ids: Vec<SessionId>,
+    marker_count: u32,
+    in_flight_count: usize,
+    /// `None` while a renewal is unanswered.
+    renewal_time: Option<Duration>,
+}
+
+impl Leader {
+    /// `marker_seed` must be random, so that no marker of an earlier process passes as one of this term.
+    pub fn new(
+        term: &Term,
+        configs: &[SessionConfig],
+        marker_seed: u32,
+        store: &mut Store,
+        link: &impl ClusterLink,
+    ) -> Self {
+        let mut leader = Self {
+            term: term.number,
+            control: ControlSession::default(),
+            channels: BTreeMap::new(),
+            active_channels: BTreeSet::new(),
+            unread_note_count: 0,
+            stream: EventStream::new(term.history_cursor, link.get_time()),
+            drop_copy_ids: Vec::new(),
+            marker_count: marker_seed,
+            in_flight_count: 0,
+            renewal_time: Some(Duration::ZERO),
+        };
+        leader.set_sessions(configs, store);
+        leader
+    }
+
+    /// Gives each stored or configured session a channel with its settings.
+    pub fn set_sessions(&mut self, configs: &[SessionConfig], store: &mut Store) {
+        let mut configs: BTreeMap<_, _> =
+            configs.iter().map(|config| (config.id, config)).collect();
+        let mut ids = BTreeSet::from_iter(store.list_sessions());
+        ids.extend(configs.keys());
+        self.drop_copy_ids.clear();
+        if configs.values().any(|config| config.drop_copy) {
+            self.queue_market_operation(MarketOperation::GetClient);
+        }
+
+        for id in ids {
+            let config = configs.remove(&id).cloned();
+            let session = store.change_session(id);
+            if let Some(config) = &config {
+                session.counters.is_drop_copy = config.drop_copy;
+            }
+            self.drop_copy_ids
+                .extend(session.counters.is_drop_copy.then_some(id));
+            self.active_channels.insert(id);
+            if let Some(channel) = self.channels.get_mut(&id) {
+                channel.config = config;
+                continue;
+            }
+            self.channels.insert(id, Channel::new(config, session));
+            if !session.counters.is_tracked {
+                session.counters.needs_listing = true;
+                self.unread_note_count += 1;
+                self.control.queue_operation(ExtendedOperation::GetNote(id));
+                if self.stream.accepts_events() {
+                    self.stream.request_check();
+                }
+            }
+        }
+    }
+
+    fn queue_market_operation(&mut self, operation: MarketOperation) {
+        self.control
+            .queue_operation(ExtendedOperation::Market(operation));
+    }
+
+    pub fn has_verified_session(&self) -> bool {
+        self.channels.values().any(|channel| channel.is_verified)
+    }
+
+    pub fn find_channel(&self, id: SessionId) -> Option<&Channel> {
+        self.channels.get(&id)
+    }
+
+    /// Returns the channel, and has the next [`Self::send_requests`] visit it.
+    pub fn change_channel(&mut self, id: SessionId) -> Option<&mut Channel> {
+        let channel = self.channels.get_mut(&id)?;
+        self.active_channels.insert(id);
+        Some(channel)
+    }
+
+    /// Stops the event stream until [`Self::check_history`].
+    pub fn pause_events(&mut self) {
+        self.stream.pause_events();
+    }
+
+    /// Compares what has been reported with the cluster's history.
+    pub fn check_history(&mut self) {
+        self.stream.request_check();
+        for (&id, channel) in &mut self.channels {
+            if channel.refusal.is_none() {
+                channel.restart_recovery();
+                self.active_channels.insert(id);
+            }
+        }
+    }
+
+    /// Returns whether the event stream may advance.
+    pub fn reads_events(&self) -> bool {
+        let mut channels = self.active_channels.iter().map(|id| &self.channels[id]);
+        self.stream.accepts_events() && !channels.any(Channel::is_listing)
+    }
+
+    pub fn send_requests(
+        &mut self,
+        store: &mut Store,
+        durable_header: &Header,
+        link: &mut impl ClusterLink,
+    ) {
+        let now = link.get_time();
+        let is_renewal_due = self.renewal_time.is_some_and(|time| now >= time);
+        if is_renewal_due {
+            self.renew_lease(&mut store.header, durable_header);
+            self.queue_market_operation(MarketOperation::GetMarket);
+            self.stream.renew_anchor_if_due(&mut self.control, now);
+        }
+        if self.stream.needs_subscription() && self.unread_note_count == 0 {
+            self.marker_count = self.marker_count.wrapping_add(1);
+            self.stream
+                .subscribe_to_events(store, link, &mut self.control, self.marker_count);
+        }
+
+        if self.unread_note_count == 0
+            && let Some(cursor) = self.stream.get_cursor()
+        {
+            let mut recovery = RecoveryContext {
+                control: &mut self.control,
+                term: self.term,
+                cursor,
+                marker_count: &mut self.marker_count,
+            };
+            if is_renewal_due {
+                for (&id, channel) in &mut self.channels {
+                    let session = store.change_session(id);
+                    channel.write_note_if_due(session, &mut recovery, now);
+                    channel.maintain_lease(session, recovery.control, true);
+                }
+            }
+
+            self.active_channels.retain(|&id| {
+                let channel = self.channels.get_mut(&id).expect("the channel exists");
+                let session = store.change_session(id);
+                channel.limit_unsent_reports(session);
+                channel.cancel_if_disconnected(session);
+                channel.maintain_lease(session, recovery.control, false);
+
+                let request_count_max = IN_FLIGHT_REQUESTS_MAX - self.in_flight_count;
+                self.in_flight_count -= channel.in_flight_keys.len();
+                let is_limited =
+                    channel.submit_requests(session, link, self.term, request_count_max);
+                self.in_flight_count += channel.in_flight_keys.len();
+
+                channel.advance_recovery(session, link, &mut recovery);
+                is_limited || !channel.is_ready() || channel.refusal.is_some()
+            });
+        }
+        self.control.send_requests(link, self.term);
+    }
+
+    /// Publishes only a durable lineage, so that the note is never ahead of what a power loss leaves.
+    fn renew_lease(&mut self, header: &mut Header, durable_header: &Header) {
+        let note = LeaseNote {
+            lineage: durable_header.lineage,
+            history_cursor: self.stream.get_history_cursor(),
+        };
+        self.control.queue_operation(ExtendedOperation::RenewLease {
+            term: self.term,
+            note: note.to_tag(),
+        });
+        self.renewal_time = None;
+        header.lineage.revision += 1;
+    }
+}

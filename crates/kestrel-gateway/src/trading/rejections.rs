@@ -1,0 +1,139 @@
+//! Answers pending requests that the book has not executed, and announces kill switches.
+
+use kestrel_book::Operation;
+use kestrel_client::Cursor;
+use kestrel_protocol::ids::Timestamp;
+
+use super::FixTag;
+use super::orders::{
+    NameHash, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
+};
+use super::reports::{
+    ABSENT_ORDER_ID, CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, NO_ORDER_ID,
+    ORDER_CANCEL_REJECT, OrderRejectCode, Refusal, code,
+};
+use super::requests::{CANCEL, MASS_CANCEL, NEW_ORDER, REPLACE};
+use super::updates::describe_new_order;
+use crate::application::BusinessRejection;
+use crate::store::SessionStore;
+
+impl SessionStore {
+    /// Tells the trader of the kill switch event at `cursor`.
+    pub(super) fn announce_kill_switch(
+        &mut self,
+        cursor: Cursor,
+        is_whole_client: bool,
+        is_engaged: bool,
+    ) {
+        if cursor
+            < self
+                .counters
+                .applied_cursor
+                .max(self.counters.reported_cursor)
+        {
+            return;
+        }
+        let scope = if is_whole_client {
+            "all sessions of the gateway"
+        } else {
+            "this session"
+        };
+        let (headline, consequence) = if is_engaged {
+            (
+                "Kill switch engaged",
+                "Orders are canceled, and new ones rejected",
+            )
+        } else {
+            ("Kill switch released", "It no longer rejects orders")
+        };
+        self.queue_news(
+            Some(cursor),
+            headline,
+            &format!("The switch applies to {scope}. {consequence}."),
+        );
+    }
+}
+
+impl SessionOrders<'_> {
+    fn take_request(&mut self, key: u64) -> Option<PendingRequest> {
+        let request = self.store.find_row::<PendingRequest>(key)?;
+        self.remove_request(&request.tag, get_subject_id(&request.operation));
+        Some(request)
+    }
+
+    /// Answers the pending request `key`, which the cluster has refused without executing it.
+    pub fn reject_unexecuted_request(&mut self, key: u64, rejection: BusinessRejection) {
+        if let Some(request) = self.take_request(key) {
+            self.reject_request(&request, Retirement::Refused, rejection);
+        }
+    }
+
+    /// Answers the pending order or replace `key`, whose expiry has passed.
+    pub fn reject_stale_request(&mut self, key: u64, term: u64, now: Timestamp) {
+        let Some(request) = self.take_request(key) else {
+            return;
+        };
+        let subject_id = get_subject_id(&request.operation);
+        self.retire_name(
+            NameHash::from_tag(&request.tag),
+            Retirement::Refused,
+            subject_id,
+        );
+        let tag = FixTag::from_tag(&request.tag);
+        let refusal = Refusal::new(
+            OrderRejectCode::Stale,
+            "the request is older than order_age_max_ms",
+        );
+
+        if let Operation::New(order) = &request.operation {
+            let order = describe_new_order(order, &request.tag, ABSENT_ORDER_ID);
+            let report = ExecutionReport {
+                execution_type: code::REJECTED,
+                execution_id: ExecutionId::Local {
+                    term,
+                    session: self.store.id.0,
+                    number: key,
+                },
+                ..ExecutionReport::from_order(&order, OrderStatus::Rejected, now)
+            };
+            let fields = refusal.add_fields(report.format_fields(tag.format_route()));
+            return self.store.queue_fields(EXECUTION_REPORT, fields);
+        }
+
+        let rejection = CancelRejection {
+            route: tag.format_route(),
+            name: tag.get_name(),
+            original_name: NO_ORDER_ID.as_bytes(),
+            is_replace: true,
+            refusal,
+            target: subject_id.and_then(|id| self.find_order(id)),
+            is_target_pending: false,
+        };
+        self.store
+            .queue_fields(ORDER_CANCEL_REJECT, rejection.format_fields(now));
+    }
+
+    pub(super) fn reject_request(
+        &mut self,
+        request: &PendingRequest,
+        retirement: Retirement,
+        rejection: BusinessRejection,
+    ) {
+        let hash = NameHash::from_tag(&request.tag);
+        self.retire_name(hash, retirement, get_subject_id(&request.operation));
+
+        let tag = FixTag::from_tag(&request.tag);
+        let message_type = match request.operation {
+            Operation::New(_) => NEW_ORDER,
+            Operation::Cancel { .. } => CANCEL,
+            Operation::Replace(_) => REPLACE,
+            _ => MASS_CANCEL,
+        };
+        rejection.queue_reject(
+            self.store,
+            tag.format_route(),
+            &[message_type],
+            tag.get_name(),
+        );
+    }
+}

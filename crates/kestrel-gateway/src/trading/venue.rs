@@ -1,0 +1,90 @@
+//! What the gateway knows of the venue: its phase, its halted symbols, and whether it answers.
+
+use std::collections::BTreeSet;
+
+use kestrel_book::{Date, MarketStatus, Symbol, SymbolInfo, format_timestamp};
+use kestrel_protocol::ids::Timestamp;
+
+use super::access::Access;
+use crate::notices::{Notices, VenueStatus};
+
+#[derive(Default)]
+pub struct Venue {
+    access: Access,
+    /// As of the latest read, which follows each renewal of the lease.
+    market: Option<MarketStatus>,
+    /// The symbols with an event since the public stream started. A page of symbols may be older than that event.
+    streamed_symbols: BTreeSet<Symbol>,
+    notices: Notices,
+}
+
+impl Venue {
+    pub fn get_notices(&self) -> &Notices {
+        &self.notices
+    }
+
+    pub fn get_access(&self) -> Access {
+        self.access
+    }
+
+    pub fn get_trading_date(&self) -> Option<Date> {
+        self.market.map(|market| market.trading_date)
+    }
+
+    /// Returns when the current trading day opened, or 0 if there is none.
+    pub fn get_opening_time(&self) -> Timestamp {
+        let market = self.market.filter(|market| market.is_open);
+        market.map_or(Timestamp(0), |market| market.opens_at)
+    }
+
+    pub fn set_access(&mut self, access: Access) {
+        self.access = access;
+        self.update_venue_notice();
+    }
+
+    pub fn set_market(&mut self, market: MarketStatus) {
+        if self.market.replace(market) != Some(market) {
+            self.update_venue_notice();
+        }
+    }
+
+    pub fn handle_stream_start(&mut self) {
+        self.streamed_symbols.clear();
+    }
+
+    pub fn handle_symbol_event(&mut self, symbol: Symbol, is_halted: bool) {
+        self.streamed_symbols.insert(symbol);
+        self.notices.set_symbol_status(symbol, is_halted);
+    }
+
+    pub fn handle_symbol_page(&mut self, page: &[SymbolInfo]) {
+        for info in page {
+            if !self.streamed_symbols.contains(&info.symbol) {
+                self.notices.set_symbol_status(info.symbol, info.is_halted);
+            }
+        }
+    }
+
+    fn update_venue_notice(&mut self) {
+        let (status, text) = match (self.access, self.market) {
+            (Access::Unanswered, _) => (
+                VenueStatus::Halted,
+                "The gateway reaches no quorum of the cluster; requests wait".to_owned(),
+            ),
+            (Access::Refused(error), _) => (
+                VenueStatus::Halted,
+                format!("The cluster refuses the gateway: {error}"),
+            ),
+            (_, Some(market)) if !market.is_open => (
+                VenueStatus::Closed,
+                format!("The venue opens at {}", format_timestamp(market.opens_at)),
+            ),
+            (_, Some(market)) if market.is_halted => (
+                VenueStatus::Halted,
+                "A quorum of firms has halted the venue".to_owned(),
+            ),
+            _ => (VenueStatus::Open, String::new()),
+        };
+        self.notices.set_venue_status(status, &text);
+    }
+}

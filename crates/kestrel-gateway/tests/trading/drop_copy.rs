@@ -1,0 +1,153 @@
+//! A drop copy session on the second host, whose key is a read-only one of the same firm.
+
+use std::time::Duration;
+
+use kestrel_book::{ClientOrderId, MarketOperation, NewOrder, Operation, Quantity, Side};
+use kestrel_client::{ClientId, SessionId};
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::state_machine::Authority;
+
+use crate::recovery::{BUY, CONFIRMATION_DURATION};
+use crate::world::{ALPHA, BETA, World};
+
+const COPY_CLIENT: ClientId = ClientId(1);
+const COPY_HOST: usize = 1;
+
+/// Moves BETA to a drop copy session.
+fn start_drop_copy(world: &mut World) {
+    let operation = MarketOperation::SetDropCopy(true).encode();
+    world.get_cluster().execute_operation(
+        (COPY_CLIENT, SessionId(0)),
+        Authority::Firm(ReplicaId(0)),
+        &operation,
+    );
+    let config = &mut world.hosts[COPY_HOST].config;
+    config.client = COPY_CLIENT;
+    config.sessions[BETA].drop_copy = true;
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, true));
+}
+
+/// Enters a sell order of another client of the firm, without a tag.
+fn enter_untagged_order(world: &mut World, id: u64, quantity: u64) {
+    let order = NewOrder::new(
+        ClientOrderId(id),
+        "X".parse().unwrap(),
+        Side::Sell,
+        "10".parse().ok(),
+        Quantity(quantity),
+    );
+    let operation = codec::encode(&Operation::New(order));
+    world.get_cluster().execute_operation(
+        (ClientId(2), SessionId(7)),
+        Authority::Client,
+        &operation,
+    );
+}
+
+#[test]
+fn copies_agree_with_the_traders_own_reports() {
+    let mut world = World::start();
+    start_drop_copy(&mut world);
+    enter_untagged_order(&mut world, 41, 3);
+    world.expect_message_of(BETA, "150=0|11=41|198=2-7-41|797=Y|54=2|151=3");
+
+    for request in [
+        "D 11=a|1=ACCT|55=X|54=1|40=2|44=9|38=5".to_owned(),
+        format!("G 11=b|41=a|{BUY}|38=6"),
+        "F 11=c|41=b|55=X|54=1".to_owned(),
+        format!("D 11=d|{BUY}|38=5|59=3"),
+        format!("D 11=e|{BUY}|38=5|59=6|126=20270115-08:00:20"),
+    ] {
+        world.send_message(&request).settle();
+    }
+    world.run_for(Duration::from_secs(20));
+
+    let mut copies = std::mem::take(&mut world.traders[BETA].inbox);
+    let maker_index = copies
+        .iter()
+        .position(|copy| copy.get_value(11) == Some("41"));
+    copies
+        .remove(maker_index.unwrap())
+        .unwrap()
+        .assert_fields("150=F|39=2|32=3|851=1");
+    let reports = &world.traders[ALPHA].inbox;
+    assert_eq!((copies.len(), reports.len()), (8, 8));
+    for (copy, report) in copies.iter().zip(reports) {
+        for tag in [
+            1, 6, 11, 14, 31, 32, 37, 38, 39, 41, 44, 54, 55, 59, 150, 151, 527,
+        ] {
+            assert_eq!(
+                copy.get_value(tag),
+                report.get_value(tag),
+                "tag {tag} of {}",
+                copy.0
+            );
+        }
+    }
+
+    world.traders[BETA].send_message(&format!("D 11=X|{BUY}|38=5"));
+    world.expect_message_of(BETA, "35=j|380=6");
+}
+
+#[test]
+fn fill_of_an_order_from_before_the_drop_copy_is_reported() {
+    let mut world = World::start();
+    world
+        .send_message(&format!("D 11=a|{BUY}|38=5"))
+        .expect_message("150=0");
+    start_drop_copy(&mut world);
+    enter_untagged_order(&mut world, 41, 3);
+    world.expect_message_of(BETA, "150=F|37=NONE|54=1|32=3|14=3|151=2|38=5");
+    world.expect_message_of(BETA, "150=0|11=41");
+    world.expect_message_of(BETA, "150=F|11=41|39=2");
+}
+
+#[test]
+fn lost_directory_repeats_only_the_unconfirmed_copies_with_their_ids() {
+    let mut world = World::start();
+    start_drop_copy(&mut world);
+    world
+        .send_message(&format!("D 11=a|1=ACCT|{BUY}|38=5"))
+        .expect_message("150=0");
+    world.expect_message_of(BETA, "150=0");
+    world.run_for(CONFIRMATION_DURATION);
+    enter_untagged_order(&mut world, 41, 3);
+    world.settle();
+    let originals = std::mem::take(&mut world.traders[BETA].inbox);
+    originals[0].assert_fields("150=F|11=a|1=ACCT");
+
+    world.kill_gateway(COPY_HOST);
+    world.hosts[COPY_HOST].disk.wipe();
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, true));
+    for original in originals {
+        let [execution_id, name] = [17, 11].map(|tag| original.get_value(tag).unwrap());
+        world.expect_message_of(BETA, &format!("97=Y|17={execution_id}|11={name}"));
+    }
+    assert_eq!(world.traders[BETA].inbox.front(), None);
+}
+
+#[test]
+fn unread_copies_are_bounded_and_the_gap_is_announced() {
+    let mut world = World::start();
+    world.hosts[COPY_HOST].config.sessions[BETA].unsent_reports_max = 2.try_into().unwrap();
+    start_drop_copy(&mut world);
+    world.disconnect(BETA);
+    for id in 0..5 {
+        enter_untagged_order(&mut world, id, 1);
+        world.settle();
+    }
+
+    assert!(world.try_log_on(BETA, COPY_HOST, false));
+    enter_untagged_order(&mut world, 5, 1);
+    for expected in [
+        "11=0",
+        "11=1",
+        "35=B|148=Execution reports are missing",
+        "11=5",
+    ] {
+        world.expect_message_of(BETA, expected);
+    }
+}
