@@ -40,6 +40,7 @@ mod input_file;
 mod notice;
 mod output_file;
 mod pipeline;
+mod recording;
 mod replay;
 mod rows;
 mod signed_file;

@@ -1,112 +1,31 @@
-//! Replays batches, and records what they did.
-//!
-//! The replay is sequential and so the bottleneck. It only copies bytes into a [`Recording`], which other threads
-//! decode. See `journal/audit-export.md`.
+//! Replays batches into a [`Recording`]. It is the one sequential stage, and so the bottleneck.
 
-use std::cell::RefCell;
-use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_book::{Book, Date};
-use kestrel_protocol::batch::Batch;
+use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::engine::{Engine, Execution, RequestOutcome};
-use kestrel_protocol::ids::Sequence;
-use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink, Mode};
+use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::state_machine::Mode;
 
 use crate::error::Result;
-use crate::filter::RowFilter;
 use crate::notice::ClockStep;
-use crate::rows::RowSource;
+use crate::recording::{RecordedBatch, Recording};
+use crate::rows::RowDecoder;
 
 const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
-/// A request that consumed a position. The ranges index `Recording::bytes`.
-pub(crate) struct RecordedRequest {
-    pub context: Context,
-    /// The batch's timestamp plus all earlier steps back, so that it never decreases.
-    pub monotonic_us: u64,
-    pub operation: Range<usize>,
-    pub result: Range<usize>,
-    /// Indexes `Recording::events`: those since the previous request, which include its own.
-    pub events: Range<usize>,
-}
-
-/// The end of one batch in `Recording::requests` and `Recording::events`.
-pub(crate) struct RecordedBatch {
-    pub trading_date: Date,
-    pub request_end: usize,
-    pub event_end: usize,
-}
-
-/// The encoded operations, results and events of some batches.
-#[derive(Default)]
-pub(crate) struct Recording {
-    pub bytes: Vec<u8>,
-    pub requests: Vec<RecordedRequest>,
-    pub events: Vec<(Audience, Range<usize>)>,
-    pub batches: Vec<RecordedBatch>,
-    pub clock_steps: Vec<ClockStep>,
-    /// The `monotonic_us` of the first row of the orders file, from which its column `time_us` counts.
-    pub origin_us: u64,
-    /// The number of events at the previous outcome.
-    event_start: usize,
-}
-
-impl Recording {
-    fn append_bytes(&mut self, bytes: &[u8]) -> Range<usize> {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(bytes);
-        start..self.bytes.len()
-    }
-
-    fn record_outcome(&mut self, outcome: &RequestOutcome<'_>, monotonic_us: u64) {
-        let events = self.event_start..self.events.len();
-        self.event_start = events.end;
-        let Some(applied) = outcome.applied.filter(|_| has_position(outcome)) else {
-            return;
-        };
-        let request = RecordedRequest {
-            context: applied.context,
-            monotonic_us,
-            operation: self.append_bytes(applied.operation),
-            result: self.append_bytes(applied.result),
-            events,
-        };
-        self.requests.push(request);
-    }
-
-    fn discard_rows(&mut self) {
-        self.bytes.clear();
-        self.requests.clear();
-        self.events.clear();
-        self.event_start = 0;
-    }
-}
-
-/// Returns whether the request consumed a position. A retry and an administrative request do not.
-pub(crate) fn has_position(outcome: &RequestOutcome<'_>) -> bool {
-    outcome
-        .applied
-        .is_some_and(|applied| applied.context.authority == Authority::Client)
-}
-
-struct Recorder<'a>(&'a RefCell<Recording>);
-
-impl EventSink for Recorder<'_> {
-    fn emit_event(&mut self, audience: Audience, event: &[u8]) {
-        let mut recording = self.0.borrow_mut();
-        let range = recording.append_bytes(event);
-        recording.events.push((audience, range));
-    }
-}
+/// Sees each request with its outcome, at a cost to the replay.
+pub(crate) type Observer<'a> = &'a mut dyn FnMut(&RequestOutcome<'_>);
 
 pub(crate) struct Replayer {
     cluster: Arc<Cluster>,
     pub engine: Engine<Book>,
     /// The batches through this sequence only advance the state. Their rows are in an earlier export.
     pub rows_after: Sequence,
-    recording: RefCell<Recording>,
+    recording: Recording,
+    primary: Option<ReplicaId>,
     /// The sum of the steps back of batch time.
     stepped_back_us: u64,
     /// `None` until the orders file has a row.
@@ -124,7 +43,8 @@ impl Replayer {
             cluster: cluster.clone(),
             rows_after: engine.get_point().sequence,
             engine,
-            recording: RefCell::default(),
+            recording: Recording::default(),
+            primary: None,
             stepped_back_us: 0,
             origin_us: None,
         })
@@ -135,50 +55,52 @@ impl Replayer {
         self.origin_us = None;
     }
 
-    /// Executes and records `batch`, which must extend the engine's history, and passes each request to `observer`.
+    /// Executes and records `batch`, which must extend the engine's history.
     pub fn replay_batch(
         &mut self,
-        batch: &Batch,
+        batch: Arc<Batch>,
         needs_results_digest: bool,
-        mut observer: impl FnMut(&RequestOutcome<'_>),
+        observer: Option<Observer<'_>>,
     ) -> Execution {
+        self.record_clock_step(&batch);
+        if let BatchKind::ViewStart(view) = batch.kind {
+            self.primary = Some(self.cluster.get_primary(view));
+        }
+
+        let first_position = self.engine.get_next_position();
+        let event_start = self.recording.bytes.len();
+        let (execution, outcomes) =
+            (self.engine).replay_batch(&batch, &mut self.recording, needs_results_digest, observer);
+        let outcome_start = self.recording.bytes.len();
+        self.recording.bytes.extend_from_slice(outcomes);
+
+        self.recording.batches.push(RecordedBatch {
+            primary: self.primary,
+            has_rows: batch.get_sequence() > self.rows_after,
+            rules_version: self.engine.get_configuration().rules_version,
+            trading_date: self.find_trading_date(),
+            monotonic_us: batch.timestamp.0.saturating_add(self.stepped_back_us),
+            positions: first_position..self.engine.get_next_position(),
+            events: event_start..outcome_start,
+            outcomes: outcome_start..self.recording.bytes.len(),
+            batch,
+        });
+        execution
+    }
+
+    fn record_clock_step(&mut self, batch: &Batch) {
         let previous = self.engine.get_timestamp();
         if batch.timestamp < previous {
             self.stepped_back_us = self
                 .stepped_back_us
                 .saturating_add(previous.0 - batch.timestamp.0);
-            self.recording.get_mut().clock_steps.push(ClockStep {
+            self.recording.clock_steps.push(ClockStep {
                 sequence: batch.get_sequence(),
                 position: self.engine.get_next_position(),
                 previous,
                 timestamp: batch.timestamp,
             });
         }
-
-        let monotonic_us = batch.timestamp.0.saturating_add(self.stepped_back_us);
-        let recording = &self.recording;
-        let execution = self.engine.execute_observed(
-            batch,
-            &mut Recorder(recording),
-            needs_results_digest,
-            |outcome| {
-                recording.borrow_mut().record_outcome(outcome, monotonic_us);
-                observer(outcome);
-            },
-        );
-
-        let trading_date = self.find_trading_date();
-        let recording = self.recording.get_mut();
-        if batch.get_sequence() <= self.rows_after {
-            recording.discard_rows();
-        } else {
-            recording.batches.push(RecordedBatch {
-                trading_date,
-                request_end: recording.requests.len(),
-                event_end: recording.events.len(),
-            });
-        }
-        execution
     }
 
     /// The first rules have no trading day, and use the date in UTC.
@@ -190,23 +112,18 @@ impl Replayer {
     }
 
     /// Returns what the batches since the last call did.
-    pub fn take_recording(&mut self, filter: &RowFilter) -> Recording {
-        let current = self.recording.get_mut();
+    pub fn take_recording(&mut self, decoder: &RowDecoder) -> Recording {
         let next = Recording {
-            bytes: Vec::with_capacity(current.bytes.len().next_power_of_two()),
-            requests: Vec::with_capacity(current.requests.len().next_power_of_two()),
-            events: Vec::with_capacity(current.events.len().next_power_of_two()),
+            bytes: Vec::with_capacity(self.recording.bytes.len().next_power_of_two()),
+            batches: Vec::with_capacity(self.recording.batches.len().next_power_of_two()),
             ..Recording::default()
         };
-        let mut recording = std::mem::replace(current, next);
+        let mut recording = std::mem::replace(&mut self.recording, next);
 
         if self.origin_us.is_none() {
-            let source = RowSource {
-                recording: &recording,
-                cluster: &self.cluster,
-                filter,
-            };
-            self.origin_us = source.iter_orders().next().map(|row| row.monotonic_us);
+            decoder.visit_orders(&recording, |row| {
+                self.origin_us.get_or_insert(row.monotonic_us);
+            });
         }
         recording.origin_us = self.origin_us.unwrap_or(0);
         recording

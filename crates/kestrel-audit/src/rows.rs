@@ -1,7 +1,10 @@
 //! Decodes a [`Recording`] into one row per executed request, per trade and per unrequested cancellation.
 
-use std::ops::{AddAssign, Range};
+use std::iter::Peekable;
+use std::ops::AddAssign;
+use std::sync::Arc;
 
+use foldhash::HashMap;
 use kestrel_book::{
     CancelCause, Cancellation, ClientTag, Date, Event, EventKind, Execution, ExtendedOperation,
     Liquidity, Operation, OperationResult, OrderChange, OrderResult, RejectReason, Request, Side,
@@ -9,11 +12,10 @@ use kestrel_book::{
 };
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ClientId, Position, ReplicaId};
-use kestrel_protocol::state_machine::{Audience, Context};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId, Timestamp};
 
 use crate::filter::RowFilter;
-use crate::replay::{RecordedRequest, Recording};
+use crate::recording::{ExecutedRequest, RecordedBatch, RecordedEvent, Recording};
 
 /// The numbers of rows that some batches have in the CSV files, after the [`RowFilter`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,19 +41,21 @@ impl AddAssign for RowCounts {
 
 /// One new order, cancel, replace or mass cancel.
 pub(crate) struct OrderRow {
-    pub context: Context,
+    pub party: Party,
+    pub session: SessionId,
+    pub position: Position,
+    pub timestamp: Timestamp,
     pub monotonic_us: u64,
     pub operation: Operation,
     /// Whether it is a tagged replace that makes its order post-only.
     pub sets_post_only: bool,
-    pub tag: ClientTag,
     pub result: Result<OrderResult, RejectReason>,
     /// Those of a new order, of the order that an accepted cancel or replace named, or the filter of a mass cancel.
     pub symbol: Option<Symbol>,
     pub side: Option<Side>,
 }
 
-/// Whose order an event concerns.
+/// Whose request or order a row concerns.
 pub(crate) struct Party {
     pub client: ClientId,
     pub firm: ReplicaId,
@@ -123,61 +127,102 @@ impl EventRows {
     }
 }
 
-/// The rows of `recording` that `filter` selects.
-#[derive(Clone, Copy)]
-pub(crate) struct RowSource<'a> {
-    pub recording: &'a Recording,
-    pub cluster: &'a Cluster,
-    pub filter: &'a RowFilter,
+/// Returns the symbol and side of the order that the accepted cancel or replace at `position` named. It consumes
+/// `events` up to that order's depth update.
+///
+/// The request first updates that order's level. Only removals, such as of expired orders, can precede that at the same
+/// position, each with a cancellation and a depth update.
+fn find_target<'a>(
+    events: &mut Peekable<impl Iterator<Item = RecordedEvent<'a>>>,
+    position: Position,
+) -> Option<(Symbol, Side)> {
+    while events
+        .next_if(|event| event.get_position() < position)
+        .is_some()
+    {}
+
+    let mut follows_cancellation = false;
+    while let Some(event) = events.next_if(|event| event.get_position() == position) {
+        match event.decode().kind {
+            EventKind::Cancellation(_) => follows_cancellation = true,
+            EventKind::Depth(update) if !std::mem::take(&mut follows_cancellation) => {
+                return Some((update.symbol, update.side));
+            }
+            _ => {}
+        }
+    }
+    None
 }
 
-impl RowSource<'_> {
-    /// Yields the trading date, and the ranges of requests and of events, of each batch on a selected date.
-    fn iter_batches(self) -> impl Iterator<Item = (Date, Range<usize>, Range<usize>)> {
-        let mut request_start = 0;
-        let mut event_start = 0;
-        let batches = self.recording.batches.iter().map(move |batch| {
-            let requests = std::mem::replace(&mut request_start, batch.request_end);
-            let events = std::mem::replace(&mut event_start, batch.event_end);
-            (
-                batch.trading_date,
-                requests..batch.request_end,
-                events..batch.event_end,
-            )
-        });
-        batches.filter(move |(date, ..)| self.filter.includes_date(*date))
+/// Decodes the rows that `filter` selects.
+pub(crate) struct RowDecoder {
+    pub cluster: Arc<Cluster>,
+    pub filter: RowFilter,
+    /// `Cluster::find_firm` searches these clients linearly.
+    genesis_firms: HashMap<ClientId, ReplicaId>,
+}
+
+impl RowDecoder {
+    pub fn new(cluster: &Arc<Cluster>, filter: &RowFilter) -> Self {
+        let clients = cluster.genesis.clients.iter();
+        Self {
+            cluster: cluster.clone(),
+            filter: filter.clone(),
+            genesis_firms: clients.map(|entry| (entry.id, entry.firm)).collect(),
+        }
     }
 
-    pub fn iter_orders(self) -> impl Iterator<Item = OrderRow> {
-        let filter = self.filter;
-        self.iter_batches()
-            .flat_map(move |(_, requests, _)| &self.recording.requests[requests])
-            .filter(|request| filter.includes_firm(request.context.firm))
-            .filter(|request| filter.includes_time(request.context.timestamp))
-            .filter_map(move |request| self.decode_order(request))
-            .filter(|row| {
+    fn iter_batches<'a>(
+        &self,
+        recording: &'a Recording,
+    ) -> impl Iterator<Item = &'a RecordedBatch> {
+        recording.batches.iter().filter(|recorded| {
+            recorded.has_rows
+                && self.filter.includes_date(recorded.trading_date)
+                && self.filter.includes_time(recorded.batch.timestamp)
+        })
+    }
+
+    pub fn visit_orders(&self, recording: &Recording, mut visit: impl FnMut(OrderRow)) {
+        for batch in self.iter_batches(recording) {
+            let mut events = recording.iter_events(batch).peekable();
+            recording.visit_requests(batch, |request| {
+                let party = self.create_party(request.client);
+                if !self.filter.includes_firm(party.firm) {
+                    return;
+                }
+                let find_own_target = || find_target(&mut events, request.position);
+                let Some(row) = decode_order(batch, &request, party, find_own_target) else {
+                    return;
+                };
+
                 let covers_all =
                     matches!(row.operation, Operation::MassCancel { symbol: None, .. });
-                covers_all || filter.includes_symbol(row.symbol)
-            })
+                if covers_all || self.filter.includes_symbol(row.symbol) {
+                    visit(row);
+                }
+            });
+        }
     }
 
-    pub fn collect_event_rows(self) -> EventRows {
+    pub fn collect_event_rows(&self, recording: &Recording) -> EventRows {
         let mut rows = EventRows::default();
         let mut taker = None;
-        for (trading_date, _, events) in self.iter_batches() {
-            for (audience, range) in &self.recording.events[events] {
-                let Audience::Client(client) = *audience else {
+        for batch in self.iter_batches(recording) {
+            for event in recording.iter_events(batch) {
+                let Some(client) = event.client else {
                     continue;
                 };
-                let Event { position, kind } = self.decode_event(range);
+                let Event { position, kind } = event.decode();
                 match kind {
                     EventKind::Execution(execution) => {
                         let party = self.create_party(client);
                         let side = TradeSide { party, execution };
                         match taker.take() {
                             None => taker = Some(side),
-                            Some(taker) => rows.add_trade(position, trading_date, taker, side),
+                            Some(taker) => {
+                                rows.add_trade(position, batch.trading_date, taker, side)
+                            }
                         }
                     }
                     EventKind::Cancellation(cancellation) => {
@@ -196,94 +241,75 @@ impl RowSource<'_> {
         rows
     }
 
-    fn apply_filter(self, rows: &mut EventRows) {
-        let filter = self.filter;
+    fn apply_filter(&self, rows: &mut EventRows) {
+        let filter = &self.filter;
         rows.trades.retain(|TradeRow { taker, maker, .. }| {
             (filter.includes_firm(taker.party.firm) || filter.includes_firm(maker.party.firm))
                 && filter.includes_symbol(Some(taker.execution.symbol))
-                && filter.includes_time(taker.execution.timestamp)
         });
         rows.cancellations.retain(|row| {
             filter.includes_firm(row.party.firm)
                 && filter.includes_symbol(Some(row.cancellation.symbol))
-                && filter.includes_time(row.cancellation.timestamp)
         });
     }
 
-    fn create_party(self, client: ClientId) -> Party {
-        let firm = self.cluster.find_firm(client);
+    fn create_party(&self, client: ClientId) -> Party {
+        let firm = self.genesis_firms.get(&client).copied();
+        let firm = firm.or_else(|| self.cluster.find_firm(client));
         Party {
             client,
-            firm: firm.expect("the owner of an order is registered"),
+            firm: firm.expect("only a registered client executes requests"),
             tag: ClientTag::default(),
         }
     }
+}
 
-    fn decode_event(self, range: &Range<usize>) -> Event {
-        codec::decode(&self.recording.bytes[range.clone()]).expect("the book encoded the event")
+/// Returns `None` for a read, and for bytes that are no trading operation. Neither changes the book.
+fn decode_order(
+    recorded: &RecordedBatch,
+    request: &ExecutedRequest<'_>,
+    mut party: Party,
+    find_own_target: impl FnOnce() -> Option<(Symbol, Side)>,
+) -> Option<OrderRow> {
+    let decoded = Request::decode(request.operation, recorded.rules_version)?;
+    let operation = decoded.get_operation()?;
+    let mut sets_post_only = false;
+    if let Request::Extended(extended) = decoded
+        && let ExtendedOperation::Tagged(tagged) = *extended
+    {
+        sets_post_only = tagged.replaces_as_post_only;
+        party.tag = tagged.tag;
     }
 
-    /// Returns the symbol and side of the order that an accepted cancel or replace named.
-    ///
-    /// The request first updates that order's level. Only the removals of expired and similar orders can precede that,
-    /// each with a cancellation and a depth update.
-    fn find_target(self, request: &RecordedRequest) -> Option<(Symbol, Side)> {
-        let mut follows_cancellation = false;
-        for (_, range) in &self.recording.events[request.events.clone()] {
-            match self.decode_event(range).kind {
-                EventKind::Cancellation(_) => follows_cancellation = true,
-                EventKind::Depth(update) if !std::mem::take(&mut follows_cancellation) => {
-                    return Some((update.symbol, update.side));
-                }
-                _ => {}
-            }
-        }
-        None
-    }
-
-    /// Returns `None` for a read, and for bytes that are no trading operation. Neither changes the book.
-    fn decode_order(self, request: &RecordedRequest) -> Option<OrderRow> {
-        let bytes = &self.recording.bytes;
-        let operation_bytes = &bytes[request.operation.clone()];
-        let (operation, sets_post_only, tag) =
-            match Request::decode(operation_bytes, request.context.rules_version)? {
-                Request::Basic(operation) => (operation, false, ClientTag::default()),
-                Request::Extended(extended) => match *extended {
-                    ExtendedOperation::Tagged(tagged) => {
-                        (tagged.operation, tagged.replaces_as_post_only, tagged.tag)
-                    }
-                    _ => return None,
-                },
-            };
-
-        let (symbol, side) = match operation {
-            Operation::New(order) => (Some(order.symbol), Some(order.side)),
-            Operation::MassCancel { symbol, side, .. } => (symbol, side),
-            Operation::Cancel { .. } | Operation::Replace(_) => self.find_target(request).unzip(),
-            // There is no wildcard, so that a new trading operation cannot be omitted from the record unnoticed.
-            Operation::GetOrder(_)
-            | Operation::ListOrders { .. }
-            | Operation::GetDepth { .. }
-            | Operation::SetClientLimits(_)
-            | Operation::CancelClientOrders
-            | Operation::ListSymbol(_)
-            | Operation::HaltSymbol(_)
-            | Operation::ResumeSymbol(_) => return None,
-        };
-        let result: OperationResult =
-            codec::decode(&bytes[request.result.clone()]).expect("the book encoded the result");
-        let result = result
-            .get_reject_reason()
-            .map_or_else(|| Ok(result.get_quantities()), Err);
-        Some(OrderRow {
-            context: request.context,
-            monotonic_us: request.monotonic_us,
-            operation,
-            sets_post_only,
-            tag,
-            result,
-            symbol,
-            side,
-        })
-    }
+    let (symbol, side) = match operation {
+        Operation::New(order) => (Some(order.symbol), Some(order.side)),
+        Operation::MassCancel { symbol, side, .. } => (symbol, side),
+        Operation::Cancel { .. } | Operation::Replace(_) => find_own_target().unzip(),
+        // There is no wildcard, so that a new trading operation cannot be omitted from the record unnoticed.
+        Operation::GetOrder(_)
+        | Operation::ListOrders { .. }
+        | Operation::GetDepth { .. }
+        | Operation::SetClientLimits(_)
+        | Operation::CancelClientOrders
+        | Operation::ListSymbol(_)
+        | Operation::HaltSymbol(_)
+        | Operation::ResumeSymbol(_) => return None,
+    };
+    let result: OperationResult =
+        codec::decode(request.result).expect("the book encoded the result");
+    let result = result
+        .get_reject_reason()
+        .map_or_else(|| Ok(result.get_quantities()), Err);
+    Some(OrderRow {
+        party,
+        session: request.session,
+        position: request.position,
+        timestamp: recorded.batch.timestamp,
+        monotonic_us: recorded.monotonic_us,
+        operation,
+        sets_post_only,
+        result,
+        symbol,
+        side,
+    })
 }

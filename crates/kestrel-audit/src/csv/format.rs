@@ -4,7 +4,6 @@ use kestrel_book::{
     ClientOrderId, Operation, OrderLabels, Price, Quantity, Replacement, SelfTradePrevention, Side,
     TimeInForce,
 };
-use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::Timestamp;
 
 use super::columns::{TABLE_COUNT, Table};
@@ -12,8 +11,8 @@ use super::fields::{Displayed, Field, IdText, Label, Variant, write_row};
 use super::positions::Positions;
 use crate::filter::RowFilter;
 use crate::notice::{ClockStep, format_time};
-use crate::replay::Recording;
-use crate::rows::{CancellationRow, OrderRow, RowCounts, RowSource, TradeRow, TradeSide};
+use crate::recording::Recording;
+use crate::rows::{CancellationRow, OrderRow, RowCounts, RowDecoder, TradeRow, TradeSide};
 
 /// A little more than the usual line of the orders file.
 const ORDER_LINE_BYTES: usize = 184;
@@ -110,8 +109,7 @@ impl TimeCache {
 /// Which rows need text. The selected rows of the other tables are only counted.
 #[derive(Clone, Copy)]
 pub(crate) struct RowSelection<'a> {
-    pub cluster: &'a Cluster,
-    pub filter: &'a RowFilter,
+    pub decoder: &'a RowDecoder,
     /// Indexed by [`Table`].
     pub has_table: [bool; TABLE_COUNT],
 }
@@ -134,26 +132,24 @@ impl CsvText {
             ..Self::default()
         };
         let has_table = |table: Table| selection.has_table[table as usize];
-        let filter = selection.filter;
-        let source = RowSource {
-            recording: &recording,
-            cluster: selection.cluster,
-            filter,
-        };
+        let decoder = selection.decoder;
+        let filter = &decoder.filter;
 
         let mut times = TimeCache::default();
         if has_table(Table::Orders) {
+            let positions = recording.batches.iter().map(|batch| &batch.positions);
+            let request_count: u64 = positions.map(|range| range.end.0 - range.start.0).sum();
             text.orders
-                .reserve(recording.requests.len() * ORDER_LINE_BYTES);
+                .reserve(request_count as usize * ORDER_LINE_BYTES);
         }
-        for row in source.iter_orders() {
+        decoder.visit_orders(&recording, |row| {
             text.counts.request_count += 1;
             if has_table(Table::Orders) {
                 write_order(&row, recording.origin_us, &mut times, &mut text.orders);
             }
-        }
+        });
 
-        let rows = source.collect_event_rows();
+        let rows = decoder.collect_event_rows(&recording);
         text.counts.trade_count = rows.trades.len() as u64;
         text.counts.cancellation_count = rows.cancellations.len() as u64;
         for row in &rows.trades {
@@ -175,14 +171,13 @@ impl CsvText {
 
 /// The fields follow `ORDER_COLUMNS`.
 fn write_order(row: &OrderRow, origin_us: u64, times: &mut TimeCache, output: &mut Vec<u8>) {
-    let context = &row.context;
     let terms = extract_terms(row);
     let id = row.operation.get_client_order_id();
     let quantities = row.result.unwrap_or_default();
-    let labels = OrderLabels::from_tag(&row.tag);
+    let labels = OrderLabels::from_tag(&row.party.tag);
     write_row!(output;
         row.monotonic_us.saturating_sub(origin_us),
-        context.session.0,
+        row.session.0,
         terms.action,
         id,
         row.symbol,
@@ -191,18 +186,18 @@ fn write_order(row: &OrderRow, origin_us: u64, times: &mut TimeCache, output: &m
         terms.quantity,
         terms.time_in_force,
         terms.original_id,
-        context.position.0,
-        context.client.0,
-        context.timestamp.0,
+        row.position.0,
+        row.party.client.0,
+        row.timestamp.0,
         if row.result.is_ok() { "accepted" } else { "rejected" },
         row.result.err().map(Variant),
         quantities.filled_quantity.0,
         quantities.open_quantity.0,
         terms.options,
-        times.format_time(context.timestamp),
+        times.format_time(row.timestamp),
         id.map(IdText),
         terms.original_id.map(IdText),
-        u32::from(context.firm.0),
+        u32::from(row.party.firm.0),
         Label(labels.cl_ord_id),
         Label(labels.account),
         select_word(terms.is_short_sale, "short"),

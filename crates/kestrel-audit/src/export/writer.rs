@@ -23,8 +23,9 @@ use crate::output_file::OutputFile;
 use crate::pipeline::{
     DECODER_COUNT_MAX, count_threads, spawn_parallel_stage, spawn_stage, split_batches,
 };
-use crate::replay::{Recording, Replayer};
-use crate::rows::RowCounts;
+use crate::recording::Recording;
+use crate::replay::Replayer;
+use crate::rows::{RowCounts, RowDecoder};
 use crate::signed_file::{Entry, EntryWriter, FormatVersion};
 
 /// Writes a signed log, and checks each of its proofs, so that a prune never relies on a log that cannot be verified.
@@ -84,40 +85,20 @@ fn report_invalid_proof(kind: &str, point: HistoryPoint) -> AuditError {
     ))
 }
 
-/// Batches, with what they did.
-struct Replayed {
-    /// A later thread frees them, which saves the replay's time.
+/// Returns the sequence of the last of `batches`, and what they did. Without a `replayer`, the recording is empty.
+fn replay_batches(
     batches: Vec<Arc<Batch>>,
-    recording: Recording,
-}
-
-impl Replayed {
-    /// Without a `replayer`, the recording is empty.
-    fn from_batches(
-        batches: Vec<Arc<Batch>>,
-        replayer: Option<&mut Replayer>,
-        filter: &RowFilter,
-    ) -> Self {
-        let recording = replayer.map(|replayer| {
-            for batch in &batches {
-                replayer.replay_batch(batch, false, |_| {});
-            }
-            replayer.take_recording(filter)
-        });
-        Self {
-            batches,
-            recording: recording.unwrap_or_default(),
-        }
+    replayer: Option<&mut Replayer>,
+    decoder: &RowDecoder,
+) -> (Sequence, Recording) {
+    let sequence = batches.last().expect("an item has a batch").get_sequence();
+    let Some(replayer) = replayer else {
+        return (sequence, Recording::default());
+    };
+    for batch in batches {
+        replayer.replay_batch(batch, false, None);
     }
-
-    /// Returns the sequence of the last batch, and the rows.
-    fn format_rows(self, selection: RowSelection<'_>) -> (Sequence, CsvText) {
-        let last = self.batches.last().expect("an item has a batch");
-        (
-            last.get_sequence(),
-            CsvText::from_recording(self.recording, selection),
-        )
-    }
+    (sequence, replayer.take_recording(decoder))
 }
 
 /// Checks that `run` extends `point`, advances that, and copies the run to `log`. Returns the items of the pipeline.
@@ -191,9 +172,9 @@ impl HistoryWriter {
     ) -> Result<()> {
         let start_sequence = self.point.sequence;
         let total = reader.last_sequence.0 - start_sequence.0;
+        let decoder = &RowDecoder::new(&self.cluster, filter);
         let selection = RowSelection {
-            cluster: &self.cluster,
-            filter,
+            decoder,
             has_table: self.rows.sink.list_tables(),
         };
         let thread_count = count_threads(thread_count);
@@ -206,15 +187,12 @@ impl HistoryWriter {
             Ok(items) => items.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         };
-        let replay = |batches: Result<_>| {
-            Ok(Replayed::from_batches(
-                batches?,
-                self.replayer.as_mut(),
-                filter,
-            ))
-        };
-        let format = move |replayed: Result<Replayed>| {
-            replayed.map(|replayed| replayed.format_rows(selection))
+        let replay =
+            |batches: Result<_>| Ok(replay_batches(batches?, self.replayer.as_mut(), decoder));
+        let format = move |replayed: Result<_>| {
+            replayed.map(|(sequence, recording)| {
+                (sequence, CsvText::from_recording(recording, selection))
+            })
         };
 
         thread::scope(|scope| {

@@ -2,17 +2,16 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
 
 use foldhash::HashMap;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{PublicKey, SignatureCheck, Verifier};
 use kestrel_protocol::engine::{ClientProfile, ClientStatus};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, Sequence};
-use kestrel_protocol::request::Request;
+
+use crate::recording::{RecordedBatch, Recording, take_request};
 
 /// A batched verification that fails is repeated in this many parts. With every signature invalid, each is then
 /// verified about four times.
@@ -132,14 +131,6 @@ impl Registration {
 
 pub(super) type Registry = HashMap<ClientId, Registration>;
 
-pub(super) struct ReplayedBatch {
-    pub batch: Arc<Batch>,
-    pub primary: Option<ReplicaId>,
-    pub first_position: Position,
-    /// For each request of the batch, whether it consumed a position.
-    pub position_flags: Vec<bool>,
-}
-
 /// An envelope, by the index of its batch and its index in that batch.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Location {
@@ -147,20 +138,14 @@ struct Location {
     envelope_index: usize,
 }
 
-impl ReplayedBatch {
-    /// Returns the position before each envelope, and after the last.
-    fn list_positions(&self) -> Vec<Position> {
-        let mut flags = self.position_flags.iter();
-        let mut position = self.first_position;
-        let mut positions = vec![position];
-        for envelope in &self.batch.envelopes {
-            let (request_count, _) = count_requests(&self.batch, envelope);
-            let own_flags = flags.by_ref().take(request_count);
-            position.0 += own_flags.filter(|flag| **flag).count() as u64;
-            positions.push(position);
-        }
-        positions
-    }
+/// Returns the position before each envelope of `recorded`, and after the last.
+fn list_positions(recording: &Recording, recorded: &RecordedBatch) -> Vec<Position> {
+    let mut positions = Vec::new();
+    recording.visit_requests(recorded, |request| {
+        positions.resize(request.envelope_index + 1, request.position);
+    });
+    positions.resize(recorded.batch.envelopes.len() + 1, recorded.positions.end);
+    positions
 }
 
 fn find_profile<'a>(
@@ -172,23 +157,11 @@ fn find_profile<'a>(
     (registration.sequence <= batch.get_sequence()).then_some(&registration.profile)
 }
 
-/// Returns how many requests of `envelope` the rules of `batch` decode, and whether they are the whole body.
-fn count_requests(batch: &Batch, envelope: &Envelope) -> (usize, bool) {
-    let rules_version = batch
-        .kind
-        .get_rules_version()
-        .unwrap_or(RulesVersion::INITIAL);
-    let mut remainder = &envelope.get_body()[..];
-    let mut request_count = 0;
-    while !remainder.is_empty() {
-        match codec::decode_prefix::<Request<'_>>(&mut remainder) {
-            Ok(request) if request.action.get_first_rules_version() <= rules_version => {
-                request_count += 1
-            }
-            _ => return (request_count, false),
-        }
-    }
-    (request_count, true)
+/// Returns whether the rules decode the whole body of `envelope`.
+fn is_well_formed(envelope: &Envelope, rules_version: RulesVersion) -> bool {
+    let mut body = &envelope.get_body()[..];
+    while take_request(&mut body, rules_version).is_some() {}
+    body.is_empty()
 }
 
 /// Appends `first_index` plus the index of each invalid one of `checks` to `output`, in increasing order.
@@ -214,12 +187,13 @@ fn find_invalid_signatures(
 fn find_faults(
     cluster: &Cluster,
     registry: &Registry,
-    batches: &[ReplayedBatch],
+    batches: &[RecordedBatch],
 ) -> Vec<(Location, EnvelopeFault)> {
     let mut faults = std::collections::BTreeMap::new();
     let mut checks = Vec::new();
     let mut check_locations = Vec::new();
-    for (batch_index, ReplayedBatch { batch, .. }) in batches.iter().enumerate() {
+    for (batch_index, recorded) in batches.iter().enumerate() {
+        let batch = &recorded.batch;
         for (envelope_index, envelope) in batch.envelopes.iter().enumerate() {
             let location = Location {
                 batch_index,
@@ -229,8 +203,7 @@ fn find_faults(
                 faults.insert(location, EnvelopeFault::UnknownClient);
                 continue;
             };
-            let (_, is_well_formed) = count_requests(batch, envelope);
-            if !is_well_formed {
+            if !is_well_formed(envelope, recorded.rules_version) {
                 faults.insert(location, EnvelopeFault::Malformed);
             }
             checks.push(envelope.get_signature_check(cluster, &profile.key));
@@ -251,12 +224,13 @@ fn find_faults(
     faults.into_iter().collect()
 }
 
-/// Returns the invalid envelopes of `batches`, in order.
+/// Returns the invalid envelopes of the batches of `recording`, in order.
 pub(super) fn find_invalid_envelopes(
     cluster: &Cluster,
     registry: &Registry,
-    batches: &[ReplayedBatch],
+    recording: &Recording,
 ) -> Vec<InvalidEnvelope> {
+    let batches = &recording.batches;
     let faults = find_faults(cluster, registry, batches);
     let mut envelopes = Vec::new();
     for batch_faults in
@@ -264,7 +238,7 @@ pub(super) fn find_invalid_envelopes(
     {
         let (first_location, _) = batch_faults[0];
         let replayed = &batches[first_location.batch_index];
-        let positions = replayed.list_positions();
+        let positions = list_positions(recording, replayed);
 
         for &(location, fault) in batch_faults {
             let index = location.envelope_index;

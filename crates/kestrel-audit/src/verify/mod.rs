@@ -129,7 +129,7 @@ struct Checked {
 
 impl Checked {
     fn from_replayed(selection: RowSelection<'_>, replayed: Replayed) -> Self {
-        let batches = &replayed.batches;
+        let batches = &replayed.recording.batches;
         Self {
             file_index: replayed.file_index,
             read_bytes: replayed.read_bytes,
@@ -138,9 +138,9 @@ impl Checked {
                 .map(|entry| entry.batch.envelopes.len() as u64)
                 .sum(),
             invalid_envelopes: envelopes::find_invalid_envelopes(
-                selection.cluster,
+                &selection.decoder.cluster,
                 &replayed.registry,
-                batches,
+                &replayed.recording,
             ),
             text: CsvText::from_recording(replayed.recording, selection),
         }
@@ -271,9 +271,9 @@ fn replay_logs<S: RowSink>(
         invalid_envelope_count: 0,
     };
     let mut results = ResultChecker::new(cluster, replayer, ReceiptSearch::new(receipts), inputs);
+    let decoder = results.decoder.clone();
     let selection = RowSelection {
-        cluster,
-        filter: &inputs.filter,
+        decoder: &decoder,
         has_table: rows.rows.sink.list_tables(),
     };
 

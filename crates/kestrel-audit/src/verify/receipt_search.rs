@@ -88,11 +88,12 @@ impl ReceiptSearch {
         }
     }
 
-    #[inline]
+    /// Returns whether [`Self::observe_request`] has anything to find.
+    pub fn needs_requests(&self) -> bool {
+        !self.executions.is_empty()
+    }
+
     pub fn observe_request(&mut self, observed: &RequestOutcome<'_>) {
-        if self.executions.is_empty() {
-            return;
-        }
         let request = RequestId {
             client: observed.client,
             session: observed.request.session,

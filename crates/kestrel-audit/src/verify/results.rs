@@ -3,28 +3,26 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kestrel_protocol::batch::{Batch, BatchKind};
+use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::engine::ClientProfile;
-use kestrel_protocol::ids::{ClientId, Position, ReplicaId, Sequence};
+use kestrel_protocol::engine::{ClientProfile, RequestOutcome};
+use kestrel_protocol::ids::{ClientId, Position, Sequence};
 
-use super::envelopes::{
-    EnvelopeFault, Registration, Registry, ReplayedBatch, find_invalid_envelopes,
-};
+use super::envelopes::{EnvelopeFault, Registration, Registry, find_invalid_envelopes};
 use super::receipt_search::ReceiptSearch;
 use super::series::{ChainBreak, ProvenBatches, SeriesItem};
 use super::{HistoryStart, LogInputs};
 use crate::error::{AuditError, Defect, Result};
-use crate::filter::RowFilter;
-use crate::replay::{Recording, Replayer, has_position};
+use crate::recording::Recording;
+use crate::replay::{Observer, Replayer};
+use crate::rows::RowDecoder;
 
 /// Replayed batches, whose envelopes and rows other threads check.
 pub(super) struct Replayed {
     /// The index of their log.
     pub file_index: usize,
     pub read_bytes: u64,
-    pub batches: Vec<ReplayedBatch>,
     pub registry: Arc<Registry>,
     pub recording: Recording,
 }
@@ -40,12 +38,10 @@ pub(super) struct ResultChecker {
     pub proof_count: u64,
     /// Whether each log has an orders file of its own.
     has_orders_per_log: bool,
-    filter: RowFilter,
+    pub decoder: Arc<RowDecoder>,
     /// The logs so far.
     paths: Vec<PathBuf>,
     registry: Arc<Registry>,
-    /// The primary of the latest view start.
-    primary: Option<ReplicaId>,
 }
 
 impl ResultChecker {
@@ -63,10 +59,9 @@ impl ResultChecker {
             receipts,
             proof_count: 0,
             has_orders_per_log: inputs.orders.len() > 1,
-            filter: inputs.filter.clone(),
+            decoder: Arc::new(RowDecoder::new(cluster, &inputs.filter)),
             paths: Vec::new(),
             registry: Arc::default(),
-            primary: None,
         };
         checker.begin_history();
         checker
@@ -124,61 +119,41 @@ impl ResultChecker {
 
     fn replay_proven(&mut self, proven: ProvenBatches) -> Result<Replayed> {
         let last_index = proven.batches.len() - 1;
-        let mut batches = Vec::with_capacity(proven.batches.len());
         for (index, batch) in proven.batches.into_iter().enumerate() {
             let signed_digest = proven.results_digest.filter(|_| index == last_index);
-            let (replayed, results_digest) = self.replay_batch(batch, signed_digest.is_some());
+            let start = self.get_next_start();
+            let results_digest = self.replay_batch(batch, signed_digest.is_some());
             if signed_digest.is_some_and(|digest| digest != results_digest) {
                 let reason =
                     "the replayed results differ from those that the quorum signed".to_owned();
-                return Err(self.report_defect(
-                    replayed.first_position,
-                    replayed.batch.get_sequence(),
-                    reason,
-                ));
+                return Err(self.report_defect(start.position, start.sequence, reason));
             }
             self.proof_count += u64::from(signed_digest.is_some());
-            batches.push(replayed);
         }
         Ok(Replayed {
             file_index: self.paths.len() - 1,
             read_bytes: proven.read_bytes,
-            batches,
             registry: self.registry.clone(),
-            recording: self.replayer.take_recording(&self.filter),
+            recording: self.replayer.take_recording(&self.decoder),
         })
     }
 
     /// Executes `batch`. The digest of its results is meaningful only if `needs_results_digest`.
-    fn replay_batch(
-        &mut self,
-        batch: Arc<Batch>,
-        needs_results_digest: bool,
-    ) -> (ReplayedBatch, Digest) {
-        if let BatchKind::ViewStart(view) = batch.kind {
-            self.primary = Some(self.cluster.get_primary(view));
-        }
-        let first_position = self.replayer.engine.get_next_position();
-        let mut position_flags = Vec::with_capacity(batch.envelopes.len());
+    fn replay_batch(&mut self, batch: Arc<Batch>, needs_results_digest: bool) -> Digest {
+        let sequence = batch.get_sequence();
+        self.receipts.observe_batch(&batch);
+        let needs_requests = self.receipts.needs_requests();
+        let mut observe = |outcome: &RequestOutcome<'_>| self.receipts.observe_request(outcome);
+        let observer = needs_requests.then_some::<Observer<'_>>(&mut observe);
         let execution = self
             .replayer
-            .replay_batch(&batch, needs_results_digest, |outcome| {
-                position_flags.push(has_position(outcome));
-                self.receipts.observe_request(outcome);
-            });
+            .replay_batch(batch, needs_results_digest, observer);
 
-        self.receipts.observe_batch(&batch);
-        self.register_clients(execution.changed_clients, batch.get_sequence());
-        if batch.get_sequence() == self.replayer.rows_after {
+        self.register_clients(execution.changed_clients, sequence);
+        if sequence == self.replayer.rows_after {
             self.row_start = self.get_next_start();
         }
-        let replayed = ReplayedBatch {
-            batch,
-            primary: self.primary,
-            first_position,
-            position_flags,
-        };
-        (replayed, execution.results_digest)
+        execution.results_digest
     }
 
     /// Replays the unproven batches up to the break, to find its position. A client's signature may narrow it to one
@@ -186,7 +161,6 @@ impl ResultChecker {
     fn locate_break(&mut self, chain_break: ChainBreak) -> AuditError {
         let mut start = self.get_next_start();
         let proven_position = start.position;
-        let mut replayed = Vec::new();
         for (index, batch) in chain_break
             .batches
             .into_iter()
@@ -194,9 +168,7 @@ impl ResultChecker {
             .take(chain_break.index + 1)
         {
             if batch.parent == self.replayer.engine.get_point() {
-                let (batch, _) = self.replay_batch(batch, false);
-                replayed.push(batch);
-                self.replayer.take_recording(&self.filter);
+                self.replay_batch(batch, false);
                 if index < chain_break.index {
                     start = self.get_next_start();
                 }
@@ -204,7 +176,8 @@ impl ResultChecker {
         }
 
         let mut reason = chain_break.reason;
-        let invalid_envelopes = find_invalid_envelopes(&self.cluster, &self.registry, &replayed);
+        let recording = self.replayer.take_recording(&self.decoder);
+        let invalid_envelopes = find_invalid_envelopes(&self.cluster, &self.registry, &recording);
         // An earlier invalid envelope may be part of the true history, so the one nearest to the break is named.
         let unsigned = invalid_envelopes
             .iter()
