@@ -1,6 +1,6 @@
 //! Compares one field of a file that another program may have saved with the field that the log gives.
 
-use kestrel_book::Price;
+use kestrel_book::{Price, parse_timestamp};
 
 use super::columns::{Column, Content, Table};
 
@@ -28,6 +28,12 @@ fn parse_price(field: &[u8]) -> Option<Price> {
     }
 }
 
+/// Returns whether both are times with an offset, and the same instant. Data frame libraries rewrite such a column.
+fn is_same_instant(actual: &[u8], expected: &[u8]) -> bool {
+    let parse_time = |field| parse_timestamp(str::from_utf8(field).ok()?).ok();
+    parse_time(actual).is_some_and(|time| Some(time) == parse_time(expected))
+}
+
 /// Returns whether `actual` can only mean `expected`.
 pub(super) fn is_equivalent(column: &Column, actual: &[u8], expected: &[u8]) -> bool {
     if actual == expected {
@@ -38,6 +44,7 @@ pub(super) fn is_equivalent(column: &Column, actual: &[u8], expected: &[u8]) -> 
         Content::Symbol | Content::Label => false,
         // Data frame libraries write a column with empty fields as floating-point numbers.
         Content::Integer => trimmed.strip_suffix(b".0").unwrap_or(trimmed) == expected,
+        Content::TextOf("timestamp_us") if is_same_instant(trimmed, expected) => true,
         Content::Keyword | Content::Date | Content::TextOf(_) => {
             trimmed.eq_ignore_ascii_case(expected)
         }

@@ -63,7 +63,13 @@ fn other_spellings_of_the_same_rows_verify_and_still_show_an_edit() {
         let text = format!("\u{feff}{}", text.replace(',', "\t"));
         text.encode_utf16().flat_map(u16::to_le_bytes).collect()
     };
-    let conversions: [fn(&str) -> Vec<u8>; 13] = [
+    let conversions: [fn(&str) -> Vec<u8>; 15] = [
+        |text| text.replace("-07T", "-07 ").replace("Z,", "+00:00,").into(),
+        |text| {
+            text.replace("-07T23", "-07T18")
+                .replace("Z,", "-05:00,")
+                .into()
+        },
         |text| text.replace(",1000,", ",1000.0,").into(),
         |text| text.replace(',', ";").into(),
         |text| text.replace(',', ";").replace("10.2500", "10,25").into(),
@@ -128,6 +134,7 @@ fn change_that_loses_or_obscures_a_value_fails_with_its_cause() {
             ),
             "outside the columns",
         ),
+        (edit("Z,", "+01:00,"), "has time_utc"),
         (
             edit("options", "options,note"),
             "added or repeated column \"note\"",
