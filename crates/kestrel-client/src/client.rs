@@ -21,10 +21,12 @@ use crate::{Driver, Endpoints, Error, NotSent, Overload, Session, UnknownCause};
 /// Stream frames that wait for one subscriber. Further ones are dropped.
 const STREAM_FRAMES_MAX: usize = 1024;
 
+/// The settings of a [`Client`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
     /// The timeout of [`Client::open_session`] and [`Session::execute`].
     pub request_timeout: Duration,
+    /// The limits of its queues.
     pub tuning: Tuning,
 }
 
@@ -174,10 +176,12 @@ impl Client {
         _ = self.0.is_running.clone().changed().await;
     }
 
+    /// Returns the id with which it was connected.
     pub fn get_id(&self) -> ClientId {
         self.0.id
     }
 
+    /// Returns the members, the limits and the public keys, as a receipt's verification needs them.
     pub fn get_cluster(&self) -> &Arc<Cluster> {
         &self.0.cluster
     }
@@ -194,6 +198,7 @@ impl Client {
         }
     }
 
+    /// Returns the options with which it was connected.
     pub fn get_options(&self) -> &Options {
         &self.0.options
     }

@@ -14,13 +14,16 @@ use kestrel_protocol::ids::Position;
 
 use crate::{Cursor, Error, EventStream, Session, Start, StreamError, StreamEvent, Topic};
 
+/// Why a [`DepthFeed`] has failed.
 #[derive(Debug, thiserror::Error)]
 pub enum DepthError {
+    /// A read of the snapshot has failed.
     #[error(transparent)]
     Request(#[from] Error),
     /// After `StreamError::Expired`, join again.
     #[error(transparent)]
     Stream(#[from] StreamError),
+    /// A result or an event is not of this release's format.
     #[error("cannot decode the depth: {0}")]
     Decode(#[from] DecodeError),
 }

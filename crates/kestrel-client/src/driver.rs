@@ -30,6 +30,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(3600);
 pub struct Waker(Arc<mio::Waker>);
 
 impl Waker {
+    /// Ends the current poll, or else the next one.
     pub fn wake(&self) {
         self.0.wake().expect("a write to an open eventfd succeeds");
     }
@@ -44,6 +45,38 @@ struct Slot {
 
 /// Runs any number of clients on the caller's thread, each with its own links. A round costs time only for the clients
 /// that have input or a deadline.
+///
+/// ```no_run
+/// use std::time::Duration;
+///
+/// use kestrel_book::Operation;
+/// use kestrel_client::{Acknowledgement, ClientId, Command, Driver, Event, Operation as _, SessionId};
+///
+/// # fn list_orders(endpoints: kestrel_client::Endpoints, key: kestrel_protocol::crypto::SecretKey) -> anyhow::Result<()> {
+/// let mut driver = Driver::new(endpoints)?;
+/// let index = driver.add_client(ClientId(0), std::sync::Arc::new(key), Default::default());
+/// driver.get_client(index).open_session(SessionId(7), Acknowledgement::OnDelivery);
+/// let mut is_open = false;
+/// while !is_open {
+///     driver.poll(Duration::from_secs(1), |_, event| is_open |= matches!(event, Event::Opened { .. }))?;
+/// }
+///
+/// let mut operation = Vec::new();
+/// Operation::ListOrders { start: None }.encode_into(&mut operation);
+/// let command = Command {
+///     operation: &operation,
+///     token: 1,
+///     options: Default::default(),
+/// };
+/// driver.get_client(index).submit(SessionId(7), command)?;
+/// driver.poll(Duration::from_secs(1), |_, event| {
+///     if let Event::Completed(completion) = event {
+///         println!("{}: {:?}", completion.token, completion.outcome);
+///     }
+/// })?;
+/// # Ok(())
+/// # }
+/// ```
 pub struct Driver {
     endpoints: ResolvedEndpoints,
     poller: Poller,
@@ -151,6 +184,7 @@ impl Driver {
         [&self.endpoints.replicas, relays].concat()
     }
 
+    /// Returns the cluster of its endpoints.
     pub fn get_cluster(&self) -> &Arc<Cluster> {
         &self.endpoints.cluster
     }
@@ -163,6 +197,7 @@ impl Driver {
             .map(|trace| (trace, self.start_time + trace.sent_at))
     }
 
+    /// Returns a handle for other threads.
     pub fn get_waker(&self) -> Waker {
         self.waker.clone()
     }

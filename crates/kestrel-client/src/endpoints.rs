@@ -9,8 +9,10 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::ClientId;
 use kestrel_transport::{ConfigurationSource, RemoteAddress, update_replica_addresses};
 
+/// The identity of a cluster, and the addresses of its replicas and relays.
 #[derive(Clone)]
 pub struct Endpoints {
+    /// The keys against which the client verifies replies.
     pub cluster: Arc<Cluster>,
     /// Indexed by replica id.
     pub replicas: Vec<Address>,
@@ -23,6 +25,7 @@ pub struct Endpoints {
 }
 
 impl Endpoints {
+    /// Returns the endpoints that `cluster.toml` lists.
     pub fn from_config(config: &ClusterConfig) -> Self {
         if let Some(warning) = &config.relay_warning {
             tracing::warn!("{warning}");

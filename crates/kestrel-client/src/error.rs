@@ -10,6 +10,16 @@ use kestrel_protocol::message::client::Overload;
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
+/// Why a request has no result. The variant says whether it is safe to submit it again.
+///
+/// ```
+/// use kestrel_client::{Error, NotSent};
+///
+/// fn may_have_executed(error: &Error) -> bool {
+///     matches!(error, Error::OutcomeUnknown { .. })
+/// }
+/// assert!(!may_have_executed(&NotSent::Closed.into()));
+/// ```
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The request never left this process. It is safe to submit it again.
@@ -21,7 +31,9 @@ pub enum Error {
     /// The request may have executed, or may still execute. Submitting it again could execute it twice.
     #[error("the outcome of request {number} is unknown: {cause}")]
     OutcomeUnknown {
+        /// The request, for [`crate::Session::void`] or a comparison with recovered results.
         number: RequestNumber,
+        /// It says whether the client still retries the request.
         cause: UnknownCause,
     },
 }
@@ -39,46 +51,67 @@ impl From<Rejection> for Error {
     }
 }
 
+/// Why a request never left the process.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotSent {
+    /// The backlog is full, or the operation is too long.
     #[error(transparent)]
     Submit(#[from] SubmitError),
+    /// Too few replicas answered. The client keeps trying to open the session.
     #[error(
         "the session did not open within {timeout:?}; {attached_count} of {replica_count} replicas are connected"
     )]
     OpenTimeout {
+        /// The time that the call has waited.
         timeout: Duration,
+        /// The replicas that have accepted the client's key.
         attached_count: usize,
+        /// The size of the cluster.
         replica_count: usize,
     },
     /// The client keeps trying to open it.
     #[error("the session did not open within {timeout:?}: {cause}")]
-    OpenOverload { timeout: Duration, cause: Overload },
+    OpenOverload {
+        /// The time that the call has waited.
+        timeout: Duration,
+        /// The limit that the primary has named.
+        cause: Overload,
+    },
     /// The session did not open, and a replica or relay has another wire version, cluster id or key.
     #[error("{0}")]
     Mismatch(String),
+    /// The session has ended.
     #[error(transparent)]
     SessionFailed(SessionError),
+    /// The oldest result waits for [`crate::Session::take_unclaimed`].
     #[error(
         "the unclaimed result of request {0} fills the session's window; call Session::take_unclaimed"
     )]
     UnclaimedResult(RequestNumber),
+    /// The results wait for [`crate::Session::acknowledge`].
     #[error("the session holds session_window ({0}) received results; call Session::acknowledge")]
     UnacknowledgedResults(u32),
+    /// The operation would register a key that is not safe.
     #[error("the public key has a small order, so anyone could sign for it")]
     WeakKey,
+    /// [`crate::Client::close`] has been called.
     #[error("the client is closed")]
     Closed,
 }
 
+/// Why a request had no effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejection {
+    /// The book refused the operation.
     #[error(transparent)]
     Book(RejectReason),
+    /// Batch time had passed [`crate::RequestOptions::expiry`].
     #[error("the request expired before it was ordered")]
     Expired,
+    /// [`crate::Session::void`] came first.
     #[error("the request was voided before it executed")]
     Voided,
+    /// The client or its firm has stayed at a limit on unacknowledged results or on work.
     #[error(transparent)]
     OverLimit(ReachedLimit),
     /// The session could not be opened.
@@ -86,6 +119,7 @@ pub enum Rejection {
     Session(SessionError),
 }
 
+/// Why the outcome of a request is unknown.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnknownCause {
     /// The client keeps retrying the request.
@@ -93,9 +127,16 @@ pub enum UnknownCause {
     Timeout(Duration),
     /// A timeout while the primary refuses this client's envelopes. The client keeps retrying the request.
     #[error("no completion within {timeout:?}: {cause}")]
-    Overload { timeout: Duration, cause: Overload },
+    Overload {
+        /// The time that the call has waited.
+        timeout: Duration,
+        /// The limit that the primary has named.
+        cause: Overload,
+    },
+    /// The session ended after the request was sent. Resuming it returns the result, unless it was closed.
     #[error(transparent)]
     SessionFailed(SessionError),
+    /// [`crate::Client::close`] was called after the request was sent.
     #[error("the client was closed; resuming the session returns the result")]
     Closed,
     /// The request has executed.

@@ -4,6 +4,13 @@
 //! the bulk interface: the caller's thread does the I/O for any number of clients, and receives completions through a
 //! callback. `docs/client.md` describes both, and `examples/trade.rs` is a complete program.
 
+#![warn(missing_docs)]
+
+/// Compiles the program on the manual's page. Its other blocks are fragments, marked `ignore`.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/client.md")]
+struct ManualPage;
+
 mod background;
 mod client;
 mod connection;

@@ -5,10 +5,12 @@ use kestrel_protocol::engine::AdminOperation;
 
 use crate::NotSent;
 
+/// A value that a [`crate::Session`] can submit.
 pub trait Operation {
     /// Whether the engine executes it on a firm's authority, instead of the application.
     const IS_ADMINISTRATIVE: bool = false;
 
+    /// Appends its encoding, of at most 256 bytes.
     fn encode_into(&self, output: &mut Vec<u8>);
 
     /// Refuses an operation that must not be sent.

@@ -9,8 +9,10 @@ use serde::Deserialize;
 
 use crate::{Error, Rejection, UnknownCause};
 
+/// The verified answer to a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
+    /// The request's number in its session.
     pub number: RequestNumber,
     /// The index in the total order, if the application executed the request.
     pub position: Option<Position>,
@@ -18,6 +20,7 @@ pub struct Response {
     pub result: Vec<u8>,
     /// `None` for a result that was recovered from an earlier process.
     pub path: Option<Path>,
+    /// Set if the request had [`crate::RequestOptions::needs_receipt`].
     pub receipt: Option<Box<Receipt>>,
     /// Set if a recovered or unclaimed request had expired, was voided or was over a limit. An awaited one returns an error instead.
     pub rejection: Option<Rejection>,

@@ -15,6 +15,30 @@ use crate::results::{Claim, Ending, Results, SharedSession};
 use crate::{Client, Error, Operation, Response};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
+///
+/// ```no_run
+/// use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side};
+/// use kestrel_client::{Error, Session};
+///
+/// # async fn trade(session: Session) -> anyhow::Result<()> {
+/// let id = ClientOrderId(session.get_next_number().0);
+/// let order = NewOrder::new(id, "ACME".parse()?, Side::Buy, Some("99.50".parse()?), Quantity(100));
+/// let cancel = Operation::Cancel {
+///     client_order_id: ClientOrderId(id.0 + 1),
+///     original_client_order_id: id,
+/// };
+///
+/// // Both are in flight at once, and execute in this order.
+/// for pending in [session.submit(&Operation::New(order))?, session.submit(&cancel)?] {
+///     match pending.await?.get_order_result() {
+///         Ok(quantities) => println!("{quantities:?}"),
+///         Err(Error::Rejected(reason)) => println!("rejected: {reason}"),
+///         Err(error) => return Err(error.into()),
+///     }
+/// }
+/// # Ok(())
+/// # }
+/// ```
 #[derive(Clone)]
 pub struct Session {
     pub(crate) client: Client,
@@ -22,6 +46,7 @@ pub struct Session {
 }
 
 impl Session {
+    /// Returns the id with which it was opened.
     pub fn get_id(&self) -> SessionId {
         self.shared.id
     }
@@ -54,6 +79,7 @@ impl Session {
         self.submit_with(operation, RequestOptions::default())
     }
 
+    /// Like [`Self::submit`], with an expiry or a receipt.
     pub fn submit_with<T: Operation>(
         &self,
         operation: &T,
@@ -167,6 +193,7 @@ pub struct Pending {
 }
 
 impl Pending {
+    /// Returns the request's number in its session.
     pub fn get_number(&self) -> RequestNumber {
         self.number
     }

@@ -17,6 +17,22 @@ use crate::background::Task;
 /// The final events of one topic, in order and without gaps. It continues across reconnections and replica restarts.
 ///
 /// The replicas send only as fast as [`Self::next`] is called. Dropping the stream ends the subscription.
+///
+/// ```no_run
+/// use kestrel_book::{Event, EventKind};
+/// use kestrel_client::{Client, Start, Topic};
+///
+/// # async fn follow_fills(client: Client) -> anyhow::Result<()> {
+/// let mut stream = client.subscribe(Topic::Private, Start::Latest).await?;
+/// loop {
+///     for event in stream.next().await?.events {
+///         if let EventKind::Execution(fill) = event.decode::<Event>()?.kind {
+///             println!("{} {} at {}", fill.quantity, fill.symbol, fill.price);
+///         }
+///     }
+/// }
+/// # }
+/// ```
 pub struct EventStream {
     client: Client,
     subscriber: Subscriber,

@@ -46,6 +46,7 @@ impl Default for Subscriptions {
 }
 
 impl Subscriptions {
+    /// Starts a subscription of the driver's client `client_index`.
     pub fn subscribe(
         &mut self,
         driver: &Driver,
@@ -70,6 +71,7 @@ impl Subscriptions {
         handle
     }
 
+    /// Ends a subscription.
     pub fn unsubscribe(&mut self, driver: &mut Driver, handle: SubscriptionHandle) {
         if let Some(entry) = self.entries.remove(&handle) {
             self.deadlines.remove(&(entry.deadline, handle));
@@ -94,6 +96,7 @@ impl Subscriptions {
         deadline.saturating_sub(self.start_time.elapsed())
     }
 
+    /// Takes the fields of a [`crate::Event::Stream`] of the client `client_index`.
     pub fn handle_message(&mut self, client_index: usize, replica: ReplicaId, payload: &[u8]) {
         let Some(id) = SubscriptionId::from_message(payload) else {
             return;
