@@ -484,6 +484,10 @@ impl StateMachine for Book {
         self.read_usage(holder)
     }
 
+    fn is_client_cancellation(operation: &[u8]) -> bool {
+        kestrel_protocol::codec::decode(operation) == Ok(Operation::CancelClientOrders)
+    }
+
     fn release_client(&mut self, firm: ReplicaId, client: ClientId) {
         self.free_client(firm, client);
     }

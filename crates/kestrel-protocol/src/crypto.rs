@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::hash::Hasher as _;
+use std::sync::OnceLock;
 
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
@@ -37,6 +38,7 @@ pub enum Domain {
     Stored = 19,
     Membership = 20,
     ConfigurationVote = 21,
+    LinkKey = 22,
     Approval = 32,
     QuorumChange = 33,
     StreamEvents = 48,
@@ -126,7 +128,7 @@ impl fmt::Debug for Signature {
 pub struct PublicKey {
     /// Ed25519 verification key.
     pub signing: [u8; 32],
-    /// X25519 key, for links and MAC keys.
+    /// X25519 key, for MAC keys only. Links use a [`LinkKey`].
     pub exchange: [u8; 32],
 }
 
@@ -152,11 +154,48 @@ pub trait Verifier: Send + Sync {
     fn verify_all(&self, checks: &[SignatureCheck<'_>]) -> bool;
 }
 
-/// An Ed25519 key and an X25519 key, both derived from one seed.
+/// The X25519 key of a replica's handshakes. Its Ed25519 key certifies it in each, so no file names it.
+#[derive(Clone)]
+pub struct LinkKey {
+    pub secret: [u8; 32],
+    pub certificate: Signature,
+}
+
+fn compute_link_digest(public_key: &[u8]) -> Digest {
+    Digest::from_parts(Domain::LinkKey, &[public_key])
+}
+
+impl PublicKey {
+    /// Returns whether `certificate` is this key's signature of the X25519 key `link_key`.
+    pub fn certifies_link_key(&self, link_key: &[u8], certificate: &Signature) -> bool {
+        Ed25519Verifier.verify_all(&[SignatureCheck {
+            key: self,
+            digest: compute_link_digest(link_key),
+            signature: certificate,
+        }])
+    }
+}
+
+fn derive_exchange_key(secret: &[u8; 32]) -> (agreement::PrivateKey, [u8; 32]) {
+    let key =
+        agreement::PrivateKey::from_private_key(&X25519, secret).expect("the key has 32 bytes");
+    let public_key = key
+        .compute_public_key()
+        .expect("every X25519 secret has a public key");
+    let public_key = public_key
+        .as_ref()
+        .try_into()
+        .expect("an X25519 key has 32 bytes");
+    (key, public_key)
+}
+
+/// An Ed25519 key, an X25519 key for MACs and another for links, all derived from one seed.
 pub struct SecretKey {
     signing: Ed25519KeyPair,
     exchange: agreement::PrivateKey,
-    exchange_secret: [u8; 32],
+    link_secret: [u8; 32],
+    /// Only a replica needs it.
+    link_key: OnceLock<LinkKey>,
     public_key: PublicKey,
 }
 
@@ -166,33 +205,32 @@ impl SecretKey {
         let exchange_secret = blake3::derive_key("kestrel v1 exchange key", seed);
         let signing =
             Ed25519KeyPair::from_seed_unchecked(&signing_seed).expect("the seed has 32 bytes");
-        let exchange = agreement::PrivateKey::from_private_key(&X25519, &exchange_secret)
-            .expect("the key has 32 bytes");
-        let exchange_public = exchange
-            .compute_public_key()
-            .expect("every X25519 secret has a public key");
+        let (exchange, exchange_public) = derive_exchange_key(&exchange_secret);
         let public_key = PublicKey {
             signing: signing
                 .public_key()
                 .as_ref()
                 .try_into()
                 .expect("an Ed25519 key has 32 bytes"),
-            exchange: exchange_public
-                .as_ref()
-                .try_into()
-                .expect("an X25519 key has 32 bytes"),
+            exchange: exchange_public,
         };
         Self {
             signing,
             exchange,
-            exchange_secret,
+            link_secret: blake3::derive_key("kestrel v1 link key", seed),
+            link_key: OnceLock::new(),
             public_key,
         }
     }
 
-    /// Returns the X25519 secret, for the link handshake.
-    pub fn get_exchange_secret(&self) -> &[u8; 32] {
-        &self.exchange_secret
+    pub fn get_link_key(&self) -> &LinkKey {
+        self.link_key.get_or_init(|| {
+            let (_, public_key) = derive_exchange_key(&self.link_secret);
+            LinkKey {
+                secret: self.link_secret,
+                certificate: self.sign(&compute_link_digest(&public_key)),
+            }
+        })
     }
 }
 

@@ -182,6 +182,11 @@ pub trait StateMachine: Sized + Send + 'static {
         BookUsage::default()
     }
 
+    /// Returns whether `operation`, under `Authority::Firm`, only cancels all of its client's orders.
+    fn is_client_cancellation(_operation: &[u8]) -> bool {
+        false
+    }
+
     /// Frees the state that only the revoked `client` could use.
     fn release_client(&mut self, _firm: ReplicaId, _client: ClientId) {}
 

@@ -3,13 +3,16 @@
 //! The initiator sends the preface, which is also the Noise prologue, and the first handshake message. The responder
 //! sends the second, or a refusal. The initiator then sends an empty transport record. The responder accepts the link
 //! only on that record, which depends on its own ephemeral key, so a replayed handshake never displaces a live link.
+//!
+//! A replica sends its link key in the handshake, and as the payload the signature by which its key in the
+//! configuration certifies that.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec::{self, WIRE_VERSION};
-use kestrel_protocol::crypto::{Digest, PublicKey, SecretKey};
+use kestrel_protocol::crypto::{Digest, LinkKey, PublicKey, SecretKey, Signature};
 use kestrel_protocol::ids::ReplicaId;
 use snow::{Builder, HandshakeState};
 
@@ -25,9 +28,11 @@ const MAGIC: &[u8; 4] = b"KSTL";
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u16>();
 /// The header, the link kind, the initiator's replica id or the requested configuration, and the cluster id.
 const PREFACE_BYTES: usize = HEADER_BYTES + 1 + size_of::<u16>() + size_of::<Digest>();
-const EPHEMERAL_KEY_BYTES: usize = 32;
-/// An ephemeral key and the tag of an empty payload.
-const HANDSHAKE_MESSAGE_BYTES: usize = EPHEMERAL_KEY_BYTES + TAG_BYTES;
+const KEY_BYTES: usize = 32;
+/// An ephemeral key, a link key and its certificate.
+const CERTIFIED_MESSAGE_BYTES: usize = 2 * KEY_BYTES + size_of::<Signature>();
+/// The same with the latter two encrypted.
+const HANDSHAKE_MESSAGE_BYTES_MAX: usize = CERTIFIED_MESSAGE_BYTES + 2 * TAG_BYTES;
 
 /// The byte after the header of a refusal.
 const REFUSAL_WIRE_VERSION: u8 = 1;
@@ -60,13 +65,21 @@ impl LinkKind {
         .find(|kind| *kind as u8 == byte)
     }
 
-    fn create_builder(self, preface: &[u8]) -> Result<Builder<'_>, snow::Error> {
+    fn create_builder<'a>(
+        self,
+        preface: &'a [u8],
+        local_key: Option<&'a LinkKey>,
+    ) -> Result<Builder<'a>, snow::Error> {
         let protocol_name = match self {
-            Self::Peer | Self::Backfill => "Noise_KK_25519_AESGCM_SHA256",
-            Self::Client => "Noise_NK_25519_AESGCM_SHA256",
+            Self::Peer | Self::Backfill => "Noise_IX_25519_AESGCM_SHA256",
+            Self::Client => "Noise_NX_25519_AESGCM_SHA256",
             Self::Relay | Self::Configuration => "Noise_NN_25519_AESGCM_SHA256",
         };
-        Builder::new(protocol_name.parse()?).prologue(preface)
+        let builder = Builder::new(protocol_name.parse()?).prologue(preface)?;
+        match local_key {
+            Some(key) => builder.local_private_key(&key.secret),
+            None => Ok(builder),
+        }
     }
 }
 
@@ -119,6 +132,8 @@ pub enum Identity {
 pub(crate) struct Initiator {
     pub socket: Socket,
     noise: HandshakeState,
+    /// The key that must certify the responder, unless that is a relay.
+    remote_key: Option<PublicKey>,
     limits: LinkLimits,
 }
 
@@ -138,25 +153,23 @@ impl Initiator {
         };
         let preface = create_preface(kind, sender, cluster_id);
 
-        let builder = kind.create_builder(&preface)?;
-        let builder = match target {
+        let (remote_key, local_key) = match target {
             Target::Peer { key, local_key, .. } | Target::Backfill { key, local_key, .. } => {
-                builder
-                    .remote_public_key(&key.exchange)?
-                    .local_private_key(local_key.get_exchange_secret())?
+                (Some(*key), Some(local_key.get_link_key()))
             }
-            Target::Replica { key } => builder.remote_public_key(&key.exchange)?,
-            Target::Relay => builder,
+            Target::Replica { key } => (Some(*key), None),
+            Target::Relay => (None, None),
         };
-        let mut noise = builder.build_initiator()?;
+        let mut noise = kind
+            .create_builder(&preface, local_key)?
+            .build_initiator()?;
 
         socket.output.append(&preface);
-        socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| {
-            noise.write_message(&[], message)
-        })?;
+        queue_handshake_message(&mut socket, &mut noise, local_key)?;
         Ok(Self {
             socket,
             noise,
+            remote_key,
             limits,
         })
     }
@@ -168,7 +181,7 @@ impl Initiator {
         // Read as a record, a refusal is incomplete, so it is still in the input when the connection closes.
         match self.socket.receive_record() {
             Ok(Some(message)) => {
-                self.noise.read_message(message, &mut [])?;
+                read_handshake_message(&mut self.noise, message, self.remote_key.as_ref())?;
                 Ok(true)
             }
             Ok(None) => Ok(false),
@@ -181,6 +194,37 @@ impl Initiator {
         let mut link = Link::new(self.socket, self.noise, None, self.limits)?;
         link.send_confirmation()?;
         Ok(link)
+    }
+}
+
+fn queue_handshake_message(
+    socket: &mut Socket,
+    noise: &mut HandshakeState,
+    local_key: Option<&LinkKey>,
+) -> Result<(), LinkError> {
+    let payload = local_key.map_or(&[][..], |key| &key.certificate.0);
+    socket.queue_record(HANDSHAKE_MESSAGE_BYTES_MAX, |message| {
+        noise.write_message(payload, message)
+    })
+}
+
+/// Reads `message`, and requires that `remote_key`, if there is one, certifies the link key in it.
+fn read_handshake_message(
+    noise: &mut HandshakeState,
+    message: &[u8],
+    remote_key: Option<&PublicKey>,
+) -> Result<(), LinkError> {
+    let mut certificate = Signature([0; 64]);
+    noise.read_message(message, &mut certificate.0)?;
+
+    let is_certified = |key: &PublicKey| {
+        let link_key = noise.get_remote_static();
+        link_key.is_some_and(|link_key| key.certifies_link_key(link_key, &certificate))
+    };
+    if remote_key.is_none_or(is_certified) {
+        Ok(())
+    } else {
+        Err(Mismatch::Key.into())
     }
 }
 
@@ -294,46 +338,37 @@ fn answer_preface(
 
     let preface = socket.input.get_data()[..PREFACE_BYTES].to_vec();
     let (kind, sender) = parse_preface(&preface[HEADER_BYTES..], cluster_id)?;
-    let message_bytes = if kind == LinkKind::Relay {
-        EPHEMERAL_KEY_BYTES
-    } else {
-        HANDSHAKE_MESSAGE_BYTES
+    let message_bytes = match kind {
+        LinkKind::Peer | LinkKind::Backfill => CERTIFIED_MESSAGE_BYTES,
+        _ => KEY_BYTES,
     };
     let input_bytes = PREFACE_BYTES + RECORD_HEADER_BYTES + message_bytes;
     if !socket.fill_input(input_bytes)? {
         return Ok(None);
     }
 
-    let builder = kind.create_builder(&preface)?;
-    let (builder, peer) = match (kind, identity) {
+    let (local_key, remote_key) = match (kind, identity) {
         (LinkKind::Peer | LinkKind::Backfill, Identity::Replica { key, replica_keys }) => {
             let sender_key = replica_keys.get(sender.to_index()).ok_or(Mismatch::Key)?;
-            let builder = builder.local_private_key(key.get_exchange_secret())?;
-            (
-                builder.remote_public_key(&sender_key.exchange)?,
-                Some(sender),
-            )
+            (Some(key.get_link_key()), Some(sender_key))
         }
-        (LinkKind::Client, Identity::Replica { key, .. }) => {
-            (builder.local_private_key(key.get_exchange_secret())?, None)
-        }
-        (LinkKind::Relay, Identity::Relay) => (builder, None),
+        (LinkKind::Client, Identity::Replica { key, .. }) => (Some(key.get_link_key()), None),
+        (LinkKind::Relay, Identity::Relay) => (None, None),
         _ => return Err(Mismatch::LinkKind.into()),
     };
-    let mut noise = builder.build_responder()?;
+    let mut noise = kind
+        .create_builder(&preface, local_key)?
+        .build_responder()?;
 
     let (header, message) =
         socket.input.consume(input_bytes)[PREFACE_BYTES..].split_at(RECORD_HEADER_BYTES);
     if header != (message_bytes as u16).to_be_bytes() {
         return Err(LinkError::UnknownProtocol);
     }
-    noise
-        .read_message(message, &mut [])
-        .or(Err(Mismatch::Key))?;
+    read_handshake_message(&mut noise, message, remote_key)?;
 
-    socket.queue_record(HANDSHAKE_MESSAGE_BYTES, |message| {
-        noise.write_message(&[], message)
-    })?;
+    queue_handshake_message(socket, &mut noise, local_key)?;
+    let peer = remote_key.map(|_| sender);
     socket.write()?;
     Ok(Some(Response { noise, kind, peer }))
 }

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::crypto::{Digest, SecretKey, Signer};
+use kestrel_protocol::crypto::{Digest, PublicKey, SecretKey, Signer};
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_transport::*;
 use mio::{Events, Poll, Token};
@@ -200,10 +200,30 @@ fn wrong_keys_clusters_and_kinds_are_refused_with_their_reason() {
     for (target, cluster_id, expected) in cases {
         let mut fixture = Fixture::new(create_replica_identity(), target, cluster_id);
         fixture.run_until(|fixture| fixture.failures.len() == 2);
+        // A client finds the wrong key itself, and the listener then sees the connection close.
+        fixture.run_until(|fixture| fixture.listener.get_refusal_count() == 2);
         assert!(fixture.accepted.is_empty());
-        assert_eq!(fixture.listener.get_refusal_count(), 2);
         assert_eq!(fixture.dialer.get_address().get_mismatch(), Some(expected));
     }
+}
+
+#[test]
+fn link_key_is_not_the_key_of_the_client_macs() {
+    let mut fixture = Fixture::new(
+        create_replica_identity(),
+        create_client_target(),
+        CLUSTER_ID,
+    );
+    let key = PublicKey {
+        exchange: create_key(1).get_public_key().exchange,
+        ..create_key(0).get_public_key()
+    };
+    fixture.dialer.set_target(Target::Replica { key });
+    fixture.run_until(|fixture| fixture.accepted.len() == 1);
+
+    let key = create_key(0);
+    let public_key = key.get_public_key();
+    assert!(!public_key.certifies_link_key(&public_key.exchange, &key.get_link_key().certificate));
 }
 
 #[test]
@@ -237,8 +257,8 @@ fn replayed_handshake_yields_no_link() {
             to.write_all(&bytes).unwrap();
             bytes
         };
-        let first_message = forward(true, 41 + 50);
-        forward(false, 50);
+        let first_message = forward(true, 41 + 130);
+        forward(false, 162);
         [first_message, forward(true, 18)].concat()
     });
     fixture.run_until(|fixture| fixture.accepted.len() == 1);

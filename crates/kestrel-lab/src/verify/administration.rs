@@ -1,6 +1,8 @@
 //! Plain rules for the firms' operations, as far as they decide which requests execute and what the book holds.
 
+use kestrel_book::Operation;
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, PublicKey, SignatureCheck};
 use kestrel_protocol::engine::{
     AdminOperation, CLOSED_SESSIONS_MAX, QuorumChange, SignatureEvidence,
@@ -61,6 +63,27 @@ impl Registry {
                     },
                     operation,
                 ));
+            }
+            AdminOperation::ExecuteForClient {
+                client,
+                session,
+                operation,
+            } => {
+                let firm = self
+                    .clients
+                    .get(&client)
+                    .filter(|client| client.is_revoked)?
+                    .firm;
+                let is_allowed = self.is_firm_suspended(firm)
+                    && operation == codec::encode(&Operation::CancelClientOrders);
+                let context = Context {
+                    client,
+                    firm,
+                    session,
+                    authority: Authority::Firm(firm),
+                    ..*sender
+                };
+                return is_allowed.then_some((context, operation));
             }
             AdminOperation::Approve { round, operation } => {
                 let is_quorum = self.approvals.add_approval(
@@ -174,6 +197,7 @@ impl Registry {
             }
             QuorumChange::SetMember { firm, seat } => self.is_seat_valid(firm, &seat),
             QuorumChange::SetLimits(changes) => self.are_limits_valid(&changes),
+            QuorumChange::SuspendFirm(firm) => self.can_suspend_firm(firm),
             QuorumChange::Reinstate(client) => self
                 .clients
                 .get(&client)
@@ -208,6 +232,7 @@ impl Registry {
             }
             QuorumChange::SetMember { firm, seat } => self.set_seat(firm, seat),
             QuorumChange::SetLimits(changes) => self.set_limits(&changes),
+            QuorumChange::SuspendFirm(firm) => self.suspend_firm(firm),
             QuorumChange::Suspend(client) => self.get_client(client).is_suspended = true,
             QuorumChange::Reinstate(client) => {
                 let client = self.get_client(client);

@@ -1,4 +1,4 @@
-//! Plain rules for the changes of members and of limits.
+//! Plain rules for the changes of members and of limits, and for the suspension of a firm.
 
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::engine::LimitChanges;
@@ -71,6 +71,32 @@ impl Registry {
         self.limits = changes
             .apply_to(&self.limits)
             .expect("the changes are valid");
+    }
+
+    pub fn is_firm_suspended(&self, firm: ReplicaId) -> bool {
+        self.clients[&ClientId::from_firm(firm)].is_suspended
+            && self.members.joining_firm != Some(firm)
+    }
+
+    pub fn can_suspend_firm(&self, firm: ReplicaId) -> bool {
+        let mut clients = self.clients.iter();
+        let has_unrevoked_client = clients.any(|(id, client)| {
+            client.firm == firm && *id != ClientId::from_firm(firm) && !client.is_revoked
+        });
+        firm.to_index() < self.firms.len()
+            && self.members.joining_firm != Some(firm)
+            && (has_unrevoked_client || !self.is_firm_suspended(firm))
+    }
+
+    pub fn suspend_firm(&mut self, firm: ReplicaId) {
+        self.approvals.remove_firm(firm);
+        for (id, client) in &mut self.clients {
+            if *id == ClientId::from_firm(firm) {
+                client.is_suspended = true;
+            } else if client.firm == firm {
+                client.is_revoked = true;
+            }
+        }
     }
 
     pub fn start_view(&mut self, view: View) {

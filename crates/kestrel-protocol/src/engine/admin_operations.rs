@@ -21,7 +21,8 @@ pub enum AdminOperation<'a> {
     RevokeClient {
         client: ClientId,
     },
-    /// Executes `operation` for one of the firm's clients, whatever its status, under `Authority::Firm`.
+    /// Executes `operation` for one of the firm's clients, whatever its status, under `Authority::Firm`. Any firm
+    /// may cancel all orders of a revoked client of a suspended firm.
     ExecuteForClient {
         client: ClientId,
         session: SessionId,
@@ -83,6 +84,11 @@ pub enum AdminOperation<'a> {
     /// Returns one page of the pending approvals of all firms. The first page starts at the default digest.
     ListApprovals {
         start: Digest,
+    },
+    /// Like `ListClients`, for any firm that is suspended.
+    ListSuspendedClients {
+        firm: ReplicaId,
+        start: ClientId,
     },
 }
 
@@ -199,4 +205,6 @@ pub enum AdminError {
         "a limit is out of its range, or session_window or results_per_client_max would decrease"
     )]
     InvalidLimits,
+    #[error("the firm is not suspended")]
+    FirmNotSuspended,
 }

@@ -46,8 +46,12 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 session,
                 operation,
             } => {
-                let client = self.find_own_client(firm, client)?;
-                Ok(self.apply_operation(client, session, Authority::Firm(firm), operation))
+                let client = match self.find_suspended_client(client, operation) {
+                    Some(client) => client,
+                    None => self.find_own_client(firm, client)?,
+                };
+                let authority = Authority::Firm(self.state.clients[client].registration.firm);
+                Ok(self.apply_operation(client, session, authority, operation))
             }
             AdminOperation::Approve { round, operation } => {
                 let pending = self.count_approval(
@@ -91,6 +95,9 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 .state
                 .list_sessions(self.find_own_client(firm, client)?, start)),
             AdminOperation::ListApprovals { start } => Ok(self.state.list_approvals(start)),
+            AdminOperation::ListSuspendedClients { firm, start } => {
+                self.list_suspended_clients(firm, start)
+            }
             AdminOperation::GetQuotas(client) => self.get_quotas(firm, client),
             AdminOperation::CloseSessions {
                 client,
@@ -160,16 +167,19 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         Ok(AdminResult::Registered)
     }
 
-    pub(super) fn revoke_client(&mut self, index: ClientIndex) {
-        let registration = self.state.clients[index].registration;
-        if !registration.is_revoked {
+    pub(super) fn revoke_key(&mut self, index: ClientIndex) {
+        if !self.state.clients[index].registration.is_revoked {
             self.state.clients.set_revoked(index, true);
             self.undo.record_change(Change::ClientRevoked(index));
             self.state.apply_client_quotas(index);
             self.publish_client(index);
         }
+    }
 
+    pub(super) fn revoke_client(&mut self, index: ClientIndex) {
+        self.revoke_key(index);
         if !self.state.configuration.has_initial_rules() {
+            let registration = self.state.clients[index].registration;
             let state_machine = &mut self.state.state_machine;
             state_machine.release_client(registration.firm, registration.id);
         }

@@ -12,6 +12,7 @@ mod clients;
 mod configuration;
 mod encoding;
 mod execution;
+mod firm_suspension;
 mod lifecycle;
 mod listings;
 mod observation;

@@ -29,6 +29,9 @@ pub enum QuorumChange {
     SetMember { firm: ReplicaId, seat: Seat },
     /// Replaces limits, in a new configuration.
     SetLimits(LimitChanges),
+    /// Suspends a firm's key, withdraws its approvals and revokes all its clients. Any firm may then cancel their
+    /// orders. `Reinstate` or a new key ends the suspension.
+    SuspendFirm(ReplicaId),
 }
 
 impl QuorumChange {
@@ -99,6 +102,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
             }
             QuorumChange::SetMember { firm, seat } => self.replace_seat(firm, seat),
             QuorumChange::SetLimits(changes) => self.change_limits(&changes)?,
+            QuorumChange::SuspendFirm(firm) => self.suspend_firm(firm),
         }
         Ok(AdminResult::Applied)
     }
@@ -141,6 +145,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
             QuorumChange::SetLimits(changes) => {
                 self.state.configuration.check_limit_changes(&changes)?
             }
+            QuorumChange::SuspendFirm(firm) => self.check_firm_suspension(firm)?,
         };
         match change {
             _ if is_in_effect => Err(AdminError::AlreadyInEffect),

@@ -56,6 +56,10 @@ impl StateMachine for Recorder {
         operation == CANCELLATION
     }
 
+    fn is_client_cancellation(operation: &[u8]) -> bool {
+        operation == CANCELLATION
+    }
+
     fn create(_: &[u8], _: Mode) -> Result<Self, DecodeError> {
         Ok(Self::default())
     }

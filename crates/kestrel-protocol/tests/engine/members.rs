@@ -6,18 +6,20 @@ use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::cluster::{Cluster, Limits, Member, REPLICA_COUNT_MAX};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, SecretKey, Signature, Signer};
-use kestrel_protocol::engine::AdminOperation::{ApproveChange, GetApprovals};
+use kestrel_protocol::engine::AdminOperation::{
+    ApproveChange, ExecuteForClient, GetApprovals, ListSuspendedClients,
+};
 use kestrel_protocol::engine::{
     AdminError, AdminResult, ClientStatus, Engine, LimitChanges, QuorumChange,
 };
-use kestrel_protocol::ids::{Epoch, ReplicaId, View};
+use kestrel_protocol::ids::{Epoch, ReplicaId, SessionId, View};
 use kestrel_protocol::membership::{
     CONFIGURATION_NUMBER_MAX, CONFIGURATION_PROOF_BYTES_MAX, ChainError, ConfigurationProof,
     Membership, SEAT_ADDRESSES_BYTES_MAX, Seat, SeatAddresses,
 };
-use kestrel_protocol::request::{OPERATION_BYTES_MAX, Outcome, SessionError};
+use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Outcome, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
-use kestrel_protocol::state_machine::Mode;
+use kestrel_protocol::state_machine::{Authority, Mode};
 
 use crate::fixture::*;
 
@@ -206,6 +208,65 @@ fn limits_change_within_their_ranges_and_windows_never_shrink() {
         matches!(outcomes[..], [Outcome::Refused(_)]),
         "{outcomes:?}"
     );
+}
+
+#[test]
+fn other_firms_may_only_cancel_the_orders_of_a_suspended_firm() {
+    let mut fixture = Fixture::new(Limits::default());
+    let firm = ReplicaId(0);
+    let execute = |operation| ExecuteForClient {
+        client: CLIENT,
+        session: SessionId(0),
+        operation,
+    };
+    let list = ListSuspendedClients {
+        firm,
+        start: CLIENT,
+    };
+    let not_own = AdminResult::Refused(AdminError::NotOwnClient);
+    assert_eq!(
+        administer_as_firm(&mut fixture, 1, execute(CANCELLATION)),
+        not_own
+    );
+    assert_eq!(
+        administer_as_firm(&mut fixture, 1, list),
+        AdminResult::Refused(AdminError::FirmNotSuspended)
+    );
+    let sequence = fixture.engine.get_point().sequence;
+    let expected = create_snapshot(&fixture.engine);
+
+    let change = QuorumChange::SuspendFirm(firm);
+    assert_eq!(
+        approve_as_quorum(&mut fixture, change, None),
+        AdminResult::Applied
+    );
+    assert_eq!(
+        approve_as_quorum(&mut fixture, change, None),
+        AdminResult::Refused(AdminError::AlreadyInEffect)
+    );
+    fixture.assert_outcome(
+        create_request(1, Action::Execute(b"a")),
+        Outcome::Refused(SessionError::Revoked),
+    );
+    let outcomes = fixture.execute_requests(get_firm_client(0), &[create_open_request(0, 1, 7)]);
+    assert_eq!(outcomes, [Outcome::Refused(SessionError::Suspended)]);
+
+    let listing = administer_as_firm(&mut fixture, 1, list);
+    assert!(
+        matches!(listing, AdminResult::Clients { clients, next: None } if clients.len() == 1 && clients[0].client == CLIENT)
+    );
+    assert_eq!(
+        administer_as_firm(&mut fixture, 1, execute(b"query")),
+        not_own
+    );
+    administer_as_firm(&mut fixture, 1, execute(CANCELLATION));
+    assert_eq!(
+        fixture.get_calls(),
+        [Call::new(CLIENT, Authority::Firm(firm), CANCELLATION)]
+    );
+
+    fixture.engine.roll_back(sequence);
+    assert_eq!(create_snapshot(&fixture.engine), expected);
 }
 
 /// Returns four members whose replica keys have the seeds 0 to 3.

@@ -525,7 +525,18 @@ fn trading_replica_prunes_each_export_and_the_series_verifies() {
     assert_contains(&report, "The orders files match the logs");
     let report = fixture.run("audit verify --log log-2 --trades trades-2");
     assert_contains(&report, "It omits the earlier batches");
-    assert_contains(&report, "Requests and trades are covered from batch");
+
+    // The rows begin after the previous log. If that ends exactly at a checkpoint, this log begins there too.
+    let previous_report = fixture.run("audit verify --log log-1");
+    let (_, remainder) = previous_report.split_once("through batch ").unwrap();
+    let previous_end: u64 = remainder.split(' ').next().unwrap().parse().unwrap();
+    let first_batch = format!("from batch {} ", previous_end + 1);
+    if !report.contains(&format!("The log is valid {first_batch}")) {
+        assert_contains(
+            &report,
+            &format!("Requests and trades are covered {first_batch}"),
+        );
+    }
 }
 
 #[test]

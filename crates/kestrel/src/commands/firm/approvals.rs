@@ -21,7 +21,8 @@ use kestrel_protocol::quota::{Quotas, Resource};
 use super::evidence::find_evidence;
 use super::market_changes::{MarketChangeArguments, describe_change, is_change_in_effect};
 use super::members::{
-    check_member_change, format_limit_changes, parse_limit_changes, read_member_change,
+    cancel_suspended_orders, check_member_change, format_limit_changes, parse_limit_changes,
+    read_member_change,
 };
 use super::quotas::{QuotaAssignment, format_quota};
 use super::{check_applied, execute_admin_operation};
@@ -30,6 +31,7 @@ use crate::connection::{Connection, FirmArguments};
 use crate::describe::describe_result;
 use crate::output::escape_control_characters;
 
+const APPLIED: &str = "applied";
 const IN_EFFECT: &str = "already in effect";
 /// Stands for the quotas that `kestrel cluster assemble` writes.
 const STANDARD_QUOTAS: &str = "standard";
@@ -48,6 +50,10 @@ pub enum ChangeKind {
     Suspend,
     /// End the suspension of clients
     Reinstate,
+    /// Suspend the keys of firms, revoke all their clients and cancel their orders
+    SuspendFirm,
+    /// End the suspension of the keys of firms
+    ReinstateFirm,
     /// Give a seat the keys and the addresses in a file from `kestrel keys firm`
     Member,
     /// Replace limits of the cluster, each given as NAME=VALUE
@@ -83,7 +89,7 @@ impl Display for ChangeKind {
 pub struct ChangeArguments {
     /// The kind of change
     change: Option<ChangeKind>,
-    /// The symbols, quotas, limits, dates, client ids or the firm file
+    /// The symbols, quotas, limits, dates, client ids, firm ids or the firm file
     #[arg(value_delimiter = ',')]
     values: Vec<String>,
     /// For `quotas`: the firms whose quotas change [default: all]
@@ -134,6 +140,9 @@ impl Display for Change {
                     seat.addresses
                 )
             }
+            Self::Engine(QuorumChange::SuspendFirm(firm)) => {
+                write!(formatter, "suspend-firm {firm}")
+            }
             Self::Engine(QuorumChange::SetLimits(changes)) => {
                 write!(formatter, "limits {}", format_limit_changes(&changes))
             }
@@ -177,6 +186,13 @@ impl ChangeArguments {
                 .collect(),
             ChangeKind::Reinstate => values
                 .map(|text| Change::Engine(QuorumChange::Reinstate(parse_client(text))))
+                .collect(),
+            ChangeKind::SuspendFirm => values
+                .map(|text| Change::Engine(QuorumChange::SuspendFirm(ReplicaId(parse_value(text)))))
+                .collect(),
+            ChangeKind::ReinstateFirm => values
+                .map(|text| ClientId::from_firm(ReplicaId(parse_value(text))))
+                .map(|client| Change::Engine(QuorumChange::Reinstate(client)))
                 .collect(),
             ChangeKind::Member => match &self.values[..] {
                 [path] => vec![Change::Engine(read_member_change(Path::new(path))?)],
@@ -274,14 +290,18 @@ pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
                     check_member_change(&connection.config, *firm, seat)?;
                 }
                 let evidence = collect_evidence(arguments, connection, change)?;
-                send_approval(
-                    connection,
-                    &AdminOperation::ApproveChange {
-                        round,
-                        change,
-                        evidence,
-                    },
-                )
+                let approval = AdminOperation::ApproveChange {
+                    round,
+                    change,
+                    evidence,
+                };
+                let state = send_approval(connection, &approval)?;
+                if let QuorumChange::SuspendFirm(firm) = change
+                    && [APPLIED, IN_EFFECT].contains(&&*state)
+                {
+                    cancel_suspended_orders(connection, firm)?;
+                }
+                Ok(state)
             }
         }
     })
@@ -454,5 +474,5 @@ fn send_approval(connection: &Connection, approval: &AdminOperation<'_>) -> anyh
             };
         }
     }
-    Ok("applied".to_owned())
+    Ok(APPLIED.to_owned())
 }

@@ -1,19 +1,22 @@
-//! The changes of members and of limits, each of which begins a new configuration.
+//! The changes of members and of limits, each of which begins a new configuration, and the suspension of a firm.
 
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use kestrel_config::{ClusterConfig, FirmAddresses};
 use kestrel_protocol::cluster::Member;
-use kestrel_protocol::engine::{LimitChanges, QuorumChange};
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::engine::{AdminOperation, AdminResult, LimitChanges, QuorumChange};
+use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::membership::Seat;
 use kestrel_protocol::status::ReplicaState;
 
+use super::{cancel_orders, execute_admin_operation};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
 use crate::commands::keys::read_firm_file;
+use crate::commands::market::read_pages;
+use crate::connection::Connection;
 
 /// Outlasts a view change, during which no replica is active.
 const ACTIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -82,4 +85,18 @@ pub fn check_member_change(
         );
         thread::sleep(STATUS_INTERVAL);
     }
+}
+
+/// Cancels the orders of every client of the suspended `firm`.
+pub fn cancel_suspended_orders(connection: &Connection, firm: ReplicaId) -> anyhow::Result<()> {
+    let clients = read_pages(ClientId(0), |start| {
+        let query = AdminOperation::ListSuspendedClients { firm, start };
+        match execute_admin_operation(connection, &query)? {
+            AdminResult::Clients { clients, next } => Ok((clients, next)),
+            result => bail!("unexpected result {result:?}"),
+        }
+    })?;
+    clients
+        .iter()
+        .try_for_each(|listed| cancel_orders(connection, listed.client))
 }
