@@ -34,8 +34,8 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
             return Err(AdminError::ConfigurationPending(configuration.number));
         }
 
-        let is_revoked = |index| self.state.clients[index].registration.is_revoked;
-        Ok(self.is_firm_suspended(firm) && self.iter_firm_clients(firm).all(is_revoked))
+        let unrevoked_count = self.state.clients.get_firm_usage(firm).clients;
+        Ok(self.is_firm_suspended(firm) && unrevoked_count == 0)
     }
 
     pub(super) fn suspend_firm(&mut self, firm: ReplicaId) {

@@ -140,6 +140,7 @@ impl AdminOperation<'_> {
             Ok(AdminOperation::CloseSessions { .. }) => 2 * super::CLOSED_SESSIONS_MAX as u64,
             Ok(
                 AdminOperation::ListClients { .. }
+                | AdminOperation::ListSuspendedClients { .. }
                 | AdminOperation::ListSessions { .. }
                 | AdminOperation::ListApprovals { .. },
             ) => 4 * BASE_UNITS,

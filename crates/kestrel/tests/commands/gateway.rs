@@ -2,7 +2,7 @@
 
 mod operation;
 mod quickfix;
-mod socket_trader;
+pub mod socket_trader;
 mod upgrade;
 
 use std::fs::{self, Permissions};

@@ -9,6 +9,8 @@ use kestrel_protocol::ids::ReplicaId;
 
 use crate::audit::trade_past_checkpoint;
 use crate::fixture::{Fixture, Process, TIMEOUT, assert_contains, is_running, wait_until};
+use crate::gateway::socket_trader::SocketTrader;
+use crate::gateway::{start_gateway, write_config};
 use crate::operations::Load;
 
 /// A cluster whose members change.
@@ -86,6 +88,15 @@ impl Venue {
         self.fixture.wait_for_all();
     }
 
+    /// Every seat moves except the first. A party with the first file needs one address at which a member answers.
+    fn choose_address(&self, id: usize) -> String {
+        if id == 0 {
+            self.get_address(id)
+        } else {
+            find_free_address()
+        }
+    }
+
     fn get_address(&self, id: usize) -> String {
         self.fixture.load_config().replica_addresses[id].to_string()
     }
@@ -100,13 +111,7 @@ fn all_seven_members_are_replaced_under_load_and_the_record_verifies_from_the_fi
     let mut venue = Venue::new(Fixture::create_cluster(7).start());
     let load = Load::start(&venue.fixture);
     for id in 0..7 {
-        // A party with the first file needs one address at which a member still answers.
-        let address = if id == 0 {
-            venue.get_address(id)
-        } else {
-            find_free_address()
-        };
-        venue.replace_member(id, &address);
+        venue.replace_member(id, &venue.choose_address(id));
         load.wait_for_completions();
     }
     assert_eq!(venue.fixture.read_json("status")["configuration_number"], 7);
@@ -268,6 +273,30 @@ fn client_behind_a_relay_follows_the_replacement_of_a_quorum() {
         &venue.fixture.read_file("relay/test.log"),
         "its key has been evicted",
     );
+}
+
+#[test]
+fn gateway_reports_a_fill_after_the_replacement_of_every_member() {
+    let mut venue = Venue::new(Fixture::create_cluster(4).start());
+    let port = write_config(&venue.fixture, "");
+    let _gateway = start_gateway(&venue.fixture, "gateway", port);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A");
+    trader
+        .send_message("D 11=a|55=KES|54=2|40=2|44=5|38=10")
+        .expect_message("150=0");
+    let next_number = trader.get_next_number();
+    drop(trader);
+
+    for id in 0..4 {
+        venue.replace_member(id, &venue.choose_address(id));
+    }
+    let mut trader = SocketTrader::log_on(port, "ALPHA", next_number);
+    trader.expect_message("35=A");
+    venue
+        .fixture
+        .run("order buy KES 4 --price 5 --client 1 --timeout 90");
+    trader.expect_message("150=F|11=a|14=4");
 }
 
 #[test]
