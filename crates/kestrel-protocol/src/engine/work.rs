@@ -135,6 +135,10 @@ impl AdminOperation<'_> {
                 AdminOperation::RegisterClient { .. }
                 | AdminOperation::ApproveChange {
                     evidence: Some(_), ..
+                }
+                | AdminOperation::ApproveChange {
+                    change: super::QuorumChange::SetMember { .. },
+                    ..
                 },
             ) => CURVE_OPERATION_UNITS,
             Ok(AdminOperation::CloseSessions { .. }) => 2 * super::CLOSED_SESSIONS_MAX as u64,

@@ -319,9 +319,13 @@ fn replica_that_sends_large_frames_is_read_slowly_and_closes_no_client_link() {
     let start = Instant::now();
     while flooder.count_frames() < 3 || start.elapsed() < Duration::from_secs(2) {
         trader.trade(10);
+        let attached = trader.driver.get_attached_replicas(0);
         assert_eq!(
-            trader.driver.get_attached_replicas(0).get_count(),
-            REPLICA_COUNT.into()
+            attached.get_count(),
+            REPLICA_COUNT.into(),
+            "{attached:?} through {:?} after {:?}",
+            trader.driver.get_relay(0),
+            start.elapsed()
         );
         assert_eq!(trader.driver.get_relay(0), Some(0));
     }
