@@ -145,6 +145,15 @@ impl BatchSource {
         self.take_batch(request_count, Generator::take_timed)
     }
 
+    /// Drops a request of the latest batch that did not execute, so that the session's next request takes its number.
+    pub fn drop_request(&mut self, session: SessionId, number: RequestNumber) {
+        let last_number = &mut self.sessions[session.0 as usize].0;
+        *last_number = (*last_number).min(RequestNumber(number.0 - 1));
+        if let Some(numbers) = self.in_flight.back_mut() {
+            numbers.retain(|entry| *entry != (session.0, number));
+        }
+    }
+
     fn take_batch(
         &mut self,
         request_count: usize,

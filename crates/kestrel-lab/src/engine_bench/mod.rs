@@ -12,7 +12,9 @@ use kestrel_book::Book;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::engine::Engine;
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::ids::{RequestNumber, Sequence, SessionId};
+use kestrel_protocol::quota::ReachedLimit;
+use kestrel_protocol::request::Outcome;
 use kestrel_protocol::state_machine::{EventSink, Mode, NoEvents};
 use kestrel_storage::RealDisk;
 use kestrel_stream::{StreamOptions, StreamService};
@@ -86,10 +88,73 @@ pub fn execute_and_commit(
     events: &mut impl EventSink,
 ) -> bool {
     let is_checkpoint = std::hint::black_box(engine.execute(batch, events)).is_checkpoint;
-    engine.commit(Sequence(
-        batch.get_sequence().0.saturating_sub(COMMIT_LAG_BATCHES),
-    ));
+    commit_earlier_batch(engine, batch);
     is_checkpoint
+}
+
+fn commit_earlier_batch(engine: &mut Engine<Book>, batch: &Batch) {
+    let sequence = batch.get_sequence().0.saturating_sub(COMMIT_LAG_BATCHES);
+    engine.commit(Sequence(sequence));
+}
+
+/// Executes `batch` like [`execute_and_commit`]. Returns the session and the number of each request that was throttled
+/// or followed a throttled one, and adds those and the refused ones to `unexecuted_count`.
+fn execute_flood_batch(
+    engine: &mut Engine<Book>,
+    batch: &Batch,
+    events: &mut impl EventSink,
+    unexecuted_count: &mut u64,
+) -> Vec<(SessionId, RequestNumber)> {
+    let mut throttled_requests = Vec::new();
+    engine.execute_with_outcomes(batch, events, |observed| match observed.outcome {
+        Outcome::Throttled | Outcome::OutOfOrder { .. } => {
+            throttled_requests.push((observed.request.session, observed.request.number));
+        }
+        Outcome::OverLimit(ReachedLimit::WorkShare(_)) => *unexecuted_count += 1,
+        _ => {}
+    });
+    commit_earlier_batch(engine, batch);
+    *unexecuted_count += throttled_requests.len() as u64;
+    throttled_requests
+}
+
+/// Returns the duration of each timed batch, and the number of requests that the shares of work kept from executing.
+fn time_batches(
+    arguments: &EngineBenchArguments,
+    engine: &mut Engine<Book>,
+    source: &mut BatchSource,
+    events: &mut impl EventSink,
+) -> (Vec<Duration>, u64) {
+    let request_count = arguments.batch_requests as usize;
+    // The request numbers of a flood's batch depend on the outcomes of the previous one.
+    let is_flood = arguments.workload.is_flood();
+    let group_batch_count = if is_flood {
+        1
+    } else {
+        GROUP_REQUEST_COUNT / request_count
+    };
+
+    let mut durations = Vec::new();
+    let mut unexecuted_count = 0;
+    while durations.len() * request_count < arguments.requests as usize {
+        let take_batch = |_| source.take_timed_batch(request_count, request_count as u64);
+        for batch in Vec::from_iter((0..group_batch_count).map(take_batch)) {
+            std::thread::sleep(Duration::from_micros(arguments.sleep_us));
+            let start_time = Instant::now();
+            let throttled_requests = if is_flood {
+                execute_flood_batch(engine, &batch, events, &mut unexecuted_count)
+            } else {
+                execute_and_commit(engine, &batch, events);
+                Vec::new()
+            };
+            durations.push(start_time.elapsed());
+
+            for (session, number) in throttled_requests {
+                source.drop_request(session, number);
+            }
+        }
+    }
+    (durations, unexecuted_count)
 }
 
 fn measure_engine(
@@ -114,24 +179,11 @@ fn measure_engine(
     while let Some(batch) = source.take_setup_batch() {
         execute_and_commit(&mut engine, &batch, events);
     }
-    let batch_request_count = arguments.batch_requests as usize;
-    let mut durations = Vec::new();
-    while durations.len() * batch_request_count < arguments.requests as usize {
-        let take_batch =
-            |_| source.take_timed_batch(batch_request_count, batch_request_count as u64);
-        for batch in (0..GROUP_REQUEST_COUNT / batch_request_count)
-            .map(take_batch)
-            .collect::<Vec<_>>()
-        {
-            std::thread::sleep(Duration::from_micros(arguments.sleep_us));
-            let start_time = Instant::now();
-            execute_and_commit(&mut engine, &batch, events);
-            durations.push(start_time.elapsed());
-        }
-    }
-    let request_count = (durations.len() * batch_request_count) as u64;
-    let (executed_count, expected_count) =
-        (engine.get_next_position().0, resting_orders + request_count);
+    let (mut durations, throttled_count) =
+        time_batches(arguments, &mut engine, &mut source, events);
+    let request_count = durations.len() as u64 * u64::from(arguments.batch_requests);
+    let executed_count = engine.get_next_position().0;
+    let expected_count = resting_orders + request_count - throttled_count;
     ensure!(
         executed_count == expected_count,
         "{executed_count} of {expected_count} requests executed"
@@ -142,6 +194,7 @@ fn measure_engine(
     };
     let report = serde_json::json!({
         "request_count": request_count,
+        "throttled_count": throttled_count,
         "ns_per_request": durations.iter().sum::<Duration>().as_nanos() as u64 / request_count,
         "batch_us": {"p50": get_quantile_us(0.5), "p99": get_quantile_us(0.99), "max": get_quantile_us(1.0)},
         "snapshot": (arguments.role == Role::Final).then(|| measure_snapshot(&engine, cluster)).transpose()?,
@@ -168,4 +221,29 @@ fn measure_snapshot(
     );
     let (write_ms, restore_ms) = (write_duration.as_millis(), restore_duration.as_millis());
     Ok(serde_json::json!({"bytes": snapshot.len(), "write_ms": write_ms, "restore_ms": restore_ms}))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    #[test]
+    fn every_flood_runs_although_the_engine_throttles_it() {
+        let floods = Workload::value_variants().iter().copied();
+        for workload in floods.filter(|workload| workload.is_flood()) {
+            let arguments = EngineBenchArguments {
+                role: Role::Speculative,
+                workload,
+                sessions: 256,
+                resting_orders: 1000,
+                requests: 100_000,
+                batch_requests: 512,
+                sleep_us: 0,
+                seed: 1,
+            };
+            measure_engine(&arguments, &mut NoEvents).unwrap();
+        }
+    }
 }
