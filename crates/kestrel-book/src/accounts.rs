@@ -1,5 +1,6 @@
 //! What each client and each firm holds in the book, and their limits.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use kestrel_memory::{NO_SLOT, Slab, Slot, SlotIndex};
@@ -60,6 +61,8 @@ pub struct FirmAccount {
 pub struct Accounts {
     pub clients: Slab<Account>,
     index: SlotIndex,
+    /// The slot that was found last. The requests of an envelope have one client.
+    recent_slot: Cell<Slot>,
     firms: [FirmAccount; REPLICA_COUNT_MAX],
 }
 
@@ -74,6 +77,7 @@ impl Default for Accounts {
         Self {
             clients: Slab::default(),
             index: SlotIndex::default(),
+            recent_slot: Cell::new(NO_SLOT),
             firms: [firm; _],
         }
     }
@@ -96,11 +100,14 @@ impl Accounts {
     }
 
     /// Returns [`NO_SLOT`] for a client without an account.
-    #[inline]
+    #[inline(always)]
     pub fn find_slot(&self, client: ClientId) -> Slot {
-        let is_match = |slot| self.clients[slot].client == Some(client);
-        let slot = self.index.find(self.hash_client(client), is_match);
-        slot.unwrap_or(NO_SLOT)
+        let is_match = |slot| self.get_account(slot).client == Some(client);
+        if !is_match(self.recent_slot.get()) {
+            let slot = self.index.find(self.hash_client(client), is_match);
+            self.recent_slot.set(slot.unwrap_or(NO_SLOT));
+        }
+        self.recent_slot.get()
     }
 
     /// Returns a new client's account for [`NO_SLOT`].
@@ -110,6 +117,7 @@ impl Accounts {
         self.clients.get(slot).unwrap_or(&UNUSED)
     }
 
+    #[inline(always)]
     pub fn find_account(&self, client: ClientId) -> &Account {
         self.get_account(self.find_slot(client))
     }

@@ -3,14 +3,44 @@
 
 const CONTINUATION_BIT: u8 = 0x80;
 
-/// Appends the encoding of an unsigned integer of 16 bits or more.
+/// The continuation bits of the eight bytes of a word.
+const CONTINUATION_BITS: u64 = u64::from_le_bytes([CONTINUATION_BIT; 8]);
+
+/// Appends the encoding of an unsigned integer of 16 bits or more. Values of two to eight bytes take no loop, whose
+/// end the processor would mispredict.
 #[inline(always)]
-pub fn write_varint(mut value: u64, output: &mut Vec<u8>) {
-    while value >= CONTINUATION_BIT.into() {
-        output.push(value as u8 | CONTINUATION_BIT);
-        value >>= 7;
+pub fn write_varint(value: u64, output: &mut Vec<u8>) {
+    if value < CONTINUATION_BIT.into() {
+        return output.push(value as u8);
     }
-    output.push(value as u8);
+    if value >> 56 != 0 {
+        output.extend_from_slice(&(spread_groups(value) | CONTINUATION_BITS).to_le_bytes());
+        output.push((value >> 56) as u8);
+        return output.extend((value >> 63 == 1).then_some(1));
+    }
+
+    let groups = spread_groups(value);
+    let unused_bit_count = groups.leading_zeros() & !7;
+    let word = groups | CONTINUATION_BITS >> 8 >> unused_bit_count;
+    let length = output.len() + 8 - unused_bit_count as usize / 8;
+    output.extend_from_slice(&word.to_le_bytes());
+    output.truncate(length);
+}
+
+/// Moves each seven of the low 56 bits to a byte of their own.
+#[inline(always)]
+fn spread_groups(value: u64) -> u64 {
+    let value = value & 0x0fff_ffff | (value << 4) & 0x0fff_ffff_0000_0000;
+    let value = value & 0x0000_3fff_0000_3fff | (value << 2) & 0x3fff_0000_3fff_0000;
+    value & 0x007f_007f_007f_007f | (value << 1) & 0x7f00_7f00_7f00_7f00
+}
+
+/// Reverts [`spread_groups`], and ignores the continuation bits.
+#[inline(always)]
+fn gather_groups(word: u64) -> u64 {
+    let word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
+    let word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
+    word & 0x0fff_ffff | (word & 0x0fff_ffff_0000_0000) >> 4
 }
 
 /// Holds the unread bytes. Each method returns `None` for malformed input.
@@ -41,6 +71,15 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     fn read_varint<const BITS: u32>(&mut self) -> Option<u64> {
+        if let Some(word) = self.0.first_chunk().copied().map(u64::from_le_bytes)
+            && BITS == u64::BITS
+            && word as u8 >= CONTINUATION_BIT
+            && let last_bits @ 1.. = !word & CONTINUATION_BITS
+        {
+            self.0 = &self.0[last_bits.trailing_zeros() as usize / 8 + 1..];
+            return Some(gather_groups(word & (last_bits ^ (last_bits - 1))));
+        }
+
         let mut value = 0;
         for index in 0..BITS.div_ceil(7) {
             let byte = *self.0.get(index as usize)?;

@@ -153,7 +153,7 @@ impl History {
 
         codec::encode_into(&audience, records);
         let event_offset = records.len();
-        codec::encode_into(&PageEvent { cursor, payload }, records);
+        PageEvent { cursor, payload }.encode_into(records);
         observe(cursor, &records[event_offset..]);
 
         self.index.end = cursor.next();

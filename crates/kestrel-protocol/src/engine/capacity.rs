@@ -122,8 +122,10 @@ impl<S: StateMachine> State<S> {
         if self.clients[client].cached_outcome_bytes >= scale(bytes_max) {
             return Some(ReachedLimit::ResultBytes(bytes_max));
         }
-        self.find_reached_quota(client, Resource::CachedResults, &scale)
-            .or_else(|| self.find_reached_quota(client, Resource::CachedResultBytes, &scale))
+        if let Some(limit) = self.find_reached_quota(client, Resource::CachedResults, &scale) {
+            return Some(limit);
+        }
+        self.find_reached_quota(client, Resource::CachedResultBytes, &scale)
     }
 }
 

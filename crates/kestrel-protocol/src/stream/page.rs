@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Cursor;
 use crate::crypto::{Digest, Domain};
 use crate::ids::Timestamp;
+use crate::varint::write_varint;
 
 /// Each batch's events, of any audience, are divided into segments of this many.
 pub const SEGMENT_EVENT_COUNT: u32 = 256;
@@ -97,4 +98,15 @@ pub struct PageEvent<'a> {
     pub cursor: Cursor,
     #[serde(with = "serde_bytes")]
     pub payload: &'a [u8],
+}
+
+impl PageEvent<'_> {
+    /// Equals [`crate::codec::encode_into`], without its call for each field.
+    #[inline]
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        write_varint(self.cursor.sequence.0, output);
+        write_varint(self.cursor.index.into(), output);
+        write_varint(self.payload.len() as u64, output);
+        output.extend_from_slice(self.payload);
+    }
 }
