@@ -14,7 +14,7 @@ mass cancels, `fok` orders, sweeps and queries, the other clients' p99 was 17 to
 | Refuse by an estimate before execution | An estimate of a sweep is as costly as the sweep. Only a bounded classification is built |
 | Count units during execution, and charge them as a debt in batch time | Built. It is replicated state, so every replica throttles alike, and the checker has its own copy of the rules |
 
-## Details that each came from a failing case
+## Details
 
 - A debt must not throttle ordinary requests, or a firm in debt could not cancel. So a request is classified first, in the
   time of an ordinary one, and only while its firm is in debt. Without a debt the cost is one comparison.
@@ -29,6 +29,34 @@ mass cancels, `fok` orders, sweeps and queries, the other clients' p99 was 17 to
 **A test that was wrong:** one engine test sent 1,025 approvals without advancing batch time, and was throttled at the 257th. A
 firm can sustain 31,000 administrative operations a second, and the client library retries by itself, so the rule stayed and the
 fixture now retries as the library does.
+
+## A flood of cheap requests
+
+The counts made the mass cancels of `flood-mass-cancels` cheap, and `flood-sweeps` is mostly ordinary orders. **Wrong guess:**
+that the fair queue handles those. It keeps the others' rate, but the flood takes all remaining capacity. The primary closes a
+batch whenever its own executor is free, so each replica that is a little slower builds a queue, and everyone waits in it.
+
+| Option | Verdict |
+|---|---|
+| Rely on `log_bytes_per_second` | Enough with the quotas of `cluster assemble`, but development and upgraded clusters have none to speak of |
+| A fixed rate per client while others are active | Caps a busy key that the cluster could serve without a backlog |
+| Limit every client that has a backlog | Under a common overload, one idle client would cut the whole cluster to that rate |
+| Start after 200 ms of backlog | Each rotation starts again, so 2.5% of the time stays saturated, which is the p99 |
+| One client with a backlog gets the others' rate plus 8 MiB/s, after a burst of 1 MiB | Built |
+
+In the simulator, with executors of 40 MB/s and a flood of 60 MB/s, the latency of another client's 300 requests:
+
+| | Flood ordered | p50 | p98 | Highest |
+|---|---|---|---|---|
+| No flood | | 1.0 ms | 1.1 ms | 1.1 ms |
+| Without the limit | 40 MB/s | over 10 ms | over 10 ms | over 10 ms |
+| With it | 8 to 10 MiB/s | 1.0 ms | 2.3 ms | 5.0 ms |
+
+The cost: a key that sends over 8 MiB/s more than all others together, and once falls 1 MiB behind, stays behind until its load
+drops. Two keys that flood together are not limited by this rule, only by their firms' quotas.
+
+On real processes nothing could be concluded: the machine had a load average of 40 to 130 on 32 cores, and the healthy p99 itself
+varied from 36 to 350 ms.
 
 ## Memory at full quotas
 

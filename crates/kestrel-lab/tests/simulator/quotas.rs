@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
 use kestrel_lab::simulator::{
@@ -307,4 +308,34 @@ fn pause_of_a_watched_client_is_not_blamed_and_hides_no_censorship() {
         }
         panic!("the primary that ignores the forwards of a paused client was not replaced");
     });
+}
+
+#[test]
+fn backlog_of_cheap_requests_leaves_spare_capacity_and_deposes_nobody() {
+    run_configured_scenario(
+        |configuration| {
+            configuration.limits = Limits::default();
+            configuration.log_quota = 1 << 30;
+            configuration.client_count = 2;
+            configuration.execution_delay_per_kib = Duration::from_micros(25);
+        },
+        |world| {
+            world.exempt_client(1);
+            // It offers 60 MB/s, of which the replicas could execute 40. The backups watch one envelope in 40.
+            let byte_count = measure_ordered_bytes(world, |world, step| {
+                for index in 0..4 {
+                    let request = encode_request(index, Action::Execute(&[0xff; 100]));
+                    let body = request.repeat(30_000 / request.len());
+                    if index == 0 && step % 10 == 0 {
+                        send_to_all(world, FLOODER, &body);
+                    } else {
+                        send_envelope(world, FLOODER, world.get_primary(), body);
+                    }
+                }
+            })?;
+            let byte_rate = byte_count / FLOOD_SECONDS;
+            assert!((8 << 20..10 << 20).contains(&byte_rate), "{byte_rate}");
+            Ok(())
+        },
+    );
 }

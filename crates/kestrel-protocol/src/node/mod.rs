@@ -19,6 +19,7 @@ mod detector;
 mod evidence;
 mod fast_path;
 mod fetch;
+mod flood_limit;
 mod forward;
 mod handover;
 mod health;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Rejection;
 use super::consensus::Consensus;
+use super::flood_limit::{FloodLimit, OrderedBytes};
 use super::ordered::OrderedEnvelopes;
 use super::outbox::Outbox;
 use super::queue::{FairQueue, PROMOTED_BYTES};
@@ -33,6 +34,7 @@ pub(super) struct Proposer {
     view: View,
     queue: FairQueue,
     quotas: LogQuotas,
+    flood_limit: FloodLimit,
     /// Indexed by replica id.
     forward_budgets: Vec<TokenBucket>,
 }
@@ -43,6 +45,7 @@ impl Proposer {
             view: View(0),
             queue: FairQueue::new(cluster),
             quotas: LogQuotas::new(cluster),
+            flood_limit: FloodLimit::default(),
             forward_budgets: vec![TokenBucket::default(); cluster.get_replica_count()],
         }
     }
@@ -192,6 +195,8 @@ impl Proposer {
         outbox: &mut Outbox,
     ) {
         let taken = self.queue.take_batch(bytes_max);
+        self.limit_flood(&taken, outbox.now.monotonic);
+
         let mut traces = Vec::new();
         for admitted in &taken {
             if let Some(times) = admitted.trace.filter(|_| traces.len() < TRACE_COUNT_MAX) {
@@ -211,6 +216,17 @@ impl Proposer {
             expects_fast_path,
             outbox,
         );
+    }
+
+    fn limit_flood(&mut self, batch: &[AdmittedSubmission], now: Duration) {
+        let envelopes = batch.iter().map(|admitted| OrderedBytes {
+            client: admitted.get_client(),
+            byte_count: admitted.get_size(),
+            queued_bytes: self.queue.get_client_bytes(admitted.get_client()),
+        });
+        if let Some((client, duration)) = self.flood_limit.charge_batch(envelopes, now) {
+            self.queue.pause_client(client, duration, now);
+        }
     }
 }
 

@@ -108,6 +108,12 @@ impl FairQueue {
         self.queued_bytes - self.paused_bytes
     }
 
+    pub fn get_client_bytes(&self, client: ClientId) -> usize {
+        self.clients
+            .get(&client)
+            .map_or(0, |queue| queue.queued_bytes)
+    }
+
     /// Takes nothing from the queue of `client` for `duration`, after any earlier pause.
     pub fn pause_client(&mut self, client: ClientId, duration: Duration, now: Duration) {
         let queue = self.clients.entry(client).or_default();
