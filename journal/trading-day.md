@@ -42,6 +42,11 @@ code, with a tree search on every entry and cancel of a day order. Leases and ki
 A lease counts batch time without its long or backward steps. Such a step also starts a grace period, because clients need time to
 reconnect. One primary can move time by twice the allowed skew in small steps and censor for 0.4 s, which gives the minimum of 7 s.
 
+Wrong guess: an outage always shows as one long step. A primary without a quorum kept proposing its idle batch each second until its
+progress timer fired, and those batches become final later. The timer is 0.2 s at first, but up to 51 s after repeated stalls. With a
+timer of 7 s the simulator ordered six batches in six seconds without a quorum. The primary now pauses 1.5 s past its certificate.
+Counting a client's retry as a sign of life was rejected: any replica could replay one to keep a dead client's orders in the book.
+
 ## Bands
 
 A static band around a daily reference needs an opening auction or a daily quorum. The band follows the last trade instead, and bounds only

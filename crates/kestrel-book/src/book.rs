@@ -378,17 +378,18 @@ impl StateMachine for Book {
 
     fn is_cancellation(operation: &[u8]) -> bool {
         let request = Request::decode(operation, RulesVersion::CURRENT);
-        let is_withdrawal = matches!(&request, Some(Request::Extended(extended)) if matches!(
+        let is_protection = matches!(&request, Some(Request::Extended(extended)) if matches!(
             **extended,
             ExtendedOperation::Market(
-                MarketOperation::EndSessionLease { .. }
+                MarketOperation::RenewSessionLease { .. }
+                    | MarketOperation::EndSessionLease { .. }
                     | MarketOperation::SetKillSwitch { is_engaged: true, .. }
             )
         ));
         matches!(
             request.and_then(|request| request.get_operation()),
             Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
-        ) || is_withdrawal
+        ) || is_protection
     }
 
     fn create(configuration: &[u8], mode: Mode) -> Result<Self, DecodeError> {

@@ -136,8 +136,8 @@ pub trait StateMachine: Sized + Send + 'static {
         events: &mut impl EventSink,
     );
 
-    /// Returns whether `operation` only withdraws earlier ones, and has a short result. It then executes even when the
-    /// client has no room for further results.
+    /// Returns whether `operation` only withdraws or guards earlier ones, and has a short result. It then executes even
+    /// when the client has no room for further results.
     fn is_cancellation(operation: &[u8]) -> bool;
 
     /// Decodes `operation` into `prepared`, which holds the remains of another operation.

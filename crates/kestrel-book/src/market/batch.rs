@@ -45,8 +45,9 @@ impl Book {
             self.update_status(call, status.is_halted);
         }
 
-        self.lapse_leases();
-        self.remove_backlog(call, compute_removal_budget(step_us.unwrap_or(0)));
+        let budget = compute_removal_budget(step_us.unwrap_or(0));
+        self.lapse_leases(budget);
+        self.remove_backlog(call, budget);
         self.store.market.may_have_backlog = self.has_backlog();
     }
 
@@ -71,12 +72,15 @@ impl Book {
         self.store.market.may_have_backlog = true;
     }
 
-    fn lapse_leases(&mut self) {
+    /// Lapses up to `budget` leases, the most overdue first.
+    fn lapse_leases(&mut self, mut budget: usize) {
         let clock = self.store.market.clock;
-        while clock.elapsed_us >= clock.grace_end_us
+        while budget > 0
+            && clock.elapsed_us >= clock.grace_end_us
             && let Some(&(deadline_us, scope)) = self.store.market.lease_deadlines.first()
             && deadline_us <= clock.elapsed_us
         {
+            budget -= 1;
             let mut control = self.store.market.get_control(scope);
             control.lease_deadline_us = None;
             control.removal.get_or_insert(CancelReason::Disconnect);

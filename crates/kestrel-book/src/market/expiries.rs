@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_memory::{NO_SLOT, SegmentedArray, Slot};
+use kestrel_memory::{NO_SLOT, Slot};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::ids::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -49,16 +49,47 @@ impl Expiry {
 }
 
 #[derive(Clone, Copy)]
-#[repr(align(32))]
+
 struct Entry {
     expiry: Expiry,
     links: Links,
 }
 
+const PAGE_LENGTH: usize = 2048;
+
+/// Maps order slots to entries. A page is allocated at its first use, so that the first expiring order of a large book
+/// does not initialize an entry for every other order.
+#[derive(Default)]
+struct Entries(Vec<Vec<Entry>>);
+
+impl Entries {
+    fn get_entry(&self, slot: Slot) -> Entry {
+        self.0[slot as usize / PAGE_LENGTH][slot as usize % PAGE_LENGTH]
+    }
+
+    /// Returns `None` for [`NO_SLOT`].
+    fn get_mut(&mut self, slot: Slot) -> Option<&mut Entry> {
+        self.0
+            .get_mut(slot as usize / PAGE_LENGTH)?
+            .get_mut(slot as usize % PAGE_LENGTH)
+    }
+
+    fn set_entry(&mut self, slot: Slot, entry: Entry) {
+        let page_index = slot as usize / PAGE_LENGTH;
+        if self.0.len() <= page_index {
+            self.0.resize(page_index + 1, Vec::new());
+        }
+
+        let page = &mut self.0[page_index];
+        page.resize(PAGE_LENGTH, entry);
+        page[slot as usize % PAGE_LENGTH] = entry;
+    }
+}
+
 #[derive(Default)]
 pub struct Expiries {
-    /// Indexed by order slot. An entry is valid only for an order with [`OrderFlags::HAS_EXPIRY`].
-    entries: SegmentedArray<Entry>,
+    /// An entry is valid only for an order with [`OrderFlags::HAS_EXPIRY`].
+    entries: Entries,
     lists: BTreeMap<Expiry, Ends>,
 }
 
@@ -81,7 +112,7 @@ impl Store {
     #[inline(always)]
     pub fn find_expiry(&self, slot: Slot) -> Option<Expiry> {
         let has_expiry = self.orders[slot].flags.contains(OrderFlags::HAS_EXPIRY);
-        has_expiry.then(|| self.expiries.entries[slot].expiry)
+        has_expiry.then(|| self.expiries.entries.get_entry(slot).expiry)
     }
 
     /// Adds the order at `slot` to the list of `expiry`, before `next`, or at the end if that is [`NO_SLOT`].
@@ -99,18 +130,14 @@ impl Store {
         *(entries.get_mut(previous)).map_or(&mut ends.first, |entry| &mut entry.links.next) = slot;
 
         let links = Links { previous, next };
-        let entry = Entry { expiry, links };
-        while entries.get_length() <= slot as usize {
-            entries.push(entry);
-        }
-        entries[slot] = entry;
+        entries.set_entry(slot, Entry { expiry, links });
     }
 
     /// Returns the arguments with which [`Self::link_expiry`] reverts it.
     pub fn unlink_expiry(&mut self, slot: Slot) -> (Expiry, Slot) {
         self.orders[slot].flags.set(OrderFlags::HAS_EXPIRY, false);
         let Expiries { entries, lists } = &mut self.expiries;
-        let Entry { expiry, links } = entries[slot];
+        let Entry { expiry, links } = entries.get_entry(slot);
         let Links { previous, next } = links;
 
         let ends = lists.get_mut(&expiry).expect("a linked order has a list");
@@ -128,7 +155,9 @@ impl Store {
     pub fn write_expiries(&self, slots: &[Slot], output: &mut Vec<u8>) {
         let Expiries { entries, lists } = &self.expiries;
         let heads = lists.iter().map(|(expiry, ends)| (*expiry, ends.first));
-        let successors = slots.iter().map(|&slot| (slot, entries[slot].links.next));
+        let successors = slots
+            .iter()
+            .map(|&slot| (slot, entries.get_entry(slot).links.next));
         codec::encode_into(&(Vec::from_iter(heads), Vec::from_iter(successors)), output);
     }
 

@@ -222,18 +222,20 @@ impl ReferenceBook {
             venue.update_status(venue.status.is_halted, emit);
         }
 
-        venue.lease_deadlines.retain(|scope, deadline_us| {
-            let has_lapsed = venue.lease_time_us >= venue.grace_end_us.max(*deadline_us);
-            if has_lapsed {
-                venue
-                    .removals
-                    .entry(*scope)
-                    .or_insert(CancelReason::Disconnect);
-            }
-            !has_lapsed
-        });
-
         let mut budget = compute_removal_budget(step_us.max(0) as u64);
+        let leases = venue
+            .lease_deadlines
+            .iter()
+            .map(|(scope, deadline_us)| (*deadline_us, *scope));
+        let overdue = leases.filter(|lease| venue.lease_time_us >= venue.grace_end_us.max(lease.0));
+        for (_, scope) in BTreeSet::from_iter(overdue).into_iter().take(budget) {
+            venue.lease_deadlines.remove(&scope);
+            venue
+                .removals
+                .entry(scope)
+                .or_insert(CancelReason::Disconnect);
+        }
+
         for scope in Vec::from_iter(venue.removals.keys().copied()) {
             if budget > 0 {
                 budget -= self.remove_scope_orders(scope, budget, emit).max(1);

@@ -551,6 +551,28 @@ fn lease_lapses_only_without_renewals() {
 }
 
 #[test]
+fn many_leases_lapse_in_bounded_steps() {
+    let mut venue = Venue::create_default();
+    for session in (0..200).map(SessionId) {
+        let operation = MarketOperation::RenewSessionLease {
+            session,
+            timeout_us: 0,
+        };
+        venue.control(0, Authority::Client, operation);
+    }
+    (0..7).for_each(|_| _ = venue.advance_time(SECOND_US - 1));
+    venue.advance_time(7);
+
+    let start = SessionId(0);
+    let (result, _) = venue.control(0, FIRM, MarketOperation::ListSessions { start });
+    let OperationResult::Sessions { sessions, .. } = result else {
+        panic!("{result:?}");
+    };
+    assert_eq!(sessions[0].session.0 as usize, compute_removal_budget(7));
+    assert!(sessions[0].has_lease);
+}
+
+#[test]
 fn outage_or_clock_step_restarts_every_lease() {
     for step_us in [3600 * SECOND_US as i64, -3600 * SECOND_US as i64] {
         let mut venue = Venue::create_default();

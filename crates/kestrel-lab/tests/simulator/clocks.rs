@@ -1,6 +1,6 @@
 //! Wrong clocks, and primaries that misuse timestamps.
 
-use kestrel_lab::simulator::{CheckResult, Counter, MessageKind, Verdict, World};
+use kestrel_lab::simulator::{CheckResult, Counter, Crash, MessageKind, Verdict, World};
 use kestrel_protocol::client::RequestOptions;
 use kestrel_protocol::ids::{SessionId, Timestamp};
 
@@ -130,4 +130,28 @@ fn lying_primary_cannot_order_a_request_under_a_stale_timestamp() {
         assert_eq!(world.get_synced_state(get_backup(world, 1)).tip, parent);
         Ok(())
     });
+}
+
+/// Batches without a quorum become final after the outage, and their time would count against the sessions' leases.
+#[test]
+fn batch_time_stops_without_a_quorum_even_under_a_long_progress_timeout() {
+    run_configured_scenario(
+        |configuration| configuration.timing.progress_timeout = to_duration(7000),
+        |world| {
+            complete_requests(world, 1)?;
+            let primary = world.get_primary();
+            let initial_sequence = get_running_status(world, primary).executed_sequence;
+            for distance in 1..=world.get_cluster().get_fault_limit() + 1 {
+                world.crash_node(get_backup(world, distance), Crash::PowerLoss)?;
+            }
+
+            world.run_for(to_duration(6000))?;
+            let sequence = get_running_status(world, primary).executed_sequence;
+            assert!(
+                sequence.0 - initial_sequence.0 <= 2,
+                "{initial_sequence} to {sequence}"
+            );
+            Ok(())
+        },
+    );
 }

@@ -19,6 +19,10 @@ use crate::node::outbox::{Outbox, Target};
 use crate::signed::Signed;
 use crate::trace::Trace;
 
+/// The primary pauses once its tip is this much later than its certificate. Batch time then stops during an outage,
+/// which the application sees as one step, and not as time in which its clients were silent.
+const UNCERTIFIED_TIME_MAX_US: u64 = 1_500_000;
+
 /// Orders and bytes of batches that may wait for a vote, in speculation windows. Past either limit all are
 /// dropped, and fetched again later.
 const ORDER_WINDOWS_MAX: usize = 8;
@@ -49,6 +53,13 @@ impl Consensus {
             && self.can_vote_on_proposals()
             && self.can_extend_chain(envelope_bytes + BATCH_OVERHEAD_BYTES)
             && !self.is_congested(outbox)
+            && self.compute_uncertified_time_us() <= UNCERTIFIED_TIME_MAX_US
+    }
+
+    fn compute_uncertified_time_us(&self) -> u64 {
+        let tip = self.chain.get_timestamp(&self.get_tip());
+        let certified = self.chain.get_timestamp(&self.get_certified().point);
+        tip.0.saturating_sub(certified.0)
     }
 
     /// Closes a batch of verified `submissions`, sends it and votes for it.
