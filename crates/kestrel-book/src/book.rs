@@ -179,6 +179,9 @@ impl Book {
         };
         let result = execute(self, &mut call).unwrap_or_else(OperationResult::Rejected);
         self.event_buffer = call.event_buffer;
+        // A tagged operation has taken its own state. Forgetting `None` saves the call of the destructor.
+        debug_assert!(call.tagged.is_none());
+        std::mem::forget(call.tagged);
 
         if !self.store.emptied_listings.is_empty() {
             self.free_listings();

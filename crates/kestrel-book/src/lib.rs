@@ -57,7 +57,7 @@ pub use listing::{
 };
 pub use market::{
     CONTROLS_PER_FIRM_MAX, ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch,
-    MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
+    LEASE_TIMEOUT_MAX_US, MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
     REACHABLE_SCAN_ORDERS_MAX, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo,
     SymbolRules, compute_lease_timeout_min_us, compute_removal_budget,
 };

@@ -169,8 +169,7 @@ impl Book {
             if listing.is_none() {
                 self.add_listing(symbol);
             }
-            let expiry = Expiry::from_time_in_force(time_in_force, &self.store.market);
-            self.rest_order(
+            let slot = self.rest_order(
                 call,
                 order,
                 LevelKey {
@@ -178,8 +177,10 @@ impl Book {
                     price,
                     side,
                 },
-                expiry,
             );
+            if time_in_force.has_expiry() {
+                self.link_new_order(slot, time_in_force);
+            }
         }
         Ok(summarize_order(
             &order,
@@ -187,6 +188,12 @@ impl Book {
             0,
             resting_price.is_some(),
         ))
+    }
+
+    #[inline(never)]
+    fn link_new_order(&mut self, slot: Slot, time_in_force: TimeInForce) {
+        let expiry = Expiry::from_time_in_force(time_in_force, &self.store.market);
+        self.link_expiry(slot, expiry.expect("the time in force has an expiry"));
     }
 
     #[inline(always)]
@@ -329,13 +336,11 @@ impl Book {
         call: &mut Call<impl EventSink>,
         order: Order,
         key: LevelKey,
-        expiry: Option<Expiry>,
-    ) {
+    ) -> Slot {
         let slot = self.insert_order(order, key);
-        if let Some(expiry) = expiry {
-            self.link_expiry(slot, expiry);
-        }
+
         self.emit_depth(call, self.store.orders[slot].containers[LEVEL_LIST]);
+        slot
     }
 
     #[inline(always)]

@@ -159,7 +159,10 @@ impl Book {
         self.remove_order(slot);
         if order.open_quantity > 0 {
             order.flags.set(OrderFlags::HAS_EXPIRY, false);
-            self.rest_order(call, *order, LevelKey { price, ..key }, expiry);
+            let slot = self.rest_order(call, *order, LevelKey { price, ..key });
+            if let Some(expiry) = expiry {
+                self.link_expiry(slot, expiry);
+            }
         }
         Ok(())
     }

@@ -113,6 +113,7 @@ impl Book {
         }
 
         let updates = std::mem::take(&mut call.get_tagged_call().result_updates);
+        call.tagged = None;
         OperationResult::Tagged(Box::new(TaggedResult { outcome, updates }))
     }
 

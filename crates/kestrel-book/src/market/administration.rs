@@ -9,7 +9,8 @@ use crate::book::{Book, Call};
 use crate::matching::require;
 use crate::{
     CONTROLS_PER_FIRM_MAX, CancelReason, DROP_COPIES_PER_FIRM_MAX, EventKind, KillSwitch,
-    MASS_CANCEL_ORDERS_MAX, MarketOperation, MarketRules, OperationResult, RejectReason, Symbol,
+    LEASE_TIMEOUT_MAX_US, MASS_CANCEL_ORDERS_MAX, MarketOperation, MarketRules, OperationResult,
+    RejectReason, Symbol,
 };
 
 /// A holiday this many days before the batch's date in UTC has passed in every time zone.
@@ -130,7 +131,9 @@ impl Book {
         timeout_us: u64,
     ) -> Result<(), RejectReason> {
         let clock = self.store.market.clock;
-        let timeout_us = timeout_us.max(clock.lease_timeout_min_us);
+        let timeout_us = timeout_us
+            .min(LEASE_TIMEOUT_MAX_US)
+            .max(clock.lease_timeout_min_us);
         let control = Control {
             lease_deadline_us: Some(clock.elapsed_us.saturating_add(timeout_us)),
             ..self

@@ -14,8 +14,9 @@ mod state;
 pub use batch::{OUTAGE_GAP_US, compute_lease_timeout_min_us};
 pub(crate) use expiries::{Expiries, Expiry};
 pub use operation::{
-    CONTROLS_PER_FIRM_MAX, ClientInfo, DROP_COPIES_PER_FIRM_MAX, KillSwitch, MarketInfo,
-    MarketOperation, MarketStatus, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo,
+    CONTROLS_PER_FIRM_MAX, ClientInfo, DROP_COPIES_PER_FIRM_MAX, KillSwitch, LEASE_TIMEOUT_MAX_US,
+    MarketInfo, MarketOperation, MarketStatus, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo,
+    SymbolInfo,
 };
 pub use removal::{REACHABLE_SCAN_ORDERS_MAX, compute_removal_budget};
 pub use rules::{ClientRules, MarketRules, SymbolRules};

@@ -11,6 +11,8 @@ use crate::{
 
 /// Sessions and clients of one firm that have a lease, an engaged kill switch or orders that await removal.
 pub const CONTROLS_PER_FIRM_MAX: u32 = 65_536;
+/// One hour. It keeps a revoked client from holding its firm's controls for ever.
+pub const LEASE_TIMEOUT_MAX_US: u64 = 3600 * 1_000_000;
 /// Drop copy clients of one firm. Each gets its own copy of the firm's events.
 pub const DROP_COPIES_PER_FIRM_MAX: usize = 4;
 /// Symbols in one page. A page of the largest values fits in `RESULT_BYTES_MAX`.
@@ -33,7 +35,8 @@ pub enum MarketOperation {
     ListSessions {
         start: SessionId,
     },
-    /// Arms or renews cancel on disconnect. The book raises `timeout_us` to [`crate::compute_lease_timeout_min_us`].
+    /// Arms or renews cancel on disconnect. The book lowers `timeout_us` to [`LEASE_TIMEOUT_MAX_US`], and raises it to
+    /// [`crate::compute_lease_timeout_min_us`].
     RenewSessionLease {
         session: SessionId,
         timeout_us: u64,

@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
     CONTROLS_PER_FIRM_MAX, CancelReason, ClientInfo, DROP_COPIES_PER_FIRM_MAX, EventKind,
-    KillSwitch, MASS_CANCEL_ORDERS_MAX, MarketInfo, MarketOperation, OperationResult, RejectReason,
-    SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, Symbol, SymbolInfo,
+    KillSwitch, LEASE_TIMEOUT_MAX_US, MASS_CANCEL_ORDERS_MAX, MarketInfo, MarketOperation,
+    OperationResult, RejectReason, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, Symbol,
+    SymbolInfo,
 };
 use kestrel_protocol::ids::{ClientId, SessionId};
 use kestrel_protocol::state_machine::{Audience, Authority, Context, WorkClass};
@@ -84,9 +85,11 @@ impl ReferenceBook {
                 },
             ) => {
                 venue.check_control_capacity((client, Some(session)))?;
-                let deadline_us = venue
-                    .lease_time_us
-                    .saturating_add(timeout_us.max(venue.lease_timeout_min_us));
+                let deadline_us = venue.lease_time_us.saturating_add(
+                    timeout_us
+                        .min(LEASE_TIMEOUT_MAX_US)
+                        .max(venue.lease_timeout_min_us),
+                );
                 venue
                     .lease_deadlines
                     .insert((client, Some(session)), deadline_us);

@@ -443,3 +443,30 @@ fn checker_rollback_and_snapshot_agree_on_random_costly_histories() {
     }
     assert!(counts[&Answer::Throttled] > 100, "{counts:?}");
 }
+
+#[test]
+fn checker_and_rollback_agree_while_day_orders_expire_at_midnight() {
+    const DAY_US: u64 = 86_400_000_000;
+    let mut venue = Venue::new();
+    venue.timestamp.0 = 20_000 * DAY_US - 3 * BATCH_INTERVAL_US;
+    let sells = Vec::from_iter((0..2000).map(|_| {
+        Command::Book(Operation::New(NewOrder {
+            time_in_force: TimeInForce::Day,
+            ..venue.create_order(Side::Sell, 1000, 1)
+        }))
+    }));
+    venue.execute_batch(&[(RIVAL, &sells)]);
+    let count_orders = |venue: &Venue| venue.ledger.get_state_machine().get_order_count();
+    venue.execute_batch(&[]);
+    assert_eq!(count_orders(&venue), sells.len());
+
+    venue.execute_batch(&[]);
+    let budget = kestrel_book::compute_removal_budget(BATCH_INTERVAL_US);
+    assert_eq!(count_orders(&venue), sells.len() - budget);
+
+    // The buy rests, because it finds only expired orders.
+    let buy = Command::Book(Operation::New(venue.create_order(Side::Buy, 1000, 1)));
+    venue.execute_batch(&[(FLOODER, &[buy])]);
+    assert_eq!(count_orders(&venue), 1);
+    assert_eq!(venue.reference.get_book().get_order_count(), 1);
+}

@@ -551,6 +551,19 @@ fn lease_lapses_only_without_renewals() {
 }
 
 #[test]
+fn longest_lease_lapses_after_an_hour() {
+    let mut venue = Venue::create_default();
+    venue.rest_sells(0, 1, TimeInForce::Gtc);
+    let operation = MarketOperation::RenewSessionLease {
+        session: SessionId(0),
+        timeout_us: u64::MAX,
+    };
+    venue.control(0, Authority::Client, operation);
+    (0..3590).for_each(|_| _ = venue.advance_time(SECOND_US));
+    assert_eq!(venue.count_seconds_until_cancellation(), Some(10));
+}
+
+#[test]
 fn many_leases_lapse_in_bounded_steps() {
     let mut venue = Venue::create_default();
     for session in (0..200).map(SessionId) {

@@ -121,14 +121,14 @@ fn order_expires_in_an_idle_cluster_and_the_export_attributes_the_next_cancel() 
 #[test]
 fn quorum_and_firm_set_protections_and_list_them() {
     let fixture = Fixture::create_cluster(4).start();
-    fixture.run("firm approve holiday 2100-12-24 --firm 1");
+    fixture.run("firm approve holiday 2100-12-24 2100-12-25 2100-12-26 2100-12-31 --firm 1");
     fixture.run("firm approve quotas sessions=500 --of-firms 2 --firm 3");
     approve_as_quorum(
         &fixture,
         "symbol-rules ACME --tick-size 0.05 --band-percent 20",
     );
     let pending = fixture.run("firm approvals --firm 0");
-    assert_eq!(pending.lines().count(), 2, "{pending}");
+    assert_eq!(pending.lines().count(), 5, "{pending}");
     assert_contains(
         &pending,
         "holiday 2100-12-24: pending, 1 of 3 approvals, from firms [1]",
@@ -303,6 +303,36 @@ async fn depth_snapshot_is_atomic_while_orders_arrive_and_joins_the_feed() {
         &fixture.run(&format!("watch depth --after {cursor} --count 1")),
         "9.0000",
     );
+}
+
+#[tokio::test]
+async fn listings_continue_over_several_pages() {
+    const COUNT: u32 = 70;
+    let fixture = Fixture::create_cluster(4).start();
+    let client = fixture.connect_client(ClientId(0));
+    for id in 0..COUNT {
+        let session = client
+            .open_session(SessionId(id), Acknowledgement::OnDelivery)
+            .await;
+        let symbol = format!("S{id}").parse().unwrap();
+        let order = NewOrder::new(
+            ClientOrderId(1),
+            symbol,
+            Side::Buy,
+            Some(Price(1)),
+            Quantity(1),
+        );
+        session
+            .unwrap()
+            .execute(&Operation::New(order))
+            .await
+            .unwrap();
+    }
+
+    for listing in ["sessions 0", "orders", "symbols"] {
+        let rows = fixture.read_json(&format!("firm {listing} --firm 0"));
+        assert_eq!(rows.as_array().unwrap().len(), COUNT as usize, "{listing}");
+    }
 }
 
 #[test]
