@@ -60,3 +60,19 @@ still decode. The short sale shares the post-only byte of an operation, where ve
 
 A drop copy is a second event for another client. That needs no new topic, index or authorization in the streams, and costs only the
 engine that emits events.
+
+## Cost
+
+Instructions per request of `kestrel-lab bench-engine --resting-orders 100000` under Callgrind, as the difference between 400,000 and 100,000
+requests. The machine had no cycle counters, and its load made times meaningless. The first pair and the other rows have different base commits.
+
+| Change | Speculative engine | With events |
+|---|---|---|
+| Before these rules | 2,749 | 3,223 |
+| With them, unused | 2,804 (+2.0%) | 3,257 (+1.1%) |
+| Linking an expiry out of line, and no destructor call for `Call` | 2,857 to 2,844 (-0.5%) | |
+| A band, a notional limit and self-trade prevention in use | 3,020 (+6%) | |
+| Every resting order a `day` order | 3,168 (+11%) | |
+
+Left to do: prefetch the expiry entries with the order's other neighbours, since each cancel of a `day` order touches three more cache
+lines; keep the current day's list outside the tree; and store a symbol's rules in its listing instead of a hash map.
