@@ -3,8 +3,8 @@
 use std::sync::{Arc, LazyLock};
 
 use kestrel_book::{
-    Book, BookConfiguration, ClientOrderId, ClientTag, ExtendedOperation, NewOrder, Operation,
-    Price, Quantity, Side, TaggedOperation,
+    Book, BookConfiguration, ClientOrderId, ClientTag, ExtendedOperation, MarketOperation,
+    NewOrder, Operation, Price, Quantity, Side, TaggedOperation, TimeInForce,
 };
 use kestrel_lab::simulator::signature::{SimulatedKey, SimulatedVerifier};
 use kestrel_protocol::batch::{BatchContent, BatchKind};
@@ -14,6 +14,7 @@ use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::engine::{AdminOperation, Engine, QuorumChange};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
+use kestrel_protocol::membership::Seat;
 use kestrel_protocol::quota::{Quotas, Resource};
 use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::state_machine::{Mode, NoEvents};
@@ -64,13 +65,21 @@ fn create_order(number: u64) -> Operation {
         (Side::Sell, 100 + number)
     };
     let symbol = if number % 4 < 2 { "AAA" } else { "BBB" };
-    Operation::New(NewOrder::new(
-        ClientOrderId(number),
-        symbol.parse().unwrap(),
-        side,
-        Some(Price(price as _)),
-        Quantity(10),
-    ))
+    let times_in_force = [
+        TimeInForce::Gtc,
+        TimeInForce::Day,
+        TimeInForce::Gtt(Timestamp(1_000_000)),
+    ];
+    Operation::New(NewOrder {
+        time_in_force: times_in_force[number as usize % times_in_force.len()],
+        ..NewOrder::new(
+            ClientOrderId(number),
+            symbol.parse().unwrap(),
+            side,
+            Some(Price(price as _)),
+            Quantity(10),
+        )
+    })
 }
 
 fn encode_trading_operations() -> Vec<Vec<u8>> {
@@ -101,6 +110,19 @@ fn encode_trading_operations() -> Vec<Vec<u8>> {
         start: None,
     });
 
+    let market_operations = [
+        MarketOperation::RenewSessionLease {
+            session: SESSION,
+            timeout_us: 0,
+        },
+        MarketOperation::SetKillSwitch {
+            session: Some(SessionId(1)),
+            is_engaged: true,
+        },
+        MarketOperation::ListSymbols { start: None },
+    ];
+    extended.extend(market_operations.map(ExtendedOperation::Market));
+
     let basic = (1..7).map(|number| codec::encode(&create_order(number)));
     basic
         .chain(extended.iter().map(ExtendedOperation::encode))
@@ -108,6 +130,13 @@ fn encode_trading_operations() -> Vec<Vec<u8>> {
 }
 
 fn encode_administration() -> Vec<Vec<u8>> {
+    let seat = Seat {
+        member: Member {
+            replica_key: SimulatedKey::new(8).get_public_key(),
+            firm_key: SimulatedKey::new(9).get_public_key(),
+        },
+        addresses: "127.0.0.1:7401".try_into().unwrap(),
+    };
     let operations = [
         AdminOperation::SetClientQuota {
             client: CLIENT,
@@ -118,6 +147,18 @@ fn encode_administration() -> Vec<Vec<u8>> {
             round: 0,
             change: QuorumChange::Reinstate(CLIENT),
             evidence: None,
+        },
+        AdminOperation::ApproveChange {
+            round: 0,
+            change: QuorumChange::SetMember {
+                firm: ReplicaId(1),
+                seat,
+            },
+            evidence: None,
+        },
+        AdminOperation::Approve {
+            round: 0,
+            operation: &MarketOperation::SetMarketHalt(true).encode(),
         },
         AdminOperation::ExecuteForClient {
             client: CLIENT,
