@@ -172,3 +172,19 @@ show which rules its batch had. A version byte in the receipt proves nothing, si
 - **Prune follows a marker outside `data/`** that records a range, not only its end: a rebuilt replica may later backfill
   batches that precede its first export. An export after a prune refuses to replace a file, since the obvious loop of
   export and prune under one name would otherwise destroy the only copy.
+
+## Rates before the trade ids and the further columns
+
+The figures are the medians of three runs, in requests per second, on a stopped replica's data and a 32-core AMD EPYC
+virtual machine that other work was loading. The first history has 8.8 million requests of the reference load with its
+preload, and the second 1.8 million.
+
+| | 16 keys, 8 requests per signature | 1,000 keys, 1 request per signature | Limit |
+|---|---|---|---|
+| `export --log` | 5,000,000 | 1,900,000 | The disk, and four decoding threads |
+| `export --orders --trades` | 1,300,000 | 840,000 | The replay, which is one thread |
+| `verify`, with both CSV files | 1,300,000 | 810,000 | The replay. Signatures take another 2 and 10 cores |
+| Bytes per request: archive, log, CSV files | 26, 40, 152 | 90, 107, 156 | |
+
+`prune` frees about 110 MB per second. Memory does not grow with the history: it is that of the order book, plus about
+200 MiB, so 350 to 590 MiB at the reference load.
