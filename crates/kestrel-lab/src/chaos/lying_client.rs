@@ -23,6 +23,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long each link is read after each envelope. With seven links, a flood offers several times `LOG_QUOTA`.
 const READ_DURATION: Duration = Duration::from_micros(200);
 const SETUP_DURATION: Duration = Duration::from_millis(100);
+/// On a busy machine, the planned time may not suffice to set the quota or to exceed it. Each step then continues for at
+/// most this long, which also bounds it while the cluster has no quorum.
+const EXTENSION_MAX: Duration = Duration::from_secs(5);
 /// The orders that fill one page of `ListOrders`.
 const ORDER_COUNT: u64 = 20;
 
@@ -34,6 +37,7 @@ struct RawClient<'a> {
     mac_keys: Vec<MacKey>,
     links: Vec<BlockingLink>,
     view: View,
+    reply_count: usize,
     refusal_count: usize,
 }
 
@@ -70,14 +74,22 @@ impl<'a> RawClient<'a> {
             mac_keys,
             links,
             view: View(0),
+            reply_count: 0,
             refusal_count: 0,
         }
     }
 
-    /// Sends every replica new envelopes with `body`, for `duration`.
-    fn repeat_body(&mut self, body: &[u8], duration: Duration) {
+    /// Sends every replica new envelopes with `body`, for `duration` and then until `has_effect` or [`EXTENSION_MAX`].
+    fn repeat_body(&mut self, body: &[u8], duration: Duration, has_effect: fn(&Self) -> bool) {
         let end = Instant::now() + duration;
-        while Instant::now() < end && !self.links.is_empty() {
+        let get_end = |client: &Self| {
+            if has_effect(client) {
+                end
+            } else {
+                end + EXTENSION_MAX
+            }
+        };
+        while Instant::now() < get_end(self) && !self.links.is_empty() {
             let header = EnvelopeHeader {
                 client: self.id,
                 nonce: rand::random(),
@@ -119,6 +131,7 @@ impl<'a> RawClient<'a> {
                     message: ToClient::RetryLater { .. },
                     ..
                 }) => self.refusal_count += 1,
+                Ok(FromReplica::Reply { .. }) => self.reply_count += 1,
                 _ => {}
             }
         }
@@ -156,7 +169,8 @@ fn create_amplifying_body() -> Vec<u8> {
     body
 }
 
-/// Has the client's firm set its quota, and then floods the replicas for `duration`. Returns the number of refusals.
+/// Has the client's firm set its quota, and then floods the replicas for `duration` and until they refuse it. Returns the
+/// number of refusals.
 pub(super) fn flood_replicas(
     directory: &ClusterDirectory,
     is_amplifying: bool,
@@ -174,8 +188,11 @@ pub(super) fn flood_replicas(
         encode_request(1, Action::Administer(&set_quota)),
     ];
     let firm_key = directory.load_firm_key(&config, firm)?;
-    RawClient::connect(&config, ClientId::from_firm(firm), firm_key)
-        .repeat_body(&setup.concat(), SETUP_DURATION);
+    RawClient::connect(&config, ClientId::from_firm(firm), firm_key).repeat_body(
+        &setup.concat(),
+        SETUP_DURATION,
+        |firm| firm.reply_count > 0,
+    );
 
     let body = if is_amplifying {
         create_amplifying_body()
@@ -185,6 +202,6 @@ pub(super) fn flood_replicas(
     };
     let key = directory.load_client_key(&config, LYING_CLIENT)?;
     let mut client = RawClient::connect(&config, LYING_CLIENT, key);
-    client.repeat_body(&body, duration);
+    client.repeat_body(&body, duration, |client| client.refusal_count > 0);
     Ok(client.refusal_count)
 }
