@@ -133,3 +133,24 @@ tests:
           - exp_labels: { severity: critical, firm: "4" }
             exp_annotations:
               summary: A client of firm 4 has an invalid signature in a final batch. The log names it.
+
+  - name: a standby raises no alert, and a refused gateway and a relay without a quorum do
+    interval: 15s
+    input_series:
+      - { series: 'kestrel_gateway_state{state="standby"}', values: 1x8 }
+      - { series: 'kestrel_gateway_state{state="refused"}', values: 1x8 }
+      - { series: kestrel_relay_connected_replicas, values: 4x8 }
+      - { series: kestrel_relay_quorum_size, values: 5x8 }
+    alert_rule_test:
+      - alertname: KestrelGatewayNotServing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, state: refused }
+            exp_annotations:
+              summary: "The FIX gateway is neither active nor a standby: refused."
+      - alertname: KestrelRelayWithoutQuorum
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations:
+              summary: The relay reaches no quorum, so its clients use other routes.

@@ -1,4 +1,4 @@
-# Prometheus alert rules for Kestrel replicas, scraped under the job name "kestrel".
+# Prometheus alert rules. Replicas are scraped under the job name "kestrel".
 # Each rule uses one replica's own metrics, because a firm may have no access to those of the others.
 groups:
   - name: kestrel
@@ -105,3 +105,20 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A client of firm {{ $labels.firm }} has an invalid signature in a final batch. The log names it.
+
+  # Scrape gateways and relays under other job names.
+  - name: kestrel-access
+    rules:
+      - alert: KestrelGatewayNotServing
+        expr: kestrel_gateway_state{state=~"starting|no_quorum|refused"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The FIX gateway is neither active nor a standby: {{ $labels.state }}."
+
+      - alert: KestrelRelayWithoutQuorum
+        expr: kestrel_relay_connected_replicas < kestrel_relay_quorum_size
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The relay reaches no quorum, so its clients use other routes.

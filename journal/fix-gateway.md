@@ -77,15 +77,20 @@ thread was saturated, so the changes were measured in its instructions per reque
 | Change | Instructions | Note |
 |---|---|---|
 | Before | 58,000 | 12.6 to 17.4 us of CPU on that machine |
-| Rows packed into pages of neighbouring keys, instead of an allocation each | 56,400 | The allocator's share of the samples fell from 22% to 19%. The guess was that it would nearly vanish |
-| Reports written without `core::fmt` | 50,700 | Formatting and sending a report fell from 11,400 to 5,700 |
+| Rows packed into pages of neighbouring keys, instead of an allocation each | 56,400 | The allocator's share of the samples fell from 25% to 19%. The guess was that it would nearly vanish |
+| Reports written without `core::fmt` | About 50,700 | From the subtotal for formatting and sending a report, which fell from 11,400 to 5,700 |
 | Pages of 16 instead of 32 rows, names compared by their suffix first, and the ClOrdID read without parsing the tag | 49,300 | Measured together |
 
 Of those, reading and validating the message take 15,600, applying the result 11,300, the client library with decryption and decoding 10,900,
 the report 5,700, and submitting and the stream about 2,200 each. No function has more than 4%, apart from `memcpy` with 11%.
 
-A round sent at most 1,024 reports of a session, and could read about 1,600 of its requests. Once the thread fell behind, the reports
-queued for seconds, and it never caught up: p50 went from 0.7 s in one run to 3 s in the next. The limit is now 4,096.
+A round sent at most 1,024 reports of a session, and could read about 1,600 of its requests. A thread that had fallen behind therefore
+produced reports faster than it sent them. The limit is now 4,096. Its gain was below the noise: saturated runs had a p50 of 0.7 to 4.5 s
+before it, and 0.2 to 1.4 s after.
+
+At 5,000 requests/s, under a tracer, 20,000 requests took 7,500 socket reads, 6,000 waits, 4,800 wake-ups, 1,700 socket writes, 660 journal
+writes and 284 syncs, over all threads. The journal also wrote 14 MB/s while its segments were being created. On one machine that shares
+the replicas' disk, and can lengthen their syncs. A run with `state_directory` on another disk would show by how much.
 
 Not tried: moving the client library and the formatting to other threads would take a third off the main thread, and add a hand-over each
 way. Writing the journal only for syncs would save a system call a round, but a kill would then repeat reports.

@@ -253,7 +253,7 @@ impl Verifier for AcceptingVerifier {
 }
 
 /// Leaves a resting order of client 1 with an invalid signature in the history of the stopped replicas.
-async fn order_invalid_signature(fixture: &Fixture) {
+pub async fn order_invalid_signature(fixture: &Fixture) {
     let directory = fixture.get_directory();
     let config = fixture.load_config();
     let _servers = Vec::from_iter((0..4).map(ReplicaId).map(|id| {

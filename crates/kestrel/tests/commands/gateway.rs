@@ -1,6 +1,7 @@
 //! `kestrel gateway` on real processes.
 
 mod operation;
+mod protections;
 mod quickfix;
 pub mod socket_trader;
 mod upgrade;
