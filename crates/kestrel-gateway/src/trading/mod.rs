@@ -14,6 +14,7 @@ mod fix_tag;
 mod leader;
 mod orders;
 mod rebuild;
+mod refusal;
 mod rejections;
 mod reports;
 mod requests;

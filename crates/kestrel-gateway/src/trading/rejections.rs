@@ -8,9 +8,10 @@ use super::FixTag;
 use super::orders::{
     NameHash, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
 };
+use super::refusal::{OrderRejectCode, Refusal};
 use super::reports::{
     ABSENT_ORDER_ID, CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, NO_ORDER_ID,
-    ORDER_CANCEL_REJECT, OrderRejectCode, Refusal, code,
+    ORDER_CANCEL_REJECT, code,
 };
 use super::requests::{CANCEL, MASS_CANCEL, NEW_ORDER, REPLACE};
 use super::updates::describe_new_order;

@@ -11,6 +11,7 @@ use kestrel_protocol::ids::{Position, Timestamp};
 
 use super::FixTag;
 use super::orders::{OrderEntry, OrderStatus};
+use super::refusal::Refusal;
 use super::updates::describe_new_order;
 use crate::message::{Fields, write_number};
 use crate::tag;
@@ -38,91 +39,6 @@ pub mod code {
     pub const PENDING_REPLACE: u8 = b'E';
     pub const TRADE: u8 = b'F';
     pub const ORDER_STATUS: u8 = b'I';
-}
-
-/// An OrdRejReason.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum OrderRejectCode {
-    ExchangeOption = 0,
-    UnknownSymbol = 1,
-    ExchangeClosed = 2,
-    ExceedsLimit = 3,
-    TooLateToEnter = 4,
-    UnknownOrder = 5,
-    Duplicate = 6,
-    Stale = 8,
-    Unsupported = 11,
-    IncorrectQuantity = 13,
-    Other = 99,
-}
-
-/// Why a request was refused.
-pub struct Refusal {
-    pub code: OrderRejectCode,
-    pub text: String,
-}
-
-impl Refusal {
-    pub fn new(code: OrderRejectCode, text: impl ToString) -> Self {
-        let text = text.to_string();
-        Self { code, text }
-    }
-
-    /// Returns the CxlRejReason, for a request that names an order with `target_status`.
-    fn get_cancel_code(&self, target_status: Option<OrderStatus>) -> u64 {
-        const TOO_LATE: u64 = 0;
-        const UNKNOWN_ORDER: u64 = 1;
-        const EXCHANGE_OPTION: u64 = 2;
-        match (self.code, target_status) {
-            (OrderRejectCode::UnknownOrder, None | Some(OrderStatus::Rejected)) => UNKNOWN_ORDER,
-            (OrderRejectCode::UnknownOrder, Some(_)) => TOO_LATE,
-            (
-                OrderRejectCode::ExchangeOption
-                | OrderRejectCode::ExchangeClosed
-                | OrderRejectCode::ExceedsLimit,
-                _,
-            ) => EXCHANGE_OPTION,
-            (OrderRejectCode::Duplicate, _) => OrderRejectCode::Duplicate as u64,
-            _ => OrderRejectCode::Other as u64,
-        }
-    }
-
-    pub fn add_fields(&self, fields: Fields) -> Fields {
-        fields
-            .add_number(tag::ORD_REJ_REASON, self.code as u64)
-            .add_value(tag::TEXT, &self.text)
-    }
-}
-
-impl From<RejectReason> for Refusal {
-    fn from(reason: RejectReason) -> Self {
-        let code = match reason {
-            RejectReason::UnknownOrder => OrderRejectCode::UnknownOrder,
-            RejectReason::UnknownSymbol => OrderRejectCode::UnknownSymbol,
-            RejectReason::SymbolHalted
-            | RejectReason::MarketClosed
-            | RejectReason::MarketHalted => OrderRejectCode::ExchangeClosed,
-            RejectReason::KillSwitch | RejectReason::ReadOnly | RejectReason::RemovalInProgress => {
-                OrderRejectCode::ExchangeOption
-            }
-            RejectReason::InvalidExpiry => OrderRejectCode::TooLateToEnter,
-            RejectReason::OrderQuantityLimit
-            | RejectReason::NotionalLimit
-            | RejectReason::PriceBand
-            | RejectReason::OpenOrderLimit
-            | RejectReason::TaggedOrderLimit
-            | RejectReason::ClientOrderQuota
-            | RejectReason::FirmOrderQuota
-            | RejectReason::FirmLevelQuota
-            | RejectReason::FirmSymbolQuota
-            | RejectReason::ClientTagQuota
-            | RejectReason::FirmTagQuota
-            | RejectReason::FillQuota => OrderRejectCode::ExceedsLimit,
-            RejectReason::InvalidQuantity => OrderRejectCode::IncorrectQuantity,
-            _ => OrderRejectCode::Other,
-        };
-        Self::new(code, reason)
-    }
 }
 
 /// An ExecID. Those of updates are unique in the cluster, because positions and OrderIDs are.

@@ -9,9 +9,10 @@ use kestrel_protocol::request::SessionError;
 use super::FixTag;
 use super::fix_tag::{build_plain_tag, build_request_tag};
 use super::orders::{NameHash, NameUse, OrderEntry, PendingRequest, Retirement, SessionOrders};
+use super::refusal::{OrderRejectCode, Refusal};
 use super::reports::{
     CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, MASS_CANCEL_REPORT,
-    NO_ORDER_ID, ORDER_CANCEL_REJECT, OrderRejectCode, Refusal, code,
+    NO_ORDER_ID, ORDER_CANCEL_REJECT, code,
 };
 use super::terms::{parse_mass_cancel, parse_order, parse_side, refuse_unsupported};
 use super::updates::describe_new_order;

@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use kestrel_book::{ClientOrderId, NewOrder, Operation, ParseError, Price, Side, TimeInForce};
 
-use super::reports::{OrderRejectCode, Refusal};
+use super::refusal::{OrderRejectCode, Refusal};
 use crate::dictionary::{Section, get_section, is_tag_known};
 use crate::message::Message;
 use crate::tag::{self, Tag};

@@ -89,6 +89,10 @@ fn prometheus_scrapes_every_metric_of_the_rules_and_notices_a_stopped_replica() 
     let mut names: BTreeSet<_> = words.filter(|word| word.starts_with("kestrel_")).collect();
     // A healthy cluster has no series of this counter.
     assert!(names.remove("kestrel_invalid_signatures_total"));
+    // The tests of the gateway and the relay read their series.
+    names.retain(|name| {
+        !name.starts_with("kestrel_gateway_") && !name.starts_with("kestrel_relay_")
+    });
     assert!(names.len() > 5);
     names.into_iter().for_each(wait_for_series);
     wait_for_series(

@@ -1,10 +1,13 @@
 //! Handles the cluster's results and events for the holder of the lease.
 
+use std::time::Duration;
+
 use kestrel_book::{
     Event, EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason,
 };
 use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::ids::Position;
+use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
 use super::{Leader, RENEWAL_INTERVAL};
@@ -47,36 +50,13 @@ impl Leader {
                 token,
                 answer,
             } if token == self.term => {
-                if answer.result == OperationResult::Rejected(RejectReason::StaleLease) {
-                    return Err(GatewayError::StaleState);
-                } else if session == CONTROL_SESSION {
-                    if !self.control.skip_obsolete_outcome() {
-                        self.handle_control_result(answer.result, store, link, venue);
-                    }
-                } else {
-                    self.handle_order_result(session, answer, store);
-                }
+                self.handle_answer(session, answer, store, link, venue)?;
             }
             LinkEvent::Refused {
                 session,
                 token,
                 limit,
-            } if token == self.term => {
-                tracing::warn!(%session, %limit, "the cluster has refused a request");
-                match session {
-                    CONTROL_SESSION => self.control.handle_refusal(now),
-                    _ => {
-                        if let Some((mut orders, key)) =
-                            self.take_unexecuted_request(session, store)
-                        {
-                            orders.reject_unexecuted_request(
-                                key,
-                                BusinessRejection::OverLimit(limit),
-                            );
-                        }
-                    }
-                }
-            }
+            } if token == self.term => self.handle_refusal(session, limit, store, now),
             LinkEvent::Expired { session, token } if token == self.term => {
                 if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
                     orders.reject_stale_request(key, token, link.get_wall_time());
@@ -105,6 +85,39 @@ impl Leader {
             | LinkEvent::Recovered { .. } => {}
         }
         Ok(())
+    }
+
+    fn handle_answer(
+        &mut self,
+        session: SessionId,
+        answer: Answer,
+        store: &mut Store,
+        link: &impl ClusterLink,
+        venue: &mut Venue,
+    ) -> Result<(), GatewayError> {
+        if answer.result == OperationResult::Rejected(RejectReason::StaleLease) {
+            return Err(GatewayError::StaleState);
+        } else if session != CONTROL_SESSION {
+            self.handle_order_result(session, answer, store);
+        } else if !self.control.skip_obsolete_outcome() {
+            self.handle_control_result(answer.result, store, link, venue);
+        }
+        Ok(())
+    }
+
+    fn handle_refusal(
+        &mut self,
+        session: SessionId,
+        limit: ReachedLimit,
+        store: &mut Store,
+        now: Duration,
+    ) {
+        tracing::warn!(%session, %limit, "the cluster has refused a request");
+        if session == CONTROL_SESSION {
+            self.control.handle_refusal(now);
+        } else if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
+            orders.reject_unexecuted_request(key, BusinessRejection::OverLimit(limit));
+        }
     }
 
     fn handle_failure(

@@ -110,4 +110,5 @@ fn relay_is_ready_while_it_reaches_a_quorum() {
 
     (2..4).for_each(|id| fixture.stop_replica(id));
     wait_for_response(metrics_port, "/ready", 503, "connected to 2 replicas");
+    wait_for_response(metrics_port, "/metrics", 200, "kestrel_relay_quorum_size 3");
 }
