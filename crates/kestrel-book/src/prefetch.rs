@@ -71,6 +71,11 @@ impl Store {
         self.prefetch_emptied_levels(chains);
         self.prefetch_new_levels_and_makers(chains);
         self.prefetch_ladders(chains);
+
+        // After a burst of cancels, the free records have left the cache.
+        self.orders.prefetch_free_elements(chains.entries.len());
+        self.levels
+            .prefetch_free_elements(chains.level_changes.len());
     }
 
     fn start_chains(&self, operations: &[PreparedOperation], chains: &mut Chains) {
