@@ -88,7 +88,7 @@ commit is a loss, and shows no difference.
 
 - One virtual reservation per array. The segment lookup costs about eight instructions per access.
 - Passing the slots that the prefetch found on to execution, which looks each key up again (about 150 instructions).
-- A ladder that can be prefetched. `BTreeMap` and its allocations take 5 to 10% of the time.
+- A ladder that can be prefetched. `BTreeMap` and its allocations take 5 to 10% of the time. (Since built: `roofline.md`.)
 - Executing symbols on several threads.
 
 ## Cost of a mass cancel, at 0cd7bdb

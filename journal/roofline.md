@@ -84,3 +84,76 @@ from another thread; executing symbols in parallel; a small log that is recycled
 end the zero-filling of new segments.
 
 `target-runs.txt` has every run behind the table of targets, as input for `kestrel-lab targets --merge`.
+
+## Execution toward 2,000,000 requests/s
+
+Execution now has a thread of its own. Everything in this section was measured at a load average of 40 to 150 on 32 virtual
+cores, without hardware counters. One binary varied from 330 to 850 ns per request, so **only variants that ran at the same
+time can be compared**, and differences under 10% are noise. No rate could be held on real processes at that load.
+
+### Cores
+
+A profile of all seven replicas and the load, with `old-cancels` at about 500,000 requests/s and large batches, before the changes below:
+
+| Thread | Share of all CPU time | us per request and replica | Cores at 2,000,000/s |
+|---|---|---|---|
+| Executor | 25% | 0.89 | 12.5 |
+| Ledger | 25% | 0.89 | 12.4 |
+| Four client threads | 10% | 0.37 | 5.1 |
+| Consensus | 9% | 0.32 | 4.4 |
+| Archive and event files | 6% | 0.23 | 3.2 |
+| Log | 4% | 0.13 | 1.8 |
+| Load generator | 20% | 4.8 in all | 9.6 |
+
+That is 49 cores, or 25 at 1,000,000/s. With engines a quarter faster it is 43. To fit 32 cores with none idle, each engine
+would need 0.28 us. **So on one machine the sum of the cores limits the rate, and executing symbols in parallel would only add to
+it.** It was not built. It would also have to keep one order of positions, of free order slots, and of each session's list, all of
+which are in signed results or snapshots, and firms' quotas couple all symbols. On separate machines each engine has a core, and
+2,000,000/s needs 0.45 us per request. The best runs reach that, at 0.33 to 0.44; a busy host does not.
+
+### Instructions, misses and bytes
+
+| Per request | Count | Time |
+|---|---|---|
+| Instructions (Callgrind; the ledger has 3,300) | 2,780 | 0.30 us at three per cycle |
+| Mispredicted branches | 13 | 0.08 us |
+| Lines outside L2, counted from the code: an old cancel; a new order | about 11; about 9; 8 more if a level comes or goes | 0.08 to 0.2 us in bursts |
+| Bytes of a batch; of a reply | 40; 14 | At 2,000,000/s the primary sends 480 MB/s |
+
+The instructions have no peak: session rules 600, the operation 600, prefetch passes 400, linking and unlinking 380, decoding 300.
+
+### Options
+
+`kestrel-lab bench-engine --batch-requests 1024 --requests 4000000`, the median batch, in ns per request. Each cell is the median
+of three to six runs before and after, and the two of a cell ran at the same time.
+
+| Change, by itself | `old-cancels` | `reference` | Verdict |
+|---|---|---|---|
+| The whole heap in huge pages (`glibc.malloc.hugetlb=1`, two runs) | 532 to 439; 583 to 502 | | Showed that ladders and reply caches miss the TLB. Not kept: it changes the memory of the whole process |
+| Ladders as B+ trees in a slab, with a prefetched descent | 561 to 424; ledger 514 to 394 | 418 to 351; ledger 634 to 443 | Kept |
+| Cached outcomes in one pool, with eight-byte handles in the session | 424 to 398; ledger 394 to 426 | 351 to 339; ledger 443 to 549 | A loss in the ledger |
+| The same, freeing blocks only after the batch | 840 to 748; ledger 784 to 773 | 716 to 685; ledger 788 to 755 | Kept |
+| Groups of 128 instead of 64 | 748 to 770; ledger 773 to 773 | 685 to 643; ledger 755 to 683 | Kept, within the noise |
+| Varints of two to eight bytes without a loop, and one account lookup per envelope | | 712 to 676; ledger 745 to 669 | Kept. Mispredictions fell from 14.6 to 12.9, and 18.0 to 15.7 |
+| A `postcard` output that pushes short slices bytewise (timed with the previous row) | | | Removed: 56 instructions fewer in `memcpy`, about 80 more elsewhere |
+| Prefetching the free order and level records | `cancel-bursts`: 818 to 764 | 760 to 766 | Kept. The two stalled lines fell from 6.3% of the samples to under 1% |
+
+All but the last together, and including the checks of the trading day that were added meanwhile:
+
+| Workload | Speculative | Ledger |
+|---|---|---|
+| `reference` | 802 to 854 | 859 to 771 |
+| `old-cancels` | 1,060 to 884 | 976 to 879 |
+| `hot-symbol` | 722 to 680 | 773 to 649 |
+| `cancel-bursts` | 900 to 705 | 839 to 589 |
+| `long-lived` | 697 to 666 | 861 to 688 |
+
+**Wrong guesses.** A block that an acknowledgement has just freed was taken to be in the cache, but it was last written many batches
+earlier, so reusing it at once was a store miss that nothing had prefetched. The same held for order slots after a burst of cancels.
+Hashing the replies on another thread looked worthwhile in the benchmark's profile, but most of that hashing is the benchmark's own,
+and in the replica it was under 2% of the executor.
+
+**Next,** by expected gain: one session record for the engine and the book (two misses per new order); flat arrays instead of
+segments (about 250 instructions); passing the prefetched slots to execution (150); and one engine instead of two, which is the only
+change that could fit 2,000,000/s on 32 shared cores. `cancel-bursts` offers about 2,600,000 cancels/s for 20 ms, so its p99 of 10 ms
+needs 0.57 us per cancel.

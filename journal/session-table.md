@@ -13,6 +13,7 @@ serial misses in a `HashMap`, which cannot be prefetched. `book-memory-layout.md
 - A cached outcome takes 32 bytes and holds up to 22 inline, which covers an ordinary order, cancel or replace. It took 48.
   It has since grown to 64, to hold the request as well (`request-identity.md`).
 - Reply caches are ring buffers, because a retry must find any of 4,096 outcomes in constant time.
+- The entries have since moved to one pool, and a ring holds only their handles (`roofline.md`).
 - The state machine decodes an operation once, and appends its result to the reply in place.
 - Undo entries lie in chunks of 128 that are reused last in, first out. A ring buffer cycled through the capacity of its
   largest burst.

@@ -55,6 +55,9 @@ In the simulator, with executors of 40 MB/s and a flood of 60 MB/s, the latency 
 The cost: a key that sends over 8 MiB/s more than all others together, and once falls 1 MiB behind, stays behind until its load
 drops. Two keys that flood together are not limited by this rule, only by their firms' quotas.
 
+In the engine alone, with one request in 16 from the flood, the median batch took 714 to 762 ns per request under the four
+costly floods and 589 without, in single runs at a load average over 100.
+
 On real processes nothing could be concluded: the machine had a load average of 40 to 130 on 32 cores, and the healthy p99 itself
 varied from 36 to 350 ms.
 
