@@ -8,9 +8,9 @@ averages of 35 to 180, so no latency of these runs means anything.
 
 | Promise | Record | Result |
 |---|---|---|
-| P1 to P4, through the library, a relay and the gateway | `kestrel-lab chaos --relay --fix-rate 400`, seeds 9101 to 9103, 680 s: 162 rounds, 68 with a lying primary | 25.4 million completed, none refused or unanswered, no violation |
+| P1 to P4, through the library, a relay and the gateway | `kestrel-lab chaos --relay --fix-rate 400`, seeds 9101 to 9105, 1,030 s: 237 rounds, 107 with a lying primary | 32.6 million completed, none refused or unanswered, no violation |
 | The same through Python, with voids and killed client processes | Six sessions for 70 s, with up to all replicas killed or three paused, against the export | 143,517 executed once, with the reported position and fill, in real-time order. None of 55 voided ones executed |
-| The same in the simulator | Seeds 77,000,000 (4,000) and 78,000,000 (20,000) | No failure |
+| The same in the simulator | Seeds 77,000,000 (4,000), 78,000,000 (20,000) and 80,000,000 (6,000); with `--replace-members`, 79,000,000 (15,000) and 81,000,000 (2,500) | No failure |
 | The reference load verifies; streams lose nothing | A fresh cluster, 60 s, nine keys with subscribers | 11.0 million verified; no gap or miss in 70 million events |
 | The upgrade keeps everything | 0cd7bdb killed under the reference load, then 60 s on the new build | 14.5 million verified. The old log, trades file, receipt and backup verify or restore, and the old log continues into a new one |
 | A change of members needs nothing from clients | All seven seats replaced under load: one old replica paused, one killed, and all killed at one fifth approval | 749,258 verified, 4,686 FIX orders with one fill each, and a complete `watch`. The log and receipts verify with the first `cluster.toml` alone |
@@ -19,6 +19,12 @@ averages of 35 to 180, so no latency of these runs means anything.
 | Prune needs a signed log | After exports of trades, of evidence and to `/dev/null`; with a truncated and an empty log | Refused |
 | A FIX order trades as meant, or is refused | 30 orders with other tags, repeated tags and odd numbers; replaces and resends | As documented |
 | A revoked key is out | Streams, `book`, `order list`, `session close` | Refused, and open subscriptions end |
+| The trading day holds across an outage | All replicas down across a close and an expiry time; invalid rules, dates and times in force; a kill switch across a restart | Only the order without an expiry rests, and the switch holds |
+| Cancel on disconnect cancels all, and only on a disconnect | A FIX session with up to 5,000 orders, some in flight: its socket closed, its gateway paused, killed or stopped; 12 s without replicas, and without a quorum | No order is left after a disconnect, and none is canceled by an outage. An order past its maximum age is rejected |
+
+The fresh and the upgraded cluster were checked again after the members and the trading day had landed, and a seat of the upgraded one was
+then replaced. All verified. The machine could then no longer carry 150,000 requests a second, so 1 to 18% were refused. One such run reported
+23 stream gaps, which counts streams that do not reach the end within `--timeout`; a second run with `--timeout 120` had none.
 
 Not repeated here: real power losses, 100,000 seeds, and 30 minutes of chaos at the reference load.
 
@@ -41,6 +47,8 @@ could cancel the wrong one. A ClOrdID of up to 23 bytes is now its own key, and 
 fix passed against it unchanged: a lost order known from its event or from its result alone, a lost fill and cancel, and a loss of other
 clients' requests only, each before and after the new history passed the lost positions.
 
+**One firm could let 65,536 leases lapse in one batch.** The trading day's author bounded the lapses by the batch's removal budget.
+
 Rule O10 was cited by the code and missing from the manual.
 
 ## What the reading found safe
@@ -61,6 +69,9 @@ None of these gives a wrong answer.
 |---|---|---|
 | A client | Make each backup verify its signatures under the node's lock, with wrong MACs | The primary cannot see a wrong MAC. Backups would have to report the client, and the primary to slow it on `f + 1` reports. Not measured |
 | A client | Cost a replica one write per link and batch, on up to 64 links per thread | Its copies are charged in bytes only, and a charge per copy would drop those of a key with many processes |
+| A firm | Walk a thin symbol's band away from the fair price, with trades between its own clients if it turns their self-trade prevention off | The band bounds one order by design, and a quorum can set the reference price |
+| A firm | Delay the cancellation events of clients with higher ids, with a large kill switch or lapse | Those orders no longer trade, and 250,000 are removed per second under load |
+| A primary | Delay every lapse of a lease until 7 s after its term, with steps of batch time | A step cannot be told from an outage, and a term lasts at most 9 s |
 | A stranger at a relay | Take a link's turn for each of 1,024 connections | The relay has no keys, and its clients fail over |
 | The holder of five keys of one old configuration | Deceive a replica with an empty disk, or the verifier of a log that begins at a checkpoint, although both know a later configuration | The manual tells firms to destroy old keys |
 | A bad sector in the archive's base | Stop that replica's exports, and so its pruning | `data inspect --archive` names it, the other replicas hold the batches, and `audit prune --log` takes their exports |
