@@ -39,7 +39,7 @@ The gateway's own refusals and session messages are not in the stream, so they w
 
 The journal is the storage crate's record log. Instead of a snapshot, which needed a second copy of the state, a sweep logs every row
 again in slices. Rows stay encoded in memory. Peak memory grew by 169 bytes for each resting order between one and two million,
-against 0.9 KiB in the release.
+against 0.9 KiB in the release. With the rows packed into pages it grew by 140 bytes.
 
 ## Two gateways
 
