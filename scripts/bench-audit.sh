@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
 # Runs the reference load on a new local cluster of seven replicas. Beside it, replica 0 repeatedly exports its new
 # batches, verifies them and prunes. It prints each step's rate and memory, the replica's disk and memory, and the
-# load's latency during each kind of step. It needs jq and GNU time, and about 8 GB of disk at the default interval.
+# load's latency during each kind of step. It needs jq and GNU time, and 15 GB of disk for 30 minutes at the default interval.
 #
 # Usage: scripts/bench-audit.sh [MINUTES [INTERVAL_SECONDS [CLIENT_KEYS [BENCH_OPTION...]]]]
 #   KESTREL_BASE_PORT          the first of seven free ports
 #   KESTREL_EXPORT_DIRECTORY   where the exports go; by default beside the replicas' data
 #   KESTREL_AUDIT_OPTIONS      further options of export and verify, such as --normal-priority
+#   KESTREL_STREAM_BYTES_MAX   each replica's stream_bytes_max; the default of 1 GiB takes over an hour to fill
+#   KESTREL_PROGRAMS           a directory with kestrel and kestrel-lab, instead of a new release build
 set -euo pipefail
 cd "$(dirname "$0")/.."
 seconds=$((${1:-5} * 60))
@@ -54,22 +56,29 @@ remove_other_files() {
   echo "{\"name\": \"harness\", \"start\": $start, \"end\": $EPOCHREALTIME}" >>"$directory/steps"
 }
 
+# Prints the MiB that du counts for its arguments. The replica may remove a file meanwhile.
+measure_mib() {
+  { du -csm "$@" 2>/dev/null || true; } | tail -1 | cut -f1
+}
+
 run_cycle() {
   local files=(--log "$exports/new.log" --orders "$exports/new.orders" --trades "$exports/new.trades")
+  local data=$KESTREL_DIR/replica-0/data
   local archive_mib request_count columns export_mib
-  archive_mib=$(du -sm "$KESTREL_DIR/replica-0/data/archive" | cut -f1)
+  archive_mib=$(measure_mib "$data/archive")
 
   run_step export export --replica 0 --new "${files[@]}" "${audit_options[@]}"
   request_count=$(grep -Po '^Exported .*: \K[0-9,]+(?= request)' "$directory/step.log" | tr -d ,)
   columns=$(format_step "$request_count")
-  export_mib=$(du -cm "$exports"/new.* | tail -1 | cut -f1)
+  export_mib=$(measure_mib "$exports"/new.*)
   run_step verify verify --state "$exports/state" "${files[@]}" "${audit_options[@]}"
   columns+=" $(format_step "$request_count")"
   run_step prune prune --replica 0
   columns+=" $(format_step "$request_count")"
 
-  printf '%6d %10d %s %7d %7d %7d %7d\n' $((SECONDS - start_seconds)) "$request_count" "$columns" "$export_mib" \
-    "$archive_mib" "$(du -sm "$KESTREL_DIR/replica-0/data" | cut -f1)" \
+  printf '%6d %10d %s %7d %7d %7d %7d %8d %7d\n' $((SECONDS - start_seconds)) "$request_count" "$columns" "$export_mib" \
+    "$archive_mib" "$(measure_mib "$data/archive")" "$(measure_mib "$data/streams")" \
+    "$(measure_mib --exclude=archive --exclude=streams "$data")" \
     "$(awk '/^VmRSS/ { print int($2 / 1024) }' "/proc/$(<"$KESTREL_DIR/replica-0/pid")/status")"
 
   remove_other_files
@@ -91,6 +100,11 @@ print_latencies() {
 }
 
 "$programs/kestrel" cluster init --clients "$client_count" --base-port "${KESTREL_BASE_PORT:-7400}" >/dev/null
+if [[ -v KESTREL_STREAM_BYTES_MAX ]]; then
+  for replica in {0..6}; do
+    echo "stream_bytes_max = $KESTREL_STREAM_BYTES_MAX" >>"$KESTREL_DIR/replica-$replica/replica.toml"
+  done
+fi
 "$programs/kestrel" cluster up >"$directory/cluster.log" 2>&1 &
 "$programs/kestrel" status --all --wait 60 >/dev/null
 "$programs/kestrel-lab" bench --dir "$KESTREL_DIR" --resting-orders 2000000 --seconds "$seconds" --quiet \
@@ -98,8 +112,9 @@ print_latencies() {
 load=$!
 start_seconds=$SECONDS
 
-echo '                          export         verify          prune   files archive    data replica'
-echo 'second   requests      k/s   MiB      k/s   MiB      k/s   MiB     MiB     MiB     MiB  memory'
+echo '                          export         verify          prune  export archive archive   event  log and replica'
+echo '                                                                 files  before   after streams  checkp.  memory'
+echo 'second   requests      k/s   MiB      k/s   MiB      k/s   MiB     MiB     MiB     MiB     MiB      MiB     MiB'
 # A cycle that overruns its interval delays the next one. None begins after the load has ended.
 for ((deadline = interval; deadline < seconds && SECONDS - start_seconds < seconds; deadline += interval)); do
   remaining=$((start_seconds + deadline - SECONDS))
