@@ -14,7 +14,7 @@ use super::{RequestSource, ScheduledRequest};
 use crate::table::TableReader;
 
 /// Those after `time_in_force` may be absent from the header. Without `time_in_force`, `ioc` orders would silently rest.
-const COLUMN_NAMES: [&str; 14] = [
+const COLUMN_NAMES: [&str; 15] = [
     "time_us",
     "session",
     "action",
@@ -29,6 +29,7 @@ const COLUMN_NAMES: [&str; 14] = [
     "options",
     "client_order_id_text",
     "original_client_order_id_text",
+    "short_sale",
 ];
 const REQUIRED_COLUMN_COUNT: usize = 9;
 const TIME_US: usize = 0;
@@ -45,6 +46,7 @@ const CLIENT: usize = 10;
 const OPTIONS: usize = 11;
 const CLIENT_ORDER_ID_TEXT: usize = 12;
 const ORIGINAL_CLIENT_ORDER_ID_TEXT: usize = 13;
+const SHORT_SALE: usize = 14;
 
 /// Significant digits that a spreadsheet keeps of a number.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
@@ -215,7 +217,7 @@ fn apply_options(
 }
 
 fn parse_operation(table: &TableReader<impl BufRead>) -> anyhow::Result<Operation> {
-    const ACTIONS: [&str; 3] = ["new", "cancel", "replace"];
+    const ACTIONS: [&str; 4] = ["new", "cancel", "replace", "mass_cancel"];
     let action = ACTIONS[table.parse_keyword(ACTION, &ACTIONS)?];
     let client_order_id = parse_id(table, CLIENT_ORDER_ID, CLIENT_ORDER_ID_TEXT)?
         .unwrap_or(ClientOrderId(OMITTED_ID_BASE + table.get_line()));
@@ -230,12 +232,25 @@ fn parse_operation(table: &TableReader<impl BufRead>) -> anyhow::Result<Operatio
                 time_in_force: table
                     .parse_optional(TIME_IN_FORCE)?
                     .unwrap_or(TimeInForce::Gtc),
+                is_short_sale: !table.get_field(SHORT_SALE).trim_ascii().is_empty()
+                    && table.parse_keyword(SHORT_SALE, &["short"]).map(|_| true)?,
                 ..NewOrder::new(client_order_id, symbol, side, price, quantity)
             })
         }
         "cancel" => Operation::Cancel {
             client_order_id,
             original_client_order_id: parse_target_id(table)?,
+        },
+        "mass_cancel" => Operation::MassCancel {
+            symbol: table
+                .parse_optional(SYMBOL)?
+                .map(|CsvSymbol(symbol)| symbol),
+            side: table.parse_optional(SIDE)?,
+            start: parse_id(
+                table,
+                ORIGINAL_CLIENT_ORDER_ID,
+                ORIGINAL_CLIENT_ORDER_ID_TEXT,
+            )?,
         },
         _ => Operation::Replace(Replacement {
             client_order_id,
@@ -305,6 +320,24 @@ options,client_order_id_text,original_client_order_id_text
         assert!(
             matches!(requests[1].operation, Operation::Replace(replacement) if replacement.includes_fills)
         );
+    }
+
+    #[test]
+    fn mass_cancels_and_short_sales_of_an_export_reach_the_operations() {
+        let text = "\
+time_us,session,action,client_order_id,symbol,side,price,quantity,time_in_force,original_client_order_id,short_sale
+0,7,new,1,ACME,sell,10,5,gtc,,short
+1,7,mass_cancel,,ACME,,,,,1,
+";
+        let requests = read_requests(text).unwrap();
+        assert!(matches!(requests[0].operation, Operation::New(order) if order.is_short_sale));
+        let expected = Operation::MassCancel {
+            symbol: Some("ACME".parse().unwrap()),
+            side: None,
+            start: Some(ClientOrderId(1)),
+        };
+        assert_eq!(requests[1].operation, expected);
+        assert!(read_requests(&text.replace(",short\n", ",long\n")).is_err());
     }
 
     #[test]
