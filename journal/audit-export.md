@@ -105,6 +105,60 @@ Two designs could pass the roofline. Neither was built:
   depend on the sizes of the book's results, so the first thread would have to guess them, and a client can make a guess
   wrong. The rollback belongs in the engine, where it would also raise the peak rate.
 
+### What the replay thread writes
+
+The section above put the audit within 10 to 40% of the engine, and called the rest a roofline. That was wrong in part. A
+replay without events and without a recording took a third less time with 16 keys, although the profile gave the recording
+only a few percent of the samples. The probable cause is that stores to lines which another core has read are charged to the
+engine's next instructions; the machine has no counters to confirm it.
+
+The load average was 50 to 170, so wall times meant nothing. These are CPU seconds of the replay thread in `export`, in three
+alternating runs. The histories are of rules version 2, with their preload: 8,751,212 requests of 16 keys at 45 per envelope,
+and 4,998,484 of 1,000 keys at 5. The load made their envelopes larger than on a quiet machine, where they hold 8 and 1, so
+both are easier than the histories above. Ten times the reference load is 5.83 and 3.33 s.
+
+| Option | 16 keys | 1,000 keys | Verdict |
+|---|---|---|---|
+| Before | 6.39, 6.30, 7.65 | 4.74, 4.97, 6.72 | |
+| The engine's new ladders and outcome pool | 6.25, 5.91, 7.23 | 4.80, 4.20, 5.18 | The base of the next three rows |
+| Prefetching the next three batches' envelopes | 6.91, 6.16, 6.97 | 4.75, 4.08, 4.35 | No gain with 16 keys, and within the noise with 1,000. Not kept |
+| Huge pages for `malloc`, through a glibc tunable | 6.81, 5.56, 5.84 | 4.00, 4.29, 3.87 | Perhaps 10%. It needs another allocator for the whole program, and a quiet measurement |
+| No events and no recording | 3.73, 4.05, 5.88 | 3.98, 3.39, 3.58 | The roofline of one thread |
+| The base again, at a higher load | 7.02, 6.81, 6.49 | 5.32, 4.72, 5.25 | The base of the last row |
+| **Record only events and the batch's outcomes** | 5.81, 5.50, 6.01 | 4.21, 4.14, 4.56 | 15 and 20% less at the median, less in all six pairs, with identical files |
+
+The recording had about 190 bytes per request: a context, copies of the operation and the result, and ranges. It now has about
+45. The formatting threads decode the requests again and pair them with the outcomes, which costs them about 20% more.
+
+Wall seconds of the result, with the log and both CSV files, on a stopped replica, at a load average that rose from 30 to 74:
+
+| | 16 keys | Median, times the reference load | 1,000 keys | Median, times the reference load |
+|---|---|---|---|---|
+| `export` | 5.30, 5.41, 8.05 | 10.8 | 3.74, 5.76, 4.59 | 7.3 |
+| `verify` | 5.12, 8.08, 5.85 | 10.0 | 4.40, 9.34, 4.57 | 7.3 |
+
+**So the target is just reached with 16 keys, in the median only, and missed with 1,000.** There the engine alone is at about
+nine times, so no sequential replay meets it on this machine. A quiet run is missing.
+
+Signatures were never the limit: they run on other threads, through the cluster's verifier. The parallel designs are still not
+built. Parallel lanes inside one export still need checkpoints that the replica does not keep. A split into two threads has
+become harder, because the engine now asks the book for the class and the amount of each request's work. What remains cheap:
+
+- Export the signed log every few minutes, which replays nothing, and extract or verify several logs at once. Each begins
+  with a signed checkpoint. To be as strong as a series, each lane's state would have to be compared with the next checkpoint.
+- The book encodes a depth update for every new order, and only those of cancels and replaces are read.
+
+## Reconciliation
+
+| Question | Decision |
+|---|---|
+| Where ClOrdID and Account come from | The order's tag, which the gateway writes as FIX fields. A fill's update carries the tag, so the export keeps no state per order |
+| Where the short sale comes from | A flag of the order. A first design put it into the tag, where untagged orders could not have it |
+| Expiries in the orders file, or in their own | Their own. The orders file has one row per request, and can be replayed as a trace |
+| Positions per day or cumulative | Per day. A cumulative figure would silently depend on where the export begins |
+| A day of hourly exports and prunes | `audit extract` reads the signed logs. It is a verification whose last stage writes instead of comparing |
+| The other side of a firm's trade | Empty. The file goes to people who may not see a rival's accounts |
+
 ## Beside a replica
 
 A probe wrote 8 KiB directly and synced it, in a loop, while a command ran on the same disk. Milliseconds, three
