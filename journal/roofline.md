@@ -89,7 +89,8 @@ end the zero-filling of new segments.
 
 Execution now has a thread of its own. Everything in this section was measured at a load average of 40 to 150 on 32 virtual
 cores, without hardware counters. One binary varied from 330 to 850 ns per request, so **only variants that ran at the same
-time can be compared**, and differences under 10% are noise. No rate could be held on real processes at that load.
+time can be compared**, and differences under 10% are noise. At a load average of 50 to 70, runs of 10 s on real
+processes completed all of 1,000,000 requests/s on the four flows, with a p99 of 20 ms for `long-lived` and 1.8 to 2.8 s for the others.
 
 ### Cores
 

@@ -58,8 +58,16 @@ drops. Two keys that flood together are not limited by this rule, only by their 
 In the engine alone, with one request in 16 from the flood, the median batch took 714 to 762 ns per request under the four
 costly floods and 589 without, in single runs at a load average over 100.
 
-On real processes nothing could be concluded: the machine had a load average of 40 to 130 on 32 cores, and the healthy p99 itself
-varied from 36 to 350 ms.
+On real processes, at a load average of 40 to 130 on 32 cores, the healthy p99 itself varied from 36 to 350 ms. In a quieter
+minute, at about 30, single runs of 9 s at the reference load gave:
+
+| Flood | None, before and after | Mass cancels | `fok` | Queries | Sweeps |
+|---|---|---|---|---|---|
+| The others' p99 | 11.7 and 21.2 ms | 7.5 ms | 5.1 ms | 15.3 ms | 72 ms |
+
+The flood of mass cancels completed 1,600,000/s there, so the limit on backlogs hardly applied to it. **Sweeps miss the limit.**
+The likely cause is that a development cluster has no `fills_per_order`, so one sweep fills 500,000 orders at once. Their debt allows
+one in 25 s, which should be under 1% of a longer run, but no longer run was made on a quiet machine.
 
 ## Memory at full quotas
 
