@@ -36,6 +36,21 @@ checks the condition, because a change that violates it stalls the cluster until
 
 The test that mutates peer messages found the one bug so far: a heartbeat with configuration number 2^64 - 1 overflowed a range.
 
+## At the reference load
+
+Seven replicas and the load on one 32-core machine that other work kept busy, so the times are only indicative. The load
+was 150,000 requests/s for 60 s against 2 million resting orders. At 5 s replica 3 began to equivocate and to send wrong results. At 15 s
+five firms replaced it, and at 45 s two other replicas were killed. The liar ran the production node behind a filter, so it
+exited on its eviction. Only the simulator has a liar that goes on.
+
+| Load average | Refused | Longest gap of the run | Gap at the change | The new member votes after | `verify` |
+|---|---|---|---|---|---|
+| 32 to 49 | 0 | 79 ms, at the two kills | Under 60 ms | 4.4 s | Passed |
+| 27 to 43 | 0 | 132 ms, in the first second | Under 60 ms | 10.2 s | Passed |
+| 155 to 170 | 25% | 3.4 s | The cluster was overloaded from the start | Not within 30 s | Passed |
+
+The simulator ran 8,100 seeds with one to three changes each, without a violation.
+
 ## Limits
 
 Only limits that execution alone reads can change. The others size messages, reports and checkpoint files, and every reader of
@@ -50,6 +65,7 @@ It costs one signature verification per handshake at each end that checks a repl
 
 ## Left
 
+- The measurement above is not yet a scenario of `kestrel-lab targets`, and `chaos` changes no members.
 - A replica whose final history is still in an old configuration, such as a new member, accepts a checkpoint that a quorum
   of that configuration's keys has forged. It then stops at its first real commit proof, and needs an empty disk.
 - A salvage that loses the batch with an approval leaves the state one configuration behind the chain. The next change of a
