@@ -26,16 +26,19 @@ member, so `cargo test` never builds it. It has a profile of its own, because th
 
 Three runs each of `scripts/bench-python.sh`, on 32 cores shared with other work.
 
-| | Load average about 50 | About 110 |
-|---|---|---|
-| Blocking, requests/s | 134,494; 103,437; 79,120 | 87,832; 30,192; 91,870 |
-| asyncio at 50,000 offered, completed per second | 49,926; 49,818; 49,964 | 47,020; 31,993; 49,540 |
-| The Rust client's median, ms | 1.27; 2.07; 1.38 | 7.92; 8.20; 3.43 |
-| Added by the blocking client, ms | 0.06; 0.45; 0.09 | 0.21; 0.28; 0.15 |
-| Added by the asyncio client, ms | 0.17; 0.23; 0.16 | 0.43; 0.67; 0.26 |
+| | Load average about 50 | About 110 | About 25, last |
+|---|---|---|---|
+| Blocking, requests/s | 134,494; 103,437; 79,120 | 87,832; 30,192; 91,870 | 111,072; 146,699; 98,470 |
+| asyncio at 50,000 offered, completed per second | 49,926; 49,818; 49,964 | 47,020; 31,993; 49,540 | 49,955; 49,918; 49,959 |
+| The Rust client's median, ms | 1.27; 2.07; 1.38 | 7.92; 8.20; 3.43 | 2.35; 2.32; 2.23 |
+| Added by the blocking client, ms | 0.06; 0.45; 0.09 | 0.21; 0.28; 0.15 | 0.13; 0.10; 0.09 |
+| Added by the asyncio client, ms | 0.17; 0.23; 0.16 | 0.43; 0.67; 0.26 | 0.31; 0.33; 0.25 |
 
 The first benchmark let each client run 500 orders in turn, and the machine's load changed between the turns, which is the
-probable cause of the 0.45 ms. They now take turns every ten orders, as in the second column. A quiet measurement is missing.
+probable cause of the 0.45 ms. They now take turns every ten orders, as in the other columns.
+
+**The rate and the blocking latency meet their targets in the last runs. asyncio misses the 0.2 ms.** Each wait there takes a
+socket wake-up and two turns of the event loop; that cause is not measured separately. A quiet measurement is missing.
 
 ## A wrong guess
 
