@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::detector::Observation;
-use super::pacing::SmoothedDuration;
+use super::pacing::{SmoothedDuration, UNEXECUTED_COUNT_MAX};
 use crate::message::consensus::Rank;
 
 /// A replica's lag counts as at most this multiple of the commit path's cost. So one stall does not end the fast path,
@@ -28,7 +28,7 @@ pub(super) struct FastPathMonitor {
     /// The batch that is being timed, and since when.
     timed_batch: Option<(Rank, Duration)>,
     is_lagging: bool,
-    /// When the fast path was last not expected.
+    /// When the fast path was last not expected, or the executor had a backlog.
     excluded_at: Duration,
     /// Some replica answers its peers, but not its clients.
     has_client_report: bool,
@@ -71,7 +71,11 @@ impl FastPathMonitor {
         replica_count: usize,
         commit_cost: Duration,
     ) {
-        let Observation { now, peers, .. } = observation;
+        let Observation {
+            now,
+            peers,
+            consensus,
+        } = observation;
         let slowest_rank = peers.find_stored_rank(replica_count);
         let lag_max = LAG_FACTOR_MAX * commit_cost;
         let is_finished =
@@ -87,7 +91,9 @@ impl FastPathMonitor {
             self.timed_batch.get_or_insert((quorum_rank, now));
         }
         self.has_client_report &= Some(now) < self.report_end;
-        if self.is_lagging || self.has_client_report {
+        // While execution limits the rate, the replicas answer far apart, so a report says nothing about later batches.
+        let is_saturated = consensus.get_chain().get_unexecuted_count() > UNEXECUTED_COUNT_MAX;
+        if self.is_lagging || self.has_client_report || is_saturated {
             self.excluded_at = now;
         }
     }
