@@ -66,6 +66,9 @@ def test_second_waiter_has_its_own_timeout(cluster: Cluster, session: Session, s
 
 
 def test_signal_interrupts_a_call_and_its_result_is_unclaimed(cluster: Cluster, session: Session, symbol: str) -> None:
+    # A background job of a shell inherits an ignored SIGINT, for which Python installs no handler.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
     number = session.get_next_number()
     with cluster.pause_replicas():
         threading.Timer(0.2, os.kill, (os.getpid(), signal.SIGINT)).start()
