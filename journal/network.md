@@ -3,7 +3,7 @@
 All runs offered 150,000 requests/s of the reference flow to seven replicas on 8-core virtual machines. Each figure is one
 run. Packets pass through tunnels that use the machines' own cores, the idle round trip is 2 to 3 ms, and other tenants
 took up to 0.5 cores of a replica's machine. Differences under 30% in p99 between two clusters mean nothing.
-`docs/performance-network.md` has the current figures.
+`docs/performance.md` has the current figures.
 
 ## First runs (c9bab18)
 

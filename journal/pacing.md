@@ -50,7 +50,7 @@ median and the last sync when they start together, and 392, 720 and 833 us when 
 slowest replica wait for two syncs.
 
 Across machines the 2 ms limit closes most batches. Limits of 1 ms and less were worse, because each batch costs every replica
-about 30 packets, and a test machine pays about 25 us of CPU for each.
+about 35 packets, and a test machine pays about 25 us of CPU for each.
 
 ## Across machines, by step
 
