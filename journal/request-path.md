@@ -48,7 +48,6 @@ costs a further hop, and the fast path wins 80% of the races.
 4. `targets flood` did not end within 400 s at full scale. At a tenth of the scale, `flood-fok` and `flood-mass-cancels` took 47
    and 24 s longer than the other floods. The guess is the reference book in `verify`; it was not profiled.
 5. The 1,000-machine run through a primary failure, ten minutes of T16, and 30 minutes of T11 and T19.
-6. The rule that ignores reports during a backlog has no simulator test of its own.
 
 ## Lost measurements
 

@@ -66,6 +66,19 @@ fn fast_path_is_expected_again_after_a_backup_has_answered_its_clients_late() {
     });
 }
 
+#[test]
+fn reports_count_for_nothing_while_execution_has_a_backlog() {
+    run_configured_scenario(
+        |configuration| configuration.execution_delay_per_kib = to_duration(20),
+        |world| {
+            let backup = Endpoint::Node(get_backup(world, 1));
+            let is_dropped = move |packet: &Packet| packet.source == backup && is_to_client(packet);
+            assert!(find_expectation(world, 1500, is_dropped)?);
+            Ok(())
+        },
+    );
+}
+
 /// Orders one request that no certificate covers, and returns how many replicas take its batch for unanimous.
 fn count_unanimous(world: &mut World, skipped: Option<usize>) -> Result<u64, Violation> {
     world.run_for(to_duration(20))?;
