@@ -67,3 +67,10 @@ operation. So each firm checks its own replica's history before it approves, and
 again. Approvals are counted per client and not per envelope, because firms may pick different envelopes. A reinstatement
 advances the epochs of the client's sessions. Otherwise a request that was refused during the suspension could be replayed
 days later, and execute.
+
+## Hostile clients and replicas at the reference load
+
+Two chaos runs with `--faults quota-flood,reply-amplification`, of 45 and 60 s (seeds 11 and 12), with up to two lying replicas in each
+round. All 15.75 million requests completed at the full rate, none was refused, no replica exited, and both histories passed `verify`.
+In the second run a replica held at most 673 MiB at three samples, and its logs were read: correct primaries were suspected only as
+`unreachable`, in the steps by which `chaos` isolates primaries until a liar leads. `chaos` does not check that by itself.

@@ -12,7 +12,8 @@ the current figures. Times here are p50 / p99 in milliseconds. On the day of the
 | T3 | 1,000,000/s at p99 12 to 15; 1,400,000/s at 58 | Missed. `roofline.md`: 2,000,000/s needs 43 cores |
 | T4 | Gaps of 23.5, 7.9, 89 and 90 ms | Killed misses 20 ms; the others are met, in single runs |
 | T5, T6 | 324 to 601 ms; 2.8 KiB | Met in single runs |
-| T7, T8, T12, T18 | | Not measured on this code |
+| T7, T8, T12 | | Not measured on this code |
+| T18 | Adds 5.2 / 76 (the best run 1.8 / 5.7). The main thread needs 20 us per request | **Missed**, and above the 6.9 recorded for 0cd7bdb, which was not run beside it |
 | T9 | `work-sharing.md` | Sweeps miss; the others only on a loaded machine |
 | T10 | Restart 1.8 s; rejoin votes after 1.2 s at p99 34, with one view change | Restart met; the rejoin's p99 missed, on a contended host |
 | T11 | 1.6 cores, 671 MiB | Cores missed; 30 minutes not run |
@@ -47,7 +48,8 @@ costs a further hop, and the fast path wins 80% of the races.
 3. T17. The likely cause of the fills' tail is the checkpoint, whose snapshot runs on the thread that emits events. It was not traced.
 4. `targets flood` did not end within 400 s at full scale. At a tenth of the scale, `flood-fok` and `flood-mass-cancels` took 47
    and 24 s longer than the other floods. The guess is the reference book in `verify`; it was not profiled.
-5. The 1,000-machine run through a primary failure, ten minutes of T16, and 30 minutes of T11 and T19.
+5. T18. Move the client library and the formatting of reports off the gateway's main thread, and compare with 0cd7bdb.
+6. The 1,000-machine run through a primary failure, ten minutes of T16, and 30 minutes of T11 and T19.
 
 ## Lost measurements
 
