@@ -8,11 +8,11 @@
 //!    bits each, then post-only and self-trade prevention), the successors in both lists as `u32`, and those three
 //!    values. Integers are little-endian. A free slot is the descriptor 0 alone.
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
-//! 4. In version 2 only: the leases, the notes, the annotations and the short sales by ascending slot, the lists of
+//! 4. From version 2 on: the leases, the notes, the annotations and the short sales by ascending slot, the lists of
 //!    expiries, and the state of the venue.
 //!
-//! A book that has executed no operation under rules version 2 is written as version 1, whose bytes quorums have signed.
-//! Version 1 has the listings in order of creation, and version 2, in which they can be removed, by symbol.
+//! The version is the book's rules version. The bytes of a released version never change, because quorums have signed them.
+//! Version 1 has the listings in order of creation, and later versions, in which they can be removed, by symbol.
 //!
 //! Reading walks the lists, which restores the backward links and the totals and validates the structure.
 
@@ -34,8 +34,6 @@ use crate::{
     SelfTradePrevention, Side, Symbol,
 };
 
-const BASIC_VERSION: u8 = 1;
-const EXTENDED_VERSION: u8 = 2;
 const RECORD_BYTES_MAX: usize = 2 + 2 * 4 + 3 * 8;
 /// Records are assembled in a buffer of this size, which stays in the L1 cache.
 const BUFFER_BYTES: usize = 8192;
@@ -85,11 +83,7 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
         limits,
         slot_count: store.orders.get_length() as u32,
     };
-    let version = if is_basic {
-        BASIC_VERSION
-    } else {
-        EXTENDED_VERSION
-    };
+    let version = store.rules_version.max(RulesVersion::INITIAL);
     codec::encode_into(&(version, header), output);
 
     let mut level_heads = Vec::with_capacity(store.levels.get_count());
@@ -288,9 +282,9 @@ pub fn read_snapshot(
     mut input: &[u8],
     find_firm: &FindFirm<'_>,
 ) -> Result<(BookConfiguration, Store), DecodeError> {
-    let version = codec::decode_prefix::<u8>(&mut input)?;
+    let version = codec::decode_prefix::<RulesVersion>(&mut input)?;
     require(
-        [BASIC_VERSION, EXTENDED_VERSION].contains(&version),
+        (RulesVersion::INITIAL..=RulesVersion::CURRENT).contains(&version),
         "unsupported version of the book snapshot",
     )?;
     let header: Header = codec::decode_prefix(&mut input)?;
@@ -317,8 +311,8 @@ pub fn read_snapshot(
     let (level_heads, session_heads) = codec::decode_prefix(&mut input)?;
     read_sessions(&mut store, session_heads, find_firm)?;
     read_levels(&mut store, level_heads)?;
-    if version == EXTENDED_VERSION {
-        store.rules_version = RulesVersion(2);
+    if version > RulesVersion::INITIAL {
+        store.rules_version = version;
         read_extension(&mut store, &mut input)?;
     }
     codec::decode::<()>(input)?;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// Version of the wire format. Links refuse a peer with another version.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 /// Bytes that are not a valid encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -76,8 +76,12 @@ define_number!(
 impl RulesVersion {
     /// The rules of release 0.1.0, and of the genesis state.
     pub const INITIAL: Self = Self(1);
+    /// The rules of release 0.2.0.
+    pub const V2: Self = Self(2);
+    /// The rules of release 0.3.0.
+    pub const V3: Self = Self(3);
     /// The rules of the batches that this release proposes and votes for.
-    pub const CURRENT: Self = Self(2);
+    pub const CURRENT: Self = Self::V3;
 }
 
 impl View {

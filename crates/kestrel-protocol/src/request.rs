@@ -53,7 +53,7 @@ impl Action<'_> {
     /// Returns the first rules that have this action. Under earlier ones it is malformed, and ends its envelope.
     pub fn get_first_rules_version(&self) -> RulesVersion {
         match self {
-            Self::Close => RulesVersion(2),
+            Self::Close => RulesVersion::V2,
             _ => RulesVersion::INITIAL,
         }
     }

@@ -102,7 +102,7 @@ impl AdminOperation<'_> {
             | Self::Approve { .. }
             | Self::Withdraw { .. }
             | Self::GetApprovals { .. } => RulesVersion::INITIAL,
-            _ => RulesVersion(2),
+            _ => RulesVersion::V2,
         }
     }
 }

@@ -1,9 +1,9 @@
 //! The snapshot format.
 //!
 //! In order: the version, a [`Header`], each session as a [`SessionHeader`] followed by its cached outcomes, and the
-//! state machine's own snapshot. In version 2, the [`Configuration`], the [`WorkShares`] and each [`ClientState`] follow the header.
+//! state machine's own snapshot. From version 2 on, the [`Configuration`], the [`WorkShares`] and each [`ClientState`] follow the header.
 //!
-//! A state with the initial rules is written in version 1, whose bytes quorums have signed.
+//! The version is the state's rules version. The bytes of a released version never change, because quorums have signed them.
 
 use std::sync::Arc;
 
@@ -24,8 +24,6 @@ use crate::request::Outcome;
 use crate::state_machine::{Mode, StateMachine};
 use crate::varint::write_varint;
 
-const INITIAL_VERSION: u16 = 1;
-const CURRENT_VERSION: u16 = 2;
 /// No session reaches this request number. Refusing larger ones keeps the session arithmetic from overflowing.
 const REQUEST_NUMBER_MAX: u64 = 1 << 62;
 
@@ -67,10 +65,9 @@ impl<S: StateMachine> Engine<S> {
             session_count: state.sessions.get_count() as u32,
         };
         let has_initial_rules = state.configuration.has_initial_rules();
-        if has_initial_rules {
-            codec::encode_into(&(INITIAL_VERSION, header), output);
-        } else {
-            codec::encode_into(&(CURRENT_VERSION, header, &state.configuration), output);
+        codec::encode_into(&(state.configuration.rules_version, header), output);
+        if !has_initial_rules {
+            codec::encode_into(&state.configuration, output);
             codec::encode_into(&state.work_shares, output);
             codec::encode_into(&state.approvals.withdrawals, output);
             for client in state.clients.iter_clients() {
@@ -115,10 +112,10 @@ impl<S: StateMachine> Engine<S> {
         mut snapshot: &[u8],
         mode: Mode,
     ) -> Result<Self, DecodeError> {
-        let version: u16 = codec::decode_prefix(&mut snapshot)?;
-        if !(INITIAL_VERSION..=CURRENT_VERSION).contains(&version) {
+        let version: RulesVersion = codec::decode_prefix(&mut snapshot)?;
+        if !(RulesVersion::INITIAL..=RulesVersion::CURRENT).contains(&version) {
             return Err(DecodeError::Invalid(
-                "the engine snapshot has an unsupported version",
+                "the engine snapshot has an unsupported rules version",
             ));
         }
         let mut header: Header = codec::decode_prefix(&mut snapshot)?;
@@ -131,8 +128,8 @@ impl<S: StateMachine> Engine<S> {
         }
         let mut configuration = Configuration::from_genesis(&cluster.genesis);
         let mut work_shares = WorkShares::default();
-        if version != INITIAL_VERSION {
-            configuration = restore_configuration(&mut snapshot, &cluster)?;
+        if version != RulesVersion::INITIAL {
+            configuration = restore_configuration(&mut snapshot, version, &cluster)?;
             work_shares = codec::decode_prefix(&mut snapshot)?;
             header.approvals.withdrawals = codec::decode_prefix(&mut snapshot)?;
         }
@@ -161,14 +158,13 @@ impl<S: StateMachine> Engine<S> {
 
 fn restore_configuration(
     input: &mut &[u8],
+    version: RulesVersion,
     cluster: &Cluster,
 ) -> Result<Configuration, DecodeError> {
     let configuration: Configuration = codec::decode_prefix(input)?;
-    if !(RulesVersion::INITIAL.next()..=RulesVersion::CURRENT)
-        .contains(&configuration.rules_version)
-    {
+    if configuration.rules_version != version {
         return Err(DecodeError::Invalid(
-            "the engine snapshot has an unsupported rules version",
+            "the engine snapshot names two rules versions",
         ));
     }
     if configuration.firms.len() != cluster.get_replica_count()
@@ -191,13 +187,13 @@ fn restore_configuration(
 
 fn restore_clients(
     input: &mut &[u8],
-    version: u16,
+    version: RulesVersion,
     registrations: &[Registration],
     cluster: &Cluster,
 ) -> Result<ClientRegistry, DecodeError> {
     let mut clients = ClientRegistry::new(cluster.get_replica_count());
     for registration in registrations {
-        let state = if version == INITIAL_VERSION {
+        let state = if version == RulesVersion::INITIAL {
             ClientState::default()
         } else {
             codec::decode_prefix(input)?
@@ -227,7 +223,7 @@ fn restore_clients(
 
 fn restore_session(
     input: &mut &[u8],
-    version: u16,
+    version: RulesVersion,
     clients: &mut ClientRegistry,
     sessions: &mut SessionTable,
 ) -> Result<(), DecodeError> {
@@ -252,7 +248,7 @@ fn restore_session(
 
     for _ in 0..cached_count {
         let remaining_length = input.len();
-        let identity = if version == INITIAL_VERSION {
+        let identity = if version == RulesVersion::INITIAL {
             RequestIdentity::from_fingerprint(u64::from_le_bytes(codec::decode_prefix(input)?))
         } else {
             RequestIdentity::from_bytes(codec::decode_prefix(input)?)

@@ -24,10 +24,14 @@ fn first_batch_of_the_current_rules_switches_the_state_until_it_is_rolled_back()
     let sequence = fixture.engine.get_point().sequence;
     let initial_snapshot = create_snapshot(&fixture.engine);
 
+    fixture.kind = BatchKind::Requests(RulesVersion::V2);
+    fixture.execute_envelopes(Vec::new());
+    assert_eq!(get_versions(&fixture), (RulesVersion::V2, 2));
+
     for kind in [BatchKind::PROPOSED, BatchKind::ViewStart(View(2))] {
         fixture.kind = kind;
         fixture.execute_envelopes(Vec::new());
-        assert_eq!(get_versions(&fixture), (RulesVersion::CURRENT, 2));
+        assert_eq!(get_versions(&fixture), (RulesVersion::CURRENT, 3));
     }
     let snapshot = create_snapshot(&fixture.engine);
     let restored =

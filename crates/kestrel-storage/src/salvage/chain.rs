@@ -170,7 +170,10 @@ impl<S: StateMachine> TailSelection<'_, S> {
             BatchKind::InitialRequests => {
                 self.engine.get_configuration().rules_version == RulesVersion::INITIAL
             }
-            kind => kind == BatchKind::PROPOSED,
+            BatchKind::Requests(version) => {
+                let version_min = self.engine.get_configuration().rules_version;
+                (version_min.max(RulesVersion::V2)..=RulesVersion::CURRENT).contains(&version)
+            }
         };
         let timestamp_max = Timestamp(self.now.0.saturating_add(limits.clock_skew_max_us));
         if !is_kind_valid
