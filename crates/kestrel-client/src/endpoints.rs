@@ -4,10 +4,11 @@ use std::io;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use kestrel_config::{Address, ClusterConfig, ConfigurationFiles};
+use kestrel_config::{Address, ClusterConfig, ConfigurationFiles, is_development_cluster};
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::crypto::PublicKey;
 use kestrel_protocol::ids::ClientId;
-use kestrel_transport::{ConfigurationSource, RemoteAddress, update_replica_addresses};
+use kestrel_transport::{ConfigurationSource, RemoteAddress, Target, update_replica_addresses};
 
 /// The identity of a cluster, and the addresses of its replicas and relays.
 #[derive(Clone)]
@@ -90,6 +91,7 @@ impl Endpoints {
         match last_error {
             Some(error) if !has_route => Err(error),
             _ => Ok(ResolvedEndpoints {
+                is_development: is_development_cluster(&self.cluster),
                 cluster: self.cluster,
                 replicas,
                 shared_relays: relays,
@@ -109,6 +111,8 @@ impl Endpoints {
 pub(crate) struct ResolvedEndpoints {
     pub cluster: Arc<Cluster>,
     pub replicas: Vec<RemoteAddress>,
+    /// If it is set, relays are not authenticated.
+    is_development: bool,
     shared_relays: Vec<RemoteAddress>,
     firm_relays: Vec<FirmRelays>,
 }
@@ -120,12 +124,37 @@ struct FirmRelays {
 }
 
 impl ResolvedEndpoints {
+    /// Returns the current key of the firm of `client`, or `None` if its relays need no certificate.
+    pub fn get_relay_certifier(&self, client: ClientId) -> Option<PublicKey> {
+        if self.is_development {
+            return None;
+        }
+        let firm = self.cluster.find_firm(client)?;
+        Some(
+            self.cluster.get_latest_membership().seats[firm.to_index()]
+                .member
+                .firm_key,
+        )
+    }
+
+    /// Returns what the relay at `index` of [`Self::get_relays`] must prove to `client`.
+    pub fn get_relay_target(&self, client: ClientId, index: usize) -> Target {
+        match self.get_relay_certifier(client) {
+            Some(firm_key) => Target::Relay {
+                firm_key,
+                address: self.get_relays(client)[index].get_address(),
+            },
+            None => Target::DevelopmentRelay,
+        }
+    }
+
     /// Returns the only relays that `client` may use. The first call for a firm blocks while it looks up host names.
     pub fn get_relays(&self, client: ClientId) -> &[RemoteAddress] {
-        if !self.shared_relays.is_empty() {
+        let firm = self.cluster.find_firm(client);
+        // Without `firm`, no key can certify a relay.
+        if !self.shared_relays.is_empty() && (self.is_development || firm.is_some()) {
             return &self.shared_relays;
         }
-        let firm = self.cluster.find_firm(client);
         let Some(relays) = firm.and_then(|firm| self.firm_relays.get(firm.to_index())) else {
             return &[];
         };

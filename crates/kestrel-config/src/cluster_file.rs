@@ -96,6 +96,14 @@ pub struct ClusterConfig {
     pub book: BookConfiguration,
 }
 
+/// Returns whether `kestrel cluster init` has created `cluster`, so that one party holds the keys of all its firms.
+pub fn is_development_cluster(cluster: &Cluster) -> bool {
+    // Both values are part of the cluster id, and `kestrel cluster assemble` never accepts any symbol.
+    cluster.genesis.name == DEVELOPMENT_NAME
+        && BookConfiguration::decode(&cluster.genesis.application)
+            .is_ok_and(|book| book.accepts_any_symbol)
+}
+
 impl ClusterFile {
     /// Parses the file at `path`, without validating the cluster.
     pub fn read(path: &Path) -> Result<Self, ConfigError> {
@@ -183,8 +191,7 @@ impl ClusterFile {
             .map_err(|error| format!("[book]: {error}"))?;
         let cluster =
             Cluster::new(genesis, Arc::new(Ed25519Verifier)).map_err(|error| error.to_string())?;
-        // Both values are part of the cluster id, and `kestrel cluster assemble` never accepts any symbol.
-        let is_development = self.name == DEVELOPMENT_NAME && self.book.accepts_any_symbol;
+        let is_development = is_development_cluster(&cluster);
         let has_unused_relays = !is_development && !self.relays.is_empty();
         Ok(ClusterConfig {
             cluster: Arc::new(cluster),

@@ -6,6 +6,7 @@
 //! clients/client-N.key    a client's private key
 //! firms/firm-N.key        a firm's administrative key
 //! public/                 the public files that `kestrel keys` writes
+//! relays/HOST-PORT.key    a relay's private key
 //! replica-N/replica.key   a replica's private key
 //! replica-N/replica.toml  optional local settings
 //! replica-N/pid           the process id of a running replica

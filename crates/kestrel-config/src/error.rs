@@ -24,6 +24,10 @@ pub enum ConfigError {
     KeyPermissions { path: PathBuf, mode: u32 },
     #[error("private key {} does not match the public key of {identity} in cluster.toml or its latest known configuration", path.display())]
     KeyMismatch { path: PathBuf, identity: String },
+    #[error("{} has no relay key for port {port}; generate one with `kestrel keys relay` where the firm's key is, and copy it there or name it with --key", directory.display())]
+    MissingRelayKey { directory: PathBuf, port: u16 },
+    #[error("{} has several relay keys for port {port}; name this relay's with --key", directory.display())]
+    AmbiguousRelayKey { directory: PathBuf, port: u16 },
     #[error("replica id {id} is out of range: the cluster has replicas 0 to {}", replica_count - 1)]
     UnknownReplica { id: u16, replica_count: usize },
     #[error("{0}")]

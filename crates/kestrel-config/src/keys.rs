@@ -16,18 +16,35 @@ const GROUP_AND_OTHER_BITS: u32 = 0o077;
 
 /// Generates a key and stores it at `path`, readable by its owner only. It fails if `path` exists.
 pub fn generate_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
-    let mut seed = [0; 32];
-    rand::rngs::OsRng.fill_bytes(&mut seed);
-    write_new_file(
-        path,
-        &format!("{PRIVATE_KEY_PREFIX}{}\n", hex::encode(seed)),
-        OWNER_ONLY_MODE,
-    )?;
+    let seed = generate_secret();
+    write_secret_file(path, PRIVATE_KEY_PREFIX, &seed)?;
     Ok(SecretKey::from_seed(&seed))
 }
 
 /// Loads a private key. It refuses a file that its group or other users can access.
 pub fn load_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
+    read_secret_file(path, PRIVATE_KEY_PREFIX).map(|seed| SecretKey::from_seed(&seed))
+}
+
+pub(crate) fn generate_secret() -> [u8; 32] {
+    let mut secret = [0; 32];
+    rand::rngs::OsRng.fill_bytes(&mut secret);
+    secret
+}
+
+pub(crate) fn write_secret_file(
+    path: &Path,
+    prefix: &str,
+    secret: &[u8],
+) -> Result<(), ConfigError> {
+    let content = format!("{prefix}{}\n", hex::encode(secret));
+    write_new_file(path, &content, OWNER_ONLY_MODE)
+}
+
+pub(crate) fn read_secret_file<const LENGTH: usize>(
+    path: &Path,
+    prefix: &str,
+) -> Result<[u8; LENGTH], ConfigError> {
     let mode = path
         .metadata()
         .map_err(ConfigError::wrap_io("read private key", path))?
@@ -40,15 +57,15 @@ pub fn load_key_file(path: &Path) -> Result<SecretKey, ConfigError> {
             mode,
         });
     }
-    let mut seed = [0; 32];
+    let mut secret = [0; LENGTH];
     // The message quotes none of the content, which may be secret.
-    let reason = || format!("expected `{PRIVATE_KEY_PREFIX}` and 64 hexadecimal digits");
+    let reason = || format!("expected `{prefix}` and {} hexadecimal digits", 2 * LENGTH);
     read_text(path)?
         .trim()
-        .strip_prefix(PRIVATE_KEY_PREFIX)
-        .and_then(|digits| hex::decode_to_slice(digits, &mut seed).ok())
+        .strip_prefix(prefix)
+        .and_then(|digits| hex::decode_to_slice(digits, &mut secret).ok())
         .ok_or_else(|| ConfigError::from_reason(path, reason()))?;
-    Ok(SecretKey::from_seed(&seed))
+    Ok(secret)
 }
 
 /// Returns the Ed25519 key followed by the X25519 key, as 128 hexadecimal digits.

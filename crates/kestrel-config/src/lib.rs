@@ -11,11 +11,13 @@ mod error;
 mod files;
 mod keys;
 mod ports;
+mod relay_keys;
 mod settings;
 
 pub use address::Address;
 pub use cluster_file::{
     CLUSTER_FILE_VERSION, ClientEntry, ClusterConfig, ClusterFile, DEVELOPMENT_NAME, ReplicaEntry,
+    is_development_cluster,
 };
 pub use configurations::{ConfigurationFiles, FirmAddresses};
 pub use development::{DEFAULT_BASE_PORT, DevelopmentOptions, create_development_cluster};
@@ -26,4 +28,5 @@ pub use keys::{
     format_public_key, generate_key_file, load_key_file, parse_public_key, public_key_text,
 };
 pub use ports::find_free_ports;
+pub use relay_keys::load_relay_key_file;
 pub use settings::ReplicaSettings;

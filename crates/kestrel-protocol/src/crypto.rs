@@ -154,23 +154,32 @@ pub trait Verifier: Send + Sync {
     fn verify_all(&self, checks: &[SignatureCheck<'_>]) -> bool;
 }
 
-/// The X25519 key of a replica's handshakes. Its Ed25519 key certifies it in each, so no file names it.
+/// The X25519 key of a replica's or a relay's handshakes. Each handshake carries `certificate`, a signature by the
+/// replica's key or by the key of the relay's firm, so no public file names the link key.
 #[derive(Clone)]
 pub struct LinkKey {
     pub secret: [u8; 32],
     pub certificate: Signature,
 }
 
-fn compute_link_digest(public_key: &[u8]) -> Digest {
-    Digest::from_parts(Domain::LinkKey, &[public_key])
+/// The scope of a replica's [`LinkKey`], which is valid at any address. That of a relay's is the relay's address.
+pub const REPLICA_LINK_SCOPE: &str = "";
+
+fn compute_link_digest(public_key: &[u8], scope: &str) -> Digest {
+    Digest::from_parts(Domain::LinkKey, &[public_key, scope.as_bytes()])
 }
 
 impl PublicKey {
-    /// Returns whether `certificate` is this key's signature of the X25519 key `link_key`.
-    pub fn certifies_link_key(&self, link_key: &[u8], certificate: &Signature) -> bool {
+    /// Returns whether `certificate` is this key's signature of the X25519 key `link_key` and of `scope`.
+    pub fn certifies_link_key(
+        &self,
+        link_key: &[u8],
+        scope: &str,
+        certificate: &Signature,
+    ) -> bool {
         Ed25519Verifier.verify_all(&[SignatureCheck {
             key: self,
-            digest: compute_link_digest(link_key),
+            digest: compute_link_digest(link_key, scope),
             signature: certificate,
         }])
     }
@@ -224,13 +233,17 @@ impl SecretKey {
     }
 
     pub fn get_link_key(&self) -> &LinkKey {
-        self.link_key.get_or_init(|| {
-            let (_, public_key) = derive_exchange_key(&self.link_secret);
-            LinkKey {
-                secret: self.link_secret,
-                certificate: self.sign(&compute_link_digest(&public_key)),
-            }
-        })
+        self.link_key
+            .get_or_init(|| self.certify_link_key(self.link_secret, REPLICA_LINK_SCOPE))
+    }
+
+    /// Returns the link key with `secret`, certified by this key for `scope`.
+    pub fn certify_link_key(&self, secret: [u8; 32], scope: &str) -> LinkKey {
+        let (_, public_key) = derive_exchange_key(&secret);
+        LinkKey {
+            secret,
+            certificate: self.sign(&compute_link_digest(&public_key, scope)),
+        }
     }
 }
 

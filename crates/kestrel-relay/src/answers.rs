@@ -38,6 +38,7 @@ impl Relay {
         now: Instant,
     ) {
         tracing::warn!(%replica, %reason, "lost the link to a replica");
+        self.statistics.closed_replica_links += 1;
         let link = self.upstreams[replica.to_index()].dialer.get_link();
         let unfinished_bytes = link.map_or(0, |link| link.get_buffered_bytes());
         self.charge_frame(replica, unfinished_bytes, now);
@@ -226,7 +227,7 @@ impl Relay {
 
         let reply_count = match downstream.deliver_complete_replies(&self.cluster, now) {
             Ok(reply_count) => reply_count,
-            Err(error) => return self.close_client_link(token, &error, now),
+            Err(error) => return self.close_overflowed_link(token, &error, now),
         };
         if let Some(submitted_at) = downstream.submitted_at.take_if(|_| reply_count > 0) {
             let sample = (now - submitted_at).min(LATENCY_SAMPLE_MAX);

@@ -3,7 +3,7 @@
 //! It holds one link to each replica and one to each client. On the way in, it merges all its clients' frames into
 //! one packet per replica and interval. On the way out, it collects a client's replies until they complete a request,
 //! and sends one result with the replicas' MACs. The client checks all of it, so a relay can delay or drop, and cannot
-//! forge or complete. It has no key, and it can read what it forwards.
+//! forge or complete. It can read what it forwards, so it proves to each client that the client's firm has certified it.
 
 #![forbid(unsafe_code)]
 

@@ -43,4 +43,8 @@ pub enum Mismatch {
     LinkKind,
     #[error("the two ends disagree on a replica's key, or the address is that of another replica")]
     Key,
+    #[error(
+        "the current key of the client's firm has not certified the relay for this address; see `kestrel keys relay`"
+    )]
+    RelayKey,
 }

@@ -5,14 +5,17 @@
 //! only on that record, which depends on its own ephemeral key, so a replayed handshake never displaces a live link.
 //!
 //! A replica sends its link key in the handshake, and as the payload the signature by which its key in the
-//! configuration certifies that.
+//! configuration certifies that. A relay does the same, with its firm's signature of the link key and the relay's address.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_config::Address;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec::{self, WIRE_VERSION};
-use kestrel_protocol::crypto::{Digest, LinkKey, PublicKey, SecretKey, Signature};
+use kestrel_protocol::crypto::{
+    Digest, LinkKey, PublicKey, REPLICA_LINK_SCOPE, SecretKey, Signature,
+};
 use kestrel_protocol::ids::ReplicaId;
 use snow::{Builder, HandshakeState};
 
@@ -72,8 +75,7 @@ impl LinkKind {
     ) -> Result<Builder<'a>, snow::Error> {
         let protocol_name = match self {
             Self::Peer | Self::Backfill => "Noise_IX_25519_AESGCM_SHA256",
-            Self::Client => "Noise_NX_25519_AESGCM_SHA256",
-            Self::Relay | Self::Configuration => "Noise_NN_25519_AESGCM_SHA256",
+            Self::Client | Self::Relay | Self::Configuration => "Noise_NX_25519_AESGCM_SHA256",
         };
         let builder = Builder::new(protocol_name.parse()?).prologue(preface)?;
         match local_key {
@@ -100,8 +102,13 @@ pub enum Target {
     },
     /// A replica, dialed by a client or a relay. Only the replica is authenticated.
     Replica { key: PublicKey },
-    /// A relay, dialed by a client. The link is encrypted, and neither end is authenticated.
-    Relay,
+    /// A relay, dialed by a client. It must hold a link key that `firm_key` certifies for `address`.
+    Relay {
+        firm_key: PublicKey,
+        address: Address,
+    },
+    /// A relay of a development cluster, dialed by a client. Neither end is authenticated.
+    DevelopmentRelay,
 }
 
 impl Target {
@@ -125,15 +132,48 @@ pub enum Identity {
         key: Arc<SecretKey>,
         replica_keys: Vec<PublicKey>,
     },
-    Relay,
+    Relay {
+        key: LinkKey,
+    },
+}
+
+/// The key that must certify the remote end's link key, and the scope for which it must.
+struct Certifier {
+    key: PublicKey,
+    scope: String,
+    /// The error if it does not.
+    mismatch: Mismatch,
+}
+
+impl Certifier {
+    fn from_replica_key(key: PublicKey) -> Self {
+        Self {
+            key,
+            scope: REPLICA_LINK_SCOPE.to_owned(),
+            mismatch: Mismatch::Key,
+        }
+    }
+
+    fn from_target(target: &Target) -> Option<Self> {
+        match target {
+            Target::Peer { key, .. } | Target::Backfill { key, .. } | Target::Replica { key } => {
+                Some(Self::from_replica_key(*key))
+            }
+            Target::Relay { firm_key, address } => Some(Self {
+                key: *firm_key,
+                scope: address.to_string(),
+                mismatch: Mismatch::RelayKey,
+            }),
+            Target::DevelopmentRelay => None,
+        }
+    }
 }
 
 /// The initiator's side of a handshake in progress.
 pub(crate) struct Initiator {
     pub socket: Socket,
     noise: HandshakeState,
-    /// The key that must certify the responder, unless that is a relay.
-    remote_key: Option<PublicKey>,
+    certifier: Option<Certifier>,
     limits: LinkLimits,
 }
 
@@ -149,16 +189,17 @@ impl Initiator {
                 (LinkKind::Backfill, local_id.0, LinkLimits::CLIENT_END)
             }
             Target::Replica { .. } => (LinkKind::Client, 0, LinkLimits::CLIENT_END),
-            Target::Relay => (LinkKind::Relay, 0, LinkLimits::CLIENT_END),
+            Target::Relay { .. } | Target::DevelopmentRelay => {
+                (LinkKind::Relay, 0, LinkLimits::CLIENT_END)
+            }
         };
         let preface = create_preface(kind, sender, cluster_id);
 
-        let (remote_key, local_key) = match target {
-            Target::Peer { key, local_key, .. } | Target::Backfill { key, local_key, .. } => {
-                (Some(*key), Some(local_key.get_link_key()))
+        let local_key = match target {
+            Target::Peer { local_key, .. } | Target::Backfill { local_key, .. } => {
+                Some(local_key.get_link_key())
             }
-            Target::Replica { key } => (Some(*key), None),
-            Target::Relay => (None, None),
+            _ => None,
         };
         let mut noise = kind
             .create_builder(&preface, local_key)?
@@ -169,7 +210,7 @@ impl Initiator {
         Ok(Self {
             socket,
             noise,
-            remote_key,
+            certifier: Certifier::from_target(target),
             limits,
         })
     }
@@ -181,7 +222,7 @@ impl Initiator {
         // Read as a record, a refusal is incomplete, so it is still in the input when the connection closes.
         match self.socket.receive_record() {
             Ok(Some(message)) => {
-                read_handshake_message(&mut self.noise, message, self.remote_key.as_ref())?;
+                read_handshake_message(&mut self.noise, message, self.certifier.as_ref())?;
                 Ok(true)
             }
             Ok(None) => Ok(false),
@@ -208,23 +249,26 @@ fn queue_handshake_message(
     })
 }
 
-/// Reads `message`, and requires that `remote_key`, if there is one, certifies the link key in it.
+/// Reads `message`, and requires that `certifier`, if there is one, certifies the link key in it.
 fn read_handshake_message(
     noise: &mut HandshakeState,
     message: &[u8],
-    remote_key: Option<&PublicKey>,
+    certifier: Option<&Certifier>,
 ) -> Result<(), LinkError> {
     let mut certificate = Signature([0; 64]);
     noise.read_message(message, &mut certificate.0)?;
 
-    let is_certified = |key: &PublicKey| {
-        let link_key = noise.get_remote_static();
-        link_key.is_some_and(|link_key| key.certifies_link_key(link_key, &certificate))
+    let Some(Certifier {
+        key,
+        scope,
+        mismatch,
+    }) = certifier
+    else {
+        return Ok(());
     };
-    if remote_key.is_none_or(is_certified) {
-        Ok(())
-    } else {
-        Err(Mismatch::Key.into())
+    match noise.get_remote_static() {
+        Some(link_key) if key.certifies_link_key(link_key, scope, &certificate) => Ok(()),
+        _ => Err((*mismatch).into()),
     }
 }
 
@@ -312,7 +356,7 @@ pub(crate) fn respond(
             Mismatch::WireVersion { .. } | Mismatch::Unexplained => REFUSAL_WIRE_VERSION,
             Mismatch::ClusterId => REFUSAL_CLUSTER_ID,
             Mismatch::LinkKind => REFUSAL_LINK_KIND,
-            Mismatch::Key => REFUSAL_KEY,
+            Mismatch::Key | Mismatch::RelayKey => REFUSAL_KEY,
         };
         socket
             .output
@@ -347,13 +391,16 @@ fn answer_preface(
         return Ok(None);
     }
 
-    let (local_key, remote_key) = match (kind, identity) {
+    let (local_key, certifier) = match (kind, identity) {
         (LinkKind::Peer | LinkKind::Backfill, Identity::Replica { key, replica_keys }) => {
             let sender_key = replica_keys.get(sender.to_index()).ok_or(Mismatch::Key)?;
-            (Some(key.get_link_key()), Some(sender_key))
+            (
+                Some(key.get_link_key()),
+                Some(Certifier::from_replica_key(*sender_key)),
+            )
         }
         (LinkKind::Client, Identity::Replica { key, .. }) => (Some(key.get_link_key()), None),
-        (LinkKind::Relay, Identity::Relay) => (None, None),
+        (LinkKind::Relay, Identity::Relay { key }) => (Some(key), None),
         _ => return Err(Mismatch::LinkKind.into()),
     };
     let mut noise = kind
@@ -365,10 +412,10 @@ fn answer_preface(
     if header != (message_bytes as u16).to_be_bytes() {
         return Err(LinkError::UnknownProtocol);
     }
-    read_handshake_message(&mut noise, message, remote_key)?;
+    read_handshake_message(&mut noise, message, certifier.as_ref())?;
 
     queue_handshake_message(socket, &mut noise, local_key)?;
-    let peer = remote_key.map(|_| sender);
+    let peer = certifier.map(|_| sender);
     socket.write()?;
     Ok(Some(Response { noise, kind, peer }))
 }

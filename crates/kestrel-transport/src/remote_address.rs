@@ -97,6 +97,10 @@ impl RemoteAddress {
         result.map(drop).map_err(io::Error::other)
     }
 
+    pub fn get_address(&self) -> Address {
+        self.lock_state().address.clone()
+    }
+
     /// Directs later attempts to `address`, and returns whether it is a change. Established links stay.
     pub fn set_address(&self, address: Address) -> bool {
         let mut state = self.lock_state();

@@ -5,13 +5,15 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::crypto::{Digest, PublicKey, SecretKey, Signer};
+use kestrel_protocol::crypto::{Digest, PublicKey, REPLICA_LINK_SCOPE, SecretKey, Signer};
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_transport::*;
 use mio::{Events, Poll, Token};
 use rand::{Rng, SeedableRng};
 
 const CLUSTER_ID: Digest = Digest([7; 32]);
+/// The name in certificates. No test resolves it.
+const RELAY_ADDRESS: &str = "relay.example.com:7500";
 const DIALER_TOKEN: Token = Token(1000);
 const LISTENER_TOKEN: Token = Token(1001);
 
@@ -29,6 +31,19 @@ fn create_replica_identity() -> Identity {
 fn create_client_target() -> Target {
     Target::Replica {
         key: create_key(0).get_public_key(),
+    }
+}
+
+fn create_relay_identity(firm_key_index: u8, address: &str) -> Identity {
+    Identity::Relay {
+        key: create_key(firm_key_index).certify_link_key([9; 32], address),
+    }
+}
+
+fn create_relay_target() -> Target {
+    Target::Relay {
+        firm_key: create_key(5).get_public_key(),
+        address: RELAY_ADDRESS.parse().unwrap(),
     }
 }
 
@@ -146,7 +161,16 @@ fn every_link_kind_delivers_frames_and_agrees_on_its_id() {
             Some(ReplicaId(2)),
         ),
         (create_replica_identity(), create_client_target(), None),
-        (Identity::Relay, Target::Relay, None),
+        (
+            create_relay_identity(5, RELAY_ADDRESS),
+            create_relay_target(),
+            None,
+        ),
+        (
+            create_relay_identity(6, RELAY_ADDRESS),
+            Target::DevelopmentRelay,
+            None,
+        ),
     ];
     for (identity, target, expected_peer) in cases {
         let mut fixture = Fixture::connect(identity, target);
@@ -195,7 +219,7 @@ fn wrong_keys_clusters_and_kinds_are_refused_with_their_reason() {
         (create_peer_target(9, 9), CLUSTER_ID, Mismatch::Key),
         (other_replica, CLUSTER_ID, Mismatch::Key),
         (create_client_target(), Digest([8; 32]), Mismatch::ClusterId),
-        (Target::Relay, CLUSTER_ID, Mismatch::LinkKind),
+        (create_relay_target(), CLUSTER_ID, Mismatch::LinkKind),
     ];
     for (target, cluster_id, expected) in cases {
         let mut fixture = Fixture::new(create_replica_identity(), target, cluster_id);
@@ -204,6 +228,28 @@ fn wrong_keys_clusters_and_kinds_are_refused_with_their_reason() {
         fixture.run_until(|fixture| fixture.listener.get_refusal_count() == 2);
         assert!(fixture.accepted.is_empty());
         assert_eq!(fixture.dialer.get_address().get_mismatch(), Some(expected));
+    }
+}
+
+#[test]
+fn relay_without_its_firms_certificate_for_its_address_gets_no_link() {
+    let mut key_with_copied_certificate = create_key(5).certify_link_key([9; 32], RELAY_ADDRESS);
+    key_with_copied_certificate.secret = [8; 32];
+    for identity in [
+        create_relay_identity(6, RELAY_ADDRESS),
+        create_relay_identity(5, "relay.example.com:7501"),
+        create_relay_identity(5, ""),
+        Identity::Relay {
+            key: key_with_copied_certificate,
+        },
+    ] {
+        let mut fixture = Fixture::new(identity, create_relay_target(), CLUSTER_ID);
+        fixture.run_until(|fixture| fixture.dialer.is_connected() || !fixture.failures.is_empty());
+        assert_eq!(
+            fixture.dialer.get_address().get_mismatch(),
+            Some(Mismatch::RelayKey)
+        );
+        assert!(fixture.accepted.is_empty());
     }
 }
 
@@ -223,7 +269,11 @@ fn link_key_is_not_the_key_of_the_client_macs() {
 
     let key = create_key(0);
     let public_key = key.get_public_key();
-    assert!(!public_key.certifies_link_key(&public_key.exchange, &key.get_link_key().certificate));
+    assert!(!public_key.certifies_link_key(
+        &public_key.exchange,
+        REPLICA_LINK_SCOPE,
+        &key.get_link_key().certificate
+    ));
 }
 
 #[test]

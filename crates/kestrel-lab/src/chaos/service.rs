@@ -45,9 +45,10 @@ fn prepare_process(arguments: &Arguments) -> anyhow::Result<(ClusterDirectory, C
 }
 
 pub fn run_relay(arguments: &Arguments) -> anyhow::Result<()> {
-    let (_, config) = prepare_process(arguments)?;
+    let (directory, config) = prepare_process(arguments)?;
     let (replica_addresses, listen_address) = (config.replica_addresses, arguments.listen_address);
     let mut relay = Relay::bind(RelayOptions {
+        key: directory.load_relay_key(&config.cluster, listen_address.port())?,
         configuration_files: None,
         cluster: config.cluster,
         replica_addresses,

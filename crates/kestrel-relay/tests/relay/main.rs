@@ -6,7 +6,7 @@ mod faulty_replica;
 mod fixture;
 mod relays;
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -54,7 +54,11 @@ fn load_key(fixture: &Fixture) -> Arc<SecretKey> {
 impl Trader {
     /// Its home relay is the first of `relays`.
     fn start(fixture: &Fixture, relays: &[SocketAddr]) -> Self {
-        let mut driver = Driver::new(create_endpoints(fixture, relays)).unwrap();
+        Self::start_with_endpoints(fixture, create_endpoints(fixture, relays))
+    }
+
+    fn start_with_endpoints(fixture: &Fixture, endpoints: Endpoints) -> Self {
+        let mut driver = Driver::new(endpoints).unwrap();
         driver.add_client(ClientId(0), load_key(fixture), Tuning::default());
         driver
             .get_client(0)
@@ -276,8 +280,13 @@ fn link_without_the_clients_key_receives_none_of_its_messages() {
 
     let deadline = Instant::now() + TIMEOUT;
     let cluster_id = fixture.config.cluster.id;
-    let mut stranger =
-        BlockingLink::connect(relay.address.into(), Target::Relay, cluster_id, deadline).unwrap();
+    let mut stranger = BlockingLink::connect(
+        relay.address.into(),
+        Target::DevelopmentRelay,
+        cluster_id,
+        deadline,
+    )
+    .unwrap();
     let attach = Attach {
         client: ClientId(0),
         route: RouteId::Relay(0),
@@ -313,20 +322,26 @@ fn replica_that_sends_large_frames_is_read_slowly_and_closes_no_client_link() {
     fixture.servers[3] = None;
     let flooder = FloodingReplica::start(&fixture, ReplicaId(3));
     let relay = start_relay(&fixture, None);
-    let mut trader = Trader::start(&fixture, &[relay.address]);
+    // No replica answers at these addresses, so every request completes through the relay, also after a failover.
+    let unanswered_listeners =
+        Vec::from_iter((0..REPLICA_COUNT).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+    let endpoints = Endpoints {
+        replicas: unanswered_listeners
+            .iter()
+            .map(|listener| listener.local_addr().unwrap().into())
+            .collect(),
+        ..create_endpoints(&fixture, &[relay.address])
+    };
+    let mut trader = Trader::start_with_endpoints(&fixture, endpoints);
     trader.poll_until(|driver| driver.get_attached_replicas(0).contains(ReplicaId(3)));
 
     let start = Instant::now();
     while flooder.count_frames() < 3 || start.elapsed() < Duration::from_secs(2) {
         trader.trade(10);
-        let attached = trader.driver.get_attached_replicas(0);
-        assert_eq!(
-            attached.get_count(),
-            REPLICA_COUNT.into(),
-            "{attached:?} through {:?} after {:?}",
-            trader.driver.get_relay(0),
-            start.elapsed()
-        );
+        // The flooder serves only its first link, so this times out if the relay has closed that.
+        trader.poll_until(|driver| {
+            driver.get_attached_replicas(0).get_count() == REPLICA_COUNT.into()
+        });
         assert_eq!(trader.driver.get_relay(0), Some(0));
     }
     // The burst, one frame in the sender's queue, and one per 1.5 s.
@@ -336,4 +351,7 @@ fn replica_that_sends_large_frames_is_read_slowly_and_closes_no_client_link() {
         "{} frames",
         flooder.count_frames()
     );
+    let statistics = relay.stop();
+    assert_eq!(statistics.overflowed_client_links, 0);
+    assert_eq!(statistics.closed_replica_links, 0);
 }

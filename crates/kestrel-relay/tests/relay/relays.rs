@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use kestrel_config::find_free_ports;
 use kestrel_protocol::codec;
+use kestrel_protocol::crypto::LinkKey;
 use kestrel_protocol::ids::ReplicaId;
-
 use kestrel_protocol::message::relay::FromRelay;
 use kestrel_relay::{Relay, RelayOptions, RelayStatistics};
 use kestrel_transport::{Dialer, Identity, Link, Listener, Target};
@@ -62,6 +62,13 @@ fn find_free_address() -> SocketAddr {
     (Ipv4Addr::LOCALHOST, find_free_ports(1).unwrap()).into()
 }
 
+fn load_relay_key(fixture: &Fixture, address: SocketAddr) -> LinkKey {
+    fixture
+        .directory
+        .load_relay_key(&fixture.config.cluster, address.port())
+        .unwrap()
+}
+
 pub fn start_relay(fixture: &Fixture, address: Option<SocketAddr>) -> RelayThread {
     let listen_address = address.unwrap_or_else(find_free_address);
     let replica_addresses = fixture.config.replica_addresses.clone();
@@ -70,6 +77,7 @@ pub fn start_relay(fixture: &Fixture, address: Option<SocketAddr>) -> RelayThrea
         cluster: fixture.config.cluster.clone(),
         replica_addresses,
         listen_address,
+        key: load_relay_key(fixture, listen_address),
     };
     let mut relay = Relay::bind(options).unwrap();
     RelayThread::spawn(listen_address, move || {
@@ -167,7 +175,9 @@ pub fn start_faulty_relay(
     let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(16));
     let mut listener = Listener::bind(
         address,
-        Identity::Relay,
+        Identity::Relay {
+            key: load_relay_key(fixture, address),
+        },
         cluster_id,
         poll.registry(),
         Token(2),
@@ -191,7 +201,12 @@ pub fn start_faulty_relay(
             link.register(poll.registry(), Token(0)).unwrap();
             links = Some((
                 link,
-                Dialer::new(relay_address, Target::Relay, cluster_id, Token(1)),
+                Dialer::new(
+                    relay_address,
+                    Target::DevelopmentRelay,
+                    cluster_id,
+                    Token(1),
+                ),
             ));
         }
         if let Some((client_link, dialer)) = &mut links {

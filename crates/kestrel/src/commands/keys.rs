@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use kestrel_config::{
-    Address, ConfigError, ReplicaEntry, format_public_key, generate_key_file, write_public_file,
+    Address, ClusterDirectory, ConfigError, ReplicaEntry, format_public_key, generate_key_file,
+    write_public_file,
 };
 use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
-use kestrel_protocol::crypto::Signer;
+use kestrel_protocol::crypto::{SecretKey, Signer};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +28,7 @@ pub enum Command {
         /// Where peers and clients reach the replica
         #[arg(long, value_name = "HOST:PORT")]
         address: Address,
-        /// The relays that this firm runs; its clients use no other
+        /// The relays that this firm runs; its clients use no other. Each gets a key
         #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
         relays: Vec<Address>,
     },
@@ -38,6 +39,17 @@ pub enum Command {
         /// The client id; firm N registers ids from (N + 1) * 1000000 + 1
         #[arg(long, value_name = "ID")]
         id: u32,
+    },
+    /// Generate the key by which the clients of a firm authenticate its relay; it needs the firm's key
+    Relay {
+        #[command(flatten)]
+        directory: DirectoryArgument,
+        /// The firm that runs the relay
+        #[arg(long, value_name = "N")]
+        firm: u16,
+        /// The relay's address, as the firm's `relays` in cluster.toml list it
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Address,
     },
 }
 
@@ -71,33 +83,15 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             id,
             address,
             relays,
+        } => generate_firm_keys(&directory.get_directory(), ReplicaId(id), address, relays),
+        Command::Relay {
+            directory,
+            firm,
+            address,
         } => {
-            let (directory, id) = (directory.get_directory(), ReplicaId(id));
-            let (replica_path, firm_path) = (
-                directory.get_replica_key_path(id),
-                directory.get_firm_key_path(id),
-            );
-            let public_path = directory.get_firm_public_path(id);
-            check_absent(&[&replica_path, &firm_path, &public_path])?;
-            let replica_key = generate_key_file(&replica_path)?.get_public_key();
-            let firm_key = generate_key_file(&firm_path)?.get_public_key();
-            let file = FirmFile {
-                version: FIRM_FILE_VERSION,
-                replica: ReplicaEntry {
-                    id,
-                    address,
-                    replica_key,
-                    firm_key,
-                    relays,
-                },
-            };
-            write_public_file(&public_path, &toml::to_string(&file)?)?;
-            print_line!(
-                "Private keys: {} and {}",
-                replica_path.display(),
-                firm_path.display()
-            )?;
-            print_line!("Send the other firms only: {}", public_path.display())
+            let (directory, config) = directory.load()?;
+            let firm_key = directory.load_firm_key(&config, ReplicaId(firm))?;
+            generate_relay_key(&directory, &firm_key, &address)
         }
         Command::Client { directory, id } => {
             let (directory, id) = (directory.get_directory(), ClientId(id));
@@ -112,6 +106,55 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             print_line!("Send the firm only: {}", public_path.display())
         }
     }
+}
+
+fn generate_firm_keys(
+    directory: &ClusterDirectory,
+    id: ReplicaId,
+    address: Address,
+    mut relays: Vec<Address>,
+) -> anyhow::Result<()> {
+    relays.sort_unstable();
+    relays.dedup();
+    let replica_path = directory.get_replica_key_path(id);
+    let firm_path = directory.get_firm_key_path(id);
+    let public_path = directory.get_firm_public_path(id);
+    check_absent(&[&replica_path, &firm_path, &public_path])?;
+    for relay in &relays {
+        check_absent(&[&directory.get_relay_key_path(relay)])?;
+    }
+
+    let replica_key = generate_key_file(&replica_path)?;
+    let firm_key = generate_key_file(&firm_path)?;
+    let file = FirmFile {
+        version: FIRM_FILE_VERSION,
+        replica: ReplicaEntry {
+            id,
+            address,
+            replica_key: replica_key.get_public_key(),
+            firm_key: firm_key.get_public_key(),
+            relays,
+        },
+    };
+    write_public_file(&public_path, &toml::to_string(&file)?)?;
+    print_line!(
+        "Private keys: {} and {}",
+        replica_path.display(),
+        firm_path.display()
+    )?;
+    for relay in &file.replica.relays {
+        generate_relay_key(directory, &firm_key, relay)?;
+    }
+    print_line!("Send the other firms only: {}", public_path.display())
+}
+
+fn generate_relay_key(
+    directory: &ClusterDirectory,
+    firm_key: &SecretKey,
+    address: &Address,
+) -> anyhow::Result<()> {
+    let path = directory.generate_relay_key(firm_key, address)?;
+    print_line!("Private key of the relay at {address}: {}", path.display())
 }
 
 /// Refuses before the first file is written, so that a refusal leaves no partial set.

@@ -1,10 +1,12 @@
 //! `kestrel relay`: merges the traffic of many small clients.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use kestrel_config::load_relay_key_file;
 use kestrel_relay::{Relay, RelayMetrics, RelayOptions};
 use kestrel_transport::spawn_monitoring;
 
@@ -21,6 +23,9 @@ pub struct Arguments {
     /// Accept clients here
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7500")]
     listen_address: SocketAddr,
+    /// The relay's key from `kestrel keys` [default: the one in D/relays/ for the port of --listen-address]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
     /// Serve /metrics and /ready here, without authentication
     #[arg(long, value_name = "IP:PORT")]
     metrics_address: Option<SocketAddr>,
@@ -31,9 +36,14 @@ pub struct Arguments {
 /// A relay stores nothing, so a signal may end it at any time.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.log.install_subscriber();
-    let (_, config) = arguments.directory.load()?;
+    let (directory, config) = arguments.directory.load()?;
     let (replica_addresses, listen_address) = (config.replica_addresses, arguments.listen_address);
+    let key = match &arguments.key {
+        Some(path) => load_relay_key_file(path)?,
+        None => directory.load_relay_key(&config.cluster, listen_address.port())?,
+    };
     let mut relay = Relay::bind(RelayOptions {
+        key,
         cluster: config.cluster,
         replica_addresses,
         configuration_files: config.configuration_files,

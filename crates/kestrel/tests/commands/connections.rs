@@ -127,7 +127,7 @@ fn connections_without_a_key_do_not_displace_the_clients_of_a_relay() {
     let relay_address = find_free_address();
     let _relay =
         spawn_with_descriptor_limit(&fixture, &format!("relay --listen-address {relay_address}"));
-    let _links = open_anonymous_links(&fixture, relay_address, &Target::Relay);
+    let _links = open_anonymous_links(&fixture, relay_address, &Target::DevelopmentRelay);
     let _handshakes = open_idle_connections(relay_address);
 
     let config = fixture.load_config();
@@ -145,7 +145,7 @@ fn connections_without_a_key_do_not_displace_the_clients_of_a_relay() {
     });
 
     // Each of these links makes the relay close an earlier connection.
-    let _later_links = open_anonymous_links(&fixture, relay_address, &Target::Relay);
+    let _later_links = open_anonymous_links(&fixture, relay_address, &Target::DevelopmentRelay);
     driver.poll(Duration::from_millis(10), |_, _| {}).unwrap();
     assert_eq!(driver.get_attached_replicas(0).get_count(), 4);
     assert_no_descriptor_shortage(&fixture);
