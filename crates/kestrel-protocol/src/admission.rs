@@ -14,7 +14,8 @@ use crate::identity::Identity;
 use crate::ids::{ClientId, ReplicaId, View};
 use crate::message::client::{Overload, SubmitHints, ToClient};
 use crate::node::Rejection;
-use crate::token_bucket::TokenBucket;
+use crate::nonce::ReplayFilter;
+use crate::token_bucket::PriorityBucket;
 
 /// Time that each envelope or stream request uses up: 20,000 per second, or about a quarter of a core of signature
 /// verification. A client with more requests than that puts several in each envelope.
@@ -25,6 +26,8 @@ const FRAME_BURST: Duration = Duration::from_millis(100);
 const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_secs(1);
 /// How long a client's envelopes are refused unverified after the primary has refused one.
 const THROTTLE_DURATION: Duration = Duration::from_millis(1);
+/// Admitted replays that a later refusal of the primary is attributed to: one `FRAME_BURST`.
+const ATTRIBUTED_REPLAY_COUNT_MAX: u32 = 2000;
 /// The log quota of a client that may only read the outcomes of its earlier requests.
 const INACTIVE_BYTES_PER_SECOND: u64 = 4 << 10;
 
@@ -38,10 +41,12 @@ pub struct LogAccount {
     pub client_bytes_per_second: u64,
     /// `None` for the firm's own key, which must be able to revoke a client that uses up the firm's quota.
     pub firm_bytes_per_second: Option<u64>,
+    /// The envelope gets only the part of the quotas that new envelopes leave (rule F7).
+    pub is_replay: bool,
 }
 
 impl LogAccount {
-    pub fn from_profile(profile: &ClientProfile) -> Self {
+    pub fn from_profile(profile: &ClientProfile, is_replay: bool) -> Self {
         let client_quota = profile.log_bytes_per_second.unwrap_or(u64::MAX);
         let firm_quota = profile.firm_log_bytes_per_second.unwrap_or(u64::MAX);
         let (client_bytes_per_second, firm_bytes_per_second) =
@@ -59,6 +64,7 @@ impl LogAccount {
             firm: profile.firm,
             client_bytes_per_second,
             firm_bytes_per_second,
+            is_replay,
         }
     }
 }
@@ -160,9 +166,42 @@ impl From<Rejection> for Refusal {
 
 #[derive(Default)]
 struct ClientBudget {
-    frames: TokenBucket,
-    /// Until this time, the primary is taken to refuse the client for this cause.
-    throttle: Option<(Duration, Overload)>,
+    frames: PriorityBucket,
+    /// Indexed by `is_replay`: until this time, the primary is taken to refuse such an envelope for this cause.
+    throttles: [Option<(Duration, Overload)>; 2],
+    /// Admitted replays to which no refusal has been attributed.
+    replay_count: u32,
+}
+
+impl ClientBudget {
+    fn try_charge_frame(&mut self, now: Duration, is_replay: bool) -> bool {
+        let has_credit = self.frames.get_debt(now, is_replay) < FRAME_BURST;
+        if has_credit {
+            self.frames.charge(now, FRAME_COST, is_replay);
+        }
+        has_credit
+    }
+
+    fn charge_envelope(&mut self, now: Duration, is_replay: bool) -> Result<(), Overload> {
+        if let Some((until, cause)) = self.throttles[usize::from(is_replay)]
+            && now < until
+        {
+            return Err(cause);
+        }
+        if !self.try_charge_frame(now, is_replay) {
+            return Err(Overload::EnvelopeRate);
+        }
+        self.replay_count =
+            (self.replay_count + u32::from(is_replay)).min(ATTRIBUTED_REPLAY_COUNT_MAX);
+        Ok(())
+    }
+
+    /// Throttles the client's replays, and its new envelopes too unless the refused envelope can have been a replay.
+    fn note_refusal(&mut self, now: Duration, cause: Overload) {
+        let first_index = usize::from(self.replay_count > 0);
+        self.throttles[first_index..].fill(Some((now + THROTTLE_DURATION, cause)));
+        self.replay_count = self.replay_count.saturating_sub(1);
+    }
 }
 
 /// The budgets of the clients that one thread serves. There is at most one per registered client.
@@ -170,6 +209,7 @@ pub struct Admission {
     identity: Identity,
     directory: ClientDirectory,
     budgets: HashMap<ClientId, ClientBudget>,
+    received_nonces: ReplayFilter,
     /// The latest view that the node has announced.
     view: Option<View>,
 }
@@ -180,6 +220,7 @@ impl Admission {
             identity,
             directory,
             budgets: HashMap::default(),
+            received_nonces: ReplayFilter::default(),
             view: None,
         }
     }
@@ -189,13 +230,15 @@ impl Admission {
     }
 
     pub fn set_view(&mut self, view: View) {
-        self.view = Some(view);
+        if self.view.replace(view) != Some(view) {
+            self.received_nonces.begin_view(view);
+        }
     }
 
     /// Charges an attached client for a frame other than an envelope.
     pub fn charge_frame(&mut self, client: ClientId, now: Duration) -> Result<(), Rejection> {
         let budget = self.budgets.entry(client).or_default();
-        if budget.frames.try_charge(now, FRAME_COST, FRAME_BURST) {
+        if budget.try_charge_frame(now, false) {
             Ok(())
         } else {
             Err(Rejection::RateLimited)
@@ -228,15 +271,10 @@ impl Admission {
             .flatten()
             .any(|view| cluster.get_primary(view) == self.identity.id);
         let budget = self.budgets.entry(client).or_default();
-        let throttle_cause = budget
-            .throttle
-            .filter(|(until, _)| now < *until)
-            .map(|(_, cause)| cause);
-        let cause = throttle_cause.or_else(|| {
-            (!budget.frames.try_charge(now, FRAME_COST, FRAME_BURST))
-                .then_some(Overload::EnvelopeRate)
-        });
-        if let Some(cause) = cause {
+        let is_replay = !self
+            .received_nonces
+            .insert(submission.envelope.get_header());
+        if let Err(cause) = budget.charge_envelope(now, is_replay) {
             let answer = ToClient::RetryLater {
                 envelope_digest: submission.envelope.get_digest(),
                 cause,
@@ -255,7 +293,7 @@ impl Admission {
         let admitted = AdmittedSubmission {
             view,
             submission,
-            account: LogAccount::from_profile(&entry.profile),
+            account: LogAccount::from_profile(&entry.profile, is_replay),
             lacks_fast_path: hints.lacks_fast_path,
             trace,
         };
@@ -268,8 +306,8 @@ impl Admission {
     /// Notes a message of the node's. After a refusal, the client's next envelopes are refused without verification.
     pub fn note_message(&mut self, client: ClientId, message: &ToClient, now: Duration) {
         if let ToClient::RetryLater { cause, .. } = message {
-            self.budgets.entry(client).or_default().throttle =
-                Some((now + THROTTLE_DURATION, *cause));
+            let budget = self.budgets.entry(client).or_default();
+            budget.note_refusal(now, *cause);
         }
     }
 
@@ -278,7 +316,8 @@ impl Admission {
         let frames = &mut self.budgets.entry(client).or_default().frames;
         frames.charge(
             now,
-            (INVALID_SIGNATURE_PENALTY + FRAME_BURST).saturating_sub(frames.get_debt(now)),
+            (INVALID_SIGNATURE_PENALTY + FRAME_BURST).saturating_sub(frames.get_debt(now, false)),
+            false,
         );
     }
 }

@@ -28,6 +28,32 @@ impl TokenBucket {
     }
 }
 
+/// A rate limit of which replays get only what new envelopes leave (rule F7). Both together can exceed the rate by
+/// two bursts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PriorityBucket {
+    total_use: TokenBucket,
+    new_use: TokenBucket,
+}
+
+impl PriorityBucket {
+    pub fn get_debt(&self, now: Duration, is_replay: bool) -> Duration {
+        let bucket = if is_replay {
+            self.total_use
+        } else {
+            self.new_use
+        };
+        bucket.get_debt(now)
+    }
+
+    pub fn charge(&mut self, now: Duration, cost: Duration, is_replay: bool) {
+        self.total_use.charge(now, cost);
+        if !is_replay {
+            self.new_use.charge(now, cost);
+        }
+    }
+}
+
 /// Returns the time that `byte_count` bytes take at `bytes_per_second`.
 pub fn compute_byte_cost(byte_count: usize, bytes_per_second: u64) -> Duration {
     Duration::from_nanos(

@@ -40,6 +40,7 @@ use crate::crypto::{MacKey, Signer};
 use crate::ids::{ClientId, ReplicaId, RequestNumber, Sequence, SessionId, View};
 use crate::membership::Membership;
 use crate::message::client::Overload;
+use crate::nonce::NonceGenerator;
 use crate::request::{OPERATION_BYTES_MAX, SessionError};
 
 /// The count is twice the largest speculation window.
@@ -66,6 +67,7 @@ pub struct Client {
     mac_keys: Vec<MacKey>,
     tuning: Tuning,
     random: StdRng,
+    nonces: NonceGenerator,
     sessions: SessionTable,
     flight: Flight,
     replies: Replies<()>,
@@ -141,6 +143,7 @@ impl Client {
         Self {
             mac_keys: cluster.iter_replicas().map(derive_key).collect(),
             sessions: SessionTable::new(membership.limits, random.r#gen()),
+            nonces: NonceGenerator::default(),
             flight: Flight::default(),
             replies: Replies::new(&cluster, REPLY_LIMITS),
             tracer: tracing::Tracer::default(),

@@ -148,9 +148,10 @@ impl Client {
         if std::mem::take(&mut self.has_slow_sample) {
             self.suspicious_until = self.suspicious_until.max(now + Duration::from_nanos(1));
         }
+        let view = self.view.unwrap_or_default();
         let header = EnvelopeHeader {
             client: self.id,
-            nonce: self.random.r#gen(),
+            nonce: self.nonces.generate_nonce(view, self.random.r#gen()),
             needs_receipt: draft.needs_receipt,
         };
         let envelope = Envelope::sign(header, draft.body.into(), &self.cluster, self.key.as_ref());
@@ -165,7 +166,7 @@ impl Client {
             _ => ReplicaSet::from_count(self.cluster.get_replica_count()),
         };
         let message = ToReplica::Submit {
-            view: self.view.unwrap_or_default(),
+            view,
             hints: SubmitHints {
                 is_traced: self.should_trace_envelope(),
                 lacks_fast_path: self.paths.lacks_fast_path(now),

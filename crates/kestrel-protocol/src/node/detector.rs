@@ -91,6 +91,12 @@ impl FailureDetector {
         (self.timing.progress_timeout + 8 * peers.get_round_trip()) * (1 << self.backoff)
     }
 
+    /// Rule F2. It ignores the first `f` doublings, which lying primaries can cause for their successors.
+    pub fn get_censorship_timeout(&self, peers: &Peers) -> Duration {
+        let ignored_backoff = self.backoff.min(self.cluster.get_fault_limit() as u32);
+        2 * self.get_progress_timeout(peers) / (1 << ignored_backoff)
+    }
+
     /// Returns the time after which a forwarded envelope is late (rule F3).
     pub fn get_lateness_limit(&self, peers: &Peers) -> Duration {
         // More than `f` slow primaries in a row mean that the limit is too low for this cluster.

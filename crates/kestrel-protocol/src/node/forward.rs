@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use super::ordered::OrderedEnvelope;
 use super::pacing::BATCH_BYTES_TARGET;
 use super::queue::PROMOTED_BYTES;
-use crate::batch::Batch;
 use crate::envelope::{ENVELOPE_BYTES_MAX, Submission};
+use crate::nonce::is_successor;
 
 /// After a stall, the primary can close one batch before it reads the forward.
 const OVERTAKING_COUNT_MIN: u32 = 2;
@@ -15,8 +16,12 @@ const STALL_LIMIT_FACTOR: u32 = 8;
 /// Why the time since the previous poll may not be the primary's fault.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Excuse {
-    /// This replica lacks batches that a quorum holds, or the primary cannot propose.
+    /// The primary cannot propose, or this replica takes no part in the view.
     Unobservable,
+    /// This replica lacks batches that a quorum holds. The time counts toward censorship once it has them.
+    BehindQuorum,
+    /// This replica's speculation window is full. A lying primary can keep it so, so the time counts toward censorship.
+    FullWindow,
     /// The executors are behind, so a correct primary closes no batch.
     Execution,
 }
@@ -35,12 +40,14 @@ pub(super) struct ForwardedEnvelope {
     pub is_repeated: bool,
     /// Set once it has been entered as evidence.
     pub lateness: Option<Lateness>,
-    /// The size of the client's envelopes that have been ordered since the forward.
+    /// The size of the envelopes that have been ordered since the forward and count toward its answer.
     pub client_bytes: usize,
     pub is_answered: bool,
     observed_wait: Duration,
     /// The part of `observed_wait` with [`Excuse::Execution`].
     execution_wait: Duration,
+    /// The time with [`Excuse::BehindQuorum`] or [`Excuse::FullWindow`], which `observed_wait` excludes.
+    lagging_wait: Duration,
     /// The size of the batches that the primary has closed after it had the forward.
     later_bytes: usize,
     /// How many of those should have held the envelope.
@@ -58,14 +65,17 @@ impl ForwardedEnvelope {
             is_answered: false,
             observed_wait: Duration::ZERO,
             execution_wait: Duration::ZERO,
+            lagging_wait: Duration::ZERO,
             later_bytes: 0,
             overtaking_count: 0,
         }
     }
 
     pub fn add_wait(&mut self, duration: Duration, excuse: Option<Excuse>) {
-        if excuse != Some(Excuse::Unobservable) {
-            self.observed_wait += duration;
+        match excuse {
+            None | Some(Excuse::Execution) => self.observed_wait += duration,
+            Some(Excuse::BehindQuorum | Excuse::FullWindow) => self.lagging_wait += duration,
+            Some(Excuse::Unobservable) => {}
         }
         if excuse == Some(Excuse::Execution) {
             self.execution_wait += duration;
@@ -75,22 +85,32 @@ impl ForwardedEnvelope {
     /// A correct primary can fill batches of up to `promoted_bytes_max` in total with earlier forwards.
     pub fn note_batch(
         &mut self,
-        batch: &Batch,
+        envelopes: &[OrderedEnvelope<'_>],
+        batch_bytes: usize,
         lateness_limit: Duration,
         promoted_bytes_max: usize,
     ) {
-        let envelope = &self.submission.envelope;
-        for other in &batch.envelopes {
-            if other.get_client() == envelope.get_client() {
-                self.client_bytes += other.get_size();
-                self.is_answered |= other.get_digest() == envelope.get_digest()
-                    || self.client_bytes >= PROMOTED_BYTES;
+        let forwarded = &self.submission.envelope;
+        for &OrderedEnvelope {
+            envelope,
+            is_replay,
+        } in envelopes
+        {
+            if envelope.get_client() != forwarded.get_client() {
+                continue;
+            }
+            let is_forwarded = envelope.get_digest() == forwarded.get_digest();
+            let is_backlog = !is_replay
+                && !is_successor(envelope.get_header().nonce, forwarded.get_header().nonce);
+            if is_forwarded || is_backlog {
+                self.client_bytes += envelope.get_size();
+                self.is_answered |= is_forwarded || self.client_bytes >= PROMOTED_BYTES;
             }
         }
 
         if !self.is_answered && self.observed_wait >= lateness_limit / 2 {
-            self.later_bytes += batch.get_size();
-            let has_capacity = batch.get_size() + ENVELOPE_BYTES_MAX <= BATCH_BYTES_TARGET;
+            self.later_bytes += batch_bytes;
+            let has_capacity = batch_bytes + ENVELOPE_BYTES_MAX <= BATCH_BYTES_TARGET;
             self.overtaking_count +=
                 u32::from(has_capacity || self.later_bytes > promoted_bytes_max);
         }
@@ -103,6 +123,11 @@ impl ForwardedEnvelope {
         } else {
             self.observed_wait - self.execution_wait
         }
+    }
+
+    /// Rule F2. `excuse` is the one that applies now.
+    pub fn is_censored(&self, timeout: Duration, excuse: Option<Excuse>) -> bool {
+        excuse != Some(Excuse::BehindQuorum) && self.get_wait() + self.lagging_wait >= timeout
     }
 
     /// Returns `None` if the envelope is punctual so far, or if the kind of its lateness is still open.

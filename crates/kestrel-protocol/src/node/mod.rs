@@ -178,7 +178,7 @@ impl Node {
             peers: Peers::new(&identity),
             detector: FailureDetector::new(Arc::clone(&cluster), timing, consensus.get_view()),
             watcher: Watcher::new(Arc::clone(&cluster), directory.clone()),
-            ordered: OrderedEnvelopes::default(),
+            ordered: OrderedEnvelopes::new(consensus.get_view()),
             unindexed_batches: Vec::new(),
             quota_auditor: QuotaAuditor::new(&cluster),
             health: Health::default(),
@@ -221,11 +221,12 @@ impl Node {
     }
 
     /// Handles an envelope that [`crate::admission::Admission`] has admitted.
-    pub fn handle_submission(&mut self, admitted: AdmittedSubmission) -> Result<(), Rejection> {
+    pub fn handle_submission(&mut self, mut admitted: AdmittedSubmission) -> Result<(), Rejection> {
         if !self.consensus.is_voting() {
             return Err(Rejection::Starting);
         }
 
+        admitted.account.is_replay |= self.ordered.is_replay(&admitted.submission.envelope);
         let now = self.outbox.now.monotonic;
         let view = self.consensus.get_view();
         let is_addressed_as_primary =

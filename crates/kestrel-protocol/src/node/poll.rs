@@ -17,6 +17,7 @@ use crate::admission::LogAccount;
 
 use crate::effect::{Effect, Suspicion};
 use crate::engine::ClientReply;
+use crate::ids::ClientId;
 use crate::message::consensus::Rank;
 
 impl Node {
@@ -120,11 +121,14 @@ impl Node {
     /// Does the work per envelope that neither the sync nor the vote has to wait for.
     pub(super) fn index_ordered_batches(&mut self) {
         for (batch, is_of_current_view) in std::mem::take(&mut self.unindexed_batches) {
-            self.ordered.insert_batch(&batch);
-            self.watcher.note_ordered_batch(&batch, &self.ordered);
+            let envelopes = self.ordered.insert_batch(&batch);
+            self.watcher
+                .note_ordered_batch(&batch, &envelopes, &self.ordered);
             if is_of_current_view
                 && !self.consensus.is_primary()
-                && !self.quota_auditor.charge_batch(&batch, &self.directory)
+                && !self
+                    .quota_auditor
+                    .charge_batch(batch.timestamp, &envelopes, &self.directory)
             {
                 self.consensus
                     .halt_view(Suspicion::InvalidProposal, &mut self.outbox);
@@ -135,22 +139,34 @@ impl Node {
     /// Rule F5: charges the large replies of an executed batch to their clients.
     pub(super) fn charge_replies(&mut self, replies: &[ClientReply]) {
         for reply in replies {
-            let reply_bytes = reply.body.0.len();
-            if reply_bytes >= CHARGED_REPLY_BYTES_MIN
-                && let Some(entry) = self.directory.get_entry(reply.client)
-            {
-                let account = LogAccount::from_profile(&entry.profile);
-                if self.consensus.is_primary() {
-                    self.proposer.charge_reply(
-                        reply.client,
-                        &account,
-                        reply_bytes,
-                        self.outbox.now.monotonic,
-                    );
-                } else if self.consensus.can_vote_on_proposals() {
-                    self.quota_auditor
-                        .charge_reply(reply.client, &account, reply_bytes);
-                }
+            if reply.body.0.len() < CHARGED_REPLY_BYTES_MIN {
+                continue;
+            }
+            self.index_ordered_batches();
+            let replay_bytes = (reply.body.iter_envelopes())
+                .filter(|(digest, _)| self.ordered.was_replay(digest))
+                .map(|(digest, outcomes)| size_of_val(&digest) + size_of::<u32>() + outcomes.len())
+                .sum();
+            self.charge_reply(reply.client, reply.body.0.len() - replay_bytes, false);
+            self.charge_reply(reply.client, replay_bytes, true);
+        }
+    }
+
+    fn charge_reply(&mut self, client: ClientId, reply_bytes: usize, is_replay: bool) {
+        if reply_bytes > 0
+            && let Some(entry) = self.directory.get_entry(client)
+        {
+            let account = LogAccount::from_profile(&entry.profile, is_replay);
+            if self.consensus.is_primary() {
+                self.proposer.charge_reply(
+                    client,
+                    &account,
+                    reply_bytes,
+                    self.outbox.now.monotonic,
+                );
+            } else if self.consensus.can_vote_on_proposals() {
+                self.quota_auditor
+                    .charge_reply(client, &account, reply_bytes);
             }
         }
     }
@@ -185,7 +201,7 @@ impl Node {
 
     fn reset_watches(&mut self) {
         self.watcher = Watcher::new(Arc::clone(&self.identity.cluster), self.directory.clone());
-        self.ordered.clear();
+        self.ordered.begin_view(self.consensus.get_view());
         self.unindexed_batches.clear();
     }
 
@@ -315,14 +331,19 @@ impl Node {
     /// Only a quorum's votes show that this replica lags. The primary's own orders would let a liar stop the watches.
     fn find_excuse(&self) -> Option<Excuse> {
         let consensus = &self.consensus;
-        if consensus.is_behind_quorum()
-            || !consensus.can_vote_on_batch(self.get_batch_bytes_max())
+        let lag = if consensus.is_behind_quorum() {
+            Some(Excuse::BehindQuorum)
+        } else {
+            (!consensus.can_vote_on_batch(self.get_batch_bytes_max())).then_some(Excuse::FullWindow)
+        };
+        let is_executing = consensus.get_chain().get_unexecuted_count() > UNEXECUTED_COUNT_MAX;
+        if !consensus.is_active()
             || consensus.get_suspicion().is_some()
+            || (is_executing && lag.is_some())
         {
             return Some(Excuse::Unobservable);
         }
-        (consensus.get_chain().get_unexecuted_count() > UNEXECUTED_COUNT_MAX)
-            .then_some(Excuse::Execution)
+        lag.or(is_executing.then_some(Excuse::Execution))
     }
 
     pub(super) fn poll_suspicion(&mut self) {
@@ -348,7 +369,7 @@ impl Node {
                 quota_auditor: &self.quota_auditor,
                 forward_delay: self.get_forward_delay(),
                 lateness_limit: self.detector.get_lateness_limit(&self.peers),
-                censorship_timeout: 2 * self.detector.get_progress_timeout(&self.peers),
+                censorship_timeout: self.detector.get_censorship_timeout(&self.peers),
                 evidence_duration: self.timing.delay_evidence_duration,
             };
             suspicion = suspicion.or(self.watcher.poll(&conditions, &mut self.outbox));

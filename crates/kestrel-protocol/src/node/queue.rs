@@ -4,13 +4,14 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
-use crate::admission::AdmittedSubmission;
+use super::ordered::OrderedEnvelopes;
+use crate::admission::{AdmittedSubmission, LogAccount};
 use crate::cluster::Cluster;
-use crate::crypto::Digest;
-use crate::envelope::ENVELOPE_BYTES_MAX;
+use crate::envelope::{ENVELOPE_BYTES_MAX, Envelope};
 use crate::ids::{ClientId, ReplicaId};
+use crate::nonce::is_successor;
 
 /// Bytes that a firm or a client may take per turn.
 const QUANTUM_BYTES: isize = 4096;
@@ -150,17 +151,15 @@ impl FairQueue {
         }
     }
 
-    pub fn has_capacity(&self, client: ClientId, firm: ReplicaId) -> bool {
-        let firm_bytes = self.firms[firm.to_index()].queued_bytes;
+    /// Replays may fill only half of each limit, and leave the rest to new envelopes (rule F7).
+    pub fn has_capacity(&self, client: ClientId, account: &LogAccount) -> bool {
+        let weight = 1 + usize::from(account.is_replay);
+        let firm_bytes = weight * self.firms[account.firm.to_index()].queued_bytes;
         // The common case needs no lookup.
         if firm_bytes < CLIENT_BYTES_MAX {
             return true;
         }
-        match self
-            .clients
-            .get(&client)
-            .map_or(0, |queue| queue.queued_bytes)
-        {
+        match weight * self.get_client_bytes(client) {
             0 => firm_bytes < 2 * FIRM_BYTES_MAX,
             client_bytes => client_bytes < CLIENT_BYTES_MAX && firm_bytes < FIRM_BYTES_MAX,
         }
@@ -194,14 +193,16 @@ impl FairQueue {
         self.promoted.push_back((sender, submission));
     }
 
-    /// Moves `client`'s queue ahead up to the envelope with `digest`, but stops after [`PROMOTED_BYTES`]. Returns the
-    /// size of what it has moved, or `None` if that envelope is not queued.
+    /// Moves the client's queue ahead up to `forwarded`, but stops after [`PROMOTED_BYTES`]. It moves only what the
+    /// backups count as an answer, and drops the replays in between. Returns the size of what it has moved, or `None`
+    /// if `forwarded` is not queued.
     pub fn promote(
         &mut self,
         sender: ReplicaId,
-        client: ClientId,
-        digest: Digest,
+        forwarded: &Envelope,
+        ordered: &OrderedEnvelopes,
     ) -> Option<usize> {
+        let (client, digest) = (forwarded.get_client(), forwarded.get_digest());
         let has_digest =
             |submission: &AdmittedSubmission| submission.submission.envelope.get_digest() == digest;
         if self
@@ -214,22 +215,41 @@ impl FairQueue {
         let queue = self.clients.get_mut(&client)?;
         let last_index = queue.submissions.iter().position(has_digest)?;
 
-        let mut promoted_bytes = 0;
-        for _ in 0..=last_index {
-            let Some(submission) = queue
+        let get_nonce =
+            |admitted: &AdmittedSubmission| admitted.submission.envelope.get_header().nonce;
+        let mut promoted_nonces: HashSet<u64> = (self.promoted.iter())
+            .filter(|(_, submission)| submission.get_client() == client)
+            .map(|(_, submission)| get_nonce(submission))
+            .collect();
+        let (mut promoted_bytes, mut removed_bytes) = (0, 0);
+        for forwarded_index in (0..=last_index).rev() {
+            let is_reordered = is_successor(
+                get_nonce(&queue.submissions[0]),
+                forwarded.get_header().nonce,
+            );
+            let index = if is_reordered { forwarded_index } else { 0 };
+            let submission = queue
                 .submissions
-                .pop_front_if(|_| promoted_bytes < PROMOTED_BYTES)
-            else {
-                break;
-            };
-            promoted_bytes += submission.get_size();
+                .remove(index)
+                .expect("forwarded is queued");
+            removed_bytes += submission.get_size();
             self.firms[submission.account.firm.to_index()].queued_bytes -= submission.get_size();
-            self.promoted.push_back((sender, submission));
+            if index == forwarded_index
+                || (!ordered.is_replay(&submission.submission.envelope)
+                    && promoted_nonces.insert(get_nonce(&submission)))
+            {
+                promoted_bytes += submission.get_size();
+                self.promoted.push_back((sender, submission));
+            }
+            if index == forwarded_index || promoted_bytes >= PROMOTED_BYTES {
+                break;
+            }
         }
-        queue.queued_bytes -= promoted_bytes;
+        queue.queued_bytes -= removed_bytes;
         if queue.paused_until.is_some() {
-            self.paused_bytes -= promoted_bytes;
+            self.paused_bytes -= removed_bytes;
         }
+        self.queued_bytes -= removed_bytes - promoted_bytes;
         self.promoted_bytes[sender.to_index()] += promoted_bytes;
         Some(promoted_bytes)
     }

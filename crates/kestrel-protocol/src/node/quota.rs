@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
+use super::ordered::OrderedEnvelope;
 use super::watch::FORWARD_BYTES_PER_SECOND;
 use crate::admission::{AdmittedSubmission, LogAccount};
-use crate::batch::Batch;
 use crate::cluster::Cluster;
 use crate::directory::ClientDirectory;
 use crate::ids::{ClientId, Timestamp};
-use crate::token_bucket::{TokenBucket, compute_byte_cost};
+use crate::token_bucket::{PriorityBucket, TokenBucket, compute_byte_cost};
 
 /// A client or a firm may use this much of its quota at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -24,21 +24,21 @@ const REPLY_QUOTA_MAX: u64 = 16 << 20;
 
 /// The use of the quotas in one view.
 pub(super) struct LogQuotas {
-    clients: HashMap<ClientId, TokenBucket>,
-    firms: Vec<TokenBucket>,
+    clients: HashMap<ClientId, PriorityBucket>,
+    firms: Vec<PriorityBucket>,
 }
 
 impl LogQuotas {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             clients: HashMap::default(),
-            firms: vec![TokenBucket::default(); cluster.get_replica_count()],
+            firms: vec![PriorityBucket::default(); cluster.get_replica_count()],
         }
     }
 
     fn clear(&mut self) {
         self.clients.clear();
-        self.firms.fill(TokenBucket::default());
+        self.firms.fill(PriorityBucket::default());
     }
 
     pub fn has_credit(&self, client: ClientId, account: &LogAccount, now: Duration) -> bool {
@@ -46,13 +46,13 @@ impl LogQuotas {
             && self
                 .clients
                 .get(&client)
-                .is_none_or(|bucket| bucket.get_debt(now) < BURST)
+                .is_none_or(|bucket| bucket.get_debt(now, account.is_replay) < BURST)
     }
 
     /// Returns the time in which the firm's quota pays for what it has used.
     fn get_firm_debt(&self, account: &LogAccount, now: Duration) -> Duration {
         account.firm_bytes_per_second.map_or(Duration::ZERO, |_| {
-            self.firms[account.firm.to_index()].get_debt(now)
+            self.firms[account.firm.to_index()].get_debt(now, account.is_replay)
         })
     }
 
@@ -67,10 +67,14 @@ impl LogQuotas {
         bucket.charge(
             now,
             compute_byte_cost(byte_count, account.client_bytes_per_second),
+            account.is_replay,
         );
         if let Some(firm_bytes_per_second) = account.firm_bytes_per_second {
-            self.firms[account.firm.to_index()]
-                .charge(now, compute_byte_cost(byte_count, firm_bytes_per_second));
+            self.firms[account.firm.to_index()].charge(
+                now,
+                compute_byte_cost(byte_count, firm_bytes_per_second),
+                account.is_replay,
+            );
         }
     }
 
@@ -130,21 +134,30 @@ impl QuotaAuditor {
         self.quotas.charge_reply(client, account, reply_bytes, now);
     }
 
-    /// Returns false if `batch` takes a firm further past its quota than a correct primary can.
-    pub fn charge_batch(&mut self, batch: &Batch, directory: &ClientDirectory) -> bool {
-        if std::mem::replace(&mut self.latest_timestamp, batch.timestamp) > batch.timestamp {
+    /// Returns false if the batch of `timestamp` and `envelopes` takes a firm further past its quota than a correct primary can.
+    pub fn charge_batch(
+        &mut self,
+        timestamp: Timestamp,
+        envelopes: &[OrderedEnvelope<'_>],
+        directory: &ClientDirectory,
+    ) -> bool {
+        if std::mem::replace(&mut self.latest_timestamp, timestamp) > timestamp {
             self.quotas.clear();
             self.limits.fill(TokenBucket::default());
         }
 
-        let now = Duration::from_micros(batch.timestamp.0);
+        let now = Duration::from_micros(timestamp.0);
         let entries = directory.read_entries();
         let mut is_within_quotas = true;
-        for envelope in &batch.envelopes {
+        for &OrderedEnvelope {
+            envelope,
+            is_replay,
+        } in envelopes
+        {
             let Some(entry) = entries.get(&envelope.get_client()) else {
                 continue;
             };
-            let account = LogAccount::from_profile(&entry.profile);
+            let account = LogAccount::from_profile(&entry.profile, is_replay);
             self.quotas
                 .charge(envelope.get_client(), &account, envelope.get_size(), now);
 

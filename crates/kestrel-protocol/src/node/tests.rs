@@ -1,8 +1,10 @@
 //! Tests of the replica's pure parts. The simulator in `kestrel-lab` tests the whole state machine.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::consensus::Collector;
+use super::forward::{Excuse, ForwardedEnvelope};
 use super::ordered::OrderedEnvelopes;
 use super::pacing::BATCH_BYTES_TARGET;
 use super::queue::FairQueue;
@@ -239,6 +241,7 @@ fn create_submission(client: u32, nonce: u64, size: usize) -> AdmittedSubmission
             firm: ReplicaId((client / 100) as u16),
             client_bytes_per_second: u64::MAX,
             firm_bytes_per_second: None,
+            is_replay: false,
         },
         lacks_fast_path: false,
         trace: None,
@@ -259,12 +262,13 @@ fn list_nonces(batch: &[AdmittedSubmission], client: u32) -> Vec<u64> {
 fn queue_refuses_a_flooding_client_and_gives_the_others_an_equal_share() {
     let mut queue = FairQueue::new(&create_cluster("first"));
     let mut flood_count = 0;
-    while queue.has_capacity(ClientId(0), ReplicaId(0)) {
+    let account = create_submission(0, 0, 1 << 10).account;
+    while queue.has_capacity(ClientId(0), &account) {
         queue.push(create_submission(0, flood_count, 8 << 10));
         flood_count += 1;
     }
     assert_eq!(flood_count, 256);
-    assert!(queue.has_capacity(ClientId(1), ReplicaId(0)));
+    assert!(queue.has_capacity(ClientId(1), &account));
     (0..64).for_each(|nonce| queue.push(create_submission(1, nonce, 1 << 10)));
 
     let batch = queue.take_batch(BATCH_BYTES_TARGET);
@@ -344,4 +348,77 @@ fn forwarded_envelopes_leave_one_batch_in_three_to_the_other_clients() {
     queue.push(create_submission(100, 0, 1 << 10));
     let counts = [(); 3].map(|()| list_nonces(&queue.take_batch(BATCH_BYTES_TARGET), 100).len());
     assert_eq!(counts, [0, 0, 1]);
+}
+
+/// Returns whether `submissions`, as the first batch of view 0, answer the forward of `forwarded`.
+fn is_forward_answered(
+    forwarded: &AdmittedSubmission,
+    submissions: Vec<AdmittedSubmission>,
+) -> bool {
+    let batch = Batch::from(BatchContent {
+        parent: GENESIS,
+        timestamp: Timestamp(0),
+        kind: BatchKind::PROPOSED,
+        envelopes: Vec::from_iter(
+            submissions
+                .into_iter()
+                .map(|admitted| admitted.submission.envelope),
+        ),
+    });
+    let envelopes = OrderedEnvelopes::default().insert_batch(&batch);
+    let mut watch = ForwardedEnvelope::new(forwarded.submission.clone(), Duration::ZERO);
+    watch.note_batch(&envelopes, batch.get_size(), Duration::MAX, 0);
+    watch.is_answered
+}
+
+#[test]
+fn only_distinct_earlier_envelopes_answer_a_forward() {
+    let forwarded = create_submission(0, 10, 1 << 10);
+    for (nonces, expected) in [([8, 9], true), ([9, 9], false), ([11, 12], false)] {
+        let submissions = nonces.map(|nonce| create_submission(0, nonce, 16 << 10));
+        assert_eq!(
+            is_forward_answered(&forwarded, submissions.into()),
+            expected,
+            "{nonces:?}"
+        );
+    }
+}
+
+#[test]
+fn promotion_answers_a_forward_whatever_nonces_the_client_has_queued() {
+    let forwarded = create_submission(0, 100, 1 << 10);
+    let stale_nonce = u64::MAX - 100;
+    for (first_nonce, step) in [(0, 1), (0, 0), (101, 1), (stale_nonce, 1)] {
+        let mut queue = FairQueue::new(&create_cluster("first"));
+        queue.pause_client(ClientId(0), Duration::from_secs(1), Duration::ZERO);
+        (0..64).for_each(|index| {
+            queue.push(create_submission(0, first_nonce + index * step, 8 << 10))
+        });
+        queue.push(forwarded.clone());
+
+        queue.promote(
+            ReplicaId(1),
+            &forwarded.submission.envelope,
+            &OrderedEnvelopes::default(),
+        );
+        let batch = queue.take_batch(BATCH_BYTES_TARGET);
+        assert!(
+            is_forward_answered(&forwarded, batch),
+            "{first_nonce} + {step}"
+        );
+        assert_eq!(queue.get_queued_bytes(), 0);
+    }
+}
+
+#[test]
+fn primary_that_keeps_a_backup_lagging_cannot_hide_censorship() {
+    let timeout = Duration::from_millis(400);
+    for excuse in [Excuse::FullWindow, Excuse::BehindQuorum] {
+        let submission = create_submission(0, 0, 1 << 10).submission;
+        let mut watch = ForwardedEnvelope::new(submission, Duration::ZERO);
+        watch.add_wait(timeout, Some(excuse));
+        assert!(watch.find_lateness(timeout / 50).is_none());
+        assert!(watch.is_censored(timeout, Some(Excuse::FullWindow)));
+        assert!(!watch.is_censored(timeout, Some(Excuse::BehindQuorum)));
+    }
 }

@@ -3,7 +3,7 @@
 //! A client sends some envelopes to the backups too. A backup forwards one that it does not see ordered, and times
 //! the primary from then on, so that a client that withholds an envelope cannot make a correct primary look slow.
 //! However loaded it is, a correct primary then puts that envelope, or `PROMOTED_BYTES` of its client's earlier ones,
-//! ahead of its queue.
+//! ahead of its queue. Replays do not count (rule F7).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::Rejection;
 use super::evidence::{DelayEvidence, StallEvidence};
 use super::forward::{Excuse, ForwardedEnvelope, Lateness};
-use super::ordered::OrderedEnvelopes;
+use super::ordered::{OrderedEnvelope, OrderedEnvelopes};
 use super::outbox::{Outbox, Target};
 use super::queue::{PROMOTED_BYTES, SENDER_PROMOTED_BYTES_MAX};
 use super::quota::QuotaAuditor;
@@ -111,8 +111,12 @@ impl Watcher {
         }
 
         let waiting = &mut self.waiting[admitted.account.firm.to_index()];
-        let client_count = waiting
+        // A replay takes no capacity from new envelopes.
+        let competitors = waiting
             .iter()
+            .filter(|watch| admitted.account.is_replay || !watch.admitted.account.is_replay);
+        let firm_count = competitors.clone().count();
+        let client_count = competitors
             .filter(|watch| watch.admitted.get_client() == client)
             .count();
         let has_evidence = self.evidence.contains_key(&client);
@@ -121,7 +125,7 @@ impl Watcher {
         } else {
             FIRM_WATCH_COUNT_MAX
         };
-        if client_count >= CLIENT_WATCH_COUNT_MAX || waiting.len() >= firm_count_max {
+        if client_count >= CLIENT_WATCH_COUNT_MAX || firm_count >= firm_count_max {
             return Err(Rejection::QueueFull);
         }
 
@@ -136,8 +140,13 @@ impl Watcher {
         Ok(())
     }
 
-    /// Ends the watches that `batch` answers. `ordered` includes it.
-    pub fn note_ordered_batch(&mut self, batch: &Batch, ordered: &OrderedEnvelopes) {
+    /// Ends the watches that `batch` answers. `ordered` includes it, and has classified its `envelopes`.
+    pub fn note_ordered_batch(
+        &mut self,
+        batch: &Batch,
+        envelopes: &[OrderedEnvelope<'_>],
+        ordered: &OrderedEnvelopes,
+    ) {
         if self.poll_at.is_none() {
             return;
         }
@@ -152,7 +161,12 @@ impl Watcher {
         // One batch in three can be reserved for the fair queue.
         let promoted_bytes_max = 2 * self.cluster.get_replica_count() * SENDER_PROMOTED_BYTES_MAX;
         for watch in self.forwarded.iter_mut().filter(|watch| !watch.is_answered) {
-            watch.note_batch(batch, self.lateness_limit, promoted_bytes_max);
+            watch.note_batch(
+                envelopes,
+                batch.get_size(),
+                self.lateness_limit,
+                promoted_bytes_max,
+            );
         }
     }
 
@@ -279,7 +293,7 @@ impl Watcher {
             return false;
         }
 
-        if watch.get_wait() >= conditions.censorship_timeout {
+        if watch.is_censored(conditions.censorship_timeout, conditions.excuse) {
             if self.verify_submission(&mut watch.submission) {
                 *suspicion = Some(Suspicion::Censorship);
             }

@@ -1,0 +1,171 @@
+//! The nonces of envelopes, by which a replica tells a client's new envelopes from replays (rule F7).
+//!
+//! From the highest bit down, a nonce holds the client's view, a random series and a counter. The client signs it, so
+//! nobody else can make an old envelope look new. A replay is still valid, and only has a lower priority.
+
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
+
+use crate::cluster::REPLICA_COUNT_MAX;
+use crate::envelope::EnvelopeHeader;
+use crate::ids::{ClientId, View};
+
+const COUNTER_BITS: u32 = 20;
+/// Keeps apart the processes that share a key. The remaining 24 bits of the view repeat after four years of rotation.
+const SERIES_BITS: u32 = 20;
+const VIEW_SHIFT: u32 = SERIES_BITS + COUNTER_BITS;
+/// Ranges of nonces that a filter holds for one client. Past half of this, it closes the gap before a nonce instead
+/// of adding a range. Past all of it, the envelopes of further series count as new each time.
+const RANGE_COUNT_MAX: usize = 256;
+
+/// Returns by how many views `nonce` is ahead of `view`, modulo the range of its view bits.
+fn compute_view_distance(nonce: u64, view: View) -> u64 {
+    nonce.wrapping_sub(view.0 << VIEW_SHIFT) >> VIEW_SHIFT
+}
+
+/// Returns whether one process has drawn `nonce` after `earlier_nonce`, in one view.
+pub(crate) fn is_successor(nonce: u64, earlier_nonce: u64) -> bool {
+    nonce >> COUNTER_BITS == earlier_nonce >> COUNTER_BITS && nonce > earlier_nonce
+}
+
+/// Numbers the envelopes of one client process.
+#[derive(Default)]
+pub struct NonceGenerator {
+    next_nonce: u64,
+}
+
+impl NonceGenerator {
+    /// Returns the next nonce for `view`. It takes the series from `random` if the view is new or the counter has wrapped.
+    pub fn generate_nonce(&mut self, view: View, random: u64) -> u64 {
+        let mut nonce = self.next_nonce;
+        if compute_view_distance(nonce, view) != 0 || nonce.trailing_zeros() >= COUNTER_BITS {
+            nonce = view.0 << VIEW_SHIFT | (random >> (u64::BITS - SERIES_BITS)) << COUNTER_BITS;
+        }
+        self.next_nonce = nonce.wrapping_add(1);
+        nonce
+    }
+}
+
+/// The nonces that have been seen in one view.
+#[derive(Default)]
+pub(crate) struct ReplayFilter {
+    view: View,
+    /// Disjoint, in increasing order.
+    ranges: HashMap<ClientId, Vec<RangeInclusive<u64>>>,
+}
+
+impl ReplayFilter {
+    pub fn begin_view(&mut self, view: View) {
+        self.view = view;
+        self.ranges.clear();
+    }
+
+    /// A client can learn of a view up to one cycle of primaries before a replica does.
+    fn is_stale(&self, nonce: u64) -> bool {
+        compute_view_distance(nonce, self.view) > REPLICA_COUNT_MAX as u64
+    }
+
+    /// Returns whether the nonce of `header` is of an earlier view, or has been inserted.
+    pub fn is_replay(&self, header: &EnvelopeHeader) -> bool {
+        let nonce = header.nonce;
+        self.is_stale(nonce)
+            || self.ranges.get(&header.client).is_some_and(|ranges| {
+                let index = ranges.partition_point(|range| *range.end() < nonce);
+                ranges
+                    .get(index)
+                    .is_some_and(|range| range.contains(&nonce))
+            })
+    }
+
+    /// Inserts the nonce of `header`. Returns false if it is a replay.
+    pub fn insert(&mut self, header: &EnvelopeHeader) -> bool {
+        let nonce = header.nonce;
+        if self.is_stale(nonce) {
+            return false;
+        }
+
+        let ranges = self.ranges.entry(header.client).or_default();
+        let range_count = ranges.len();
+        let index = ranges.partition_point(|range| *range.start() <= nonce);
+        if let Some(previous) = ranges[..index].last_mut() {
+            let end = *previous.end();
+            if nonce <= end {
+                return false;
+            }
+            if nonce == end + 1 || (range_count >= RANGE_COUNT_MAX / 2 && is_successor(nonce, end))
+            {
+                *previous = *previous.start()..=nonce;
+                return true;
+            }
+        }
+        if range_count < RANGE_COUNT_MAX {
+            ranges.insert(index, nonce..=nonce);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VIEW: View = View::from_configuration(3);
+
+    fn generate_headers(view: View, random: u64, count: usize) -> Vec<EnvelopeHeader> {
+        let mut generator = NonceGenerator::default();
+        let create_header = |_| EnvelopeHeader {
+            client: ClientId(1),
+            nonce: generator.generate_nonce(view, random),
+            needs_receipt: false,
+        };
+        (0..count).map(create_header).collect()
+    }
+
+    fn create_filter() -> ReplayFilter {
+        let mut filter = ReplayFilter::default();
+        filter.begin_view(VIEW);
+        filter
+    }
+
+    #[test]
+    fn reordered_envelopes_of_two_processes_are_new_exactly_once() {
+        let mut filter = create_filter();
+        let headers = [0, u64::MAX]
+            .map(|random| generate_headers(VIEW, random, 50))
+            .concat();
+        for index in 0..headers.len() {
+            let header = &headers[index * 37 % headers.len()];
+            assert!(!filter.is_replay(header) && filter.insert(header));
+            assert!(filter.is_replay(header) && !filter.insert(header));
+        }
+    }
+
+    #[test]
+    fn unseen_envelope_of_an_earlier_view_is_a_replay() {
+        let mut filter = create_filter();
+        assert!(!filter.insert(&generate_headers(View(VIEW.0 - 1), 0, 1)[0]));
+        assert!(filter.insert(&generate_headers(VIEW.next(), 0, 1)[0]));
+    }
+
+    #[test]
+    fn gaps_neither_grow_the_filter_nor_make_a_replay_new() {
+        let mut filter = create_filter();
+        let headers = [0, u64::MAX]
+            .map(|random| generate_headers(VIEW, random, 10_000))
+            .concat();
+        assert!(
+            headers
+                .iter()
+                .step_by(2)
+                .all(|header| filter.insert(header))
+        );
+        assert!(
+            headers
+                .iter()
+                .step_by(2)
+                .all(|header| filter.is_replay(header))
+        );
+        assert!(filter.ranges[&ClientId(1)].len() <= RANGE_COUNT_MAX);
+    }
+}
