@@ -22,9 +22,9 @@ const BUSINESS_MESSAGE_REJECT: u8 = b'j';
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Readiness {
     Ready,
-    /// The stored state has not been compared with the cluster yet. Application messages wait in both directions.
+    /// The state is being compared with the cluster's events. Application messages wait in both directions.
     Unverified,
-    /// There is no stored state yet. The Logon waits too.
+    /// The session's note has not been read, so the next MsgSeqNum is unknown. The Logon waits too.
     Unknown,
     /// Another gateway serves the session, so the Logon is refused.
     Standby,
@@ -52,8 +52,16 @@ pub trait Application {
         None
     }
 
-    /// Called after a round in which the trader of `session` may have logged on or off.
+    /// Called after a round in which the trader of `session` may have logged on or off, or has been sent messages.
     fn handle_connection_change(&mut self, _session: SessionId) {}
+
+    /// While the disk is stalled, the application serves no session, and lets another gateway take over.
+    fn set_disk_stalled(&mut self, _is_stalled: bool) {}
+
+    /// Gives up the reserved MsgSeqNums after the last connection. Returns false while that needs a further poll.
+    fn release_numbers(&mut self, _store: &Store) -> bool {
+        true
+    }
 
     /// Replaces the configured sessions.
     fn set_sessions(&mut self, _sessions: &[SessionConfig], _store: &mut Store) {}
@@ -95,13 +103,17 @@ pub enum BusinessRejection {
     #[error("This request was not executed: {0}")]
     SessionRefused(SessionError),
     #[error(
-        "This resend was not sent, because the gateway cannot tell whether its original has executed"
+        "This request was not executed, and is not sent again, because the gateway may have refused it before its restart"
+    )]
+    MaybeRefused,
+    #[error(
+        "The outcome of the original is unknown, so this resend was not entered. The original may have executed: check the venue's trade record before you repeat it"
     )]
     UnprovenResend,
     #[error("A mass cancel with this ClOrdID has been received before; this one was not sent")]
     RepeatedMassCancel,
     #[error(
-        "The outcome of this request is unknown, because the cluster no longer serves its events; it is not sent again"
+        "The outcome of this request is unknown, because the cluster no longer serves its events. It may have executed: check the venue's trade record before you repeat it"
     )]
     UnknownOutcome,
 }
@@ -112,7 +124,10 @@ impl BusinessRejection {
         match self {
             Self::UnsupportedType => 3,
             Self::DropCopy => 6,
-            Self::NotAvailable | Self::OverLimit(_) | Self::SessionRefused(_) => 4,
+            Self::NotAvailable
+            | Self::OverLimit(_)
+            | Self::SessionRefused(_)
+            | Self::MaybeRefused => 4,
             Self::UnprovenResend | Self::RepeatedMassCancel | Self::UnknownOutcome => 0,
         }
     }

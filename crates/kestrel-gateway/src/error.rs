@@ -28,6 +28,12 @@ pub enum GatewayError {
     )]
     OldKey { client: ClientId, error: Box<Self> },
     #[error(
+        "state_directory is out of date, because another gateway has served client {0} since; replace the key in that gateway, or start this one with client = {0} and let it take over first"
+    )]
+    OldKeyInUse(ClientId),
+    #[error("a sync of state_directory has not returned")]
+    DiskStalled,
+    #[error(
         "the configuration has {session_count} sessions, and at most {sessions_max} can be logged on; the limit follows the descriptor limit, up to 8192"
     )]
     TooManySessions {

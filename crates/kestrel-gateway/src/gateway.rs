@@ -8,7 +8,7 @@ use kestrel_client::SessionId;
 use kestrel_protocol::ids::Now;
 use kestrel_storage::{SyncReceipt, SyncTask};
 
-use crate::gate::{Gate, Release};
+use crate::gate::{Gate, HeldOutput, Release};
 use crate::store::{Header, Journal, Table};
 use crate::{
     Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, GatewayState, GatewayStatus,
@@ -18,6 +18,8 @@ use crate::{
 /// Records that no output waits for are synced this often. A longer interval makes each sync larger, which delays the
 /// replicas on a shared disk.
 pub const SYNC_INTERVAL: Duration = Duration::from_millis(10);
+/// A sync that takes longer counts as hung. The gateway then logs its traders out, and stops renewing its lease.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// While a connection has this much unsent output, new reports wait in the store.
 const WRITABLE_BYTES_MAX: usize = 4 << 20;
 
@@ -42,13 +44,14 @@ pub struct Gateway<A> {
     /// Without one, nothing is stored and no output waits.
     journal: Option<Journal>,
     gate: Gate,
-    reserves_numbers: bool,
+    /// Whether reports wait for a sync too.
+    syncs_all_output: bool,
     durable_header: Header,
     /// The header that the running sync makes durable.
     syncing_header: Option<Header>,
-    /// The records up to this one should be synced without waiting for [`SYNC_INTERVAL`].
-    urgent_record_count: u64,
+    /// When the latest sync began.
     last_sync_time: Duration,
+    is_disk_stalled: bool,
 }
 
 impl<A: Application> Gateway<A> {
@@ -60,16 +63,12 @@ impl<A: Application> Gateway<A> {
         journal: Option<Journal>,
     ) -> Self {
         for id in store.list_sessions() {
-            let counters = &mut store.change_session(id).counters;
-            // The reserved numbers may have been sent, with any report that is unsent or that the recovery finds.
-            if counters.reserved_outgoing > counters.last_outgoing {
-                counters.last_outgoing = counters.reserved_outgoing;
-                counters.resend_end_index = u64::MAX;
-            }
+            let session = store.change_session(id);
+            session.skip_numbers(session.counters.reserved_outgoing);
         }
 
         Self {
-            reserves_numbers: journal.is_some() && !config.sync_journal,
+            syncs_all_output: config.sync_journal,
             acceptor: Acceptor::new(config),
             application,
             durable_header: store.header,
@@ -77,8 +76,8 @@ impl<A: Application> Gateway<A> {
             journal,
             gate: Gate::default(),
             syncing_header: None,
-            urgent_record_count: 0,
             last_sync_time: Duration::ZERO,
+            is_disk_stalled: false,
         }
     }
 
@@ -115,7 +114,6 @@ impl<A: Application> Gateway<A> {
                 let text = "Another gateway has taken over the session";
                 self.acceptor.close_sessions(text, now, &mut self.store);
                 self.store.clear_state();
-                self.gate.clear_reservations();
                 Ok(())
             }
             result => result,
@@ -150,14 +148,23 @@ impl<A: Application> Gateway<A> {
         self.acceptor.begin_stop(text, now, &mut self.store);
     }
 
-    /// Returns whether there is no connection, no held output and no running sync.
+    /// Returns whether there is no connection, no held output, and no running sync that may still return.
     pub fn is_idle(&self) -> bool {
-        !self.acceptor.has_connections() && !self.gate.is_holding() && self.syncing_header.is_none()
+        !self.acceptor.has_connections()
+            && !self.gate.is_holding()
+            && (self.syncing_header.is_none() || self.is_disk_stalled)
+    }
+
+    /// Lets the next process continue an idle, stopping gateway's MsgSeqNums without a gap. Continue with rounds until it
+    /// returns true, or stop without that.
+    pub fn release_numbers(&mut self) -> bool {
+        self.application.release_numbers(&self.store)
     }
 
     /// Makes the state of an idle gateway durable.
     pub fn finish_stop(mut self) -> Result<(), GatewayError> {
         match &mut self.journal {
+            Some(_) if self.is_disk_stalled => Err(GatewayError::DiskStalled),
             Some(journal) => Ok(journal.sync_records()?),
             None => Ok(()),
         }
@@ -167,7 +174,23 @@ impl<A: Application> Gateway<A> {
         let journal = self.journal.as_mut().expect("only a journal gives a task");
         journal.finish_sync(receipt)?;
         self.durable_header = self.syncing_header.take().expect("a sync was running");
+        if std::mem::take(&mut self.is_disk_stalled) {
+            tracing::warn!("the sync of state_directory has returned; reading the lease");
+            self.application.set_disk_stalled(false);
+        }
         Ok(())
+    }
+
+    fn detect_stalled_disk(&mut self, now: Now) {
+        if self.syncing_header.is_some()
+            && now.monotonic >= self.last_sync_time + SYNC_TIMEOUT
+            && !std::mem::replace(&mut self.is_disk_stalled, true)
+        {
+            tracing::error!(timeout = ?SYNC_TIMEOUT, "a sync of state_directory hangs; logging the traders out, and leaving the lease to a standby");
+            let text = "The gateway's disk does not respond";
+            self.acceptor.close_sessions(text, now, &mut self.store);
+            self.application.set_disk_stalled(true);
+        }
     }
 
     /// Sends the queued messages, logs the round's changes, and releases the output that may leave.
@@ -176,6 +199,7 @@ impl<A: Application> Gateway<A> {
         now: Now,
         get_unsent_bytes: impl Fn(ConnectionId) -> usize,
     ) -> Result<RoundOutput, GatewayError> {
+        self.detect_stalled_disk(now);
         let gate = &self.gate;
         let is_writable =
             |id| get_unsent_bytes(id) + gate.count_held_bytes(id) < WRITABLE_BYTES_MAX;
@@ -183,7 +207,7 @@ impl<A: Application> Gateway<A> {
             self.acceptor
                 .poll(now, &mut self.store, &mut self.application, is_writable);
 
-        let record_count = self.append_record(now.monotonic);
+        let record_number = self.append_record();
         let mut output = RoundOutput::default();
         for update in self.acceptor.take_updates() {
             let session = update.session.map(|session| (update.connection, session));
@@ -191,16 +215,36 @@ impl<A: Application> Gateway<A> {
             if let Some(id) = update.session {
                 self.record_connection_state(id, update.is_closed);
             }
-            self.gate.hold_output(update, record_count, now.monotonic);
+            self.gate.hold_output(HeldOutput {
+                record_number,
+                round_time: now.monotonic,
+                update,
+            });
         }
 
-        let synced_count = self.journal.as_ref().map_or(0, Journal::get_synced_count);
-        output.releases = self.gate.take_releases(synced_count);
+        output.releases = self.take_releases(now.monotonic);
         self.schedule_io(now.monotonic, &mut output)?;
         if has_backlog {
             output.timeout = Some(Duration::ZERO);
         }
         Ok(output)
+    }
+
+    fn take_releases(&mut self, now: Duration) -> Vec<Release> {
+        let synced_count = self.journal.as_ref().map_or(0, Journal::get_synced_count);
+        self.gate.take_releases(now, |held| {
+            let output = &held.update.output;
+            let needs_sync = output.needs_sync || self.syncs_all_output;
+            // Only a tracked session has a note. That excludes the echo application, and a store that has been cleared.
+            let session = held
+                .update
+                .session
+                .and_then(|id| self.store.find_session(id));
+            let session = session.filter(|session| session.counters.is_tracked);
+            (!needs_sync || held.record_number <= synced_count)
+                && session
+                    .is_none_or(|session| session.coverage.covers_output(output.required_coverage))
+        })
     }
 
     fn record_connection_state(&mut self, id: SessionId, is_closed: bool) {
@@ -212,28 +256,13 @@ impl<A: Application> Gateway<A> {
     }
 
     /// Returns the number of the record that covers the round.
-    fn append_record(&mut self, now: Duration) -> u64 {
+    fn append_record(&mut self) -> u64 {
         let Some(journal) = &mut self.journal else {
             self.store.take_record();
             return 0;
         };
 
-        let mut is_urgent = self.store.header.lineage != self.durable_header.lineage;
-        if self.reserves_numbers {
-            let record_number = journal.get_record_count() + 1;
-            for id in self.store.list_changed_sessions() {
-                let is_logged_on = self.acceptor.is_logged_on(id);
-                let session = self.store.change_session(id);
-                is_urgent |= self
-                    .gate
-                    .reserve_numbers(session, is_logged_on, record_number, now);
-            }
-        }
-
         journal.append_changes(&mut self.store);
-        if is_urgent {
-            self.urgent_record_count = journal.get_record_count();
-        }
         journal.get_record_count()
     }
 
@@ -247,7 +276,7 @@ impl<A: Application> Gateway<A> {
         }
 
         let is_due = self.gate.is_holding()
-            || self.urgent_record_count > journal.get_synced_count()
+            || self.store.header.lineage != self.durable_header.lineage
             || now >= self.last_sync_time + SYNC_INTERVAL;
         if is_due && let Some(task) = journal.begin_sync()? {
             self.last_sync_time = now;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_book::{Operation, OperationResult};
+use kestrel_book::{ExtendedOperation, Operation, OperationResult};
 use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
 
@@ -13,7 +13,8 @@ use crate::blocking::BlockingLink;
 use crate::link::ClusterLink;
 use crate::store::{Header, Table};
 use crate::trading::{
-    OrderIndex, SessionOrders, create_acquisition, get_event_session, is_own_lease,
+    OrderIndex, SessionNote, SessionOrders, create_acquisition, create_term_marker,
+    get_event_session, is_own_lease,
 };
 use crate::{GatewayError, Store};
 
@@ -30,7 +31,7 @@ pub fn move_to_client(
         indexes.insert(id, OrderIndex::build(store.change_session(id)));
     }
 
-    match close_old_orders(store, &mut indexes, old_link) {
+    match close_old_orders(store, &mut indexes, old_link, new_client) {
         Ok(()) => {}
         Err(GatewayError::Key(error)) => {
             tracing::warn!(%error, "cannot read the last events of the old key");
@@ -44,17 +45,13 @@ pub fn move_to_client(
                 }
             }
         }
-        Err(GatewayError::StaleState) => {
-            tracing::warn!("another gateway has used the old key; discarding the state");
-            store.clear_state();
-            return Ok(());
-        }
         Err(error) => return Err(error),
     }
 
     for id in store.list_sessions() {
         let session = store.change_session(id);
         session.counters.is_tracked = true;
+        session.counters.irreplaceable_end_index = session.counters.next_message_index;
         session.counters.applied_cursor = Cursor::default();
         session.counters.reported_cursor = Cursor::default();
         session.remove_rows_before(Table::EarlyUpdates, u64::MAX);
@@ -71,19 +68,10 @@ fn close_old_orders(
     store: &mut Store,
     indexes: &mut Indexes,
     link: impl ClusterLink,
+    new_client: ClientId,
 ) -> Result<(), GatewayError> {
     let mut link = BlockingLink::open(link)?;
-    // An acquisition of the previous process may still execute, and then this one is refused.
-    loop {
-        let lease = link.read_lease()?;
-        if !is_own_lease(&lease, &store.header) {
-            return Err(GatewayError::StaleState);
-        }
-        let acquisition = create_acquisition(&lease, store.header.lineage);
-        if link.execute_control(&acquisition)?.is_accepted() {
-            break;
-        }
-    }
+    retire_old_key(store, &mut link, new_client)?;
     apply_events(store, indexes, &mut link)?;
 
     let mut ids = store.list_sessions();
@@ -102,6 +90,36 @@ fn close_old_orders(
         {}
     }
     apply_events(store, indexes, &mut link)
+}
+
+/// Ends the term of the old key's gateway, keeps its standbys from taking over, and applies its notes.
+fn retire_old_key(
+    store: &mut Store,
+    link: &mut BlockingLink<impl ClusterLink>,
+    new_client: ClientId,
+) -> Result<(), GatewayError> {
+    // An acquisition of the previous process may still execute, and then this one is refused.
+    let term = loop {
+        let lease = link.read_lease()?;
+        if !is_own_lease(&lease, &store.header) {
+            let old_client = store.header.client.expect("the state has a client");
+            return Err(GatewayError::OldKeyInUse(old_client));
+        }
+        let acquisition = create_acquisition(&lease, store.header.lineage, Some(new_client));
+        if let OperationResult::Lease(lease) = link.execute_control(&acquisition)? {
+            break lease.term;
+        }
+    };
+    link.execute_control(&create_term_marker(term))?;
+
+    for id in store.list_sessions() {
+        if let OperationResult::Note(tag) = link.execute_control(&ExtendedOperation::GetNote(id))?
+            && let Some(note) = SessionNote::from_tag(&tag)
+        {
+            store.change_session(id).apply_note(&note);
+        }
+    }
+    Ok(())
 }
 
 fn apply_events(

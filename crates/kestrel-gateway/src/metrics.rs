@@ -27,6 +27,10 @@ pub enum GatewayState {
     NoQuorum,
     /// The cluster refuses the key, or the gateway's own cluster session.
     Refused,
+    /// Another gateway has moved the sessions to a replacement key.
+    KeyReplaced,
+    /// A sync of the journal hangs.
+    DiskStalled,
     Stopping,
 }
 

@@ -30,6 +30,8 @@ use crate::{
 
 /// The state directory holds the traders' orders.
 const DIRECTORY_MODE: u32 = 0o700;
+/// How long a stop waits for the cluster to release the reserved MsgSeqNums. Otherwise the next process skips them.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often the metrics and the readiness get the status.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -189,6 +191,9 @@ impl<A: Application> Server<A> {
         let now = event_loop.read_clocks();
         event_loop.gateway.begin_stop(text, now);
         event_loop.drain_connections()?;
+        if result.is_ok() {
+            event_loop.release_numbers()?;
+        }
         event_loop.gateway.finish_stop()?;
         tracing::info!("stopped");
         result
@@ -294,6 +299,17 @@ impl<A: Application> EventLoop<A> {
             std::thread::sleep(Duration::from_millis(1));
         }
         Ok(())
+    }
+
+    fn release_numbers(&mut self) -> Result<(), GatewayError> {
+        let deadline = Instant::now() + RELEASE_TIMEOUT;
+        while !self.gateway.release_numbers()
+            && Instant::now() < deadline
+            && self.poll_application().is_ok()
+        {
+            self.finish_round()?;
+        }
+        self.drain_connections()
     }
 
     fn finish_round(&mut self) -> Result<(), GatewayError> {

@@ -13,7 +13,7 @@ use crate::validation::{Violation, validate_message};
 
 /// The customary tolerance of SendingTime.
 const CLOCK_SKEW_SECONDS_MAX: u64 = 120;
-const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+pub(super) const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 /// Messages that are kept behind a gap. Later ones are dropped, and arrive again in the answer to the ResendRequest.
 const EARLY_MESSAGES_MAX: usize = 1024;
 /// A connection is closed after this many application messages past `unsent_reports_max`, whose answers cannot leave.
@@ -198,6 +198,7 @@ impl SessionCall<'_> {
         message: &Message<'_>,
         application: &mut impl Application,
     ) {
+        self.record_request_day(message, application.get_trading_date());
         let previous_count = self.store.count_unsent_messages();
         application.handle_message(self.store, message, self.now.wall);
         // An immediate answer precedes the answers to later session messages, unless it would overtake a backlog.

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use kestrel_book::Date;
 
+use super::incoming::MICROSECONDS_PER_SECOND;
 use super::message_type::LOGON;
-use super::schedule::{SessionHours, find_session_hours};
+use super::schedule::{SequenceDay, SessionHours, find_session_hours};
 use super::{DeliveryProbe, Phase, SessionCall};
 use crate::message::{Fields, Message};
 use crate::tag;
@@ -35,26 +36,9 @@ impl SessionCall<'_> {
             Err(text) => return self.close_with_logout(&text),
         };
 
-        // An engine numbers its unanswered Logons too, so the first of a day can be above 1.
-        let counters = &self.store.counters;
-        let is_new_day = counters.has_logged_on
-            && !counters.needs_reset
-            && counters
-                .sequence_day
-                .is_none_or(|day| day.differs_from(hours.day));
-        let is_reset = has_reset_flag
-            || counters.needs_reset
-            || self.session.config.reset_on_logon
-            || is_new_day && number < self.get_expected_number();
-        if is_reset {
-            if is_new_day {
-                self.store.counters.day_reset_time = self.now.wall;
-            }
-            self.store.reset_sequences();
-            self.session.early_messages.clear();
-            self.session.gap = None;
-            self.session.probe = DeliveryProbe::default();
-        } else if number < self.get_expected_number() {
+        if !self.reset_sequences_if_due(has_reset_flag, number, hours.day)
+            && number < self.get_expected_number()
+        {
             return self.close_for_low_number(number);
         }
 
@@ -76,6 +60,64 @@ impl SessionCall<'_> {
             }
         }
         self.consume_or_defer(message, number);
+    }
+
+    /// Returns whether the Logon with MsgSeqNum `number` has started the sequences again.
+    fn reset_sequences_if_due(
+        &mut self,
+        has_reset_flag: bool,
+        number: u64,
+        day: SequenceDay,
+    ) -> bool {
+        let counters = self.store.counters;
+        let is_new_day = match counters.decisions.sequence_day {
+            Some(sequence_day) => sequence_day.differs_from(day),
+            None => counters.has_logged_on && !counters.needs_reset,
+        };
+        let is_certain = has_reset_flag
+            || counters.needs_reset
+            || self.session.config.reset_on_logon
+            || counters.has_skipped_numbers && number == 1 && counters.last_incoming == 0;
+        // An engine numbers its unanswered Logons too, so the first of a day can be above 1.
+        if !(is_certain || is_new_day && number < self.get_expected_number()) {
+            return false;
+        }
+
+        self.store.reset_sequences();
+        if is_new_day {
+            self.store.counters.decisions.day_reset_time = self.now.wall;
+        }
+        if !is_certain && number > 1 && counters.has_skipped_numbers {
+            // The process that reserved the skipped numbers may have answered an earlier Logon of the day.
+            self.store.counters.last_outgoing = counters.last_outgoing;
+        }
+        self.session.early_messages.clear();
+        self.session.gap = None;
+        self.session.probe = DeliveryProbe::default();
+        true
+    }
+
+    /// Records that the trader uses its sequences on `day`. No later Logon of that day resets them by a low MsgSeqNum.
+    fn set_sequence_day(&mut self, day: SequenceDay) {
+        let decisions = &mut self.store.counters.decisions;
+        decisions.revision += u64::from(decisions.sequence_day.replace(day) != Some(day));
+    }
+
+    /// Records the day of the application message `message`, whose connection may have begun on an earlier day.
+    pub(super) fn record_request_day(&mut self, message: &Message<'_>, trading_date: Option<Date>) {
+        // A day begins at a whole second, so the calendar is read at most once a second.
+        let second = self.now.wall.0 / MICROSECONDS_PER_SECOND;
+        if std::mem::replace(&mut self.session.dated_second, second) == second {
+            return;
+        }
+
+        // The day has begun for an engine only when its own clock says so.
+        let sending_time = message.get_time(tag::SENDING_TIME);
+        let time = sending_time.map_or(self.now.wall, |time| time.min(self.now.wall));
+        let time = time.max(self.session.logon_time);
+        if let Ok(hours) = find_session_hours(&self.session.config, trading_date, time) {
+            self.set_sequence_day(hours.day);
+        }
     }
 
     /// Returns the text of the Logout for a Logon that must change no sequence number of the trader.
@@ -105,9 +147,11 @@ impl SessionCall<'_> {
         self.session.end_time = hours.end_time;
         self.store.logon_count += u64::from(self.session.phase == Phase::AwaitingLogon);
         self.store.is_logged_on = true;
+        self.session.logon_time = self.now.wall;
+        self.set_sequence_day(hours.day);
 
         let counters = &mut self.store.counters;
-        counters.sequence_day.get_or_insert(hours.day);
+        counters.has_skipped_numbers = false;
         // The trader has sent its earlier numbers elsewhere, perhaps to a gateway with another key.
         counters.has_incomplete_history |= !counters.has_logged_on && number != 1;
         counters.has_logged_on = true;

@@ -81,6 +81,9 @@ pub struct Session {
     phase: Phase,
     /// The mirrored routing fields of the Logon, for the session layer's own messages.
     logon_route: Fields,
+    logon_time: Timestamp,
+    /// The latest second of the wall clock in which the day of a request has been recorded.
+    dated_second: u64,
     /// When the schedule ends this connection.
     end_time: Option<Timestamp>,
     heartbeat_interval: Duration,
@@ -107,6 +110,8 @@ impl Session {
             tracks_delivery,
             phase: Phase::AwaitingLogon,
             logon_route: Fields::default(),
+            logon_time: Timestamp(0),
+            dated_second: 0,
             end_time: None,
             heartbeat_interval: Duration::ZERO,
             last_sent_time: Duration::ZERO,

@@ -8,7 +8,7 @@ use super::message_type::{HEARTBEAT, LOGOUT, REJECT, SEQUENCE_RESET, TEST_REQUES
 use super::{Phase, QueuedMessage, SentRun, Session, SessionCall};
 use crate::message::{Fields, Header, Message};
 use crate::notices::Notices;
-use crate::store::Table;
+use crate::store::{Coverage, Table};
 use crate::tag::{self, Tag};
 use crate::validation::Violation;
 
@@ -21,8 +21,8 @@ pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
 #[derive(Default)]
 pub struct Output {
     pub bytes: Vec<u8>,
-    /// The highest MsgSeqNum that they consume.
-    pub last_number: u64,
+    /// What the session's note must cover before they leave.
+    pub required_coverage: Coverage,
     /// One of them could be contradicted after a power loss, so they must wait until their record is durable.
     pub needs_sync: bool,
 }
@@ -36,16 +36,23 @@ pub fn begin_rejection(message: &Message<'_>) -> Fields {
 }
 
 impl SessionCall<'_> {
-    fn take_outgoing_number(&mut self) -> u64 {
-        self.store.counters.last_outgoing += 1;
-        self.session.output.last_number = self.store.counters.last_outgoing;
-        self.store.counters.last_outgoing
+    /// Consumes `number_count` MsgSeqNums, and returns the last.
+    fn take_outgoing_numbers(&mut self, number_count: u64) -> u64 {
+        let counters = &mut self.store.counters;
+        counters.last_outgoing += number_count;
+        self.session.output.required_coverage = Coverage {
+            revision: counters.decisions.revision,
+            reset_count: counters.decisions.reset_count,
+            last_number: counters.last_outgoing,
+        };
+        counters.last_outgoing
     }
 
     /// `fields` may begin with header fields.
     fn send_routed_message(&mut self, message_type: u8, fields: &Fields) {
-        let number = self.take_outgoing_number();
-        self.session.output.needs_sync |= ![HEARTBEAT, TEST_REQUEST].contains(&message_type);
+        let number = self.take_outgoing_numbers(1);
+        self.session.output.needs_sync |=
+            ![HEARTBEAT, TEST_REQUEST, LOGOUT].contains(&message_type);
         self.session
             .write_message(message_type, number, fields, self.now, None);
     }
@@ -75,12 +82,18 @@ impl SessionCall<'_> {
         }
 
         tracing::info!(session = self.session.config.comp_id, text, "logging out");
+        let refuses_logon = self.session.phase == Phase::AwaitingLogon;
         self.session.phase = Phase::LoggingOut {
             deadline: self.now.monotonic + LOGOUT_TIMEOUT,
             is_answered: false,
         };
         let fields = Fields::default().add_bytes(tag::TEXT, text.as_bytes());
         self.send_session_message(LOGOUT, fields);
+        if refuses_logon {
+            // The reason may be that the cluster refuses the gateway, which then cannot write a note.
+            self.session.output.required_coverage = Coverage::default();
+            self.session.output.needs_sync = true;
+        }
     }
 
     /// Sends a Logout, and waits for the answer and for the confirmation of the reports.
@@ -137,8 +150,7 @@ impl SessionCall<'_> {
             is_resend,
         };
         self.store.add_sent_run(first_number, &run);
-        self.store.counters.last_outgoing += run.message_count;
-        self.session.output.last_number = self.store.counters.last_outgoing;
+        self.take_outgoing_numbers(run.message_count);
 
         if self.session.tracks_delivery {
             let probe = &mut self.session.probe;

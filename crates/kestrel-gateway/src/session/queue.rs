@@ -105,6 +105,13 @@ impl SessionStore {
         self.counters.first_unsent_index - self.counters.first_unconfirmed_index
     }
 
+    /// Returns the cursor before which the session has no event left to report, given that of the whole stream.
+    pub(crate) fn get_cursor(&self, stream_cursor: Cursor) -> Cursor {
+        stream_cursor
+            .max(self.counters.applied_cursor)
+            .max(self.counters.reported_cursor)
+    }
+
     /// Returns the cursor of the oldest message of the cluster that the trader has not confirmed.
     pub(crate) fn find_unconfirmed_cursor(&self) -> Option<Cursor> {
         self.iter_rows::<QueuedMessage>(self.counters.first_unconfirmed_index..)
@@ -130,6 +137,17 @@ impl SessionStore {
         self.remove_rows_before(Table::SentRuns, first_kept_number);
     }
 
+    /// Continues after `reserved_number`. The skipped numbers may have carried any report that is unsent, or that the
+    /// recovery finds.
+    pub(crate) fn skip_numbers(&mut self, reserved_number: u64) {
+        let counters = &mut self.counters;
+        if reserved_number > counters.last_outgoing {
+            counters.last_outgoing = reserved_number;
+            counters.has_skipped_numbers = true;
+            counters.resend_end_index = u64::MAX;
+        }
+    }
+
     /// Starts both sequences at 1. The unconfirmed messages are sent again, because no ResendRequest can name them now.
     pub(crate) fn reset_sequences(&mut self) {
         let counters = &mut self.counters;
@@ -138,8 +156,9 @@ impl SessionStore {
         counters.reserved_outgoing = 0;
         counters.needs_reset = false;
         counters.sequence_start_time = None;
-        counters.sequence_day = None;
-        counters.reset_count = counters.reset_count.wrapping_add(1);
+        counters.decisions.revision += 1;
+        counters.decisions.sequence_day = None;
+        counters.decisions.reset_count = counters.decisions.reset_count.wrapping_add(1);
         counters.resend_end_index = counters.resend_end_index.max(counters.first_unsent_index);
         counters.first_unsent_index = counters.first_unconfirmed_index;
 

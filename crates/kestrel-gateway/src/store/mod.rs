@@ -3,6 +3,7 @@
 //! A change is logged as its new value, so replaying a change twice is harmless. That lets the journal replace a
 //! snapshot by a sweep, which logs every row again while the gateway keeps running.
 
+mod counters;
 mod journal;
 mod rows;
 mod session;
@@ -13,12 +14,13 @@ use kestrel_client::{ClientId, Cursor, SessionId};
 use kestrel_protocol::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
+use self::counters::{Counters, CountersV3};
+pub use self::counters::{Coverage, Decisions};
 pub use self::journal::{Journal, JournalOptions, OpenedJournal};
-use self::session::Counters;
 pub use self::session::{Row, SessionStore, Table};
 
-/// Begins every record. Versions 1 and 2 had their own files.
-const FORMAT_VERSION: u8 = 3;
+/// Begins every record. Versions 1 and 2 had their own files, and version 3 has other counters.
+const FORMAT_VERSION: u8 = 4;
 
 /// Identifies one history of a state directory, and how far it has advanced. The lease's note has the latest durable
 /// value, so a copy or an old backup of the directory can be recognized.
@@ -37,7 +39,7 @@ pub struct Header {
     pub lineage: Lineage,
     /// The holder that the lease names until a renewal has published `lineage`.
     pub previous_holder: u64,
-    /// The state comes from another key, and has not held the lease of `client` yet.
+    /// The state comes from another key, and has not read the notes of `client` yet.
     pub is_moved: bool,
     /// The client's events before it have been applied.
     pub cursor: Option<Cursor>,
@@ -56,17 +58,17 @@ pub struct Anchor {
 
 /// The changes of one round of the gateway. They become durable together or not at all.
 #[derive(Serialize, Deserialize)]
-struct Record<'a> {
+struct Record<'a, C> {
     is_cleared: bool,
     header: Header,
     #[serde(borrow)]
-    sessions: Vec<SessionChanges<'a>>,
+    sessions: Vec<SessionChanges<'a, C>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SessionChanges<'a> {
+struct SessionChanges<'a, C = Counters> {
     id: SessionId,
-    counters: Counters,
+    counters: C,
     #[serde(with = "serde_bytes")]
     changes: &'a [u8],
 }
@@ -149,13 +151,19 @@ impl Store {
     }
 
     fn apply_record(&mut self, mut bytes: &[u8]) -> Result<(), DecodeError> {
-        if codec::decode_prefix::<u8>(&mut bytes)? != FORMAT_VERSION {
-            return Err(DecodeError::Invalid(
+        match codec::decode_prefix::<u8>(&mut bytes)? {
+            FORMAT_VERSION => self.apply_changes::<Counters>(codec::decode(bytes)?),
+            3 => self.apply_changes::<CountersV3>(codec::decode(bytes)?),
+            _ => Err(DecodeError::Invalid(
                 "unsupported version of the gateway's state",
-            ));
+            )),
         }
+    }
 
-        let record: Record<'_> = codec::decode(bytes)?;
+    fn apply_changes<C: Into<Counters>>(
+        &mut self,
+        record: Record<'_, C>,
+    ) -> Result<(), DecodeError> {
         if record.is_cleared {
             self.sessions.clear();
         }
@@ -165,7 +173,7 @@ impl Store {
             self.sessions
                 .entry(changes.id)
                 .or_insert_with(|| SessionStore::new(changes.id))
-                .apply_changes(&changes)?;
+                .apply_changes(changes)?;
         }
         Ok(())
     }

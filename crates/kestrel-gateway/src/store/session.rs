@@ -2,71 +2,18 @@
 
 use std::ops::{Bound, RangeBounds};
 
-use kestrel_client::{Cursor, SessionId};
+use kestrel_client::SessionId;
 use kestrel_protocol::codec::{self, DecodeError};
-use kestrel_protocol::ids::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::rows::Rows;
-use super::{SessionChanges, SweepPosition};
-use crate::session::SequenceDay;
+use super::{Counters, Coverage, SessionChanges, SweepPosition};
 
 /// About what a logged row takes in addition to its value.
 const ROW_OVERHEAD_BYTES: usize = 8;
 /// The capacity that a session keeps for the changes of its next round.
 const KEPT_CHANGE_BYTES: usize = 8 << 10;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counters {
-    /// The last MsgSeqNum that was consumed.
-    pub last_incoming: u64,
-    /// The last MsgSeqNum that was sent.
-    pub last_outgoing: u64,
-    /// Reports may leave with numbers up to this one before their record is durable.
-    pub reserved_outgoing: u64,
-    /// The trader has used sequence numbers that the state does not know, so it must start again at 1.
-    pub needs_reset: bool,
-    pub has_logged_on: bool,
-    /// The SendingTime of the first Logon of the current sequence.
-    pub sequence_start_time: Option<Timestamp>,
-    /// The day of that Logon.
-    pub sequence_day: Option<SequenceDay>,
-    /// How often the sequences have started again.
-    pub reset_count: u32,
-    /// When they last started again for a new day.
-    pub day_reset_time: Timestamp,
-    /// That of the latest request or update.
-    pub activity_time: Timestamp,
-    /// The session was last configured as a drop copy.
-    pub is_drop_copy: bool,
-    /// A ClOrdID may have executed although the state does not know it.
-    pub has_incomplete_history: bool,
-
-    /// The index of the next message that is queued.
-    pub next_message_index: u64,
-    /// The messages from this index on have no MsgSeqNum yet.
-    pub first_unsent_index: u64,
-    /// The trader has confirmed the messages before this index.
-    pub first_unconfirmed_index: u64,
-    /// The trader may have received the unsent messages before this index under other numbers.
-    pub resend_end_index: u64,
-
-    /// The last number that was used as a client order id or in an ExecID.
-    pub last_id: u64,
-    /// The state has been compared with the session's note in the cluster.
-    pub is_tracked: bool,
-    /// The open orders must be read from the cluster.
-    pub needs_listing: bool,
-    /// Some of the session's events were not available, so their reports are missing.
-    pub has_missed_events: bool,
-    /// The cause of `has_missed_events` is that the cluster has lost the end of its history.
-    pub has_lost_history: bool,
-    /// The session's events before it have been applied, even if the header's cursor is earlier.
-    pub applied_cursor: Cursor,
-    /// The session's events before it only update the state, because the trader has confirmed their reports.
-    pub reported_cursor: Cursor,
-}
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Table {
@@ -111,6 +58,8 @@ pub struct SessionStore {
     /// The logons that this process has accepted.
     pub(crate) logon_count: u64,
     pub(crate) is_logged_on: bool,
+    /// The output that the session's note in the cluster covers.
+    pub(crate) coverage: Coverage,
     tables: [Rows; Table::ALL.len()],
     /// The encoded changes that no record holds yet.
     changes: Vec<u8>,
@@ -130,6 +79,7 @@ impl SessionStore {
             counters: Counters::default(),
             logon_count: 0,
             is_logged_on: false,
+            coverage: Coverage::default(),
             tables: Default::default(),
 
             changes: Vec::new(),
@@ -222,9 +172,12 @@ impl SessionStore {
         self.recorded_counters = Some(self.counters);
     }
 
-    pub(super) fn apply_changes(&mut self, record: &SessionChanges<'_>) -> Result<(), DecodeError> {
-        self.counters = record.counters;
-        self.recorded_counters = Some(record.counters);
+    pub(super) fn apply_changes(
+        &mut self,
+        record: SessionChanges<'_, impl Into<Counters>>,
+    ) -> Result<(), DecodeError> {
+        self.counters = record.counters.into();
+        self.recorded_counters = Some(self.counters);
         let mut changes = record.changes;
         while !changes.is_empty() {
             self.apply_change(&codec::decode_prefix(&mut changes)?);

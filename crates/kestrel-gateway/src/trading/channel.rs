@@ -12,12 +12,12 @@ use kestrel_book::{
     TaggedOperation,
 };
 use kestrel_client::{Command, Cursor, RequestOptions, SessionId};
-use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
 
 use super::control::{ControlSession, SessionOpener, is_lasting_refusal};
 use super::disconnect::DisconnectState;
+use super::note::NoteWriter;
 use super::orders::{OrderEntry, OrderIndex, PendingRequest, SessionOrders};
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
@@ -26,8 +26,6 @@ use crate::store::{SessionStore, Table};
 
 /// Requests per session that are in the client library at once. The others wait in the store.
 const IN_FLIGHT_REQUESTS_MAX: usize = 4096;
-/// How often the note of a session without new confirmations is advanced, to stay within what the replicas retain.
-const IDLE_NOTE_INTERVAL: Duration = Duration::from_secs(30);
 
 enum Phase {
     /// Waits until the cluster session is open and has no request in flight.
@@ -43,14 +41,6 @@ enum Phase {
     /// A suspended key can send no marker. Waits for the event stream to reach this cursor, which follows the refusal.
     Draining(Cursor),
     Ready,
-}
-
-/// The latest note that was written.
-#[derive(Default)]
-struct WrittenNote {
-    cursor: Option<Cursor>,
-    first_unconfirmed_index: u64,
-    time: Duration,
 }
 
 /// What a session submits next.
@@ -82,13 +72,9 @@ pub struct Channel {
     submit_position: SubmitPosition,
     /// The orders of the listing, from its end until the marker.
     listed_ids: Option<BTreeSet<ClientOrderId>>,
-    written_note: WrittenNote,
+    pub note_writer: NoteWriter,
     is_overflowed: bool,
     pub disconnect: DisconnectState,
-}
-
-pub fn decode_session_note(note: &ClientTag) -> Option<Cursor> {
-    codec::decode_prefix(&mut note.as_bytes()).ok()
 }
 
 impl Channel {
@@ -104,7 +90,7 @@ impl Channel {
             in_flight_keys: VecDeque::new(),
             submit_position: SubmitPosition::default(),
             listed_ids: None,
-            written_note: WrittenNote::default(),
+            note_writer: NoteWriter::default(),
             is_overflowed: false,
             disconnect: DisconnectState::default(),
         }
@@ -203,7 +189,8 @@ impl Channel {
         if store.counters.needs_listing && self.listed_ids.is_none() {
             self.request_pages(OrderLister::new(store.id), recovery.control);
         } else {
-            self.write_note(store, recovery, link.get_time());
+            self.note_writer
+                .write_note_if_due(store, recovery, false, link.get_time());
             let value = recovery.send_marker(store.id);
             self.phase = Phase::Marking(value);
         }
@@ -267,12 +254,17 @@ impl Channel {
     ) {
         let counters = &mut store.counters;
         counters.resend_end_index = counters.resend_end_index.min(counters.next_message_index);
+        counters.history_start_time = counters.history_start_time.min(now);
         counters.needs_listing = false;
         // Each request consumes a position, so ids from here on are new even after the loss of the state.
         counters.last_id = counters.last_id.max(position.0);
 
         if let Some(listed_ids) = self.listed_ids.take() {
             self.get_orders(store).reconcile_orders(&listed_ids, now);
+        }
+        if std::mem::take(&mut store.counters.has_lost_refusals) {
+            self.get_orders(store)
+                .reject_pending_requests(BusinessRejection::MaybeRefused);
         }
 
         tracing::info!(session = %store.id, "opened a cluster session");
@@ -284,12 +276,9 @@ impl Channel {
     fn resume_requests(&mut self, store: &mut SessionStore) {
         self.phase = Phase::Ready;
         self.submit_position = SubmitPosition::default();
-        while let Some(error) = self.refusal
-            && let Some(key) = store.find_first_key(Table::Requests)
-        {
-            let rejection = BusinessRejection::SessionRefused(error);
+        if let Some(error) = self.refusal {
             self.get_orders(store)
-                .reject_unexecuted_request(key, rejection);
+                .reject_pending_requests(BusinessRejection::SessionRefused(error));
         }
     }
 
@@ -373,44 +362,22 @@ impl Channel {
         Some((operation, request.expiry, position))
     }
 
-    /// Stores in the cluster from where a gateway without this state must repeat the session's reports.
-    fn write_note(
-        &mut self,
-        store: &mut SessionStore,
-        recovery: &mut RecoveryContext<'_>,
-        now: Duration,
-    ) {
-        let unconfirmed_cursor = store.find_unconfirmed_cursor();
-        let cursor =
-            unconfirmed_cursor.unwrap_or(self.get_orders(store).get_cursor(recovery.cursor));
-        if self.written_note.cursor != Some(cursor) {
-            recovery
-                .control
-                .queue_operation(ExtendedOperation::SetNote {
-                    term: recovery.term,
-                    session: store.id,
-                    note: ClientTag::new(&codec::encode(&cursor)).expect("a cursor is short"),
-                });
-        }
-
-        self.written_note = WrittenNote {
-            cursor: Some(cursor),
-            first_unconfirmed_index: store.counters.first_unconfirmed_index,
-            time: now,
-        };
-    }
-
+    /// See [`NoteWriter::write_note_if_due`]. The recovery writes the first note.
     pub fn write_note_if_due(
         &mut self,
         store: &mut SessionStore,
         recovery: &mut RecoveryContext<'_>,
+        updates_cursor: bool,
         now: Duration,
     ) {
-        let note = &self.written_note;
-        let is_due = note.first_unconfirmed_index != store.counters.first_unconfirmed_index
-            || now >= note.time + IDLE_NOTE_INTERVAL;
-        if self.is_verified && is_due {
-            self.write_note(store, recovery, now);
+        if self.refusal == Some(SessionError::Suspended) {
+            // No note can be written, and the trader must still get the refusals.
+            store.coverage.revision = store.counters.decisions.revision;
+        }
+        if self.note_writer.has_written_note() {
+            let updates_cursor = updates_cursor && self.is_verified;
+            self.note_writer
+                .write_note_if_due(store, recovery, updates_cursor, now);
         }
     }
 

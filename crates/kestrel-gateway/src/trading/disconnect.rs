@@ -22,11 +22,6 @@ pub struct DisconnectState {
 }
 
 impl Channel {
-    /// It stays true for the end of a connection whose setting a reload has changed.
-    pub fn cancels_on_disconnect(&self) -> bool {
-        self.is_cancel_configured() || self.disconnect.is_required
-    }
-
     fn is_cancel_configured(&self) -> bool {
         self.config
             .as_ref()

@@ -19,6 +19,8 @@ use crate::{GatewayError, Store};
 /// The gateway's own cluster sessions. The holder of the lease has the first, and each candidate one of the others.
 pub const RESERVED_SESSIONS: RangeInclusive<u32> = 3_999_999_000..=3_999_999_064;
 pub const CONTROL_SESSION: SessionId = SessionId(*RESERVED_SESSIONS.start());
+/// The low half of the marker that begins a term. No FIX session has this id.
+const TERM_MARKER_ID: u32 = *RESERVED_SESSIONS.end();
 /// Time between two reads of a lease that another gateway holds.
 const READ_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -28,12 +30,23 @@ pub struct LeaseNote {
     pub lineage: Lineage,
     /// A gateway without state learns the recent ClOrdIDs from the events after it.
     pub history_cursor: Option<Cursor>,
+    /// The client to which the sessions have moved. No gateway takes over under this key any more.
+    pub successor: Option<ClientId>,
 }
 
 impl LeaseNote {
     /// Another program's note gives the default, which belongs to no state directory.
     fn from_lease(lease: &Lease) -> Self {
-        codec::decode_prefix(&mut lease.note.as_bytes()).unwrap_or_default()
+        let mut bytes = lease.note.as_bytes();
+        let Ok((lineage, history_cursor)) = codec::decode_prefix(&mut bytes) else {
+            return Self::default();
+        };
+        Self {
+            lineage,
+            history_cursor,
+            // A note of release 0.2.0 ends before it.
+            successor: codec::decode(bytes).unwrap_or_default(),
+        }
     }
 
     pub fn to_tag(self) -> ClientTag {
@@ -52,10 +65,16 @@ pub fn is_own_lease(lease: &Lease, header: &Header) -> bool {
         || is_holder && lineage.revision <= header.lineage.revision
 }
 
-/// Returns the operation that begins the term after `lease`, for the state directory with `lineage`.
-pub fn create_acquisition(lease: &Lease, lineage: Lineage) -> ExtendedOperation {
+/// Returns the operation that begins the term after `lease`, for the state directory with `lineage`. With a
+/// `successor`, it also retires the key.
+pub fn create_acquisition(
+    lease: &Lease,
+    lineage: Lineage,
+    successor: Option<ClientId>,
+) -> ExtendedOperation {
     let note = LeaseNote {
         lineage,
+        successor,
         ..LeaseNote::from_lease(lease)
     };
     ExtendedOperation::AcquireLease {
@@ -63,6 +82,16 @@ pub fn create_acquisition(lease: &Lease, lineage: Lineage) -> ExtendedOperation 
         renewal_count: lease.renewal_count,
         note: note.to_tag(),
     }
+}
+
+/// Returns the marker that precedes every event which `term` reports without PossResend. The holder of an earlier term
+/// stops reading the stream at it.
+pub fn create_term_marker(term: u64) -> ExtendedOperation {
+    ExtendedOperation::Mark(term << u32::BITS | u64::from(TERM_MARKER_ID))
+}
+
+pub fn is_marker_of_later_term(value: u64, term: u64) -> bool {
+    value as u32 == TERM_MARKER_ID && value >> u32::BITS > term
 }
 
 pub fn draw_candidate_session(random: &mut impl Rng) -> SessionId {
@@ -80,12 +109,16 @@ enum Step {
     Reading,
     /// The lease may be acquired once the header is durable, so that a restart recognizes it.
     Persisting(Lease),
-    Acquiring,
+    Acquiring {
+        was_retired: bool,
+    },
 }
 
 /// An acquired lease.
 pub struct Term {
     pub number: u64,
+    /// The key had been retired, so the state that comes back to it has all its reports.
+    pub was_retired: bool,
     pub history_cursor: Option<Cursor>,
 }
 
@@ -99,6 +132,8 @@ pub struct Election {
     /// Counted in reads, so that an outage of the cluster does not count as the holder's silence.
     silent_time: Duration,
     has_seen_renewal: bool,
+    /// The client that has replaced the key, as of the latest read.
+    successor: Option<ClientId>,
 }
 
 impl Election {
@@ -113,12 +148,18 @@ impl Election {
             observed_lease: None,
             silent_time: Duration::ZERO,
             has_seen_renewal: false,
+            successor: None,
         }
     }
 
     /// Returns whether another gateway is known to be running.
     pub fn is_standby(&self) -> bool {
-        self.has_seen_renewal && self.silent_time < self.takeover_timeout / 2
+        self.is_key_replaced()
+            || self.has_seen_renewal && self.silent_time < self.takeover_timeout / 2
+    }
+
+    pub fn is_key_replaced(&self) -> bool {
+        self.successor.is_some()
     }
 
     pub fn send_requests(
@@ -138,7 +179,11 @@ impl Election {
                 (ExtendedOperation::GetLease, Step::Reading)
             }
             Step::Persisting(lease) if header.lineage == durable_header.lineage => {
-                (create_acquisition(lease, header.lineage), Step::Acquiring)
+                let was_retired = LeaseNote::from_lease(lease).successor.is_some();
+                (
+                    create_acquisition(lease, header.lineage, None),
+                    Step::Acquiring { was_retired },
+                )
             }
             _ => return,
         };
@@ -179,8 +224,13 @@ impl Election {
                     (Step::Reading, OperationResult::Lease(lease)) => {
                         self.handle_lease(*lease, now, store, random)?;
                     }
-                    (Step::Acquiring, OperationResult::Lease(lease)) => {
-                        return Ok(Some(begin_term(&lease, &mut store.header, random)));
+                    (Step::Acquiring { was_retired }, OperationResult::Lease(lease)) => {
+                        return Ok(Some(begin_term(
+                            &lease,
+                            was_retired,
+                            &mut store.header,
+                            random,
+                        )));
                     }
                     _ => {}
                 }
@@ -197,9 +247,22 @@ impl Election {
         store: &mut Store,
         random: &mut StdRng,
     ) -> Result<(), GatewayError> {
+        let successor = LeaseNote::from_lease(&lease)
+            .successor
+            .filter(|_| !store.header.is_moved);
+        let previous_successor = std::mem::replace(&mut self.successor, successor);
+        if let Some(successor) = successor {
+            if previous_successor.is_none() {
+                tracing::error!(client = %self.client, %successor, "the key has been replaced; this gateway refuses logons until it is restarted with the successor as its client");
+            }
+            let read_time = now + READ_INTERVAL;
+            self.step = Step::Idle { read_time };
+            return Ok(());
+        }
+
         if !is_own_lease(&lease, &store.header) {
             self.observe_lease(&lease);
-            // The holder cannot have served the traders of a state that has just come from another key, unless it still runs.
+            // A state that has just come from another key has reports that this key's events cannot replace.
             if store.header.client.is_some() && (!store.header.is_moved || self.has_seen_renewal) {
                 return Err(GatewayError::StaleState);
             }
@@ -242,14 +305,14 @@ fn draw_holder(random: &mut StdRng) -> u64 {
 }
 
 /// Changes the holder, so that a copy of the directory from before this term no longer passes as its owner.
-fn begin_term(lease: &Lease, header: &mut Header, random: &mut StdRng) -> Term {
+fn begin_term(lease: &Lease, was_retired: bool, header: &mut Header, random: &mut StdRng) -> Term {
     tracing::info!(term = lease.term, "acquired the lease");
-    header.is_moved = false;
     header.term = lease.term;
     header.previous_holder = header.lineage.holder;
     header.lineage.holder = draw_holder(random);
     Term {
         number: lease.term,
+        was_retired,
         history_cursor: LeaseNote::from_lease(lease).history_cursor,
     }
 }

@@ -12,6 +12,8 @@ mod drop_copy;
 mod election;
 mod fix_tag;
 mod leader;
+mod names;
+mod note;
 mod orders;
 mod rebuild;
 mod refusal;
@@ -32,13 +34,13 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::access::{Access, AccessMonitor};
-use self::channel::Channel;
 use self::election::Election;
 pub use self::election::{
-    RESERVED_SESSIONS, create_acquisition, draw_candidate_session, is_own_lease,
+    RESERVED_SESSIONS, create_acquisition, create_term_marker, draw_candidate_session, is_own_lease,
 };
 pub use self::fix_tag::{FixTag, build_plain_tag};
 use self::leader::Leader;
+pub use self::note::SessionNote;
 pub use self::orders::{
     NameHash, OrderEntry, OrderIndex, OrderStatus, PendingRequest, Retirement, SessionOrders,
 };
@@ -56,6 +58,8 @@ use crate::{Application, GatewayConfig, GatewayError, GatewayState, SessionConfi
 enum Role {
     Candidate(Election),
     Leader(Box<Leader>),
+    /// The disk hangs, so the gateway sends nothing to the cluster.
+    Stalled,
 }
 
 pub struct Trading<L> {
@@ -100,22 +104,26 @@ impl<L: ClusterLink> Trading<L> {
                 match leader.handle_event(event, store, &self.link, &mut self.venue) {
                     // The election finds out whether another gateway has the lease, or the cluster has lost this term.
                     Err(GatewayError::StaleState) => {
-                        self.link.set_subscription(None);
-                        self.link.set_public_subscription(false);
-                        self.role =
-                            Role::Candidate(Election::new(self.client, self.takeover_timeout));
+                        self.begin_election();
                     }
                     result => result?,
                 }
             }
+            Role::Stalled => {}
         }
         Ok(())
+    }
+
+    fn begin_election(&mut self) {
+        self.link.set_subscription(None);
+        self.link.set_public_subscription(false);
+        self.role = Role::Candidate(Election::new(self.client, self.takeover_timeout));
     }
 
     fn update_access(&mut self) {
         let access = self.access_monitor.get_access(self.link.get_time());
         let previous = self.venue.get_access();
-        if access == previous {
+        if access == previous || matches!(self.role, Role::Stalled) {
             return;
         }
 
@@ -144,14 +152,14 @@ impl<L: ClusterLink> Application for Trading<L> {
         let Role::Leader(leader) = &mut self.role else {
             unreachable!("only a leader makes a session ready");
         };
-        let term = leader.term;
+        let (term, venue_day) = (leader.term, leader.venue_day);
         let channel = leader
             .change_channel(session.id)
             .expect("the session is ready");
         channel.cancel_if_disconnected(session);
         let request = Request {
             message,
-            opening_time: self.venue.get_opening_time(),
+            venue_day,
             config: channel.config.as_ref().expect("the trader has logged on"),
             term,
             refusal: channel.refusal,
@@ -167,9 +175,11 @@ impl<L: ClusterLink> Application for Trading<L> {
     }
 
     fn get_readiness(&self, store: &Store, id: SessionId) -> Readiness {
-        let counters = store.find_session(id).map(|session| &session.counters);
+        let session = store.find_session(id);
+        let has_note = session.is_some_and(|session| session.coverage.last_number > 0);
         match &self.role {
             Role::Candidate(election) if election.is_standby() => Readiness::Standby,
+            Role::Stalled => Readiness::Standby,
             Role::Leader(leader)
                 if leader
                     .find_channel(id)
@@ -178,11 +188,7 @@ impl<L: ClusterLink> Application for Trading<L> {
                 Readiness::Ready
             }
             _ if let Access::Refused(error) = self.venue.get_access() => Readiness::Refused(error),
-            _ if counters
-                .is_some_and(|counters| counters.is_tracked && !counters.needs_listing) =>
-            {
-                Readiness::Unverified
-            }
+            Role::Leader(_) if has_note => Readiness::Unverified,
             _ => Readiness::Unknown,
         }
     }
@@ -207,6 +213,7 @@ impl<L: ClusterLink> Application for Trading<L> {
                 leader.send_requests(store, durable_header, &mut self.link);
                 leader.reads_events()
             }
+            Role::Stalled => false,
         };
 
         let events = self.link.poll_events(timeout, reads_events)?;
@@ -222,8 +229,12 @@ impl<L: ClusterLink> Application for Trading<L> {
 
     fn get_state(&self) -> GatewayState {
         match (&self.role, self.venue.get_access()) {
+            (Role::Stalled, _) => GatewayState::DiskStalled,
             (_, Access::Unanswered) => GatewayState::NoQuorum,
             (_, Access::Refused(_)) => GatewayState::Refused,
+            (Role::Candidate(election), _) if election.is_key_replaced() => {
+                GatewayState::KeyReplaced
+            }
             (Role::Candidate(election), _) if election.is_standby() => GatewayState::Standby,
             (Role::Leader(leader), _) if leader.has_verified_session() => GatewayState::Active,
             _ => GatewayState::Starting,
@@ -246,12 +257,25 @@ impl<L: ClusterLink> Application for Trading<L> {
     }
 
     fn handle_connection_change(&mut self, id: SessionId) {
-        if let Role::Leader(leader) = &mut self.role
-            && leader
-                .find_channel(id)
-                .is_some_and(Channel::cancels_on_disconnect)
-        {
+        if let Role::Leader(leader) = &mut self.role {
             leader.change_channel(id);
+        }
+    }
+
+    fn set_disk_stalled(&mut self, is_stalled: bool) {
+        self.access_monitor = AccessMonitor::new(self.link.get_time());
+        self.begin_election();
+        if is_stalled {
+            self.role = Role::Stalled;
+        }
+    }
+
+    fn release_numbers(&mut self, store: &Store) -> bool {
+        match &mut self.role {
+            Role::Leader(leader) if self.venue.get_access() == Access::Available => {
+                leader.release_numbers(store)
+            }
+            _ => true,
         }
     }
 

@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
-use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -123,7 +122,7 @@ pub enum Retirement {
     Closed,
     /// Its request has been answered without becoming the name of an order.
     Answered,
-    /// The gateway itself has refused its request, so it may be used again.
+    /// The gateway itself has refused its request, so a new request may take it, but no resend.
     Refused,
 }
 
@@ -133,7 +132,7 @@ pub struct RetiredName {
     hash: NameHash,
     pub retirement: Retirement,
     pub order_id: Option<ClientOrderId>,
-    /// The ClOrdID is taken on the day of this time. It is 0 for an expired order, whose day may have ended.
+    /// The ClOrdID is taken on the day of this time.
     pub use_time: Timestamp,
     /// That of the session at the retirement.
     pub reset_count: u32,
@@ -178,6 +177,8 @@ pub struct OrderIndex {
     pending: BTreeMap<NameHash, u64>,
     open: BTreeMap<NameHash, ClientOrderId>,
     retired: BTreeMap<NameHash, u64>,
+    /// The closed orders by OrderID.
+    closed: BTreeMap<u64, ClientOrderId>,
     /// The open orders with `is_untagged`.
     pub untagged_ids: BTreeSet<ClientOrderId>,
     /// For each order, the key of its latest request whose result was left to the event stream.
@@ -196,8 +197,13 @@ impl OrderIndex {
             index.retired.insert(name.hash, key);
         }
 
-        let entries = store.iter_rows::<OrderEntry>(..);
-        for (key, entry) in entries.filter(|(_, entry)| entry.is_open()) {
+        for (key, entry) in store.iter_rows::<OrderEntry>(..) {
+            if !entry.is_open() {
+                index
+                    .closed
+                    .insert(entry.order.annotation.order_id, ClientOrderId(key));
+                continue;
+            }
             let hash = NameHash::from_tag(&entry.order.annotation.tag);
             index.open.insert(hash, ClientOrderId(key));
             if entry.is_untagged {
@@ -229,14 +235,6 @@ impl SessionOrders<'_> {
         *last_id
     }
 
-    /// Returns the cursor before which the session has no event left to report, given that of the whole stream.
-    pub fn get_cursor(&self, stream_cursor: Cursor) -> Cursor {
-        let counters = &self.store.counters;
-        stream_cursor
-            .max(counters.applied_cursor)
-            .max(counters.reported_cursor)
-    }
-
     pub fn find_name(&self, name: &[u8]) -> Option<NameUse> {
         let hash = NameHash::from_name(name);
         if let Some(&key) = self.index.pending.get(&hash) {
@@ -251,6 +249,10 @@ impl SessionOrders<'_> {
 
     pub fn find_order(&self, id: ClientOrderId) -> Option<OrderEntry> {
         self.store.find_row(id.0)
+    }
+
+    pub fn find_closed_order(&self, order_id: u64) -> Option<OrderEntry> {
+        self.find_order(*self.index.closed.get(&order_id)?)
     }
 
     pub fn find_request_key(&self, hash: NameHash) -> Option<u64> {
@@ -292,11 +294,10 @@ impl SessionOrders<'_> {
         self.store.put_row(id.0, entry);
         self.store.counters.last_id = self.store.counters.last_id.max(id.0);
         if !entry.is_open() {
-            let use_time = match entry.status {
-                OrderStatus::Expired => Timestamp(0),
-                _ => self.store.counters.activity_time,
-            };
-            return self.put_retired_name(hash, Retirement::Closed, Some(id), use_time);
+            self.index
+                .closed
+                .insert(entry.order.annotation.order_id, id);
+            return self.retire_name(hash, Retirement::Closed, Some(id));
         }
         self.index.open.insert(hash, id);
         if entry.is_untagged {
@@ -310,29 +311,14 @@ impl SessionOrders<'_> {
         retirement: Retirement,
         order_id: Option<ClientOrderId>,
     ) {
-        self.put_retired_name(
-            hash,
-            retirement,
-            order_id,
-            self.store.counters.activity_time,
-        );
-    }
-
-    fn put_retired_name(
-        &mut self,
-        hash: NameHash,
-        retirement: Retirement,
-        order_id: Option<ClientOrderId>,
-        use_time: Timestamp,
-    ) {
         let last_key = self.store.find_last_key(Table::RetiredNames, u64::MAX);
         let key = last_key.map_or(0, |key| key + 1);
         let name = RetiredName {
             hash,
             retirement,
             order_id,
-            use_time,
-            reset_count: self.store.counters.reset_count,
+            use_time: self.store.counters.activity_time,
+            reset_count: self.store.counters.decisions.reset_count,
         };
         self.store.put_row(key, &name);
         self.index.retired.insert(hash, key);
@@ -353,8 +339,9 @@ impl SessionOrders<'_> {
 
         if name.retirement == Retirement::Closed
             && let Some(id) = name.order_id
-            && self.find_order(id).is_some_and(|entry| !entry.is_open())
+            && let Some(entry) = self.find_order(id).filter(|entry| !entry.is_open())
         {
+            self.index.closed.remove(&entry.order.annotation.order_id);
             self.store.remove_row(Table::Orders, id.0);
         }
     }

@@ -8,7 +8,7 @@ use kestrel_protocol::ids::Timestamp;
 
 use super::FixTag;
 use super::orders::{
-    OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
+    NameHash, OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
 };
 use super::reports::{EXECUTION_REPORT, ExecutionId, ExecutionReport, code};
 
@@ -37,6 +37,12 @@ impl SessionStore {
         counters.resend_end_index = u64::MAX;
     }
 
+    /// Records that the state may lack uses of ClOrdIDs up to `time`. The recovery's end lowers a later `time` to its own.
+    pub(crate) fn declare_history_incomplete(&mut self, time: Timestamp) {
+        self.counters.has_incomplete_history = true;
+        self.counters.history_start_time = self.counters.history_start_time.max(time);
+    }
+
     /// Records that the cluster no longer has some events that have been reported.
     pub(crate) fn declare_history_lost(&mut self) {
         self.declare_events_missed();
@@ -53,9 +59,9 @@ impl SessionStore {
         if counters.has_logged_on || counters.needs_reset {
             tracing::error!(session = %self.id, "events of the session are not available; reconcile its fills with `kestrel audit export`");
             counters.has_missed_events = true;
-            counters.has_incomplete_history = true;
             counters.sequence_start_time = None;
             counters.resend_end_index = u64::MAX;
+            self.declare_history_incomplete(Timestamp(u64::MAX));
         }
         for table in [
             Table::EarlyUpdates,
@@ -104,6 +110,7 @@ impl SessionOrders<'_> {
                 (MISSED_EVENTS_HEADLINE, MISSED_EVENTS_TEXT)
             };
             self.store.queue_news(None, headline, text);
+            self.store.counters.irreplaceable_end_index = self.store.counters.next_message_index;
 
             let requests: Vec<_> = self.store.iter_rows::<PendingRequest>(..).collect();
             for (_, request) in requests {
@@ -145,15 +152,20 @@ impl SessionOrders<'_> {
         let subject_id = get_subject_id(&request.operation);
         self.remove_request(&request.tag, subject_id);
         let tag = FixTag::from_tag(&request.tag);
-        if self.find_name(tag.get_name()).is_some() {
+        let name_use = self.find_name(tag.get_name());
+        let name_use = name_use.filter(|name_use| !name_use.is_retired_as(Retirement::Refused));
+        if subject_id.is_some()
+            && name_use.and_then(|name_use| name_use.get_order_id()) == subject_id
+        {
             // The listing has shown an order with this ClOrdID, so the request was accepted.
             return;
         }
 
-        self.reject_request(
-            request,
+        self.retire_name(
+            NameHash::from_tag(&request.tag),
             Retirement::Answered,
-            BusinessRejection::UnknownOutcome,
+            subject_id,
         );
+        self.reject_request(request, BusinessRejection::UnknownOutcome);
     }
 }

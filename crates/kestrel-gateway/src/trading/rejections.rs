@@ -1,6 +1,6 @@
 //! Answers pending requests that the book has not executed, and announces kill switches.
 
-use kestrel_book::Operation;
+use kestrel_book::{ClientOrderId, Operation};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::Timestamp;
 
@@ -16,7 +16,7 @@ use super::reports::{
 use super::requests::{CANCEL, MASS_CANCEL, NEW_ORDER, REPLACE};
 use super::updates::describe_new_order;
 use crate::application::BusinessRejection;
-use crate::store::SessionStore;
+use crate::store::{SessionStore, Table};
 
 impl SessionStore {
     /// Tells the trader of the kill switch event at `cursor`.
@@ -65,8 +65,29 @@ impl SessionOrders<'_> {
     /// Answers the pending request `key`, which the cluster has refused without executing it.
     pub fn reject_unexecuted_request(&mut self, key: u64, rejection: BusinessRejection) {
         if let Some(request) = self.take_request(key) {
-            self.reject_request(&request, Retirement::Refused, rejection);
+            self.record_refusal(
+                NameHash::from_tag(&request.tag),
+                get_subject_id(&request.operation),
+            );
+            self.reject_request(&request, rejection);
         }
+    }
+
+    /// Answers all pending requests. None of them may have executed.
+    pub fn reject_pending_requests(&mut self, rejection: BusinessRejection) {
+        while let Some(key) = self.store.find_first_key(Table::Requests) {
+            self.reject_unexecuted_request(key, rejection);
+        }
+    }
+
+    /// Records that the request with the ClOrdID `hash` is refused for a temporary cause, so that no resend executes.
+    pub(super) fn record_refusal(&mut self, hash: NameHash, subject_id: Option<ClientOrderId>) {
+        self.retire_name(hash, Retirement::Refused, subject_id);
+        let counters = &mut self.store.counters;
+        let decisions = &mut counters.decisions;
+        decisions.revision += 1;
+        decisions.refusal_time =
+            Timestamp(decisions.refusal_time.max(counters.activity_time).0 + 1);
     }
 
     /// Answers the pending order or replace `key`, whose expiry has passed.
@@ -75,11 +96,7 @@ impl SessionOrders<'_> {
             return;
         };
         let subject_id = get_subject_id(&request.operation);
-        self.retire_name(
-            NameHash::from_tag(&request.tag),
-            Retirement::Refused,
-            subject_id,
-        );
+        self.record_refusal(NameHash::from_tag(&request.tag), subject_id);
         let tag = FixTag::from_tag(&request.tag);
         let refusal = Refusal::new(
             OrderRejectCode::Stale,
@@ -117,12 +134,8 @@ impl SessionOrders<'_> {
     pub(super) fn reject_request(
         &mut self,
         request: &PendingRequest,
-        retirement: Retirement,
         rejection: BusinessRejection,
     ) {
-        let hash = NameHash::from_tag(&request.tag);
-        self.retire_name(hash, retirement, get_subject_id(&request.operation));
-
         let tag = FixTag::from_tag(&request.tag);
         let message_type = match request.operation {
             Operation::New(_) => NEW_ORDER,

@@ -1,13 +1,14 @@
 //! Turns a trader's message into a pending request, or answers it at once.
 
 use kestrel_book::{
-    ClientOrderId, ClientTag, NewOrder, Operation, RejectReason, Replacement, SelfTradePrevention,
+    ClientOrderId, ClientTag, NewOrder, Operation, Replacement, SelfTradePrevention,
 };
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::request::SessionError;
 
 use super::FixTag;
 use super::fix_tag::{build_plain_tag, build_request_tag};
+use super::names::VenueDay;
 use super::orders::{NameHash, NameUse, OrderEntry, PendingRequest, Retirement, SessionOrders};
 use super::refusal::{OrderRejectCode, Refusal};
 use super::reports::{
@@ -34,6 +35,8 @@ const PENDING_REQUESTS_MAX: usize = 100_000;
 const IDENTIFIER_BYTES_MAX: usize = 64;
 /// The longest TotalAffectedOrders field, which the continuation of a mass cancel adds to its tag.
 const CANCELED_COUNT_BYTES: usize = "533=18446744073709551615|".len();
+const UNKNOWN_ORDER_TEXT: &str =
+    "unknown order; one that finished on an earlier day answers only to tag 37 (OrderID)";
 
 /// One application message with its circumstances.
 pub struct Request<'a> {
@@ -42,18 +45,17 @@ pub struct Request<'a> {
     pub term: u64,
     /// Why the cluster refuses the session, if it does.
     pub refusal: Option<SessionError>,
-    /// When the current trading day opened.
-    pub opening_time: Timestamp,
+    pub venue_day: VenueDay,
     pub now: Timestamp,
 }
 
 impl<'a> Request<'a> {
-    fn get_type(&self) -> u8 {
+    pub fn get_type(&self) -> u8 {
         self.message.get_type()[0]
     }
 
     /// Returns an empty value for an absent field.
-    fn get_value(&self, tag: Tag) -> &'a [u8] {
+    pub fn get_value(&self, tag: Tag) -> &'a [u8] {
         self.message.get_value(tag).unwrap_or_default()
     }
 
@@ -107,8 +109,9 @@ impl SessionOrders<'_> {
         }
 
         self.store.counters.activity_time = request.now;
-        let mut earlier_use = self
-            .find_name(request.get_value(tag::CL_ORD_ID))
+        let name = request.get_value(tag::CL_ORD_ID);
+        let earlier_use = self
+            .find_current_name(name, request)
             .filter(|name_use| !name_use.is_retired_as(Retirement::Refused));
         if request.get_type() == STATUS_REQUEST {
             return self.report_status(request, earlier_use.as_ref());
@@ -116,18 +119,6 @@ impl SessionOrders<'_> {
 
         let is_resend = message.is_flag_set(tag::POSS_RESEND);
         let is_duplicate = message.is_flag_set(tag::POSS_DUP_FLAG);
-        if let Some(NameUse::Retired(name)) = &earlier_use
-            && !is_resend
-            && name.use_time < self.get_day_start(request)
-        {
-            // A retransmission may repeat the earlier use, unless that precedes the sequence of its original.
-            let is_earlier_sequence = name.reset_count != self.store.counters.reset_count;
-            if is_duplicate && !(is_earlier_sequence && self.is_first_delivery(message)) {
-                return BusinessRejection::UnprovenResend.reject_message(self.store, message);
-            }
-            earlier_use = None;
-        }
-
         let rejection = match &earlier_use {
             Some(_) if is_resend && request.get_type() == MASS_CANCEL => {
                 BusinessRejection::RepeatedMassCancel
@@ -135,35 +126,26 @@ impl SessionOrders<'_> {
             Some(name_use) if is_resend => return self.report_status(request, Some(name_use)),
             // The original's reports are on their way, or are repeated with the sequence.
             Some(_) if is_duplicate => return,
-            None if (is_resend || is_duplicate) && !self.is_provably_new(message) => {
+            None if (is_resend || is_duplicate) && !self.is_provably_new(request) => {
                 BusinessRejection::UnprovenResend
             }
-            _ if let Some(error) = request.refusal => BusinessRejection::SessionRefused(error),
-            _ if !self.has_capacity(request.config) => BusinessRejection::NotAvailable,
+            _ if let Err(rejection) = self.check_availability(request) => {
+                if earlier_use.is_none() {
+                    self.record_refusal(NameHash::from_name(name), None);
+                }
+                rejection
+            }
             _ => return self.admit_request(request, earlier_use.as_ref()),
         };
         rejection.reject_message(self.store, message);
     }
 
-    /// Returns whether the original of a resend with an unknown ClOrdID cannot have executed.
-    fn is_provably_new(&self, message: &Message<'_>) -> bool {
-        !self.store.counters.has_incomplete_history || self.is_first_delivery(message)
-    }
-
-    /// A retransmission within the current sequence is delivered only if its original was not.
-    fn is_first_delivery(&self, message: &Message<'_>) -> bool {
-        let start_time = self.store.counters.sequence_start_time;
-        !message.is_flag_set(tag::POSS_RESEND)
-            && start_time.is_some()
-            && message.get_time(tag::ORIG_SENDING_TIME) >= start_time
-    }
-
-    /// Returns the time before which finished ClOrdIDs may be used again.
-    fn get_day_start(&self, request: &Request<'_>) -> Timestamp {
-        // It is in the future after a step back of the clock.
-        let reset_time =
-            Some(self.store.counters.day_reset_time).filter(|time| *time <= request.now);
-        request.opening_time.max(reset_time.unwrap_or_default())
+    fn check_availability(&self, request: &Request<'_>) -> Result<(), BusinessRejection> {
+        match request.refusal {
+            Some(error) => Err(BusinessRejection::SessionRefused(error)),
+            None if self.has_capacity(request.config) => Ok(()),
+            None => Err(BusinessRejection::NotAvailable),
+        }
     }
 
     fn has_capacity(&self, config: &SessionConfig) -> bool {
@@ -215,6 +197,14 @@ impl SessionOrders<'_> {
         })
     }
 
+    /// Returns the closed order that the OrderID of `request` names.
+    fn find_closed_target(&self, request: &Request<'_>) -> Option<Target> {
+        Some(Target {
+            entry: self.find_closed_order(request.message.get_number(tag::ORDER_ID)?)?,
+            is_pending: false,
+        })
+    }
+
     /// Reads a cancel or replace. The book decides whether the target still rests, so it may be pending or closed here.
     fn parse_amendment(
         &self,
@@ -222,7 +212,7 @@ impl SessionOrders<'_> {
         id: ClientOrderId,
     ) -> Result<PendingRequest, Refusal> {
         let refuse_unknown = || Refusal::new(OrderRejectCode::UnknownOrder, "unknown OrigClOrdID");
-        let original_use = self.find_name(request.get_value(tag::ORIG_CL_ORD_ID));
+        let original_use = self.find_current_name(request.get_value(tag::ORIG_CL_ORD_ID), request);
         let original_use = original_use.ok_or_else(refuse_unknown)?;
         let target = self.find_target(&original_use).ok_or_else(refuse_unknown)?;
         check_target(request, &original_use, &target)?;
@@ -316,8 +306,9 @@ impl SessionOrders<'_> {
     fn refuse_amendment(&mut self, request: &Request<'_>, refusal: Refusal, is_name_unused: bool) {
         let name = request.get_value(tag::CL_ORD_ID);
         let original_name = request.get_value(tag::ORIG_CL_ORD_ID);
-        let original_use = self.find_name(original_name);
+        let original_use = self.find_current_name(original_name, request);
         let target = original_use.and_then(|name_use| self.find_target(&name_use));
+        let target = target.or_else(|| self.find_closed_target(request));
 
         // A request that was sent before this answer may name the refused one.
         if is_name_unused && let Some(target) = &target {
@@ -359,7 +350,17 @@ impl SessionOrders<'_> {
 
     /// Reports the order that `name_use` names, in the state that has been reported so far.
     fn report_status(&mut self, request: &Request<'_>, name_use: Option<&NameUse>) {
-        let fields = match name_use.and_then(|name_use| self.find_target(name_use)) {
+        let target = self.find_closed_target(request);
+        let fields = match target.or_else(|| self.find_target(name_use?)) {
+            None if request.get_type() != STATUS_REQUEST => {
+                return BusinessRejection::UnprovenResend
+                    .reject_message(self.store, request.message);
+            }
+            // The ClOrdID's request was abandoned, or its order is no longer remembered.
+            None if name_use.and_then(NameUse::get_order_id).is_some() => {
+                return BusinessRejection::UnknownOutcome
+                    .reject_message(self.store, request.message);
+            }
             Some(Target { entry, is_pending }) => {
                 let mut report =
                     ExecutionReport::from_order(&entry.order, entry.status, request.now);
@@ -378,7 +379,7 @@ impl SessionOrders<'_> {
             }
             None => {
                 let fields = format_absent_order(request, code::ORDER_STATUS, ExecutionId::Status);
-                Refusal::from(RejectReason::UnknownOrder).add_fields(fields)
+                Refusal::new(OrderRejectCode::UnknownOrder, UNKNOWN_ORDER_TEXT).add_fields(fields)
             }
         };
 

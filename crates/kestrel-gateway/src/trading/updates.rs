@@ -112,7 +112,7 @@ impl SessionOrders<'_> {
             update_count: updates.len(),
         };
         self.store.put_row(position.0, &early_updates);
-        let cursor = self.get_cursor(stream_cursor);
+        let cursor = self.store.get_cursor(stream_cursor);
         for update in updates {
             self.apply_update(position, update, Some(cursor));
         }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use kestrel_book::{Date, MarketStatus, Symbol, SymbolInfo, format_timestamp};
-use kestrel_protocol::ids::Timestamp;
 
 use super::access::Access;
 use crate::notices::{Notices, VenueStatus};
@@ -29,12 +28,6 @@ impl Venue {
 
     pub fn get_trading_date(&self) -> Option<Date> {
         self.market.map(|market| market.trading_date)
-    }
-
-    /// Returns when the current trading day opened, or 0 if there is none.
-    pub fn get_opening_time(&self) -> Timestamp {
-        let market = self.market.filter(|market| market.is_open);
-        market.map_or(Timestamp(0), |market| market.opens_at)
     }
 
     pub fn set_access(&mut self, access: Access) {

@@ -53,10 +53,11 @@ fn orders_expire_by_their_time_in_force() {
     ] {
         world.set_wall_time(time);
         world.log_on(ALPHA, false);
-        world.expect_message(&format!("150=C|39=C|11={name}|151=0"));
+        let report = world.expect_message(&format!("150=C|39=C|11={name}|151=0"));
+        let order_id = report.get_value(37).unwrap();
         world.expect_silence();
         world
-            .send_message(&format!("H 11={name}|54=1"))
+            .send_message(&format!("H 11={name}|37={order_id}|54=1"))
             .expect_message("150=I|39=C");
     }
     assert_eq!(world.get_cluster().get_order_count(), 1);
@@ -105,15 +106,16 @@ fn next_day_starts_the_sequences_and_names_again_and_brings_the_unreported_fills
         world.enter_other_order(Side::Sell, 1, 10);
         world.set_wall_time(NEXT_DAY);
         if restarts {
-            restart_gateway(&mut world);
+            world.stop_gateway(0);
+            world.start_gateway(0).unwrap();
         }
 
         assert!(try_first_logon(&mut world));
         world.expect_message("150=F|11=rest|14=5|34=2|97=");
         world.expect_message("150=C|11=rest|14=5");
         world
-            .send_message(&format!("D 97=Y|11=done|{BUY}|38=1"))
-            .expect_message("150=I|39=2");
+            .send_message(&format!("D 97=Y|11=done|{BUY}|38=3"))
+            .expect_message("35=j|380=0");
         for name in ["done", "rest"] {
             let order = format!("D 11={name}|{BUY}|38=1");
             world.send_message(&order).expect_message("150=0");

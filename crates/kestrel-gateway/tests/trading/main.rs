@@ -3,6 +3,7 @@
 mod cluster;
 mod day;
 mod drop_copy;
+mod failover;
 mod faults;
 mod fields;
 mod history;
@@ -10,5 +11,6 @@ mod matrices;
 mod protections;
 mod recovery;
 mod refusals;
+mod resends;
 mod trader;
 mod world;

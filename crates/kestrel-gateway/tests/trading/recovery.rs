@@ -53,7 +53,10 @@ fn expect_reset_demand(world: &mut World, host_index: usize) {
 
 #[test]
 fn order_waits_for_no_sync_on_its_way_in() {
-    let mut world = World::start();
+    let mut world = World::new(0);
+    world.hosts[0].config.sync_journal = true;
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
     world.hosts[0].sync_percent = 0;
     world
         .send_message(&format!("D 11=X|{BUY}|38=1"))
@@ -100,14 +103,20 @@ fn refusal_waits_until_a_power_loss_cannot_undo_it() {
 }
 
 #[test]
-fn killed_quiet_gateway_continues_its_numbers_and_flags_nothing() {
-    let mut world = start_with_orders();
-    world.kill_gateway(0);
-    world.enter_other_order(Side::Sell, 1, 10);
-    world.start_gateway(0).unwrap();
-    world.log_on(ALPHA, false);
-    world.expect_message("150=F|14=5|97=|43=");
-    assert_eq!(world.traders[ALPHA].gap_count, 0);
+fn stopped_gateway_continues_its_numbers_and_a_killed_one_skips_the_reserved_ones() {
+    for (is_killed, expected) in [(false, "97="), (true, "97=Y")] {
+        let mut world = start_with_orders();
+        match is_killed {
+            true => world.kill_gateway(0),
+            false => world.stop_gateway(0),
+        }
+        world.enter_other_order(Side::Sell, 1, 10);
+        world.start_gateway(0).unwrap();
+        world.log_on(ALPHA, false);
+        world.expect_message(&format!("150=F|14=5|43=|{expected}"));
+        world.expect_silence();
+        assert_eq!(world.traders[ALPHA].gap_count, usize::from(is_killed));
+    }
 }
 
 #[test]
@@ -455,7 +464,9 @@ fn step_back_of_all_clocks_changes_no_sequence_number_and_loses_no_report() {
     let fill = world.expect_message("150=F|34=3");
     assert!(fill.get_value(60) < entry.get_value(60));
 
-    restart_gateway(&mut world);
+    world.disconnect(ALPHA);
+    world.stop_gateway(0);
+    world.start_gateway(0).unwrap();
     world.log_on(ALPHA, false);
     world
         .send_message(&format!("D 11=Y|{BUY}|38=10"))

@@ -8,8 +8,8 @@ use std::time::Duration;
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side, parse_timestamp};
 use kestrel_client::{ClientId, SessionId};
 use kestrel_gateway::{
-    ConnectionId, Gateway, GatewayConfig, GatewayError, JournalOptions, SessionConfig, Trading,
-    convert_state, open_state,
+    ConnectionId, Gateway, GatewayConfig, GatewayError, GatewayState, JournalOptions,
+    SessionConfig, Trading, convert_state, open_state,
 };
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_protocol::codec;
@@ -51,6 +51,10 @@ pub struct Host {
 impl Host {
     pub fn is_running(&self) -> bool {
         self.process.is_some()
+    }
+
+    pub fn get_state(&self) -> Option<GatewayState> {
+        Some(self.process.as_ref()?.gateway.get_status().state)
     }
 }
 
@@ -177,6 +181,9 @@ impl World {
         let now = self.get_cluster().now;
         let process = self.hosts[host_index].process.as_mut().unwrap();
         process.gateway.begin_stop("stopping", now);
+        self.settle();
+        let process = self.hosts[host_index].process.as_mut().unwrap();
+        process.gateway.release_numbers();
         self.settle();
 
         let process = self.hosts[host_index].process.take().unwrap();

@@ -6,7 +6,7 @@ use kestrel_book::{
     Event, EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason,
 };
 use kestrel_client::{Cursor, SessionId};
-use kestrel_protocol::ids::Position;
+use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
 
@@ -14,8 +14,9 @@ use super::{Leader, RENEWAL_INTERVAL};
 use crate::application::BusinessRejection;
 use crate::link::{Answer, ClusterLink, LinkEvent};
 use crate::store::Table;
-use crate::trading::channel::{decode_session_note, get_marker_session};
-use crate::trading::election::CONTROL_SESSION;
+use crate::trading::channel::get_marker_session;
+use crate::trading::election::{CONTROL_SESSION, is_marker_of_later_term};
+use crate::trading::note::SessionNote;
 use crate::trading::orders::SessionOrders;
 use crate::trading::stream::HistoryLost;
 use crate::trading::updates::get_event_session;
@@ -70,6 +71,9 @@ impl Leader {
                 venue.handle_symbol_event(symbol, is_halted)
             }
             LinkEvent::Events { .. } | LinkEvent::Gap { .. } if !self.stream.accepts_events() => {}
+            LinkEvent::Events { events, .. } if self.has_later_term(&events) => {
+                return Err(GatewayError::StaleState);
+            }
             LinkEvent::Events { events, cursor } => {
                 if self
                     .handle_stream_events(events, cursor, store, link)
@@ -85,6 +89,13 @@ impl Leader {
             | LinkEvent::Recovered { .. } => {}
         }
         Ok(())
+    }
+
+    fn has_later_term(&self, events: &[(Cursor, Event)]) -> bool {
+        events.iter().any(|(_, event)| match event.kind {
+            EventKind::Marker(value) => is_marker_of_later_term(value, self.term),
+            _ => false,
+        })
     }
 
     fn handle_answer(
@@ -160,11 +171,8 @@ impl Leader {
                 self.renewal_time = Some(link.get_time() + RENEWAL_INTERVAL);
             }
             (ExtendedOperation::GetNote(id), OperationResult::Note(note)) => {
-                if let Some(cursor) = decode_session_note(&note) {
-                    let session = store.change_session(id);
-                    session.declare_state_lost();
-                    session.counters.reported_cursor = cursor;
-                    self.stream.request_rebuild(cursor);
+                if let Some(note) = SessionNote::from_tag(&note) {
+                    self.handle_note(id, &note, store);
                 }
                 self.unread_note_count -= 1;
             }
@@ -183,16 +191,47 @@ impl Leader {
                     &mut self.control,
                 );
             }
-            (ExtendedOperation::SetNote { session, .. }, OperationResult::Rejected(reason)) => {
-                tracing::error!(%session, %reason, "cannot store the session's cursor in the cluster");
+            (ExtendedOperation::SetNote { session, .. }, result) => {
+                // Only a session's first note can exceed a quota. Its trader must still be able to cancel orders.
+                if let OperationResult::Rejected(reason) = result {
+                    tracing::error!(%session, %reason, "cannot store the session's note in the cluster; only state_directory has its sequence numbers");
+                }
+                let channel = self
+                    .change_channel(session)
+                    .expect("it has sent the request");
+                channel
+                    .note_writer
+                    .finish_write(store.change_session(session));
             }
             _ => {}
         }
     }
 
+    fn handle_note(&mut self, id: SessionId, note: &SessionNote, store: &mut Store) {
+        let is_moved = store.header.is_moved;
+        let session = store.change_session(id);
+        let config = self.channels[&id].config.as_ref();
+        let has_age_limit = config.is_some_and(|config| config.order_age_max_ms.is_some());
+        // In an outage, the rejection of a stale request leaves before the note has it.
+        if session.apply_note(note) && has_age_limit {
+            session.declare_history_incomplete(Timestamp(u64::MAX));
+        }
+
+        if is_moved || !session.counters.is_tracked {
+            session.declare_state_lost();
+            session.counters.needs_listing = true;
+            session.counters.has_missed_events |= note.has_irreplaceable_messages;
+            session.counters.reported_cursor = note.cursor;
+            self.stream.request_rebuild(note.cursor);
+        }
+    }
+
     fn handle_market_result(&mut self, result: OperationResult, venue: &mut Venue) {
         match result {
-            OperationResult::Market(market) => venue.set_market(market.status),
+            OperationResult::Market(market) => {
+                self.venue_day.set_market(&market);
+                venue.set_market(market.status);
+            }
             OperationResult::Symbols { symbols, next } => {
                 venue.handle_symbol_page(&symbols);
                 if next.is_some() {
@@ -342,7 +381,7 @@ impl Leader {
         let cursor = store.header.cursor.unwrap_or_default();
         for (&id, channel) in &mut self.channels {
             let session = store.change_session(id);
-            if channel.get_orders(session).get_cursor(cursor) < resume {
+            if session.get_cursor(cursor) < resume {
                 session.declare_events_missed();
                 channel.is_verified = false;
             }

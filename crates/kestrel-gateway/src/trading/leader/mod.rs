@@ -10,10 +10,11 @@ use kestrel_client::SessionId;
 
 use super::channel::{Channel, RecoveryContext};
 use super::control::ControlSession;
-use super::election::{LeaseNote, Term};
+use super::election::{LeaseNote, Term, create_term_marker};
+use super::names::VenueDay;
 use super::stream::EventStream;
 use crate::link::ClusterLink;
-use crate::store::Header;
+use crate::store::{Coverage, Header};
 use crate::{SessionConfig, Store};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,6 +23,7 @@ const IN_FLIGHT_REQUESTS_MAX: usize = 32_768;
 
 pub struct Leader {
     pub term: u64,
+    pub venue_day: VenueDay,
     control: ControlSession,
     channels: BTreeMap<SessionId, Channel>,
     /// The channels that are not ready, or that may have requests to submit.
@@ -47,6 +49,7 @@ impl Leader {
     ) -> Self {
         let mut leader = Self {
             term: term.number,
+            venue_day: VenueDay::default(),
             control: ControlSession::default(),
             channels: BTreeMap::new(),
             active_channels: BTreeSet::new(),
@@ -57,6 +60,10 @@ impl Leader {
             in_flight_count: 0,
             renewal_time: Some(Duration::ZERO),
         };
+        store.header.is_moved &= !term.was_retired;
+        leader
+            .control
+            .queue_operation(create_term_marker(term.number));
         leader.set_sessions(configs, store);
         leader
     }
@@ -86,15 +93,26 @@ impl Leader {
                 continue;
             }
             self.channels.insert(id, Channel::new(config, session));
-            if !session.counters.is_tracked {
-                session.counters.needs_listing = true;
-                self.unread_note_count += 1;
-                self.control.queue_operation(ExtendedOperation::GetNote(id));
-                if self.stream.accepts_events() {
-                    self.stream.request_check();
-                }
+            session.counters.needs_listing |= !session.counters.is_tracked;
+            session.coverage = Coverage::default();
+            self.unread_note_count += 1;
+            self.control.queue_operation(ExtendedOperation::GetNote(id));
+            if self.stream.accepts_events() {
+                self.stream.request_check();
             }
         }
+    }
+
+    /// See [`crate::Application::release_numbers`].
+    pub fn release_numbers(&mut self, store: &Store) -> bool {
+        self.active_channels.extend(self.channels.keys());
+        let mut is_released = true;
+        for session in store.iter_sessions() {
+            if let Some(channel) = self.channels.get_mut(&session.id) {
+                is_released &= channel.note_writer.release_numbers(session);
+            }
+        }
+        is_released
     }
 
     fn queue_market_operation(&mut self, operation: MarketOperation) {
@@ -145,6 +163,12 @@ impl Leader {
         durable_header: &Header,
         link: &mut impl ClusterLink,
     ) {
+        // The first renewal must publish this term's holder before any note, so that no older copy of the directory
+        // passes as the lease's owner once a trader has been served.
+        if durable_header.lineage.holder != store.header.lineage.holder {
+            return self.control.send_requests(link, self.term);
+        }
+
         let now = link.get_time();
         let is_renewal_due = self.renewal_time.is_some_and(|time| now >= time);
         if is_renewal_due {
@@ -153,6 +177,7 @@ impl Leader {
             self.stream.renew_anchor_if_due(&mut self.control, now);
         }
         if self.stream.needs_subscription() && self.unread_note_count == 0 {
+            store.header.is_moved = false;
             self.marker_count = self.marker_count.wrapping_add(1);
             self.stream
                 .subscribe_to_events(store, link, &mut self.control, self.marker_count);
@@ -170,7 +195,7 @@ impl Leader {
             if is_renewal_due {
                 for (&id, channel) in &mut self.channels {
                     let session = store.change_session(id);
-                    channel.write_note_if_due(session, &mut recovery, now);
+                    channel.write_note_if_due(session, &mut recovery, true, now);
                     channel.maintain_lease(session, recovery.control, true);
                 }
             }
@@ -189,6 +214,7 @@ impl Leader {
                 self.in_flight_count += channel.in_flight_keys.len();
 
                 channel.advance_recovery(session, link, &mut recovery);
+                channel.write_note_if_due(session, &mut recovery, false, now);
                 is_limited || !channel.is_ready() || channel.refusal.is_some()
             });
         }
@@ -200,6 +226,7 @@ impl Leader {
         let note = LeaseNote {
             lineage: durable_header.lineage,
             history_cursor: self.stream.get_history_cursor(),
+            successor: None,
         };
         self.control.queue_operation(ExtendedOperation::RenewLease {
             term: self.term,

@@ -1,0 +1,160 @@
+//! The fixed-size part of a session's state. Every record of the session holds it whole.
+
+use kestrel_client::Cursor;
+use kestrel_protocol::ids::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::session::SequenceDay;
+
+/// What the gateway has decided without leaving an event in the cluster. The session's note has a copy.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decisions {
+    /// Increases with each change of another field.
+    pub revision: u64,
+    /// How often the sequences have started again.
+    pub reset_count: u32,
+    /// The latest day on which the trader has used the current sequences.
+    pub sequence_day: Option<SequenceDay>,
+    /// When the sequences last started again for a new day.
+    pub day_reset_time: Timestamp,
+    /// When a request was last refused for a temporary cause. It increases with each such refusal.
+    pub refusal_time: Timestamp,
+}
+
+/// What the session's note says, or what it must say before some output may leave.
+#[derive(Clone, Copy, Default)]
+pub struct Coverage {
+    /// [`Decisions::revision`].
+    pub revision: u64,
+    /// The [`Decisions::reset_count`] of the sequence of `last_number`.
+    pub reset_count: u32,
+    pub last_number: u64,
+}
+
+impl Coverage {
+    pub fn covers_output(self, required: Self) -> bool {
+        self.revision >= required.revision
+            && (self.last_number >= required.last_number || self.reset_count > required.reset_count)
+    }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// The last MsgSeqNum that was consumed.
+    pub last_incoming: u64,
+    /// The last MsgSeqNum that was sent.
+    pub last_outgoing: u64,
+    /// Messages may leave with numbers up to this one before their record is durable.
+    pub reserved_outgoing: u64,
+    /// `last_outgoing` has skipped reserved numbers since the latest accepted Logon.
+    pub has_skipped_numbers: bool,
+    /// The trader has used sequence numbers that the state does not know, so it must start again at 1.
+    pub needs_reset: bool,
+    pub has_logged_on: bool,
+    /// The SendingTime of the first Logon of the current sequence.
+    pub sequence_start_time: Option<Timestamp>,
+    pub decisions: Decisions,
+    /// That of the latest request or update.
+    pub activity_time: Timestamp,
+    /// The session was last configured as a drop copy.
+    pub is_drop_copy: bool,
+    /// A ClOrdID may have executed, or have been refused, although the state does not know it.
+    pub has_incomplete_history: bool,
+    /// The state knows every use of a ClOrdID that follows both this time and a retained use.
+    pub history_start_time: Timestamp,
+    /// The state lacks a refusal, which may have answered one of its pending requests.
+    pub has_lost_refusals: bool,
+
+    /// The index of the next message that is queued.
+    pub next_message_index: u64,
+    /// The messages from this index on have no MsgSeqNum yet.
+    pub first_unsent_index: u64,
+    /// The trader has confirmed the messages before this index.
+    pub first_unconfirmed_index: u64,
+    /// The trader may have received the unsent messages before this index under other numbers.
+    pub resend_end_index: u64,
+    /// The events of the current key cannot produce all the messages before this index again.
+    pub irreplaceable_end_index: u64,
+
+    /// The last number that was used as a client order id or in an ExecID.
+    pub last_id: u64,
+    /// The state has been compared with the session's note in the cluster.
+    pub is_tracked: bool,
+    /// The open orders must be read from the cluster.
+    pub needs_listing: bool,
+    /// Some of the session's events were not available, so their reports are missing.
+    pub has_missed_events: bool,
+    /// The cause of `has_missed_events` is that the cluster has lost the end of its history.
+    pub has_lost_history: bool,
+    /// The session's events before it have been applied, even if the header's cursor is earlier.
+    pub applied_cursor: Cursor,
+    /// The session's events before it only update the state, because the trader has confirmed their reports.
+    pub reported_cursor: Cursor,
+}
+
+/// The counters in a record of format version 3.
+#[derive(Deserialize)]
+pub(super) struct CountersV3 {
+    last_incoming: u64,
+    last_outgoing: u64,
+    reserved_outgoing: u64,
+    needs_reset: bool,
+    has_logged_on: bool,
+    sequence_start_time: Option<Timestamp>,
+    sequence_day: Option<SequenceDay>,
+    reset_count: u32,
+    day_reset_time: Timestamp,
+    activity_time: Timestamp,
+    is_drop_copy: bool,
+    has_incomplete_history: bool,
+    next_message_index: u64,
+    first_unsent_index: u64,
+    first_unconfirmed_index: u64,
+    resend_end_index: u64,
+    last_id: u64,
+    is_tracked: bool,
+    needs_listing: bool,
+    has_missed_events: bool,
+    has_lost_history: bool,
+    applied_cursor: Cursor,
+    reported_cursor: Cursor,
+}
+
+impl From<CountersV3> for Counters {
+    fn from(old: CountersV3) -> Self {
+        Self {
+            last_incoming: old.last_incoming,
+            last_outgoing: old.last_outgoing,
+            reserved_outgoing: old.reserved_outgoing,
+            needs_reset: old.needs_reset,
+            has_logged_on: old.has_logged_on,
+            sequence_start_time: old.sequence_start_time,
+            activity_time: old.activity_time,
+            is_drop_copy: old.is_drop_copy,
+            has_incomplete_history: old.has_incomplete_history,
+            next_message_index: old.next_message_index,
+            first_unsent_index: old.first_unsent_index,
+            first_unconfirmed_index: old.first_unconfirmed_index,
+            resend_end_index: old.resend_end_index,
+            last_id: old.last_id,
+            is_tracked: old.is_tracked,
+            needs_listing: old.needs_listing,
+            has_missed_events: old.has_missed_events,
+            has_lost_history: old.has_lost_history,
+            applied_cursor: old.applied_cursor,
+            reported_cursor: old.reported_cursor,
+            decisions: Decisions {
+                sequence_day: old.sequence_day,
+                reset_count: old.reset_count,
+                day_reset_time: old.day_reset_time,
+                ..Decisions::default()
+            },
+            history_start_time: if old.has_incomplete_history {
+                old.activity_time
+            } else {
+                Timestamp(0)
+            },
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! What a request's ClOrdID names on the current day, and whether a resend may be entered.
+
+use kestrel_book::{MarketInfo, MarketStatus, TimeInForce};
+use kestrel_protocol::ids::Timestamp;
+
+use super::orders::{NameUse, OrderEntry, OrderStatus, RetiredName, Retirement, SessionOrders};
+use super::requests::{NEW_ORDER, Request};
+use super::terms::parse_order;
+use crate::message::Message;
+use crate::tag;
+
+/// How far before the next opening a closed venue's latest trading day is searched: 31 days.
+const SEARCHED_PERIOD_US: u64 = 31 * 86_400_000_000;
+
+/// The venue's latest trading day that has opened.
+#[derive(Clone, Copy, Default)]
+pub struct VenueDay {
+    /// The status from which the other fields were computed.
+    status: Option<MarketStatus>,
+    opening_time: Timestamp,
+    next_opening_time: Option<Timestamp>,
+}
+
+impl VenueDay {
+    pub fn set_market(&mut self, MarketInfo { status, rules }: &MarketInfo) {
+        if self.status.replace(*status) == Some(*status) || *status == MarketStatus::INITIAL {
+            return;
+        }
+
+        let find_day = |time| rules.schedule.find_trading_day(&rules.holidays, time);
+        if status.is_open {
+            self.opening_time = status.opens_at;
+            self.next_opening_time = Some(find_day(status.closes_at).opens_at);
+            return;
+        }
+        let mut day = find_day(Timestamp(
+            status.opens_at.0.saturating_sub(SEARCHED_PERIOD_US),
+        ));
+        while day.closes_at < status.opens_at {
+            self.opening_time = day.opens_at;
+            day = find_day(day.closes_at);
+        }
+        self.next_opening_time = Some(status.opens_at);
+    }
+
+    /// Returns the next opening if `now` has passed it. The status lags by a second, or by an outage.
+    fn find_passed_opening(&self, now: Timestamp) -> Option<Timestamp> {
+        self.next_opening_time.filter(|time| *time <= now)
+    }
+
+    fn is_open(&self, now: Timestamp) -> bool {
+        self.status.is_some_and(|status| status.is_open) || self.find_passed_opening(now).is_some()
+    }
+}
+
+impl SessionOrders<'_> {
+    /// Returns what `name` names, unless a new request may take it because its use has ended on an earlier day.
+    pub(super) fn find_current_name(&self, name: &[u8], request: &Request<'_>) -> Option<NameUse> {
+        self.find_name(name).filter(|name_use| match name_use {
+            NameUse::Retired(name) => !self.is_reusable(name, request),
+            _ => true,
+        })
+    }
+
+    /// Returns whether the original of a resend, whose ClOrdID is free, has neither executed nor been refused.
+    pub(super) fn is_provably_new(&self, request: &Request<'_>) -> bool {
+        let counters = &self.store.counters;
+        let is_first_delivery = self.is_first_delivery(request.message);
+        match self.find_name(request.get_value(tag::CL_ORD_ID)) {
+            Some(NameUse::Retired(name)) if name.retirement == Retirement::Refused => {
+                is_first_delivery
+            }
+            // A retransmission cannot repeat a use that precedes the sequence of its original.
+            Some(NameUse::Retired(name)) => {
+                is_first_delivery && name.reset_count != counters.decisions.reset_count
+                    || self.is_first_use_of_day(&name, request)
+            }
+            _ => !counters.has_incomplete_history || is_first_delivery,
+        }
+    }
+
+    /// A retransmission within the current sequence is delivered only if its original was not.
+    fn is_first_delivery(&self, message: &Message<'_>) -> bool {
+        let start_time = self.store.counters.sequence_start_time;
+        !message.is_flag_set(tag::POSS_RESEND)
+            && start_time.is_some()
+            && message.get_time(tag::ORIG_SENDING_TIME) >= start_time
+    }
+
+    /// Returns whether `request` is an order of the current day, and the state would know a use that follows `name`.
+    ///
+    /// An engine may renew all times of a resend, so the terms must differ from those of the earlier order too.
+    fn is_first_use_of_day(&self, name: &RetiredName, request: &Request<'_>) -> bool {
+        let message = request.message;
+        let day_start = self.get_day_start(request);
+        let mut times = [tag::TRANSACT_TIME, tag::ORIG_SENDING_TIME].into_iter();
+        let Some(entry) = self.find_named_order(name) else {
+            return false;
+        };
+        let earlier = entry.order.state;
+        let has_other_terms = parse_order(message, earlier.client_order_id).is_ok_and(|order| {
+            // A replace has changed the quantity and the price that a superseded ClOrdID had.
+            let earlier_quantity = earlier.open_quantity.0 + earlier.cumulative_quantity.0;
+            (order.symbol, order.side) != (earlier.symbol, earlier.side)
+                || name.retirement == Retirement::Closed
+                    && (order.quantity.0, order.price) != (earlier_quantity, earlier.price)
+        });
+
+        request.get_type() == NEW_ORDER
+            && has_other_terms
+            && name.use_time >= self.store.counters.history_start_time
+            && times.all(|tag| message.get_time(tag).is_none_or(|time| time >= day_start))
+    }
+
+    fn find_named_order(&self, name: &RetiredName) -> Option<OrderEntry> {
+        self.find_order(name.order_id?)
+    }
+
+    fn is_reusable(&self, name: &RetiredName, request: &Request<'_>) -> bool {
+        // The event of an expiry at the close can follow the next opening.
+        let has_expired_at_close = |entry: OrderEntry| {
+            name.retirement == Retirement::Closed
+                && entry.status == OrderStatus::Expired
+                && !matches!(entry.order.state.time_in_force, TimeInForce::Gtt(_))
+        };
+        name.use_time < self.get_day_start(request)
+            || request.venue_day.is_open(request.now)
+                && self
+                    .find_named_order(name)
+                    .is_some_and(has_expired_at_close)
+    }
+
+    /// Returns the time before which finished ClOrdIDs may be used again.
+    fn get_day_start(&self, request: &Request<'_>) -> Timestamp {
+        let Request { venue_day, now, .. } = *request;
+        let opening_time = venue_day.find_passed_opening(now);
+        // It is in the future after a step back of the clock.
+        let reset_time = Some(self.store.counters.decisions.day_reset_time);
+        opening_time
+            .unwrap_or(venue_day.opening_time)
+            .max(reset_time.filter(|time| *time <= now).unwrap_or_default())
+    }
+}

@@ -1,0 +1,180 @@
+//! The session's note in the cluster: what a gateway must know if its directory is lost or lacks its latest records.
+//!
+//! No local test tells an intact directory from a copy that is a moment older. So every term reads the note, and no
+//! output leaves before the cluster has a note that covers it. Only a clean stop leaves a note without unused MsgSeqNums.
+
+use std::time::Duration;
+
+use kestrel_book::{ClientTag, ExtendedOperation};
+use kestrel_client::Cursor;
+use kestrel_protocol::codec;
+use serde::{Deserialize, Serialize};
+
+use super::channel::RecoveryContext;
+use crate::store::{Coverage, Decisions, SessionStore, Table};
+
+/// MsgSeqNums that a note reserves beyond the known messages. A new note is written when half of them are used. The
+/// rest lasts for an hour of heartbeats without a quorum at HeartBtInt 1.
+const RESERVED_NUMBER_COUNT: u64 = 20_000;
+/// How often the note of a session without new confirmations is advanced, to stay within what the replicas retain.
+const IDLE_INTERVAL: Duration = Duration::from_secs(30);
+/// Output waits at most this long for the cluster to store [`Decisions`], so that sessions survive an outage.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Every note is padded to this length, so that a full tag quota never refuses an update.
+const NOTE_BYTES: usize = 80;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionNote {
+    /// The trader has confirmed the reports of the events before it. A note of release 0.2.0 ends after it.
+    pub cursor: Cursor,
+    /// No higher MsgSeqNum has been sent.
+    reserved_outgoing: u64,
+    decisions: Decisions,
+    /// The trader has not confirmed a message that the key's events cannot produce again.
+    pub has_irreplaceable_messages: bool,
+}
+
+impl SessionNote {
+    pub fn from_tag(tag: &ClientTag) -> Option<Self> {
+        let cursor = codec::decode_prefix(&mut tag.as_bytes()).ok()?;
+        Some(codec::decode_prefix(&mut tag.as_bytes()).unwrap_or(Self {
+            cursor,
+            ..Self::default()
+        }))
+    }
+
+    fn from_store(store: &SessionStore, stream_cursor: Cursor) -> Self {
+        let counters = &store.counters;
+        let unconfirmed_cursor = store.find_unconfirmed_cursor();
+        Self {
+            cursor: unconfirmed_cursor.unwrap_or(store.get_cursor(stream_cursor)),
+            reserved_outgoing: counters.reserved_outgoing,
+            decisions: counters.decisions,
+            has_irreplaceable_messages: counters.has_missed_events
+                || counters.first_unconfirmed_index < counters.irreplaceable_end_index,
+        }
+    }
+
+    fn to_tag(self) -> ClientTag {
+        let mut bytes = codec::encode(&self);
+        bytes.resize(bytes.len().max(NOTE_BYTES), 0);
+        ClientTag::new(&bytes).expect("the note is shorter than a tag's limit")
+    }
+}
+
+impl SessionStore {
+    /// Adopts what `note` has and the state lacks. Returns whether messages may have been sent without a record.
+    pub(crate) fn apply_note(&mut self, note: &SessionNote) -> bool {
+        let known = self.counters.decisions;
+        if note.decisions.revision > known.revision {
+            if note.decisions.reset_count != known.reset_count {
+                self.reset_sequences();
+            }
+            if note.decisions.refusal_time != known.refusal_time {
+                self.counters.has_lost_refusals = true;
+                // A retransmission may repeat the refused request.
+                self.counters.sequence_start_time = None;
+                self.declare_history_incomplete(note.decisions.refusal_time);
+            }
+            self.counters.decisions = note.decisions;
+        }
+        self.skip_numbers(note.reserved_outgoing);
+        self.counters.has_skipped_numbers
+    }
+}
+
+/// Keeps the note of one session current, with at most one write in flight.
+#[derive(Default)]
+pub struct NoteWriter {
+    latest_note: Option<SessionNote>,
+    write_time: Duration,
+    is_in_flight: bool,
+    /// The session's `first_unconfirmed_index` at `write_time`.
+    first_unconfirmed_index: u64,
+    /// The gateway is stopping, and sends no further message.
+    is_releasing: bool,
+}
+
+impl NoteWriter {
+    pub fn has_written_note(&self) -> bool {
+        self.latest_note.is_some()
+    }
+
+    /// Makes the next note reserve no unused MsgSeqNum. Returns whether the cluster has that note.
+    pub fn release_numbers(&mut self, store: &SessionStore) -> bool {
+        self.is_releasing = true;
+        let is_exact = |note: SessionNote| note.reserved_outgoing == store.counters.last_outgoing;
+        !self.is_in_flight && self.latest_note.is_none_or(is_exact)
+    }
+
+    /// Writes the note if output needs it. With `updates_cursor`, a confirmation or idleness is a reason too.
+    pub fn write_note_if_due(
+        &mut self,
+        store: &mut SessionStore,
+        recovery: &mut RecoveryContext<'_>,
+        updates_cursor: bool,
+        now: Duration,
+    ) {
+        let revision = store.counters.decisions.revision;
+        let is_overdue = self.is_in_flight && now >= self.write_time + DECISION_TIMEOUT;
+        if is_overdue || !recovery.control.opener.is_open() {
+            store.coverage.revision = revision;
+        }
+        if self.is_in_flight {
+            return;
+        }
+
+        self.reserve_numbers(store);
+        let counters = store.counters;
+        let is_covered = self.latest_note.is_some_and(|note| {
+            note.decisions.revision == revision
+                && note.reserved_outgoing == counters.reserved_outgoing
+        });
+        let is_cursor_due = self.first_unconfirmed_index != counters.first_unconfirmed_index
+            || now >= self.write_time + IDLE_INTERVAL;
+        if is_covered && !(updates_cursor && is_cursor_due) {
+            return;
+        }
+
+        let note = SessionNote::from_store(store, recovery.cursor);
+        recovery
+            .control
+            .queue_operation(ExtendedOperation::SetNote {
+                term: recovery.term,
+                session: store.id,
+                note: note.to_tag(),
+            });
+        // Until the result arrives, the cluster may have either note.
+        store.coverage.last_number = store.coverage.last_number.min(note.reserved_outgoing);
+        self.latest_note = Some(note);
+        self.write_time = now;
+        self.is_in_flight = true;
+        self.first_unconfirmed_index = counters.first_unconfirmed_index;
+    }
+
+    fn reserve_numbers(&self, store: &mut SessionStore) {
+        let mut needed_number = store.counters.last_outgoing;
+        if store.is_logged_on {
+            needed_number +=
+                store.count_unsent_messages() + store.count_rows(Table::Requests) as u64;
+        }
+
+        let counters = &mut store.counters;
+        if self.is_releasing {
+            counters.reserved_outgoing = counters.last_outgoing;
+        } else if counters.reserved_outgoing < needed_number + RESERVED_NUMBER_COUNT / 2 {
+            counters.reserved_outgoing = needed_number + RESERVED_NUMBER_COUNT;
+        }
+    }
+
+    /// Handles the result of the write in flight.
+    pub fn finish_write(&mut self, store: &mut SessionStore) {
+        let note = self.latest_note.expect("a write is in flight");
+        self.is_in_flight = false;
+        store.coverage = Coverage {
+            revision: store.coverage.revision.max(note.decisions.revision),
+            reset_count: note.decisions.reset_count,
+            last_number: note.reserved_outgoing,
+        };
+    }
+}
