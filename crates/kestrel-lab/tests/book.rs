@@ -1,13 +1,19 @@
 //! The matching engine against the reference book, on seeded random operations and on named cases.
 
+#[path = "book/determinism.rs"]
+mod determinism;
 #[path = "book/extended.rs"]
 mod extended;
+#[path = "book/histories.rs"]
+mod histories;
 #[path = "book/market.rs"]
 mod market;
 #[path = "book/quotas.rs"]
 mod quotas;
 #[path = "book/version_1.rs"]
 mod version_1;
+#[path = "book/version_2.rs"]
+mod version_2;
 
 use kestrel_book::*;
 use kestrel_lab::reference_book::ReferenceBook;

@@ -5,7 +5,7 @@ use super::*;
 /// Computed by release 0.1.0.
 const EXPECTED_DIGEST: &str = "ea2daf21b3e1a84aafe867535b564a680052eaa760ae33ae4dcaae8d6fa081f6";
 
-struct EventBytes(Vec<u8>);
+pub struct EventBytes(pub Vec<u8>);
 
 impl EventSink for EventBytes {
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
