@@ -18,8 +18,6 @@ use crate::{Driver, NotSent, Operation, Response, Waker};
 
 /// How long a closing client waits for its last acknowledgements. Losing them only repeats results at the next open.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long an acknowledgement may stay in the mailbox of an idle client.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A refusal is reported for this long. A refused client retries more often, and completes some envelopes in between.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -95,13 +93,8 @@ impl Mailbox {
         if queue.is_closed {
             return false;
         }
-        // An acknowledgement is urgent only if a request could be waiting for it.
-        let is_urgent =
-            !matches!(task, Task::Acknowledge(..)) || self.backlog.load(Ordering::Relaxed) > 0;
         queue.tasks.push(task);
-        if is_urgent {
-            self.wake(queue);
-        }
+        self.wake(queue);
         true
     }
 
@@ -291,7 +284,7 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         if is_closed {
             break;
         }
-        if let Err(error) = driver.poll(IDLE_TIMEOUT, |_, event| dispatcher.handle_event(event)) {
+        if let Err(error) = driver.poll(Duration::MAX, |_, event| dispatcher.handle_event(event)) {
             tracing::error!(%error, "the client's event loop failed");
             mailbox.close();
         }

@@ -23,8 +23,6 @@ use crate::server::read_wall_clock;
 
 /// The driver has one client.
 const CLIENT_INDEX: usize = 0;
-/// Tagged results are larger than the mean that the replicas' cache allows for, so idle sessions release them sooner.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 
 /// One request in this many is timed.
 const SAMPLE_PERIOD: u64 = 16;
@@ -196,11 +194,7 @@ impl DriverLink {
         let cluster = endpoints.cluster.clone();
         let mut driver = Driver::new(endpoints)
             .map_err(GatewayError::from_action("start the cluster client"))?;
-        let tuning = Tuning {
-            acknowledgement_delay: ACKNOWLEDGEMENT_DELAY,
-            ..Tuning::default()
-        };
-        driver.add_client(client, key, tuning);
+        driver.add_client(client, key, Tuning::default());
 
         Ok(Self {
             driver,

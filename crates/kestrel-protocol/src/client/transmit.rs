@@ -36,10 +36,11 @@ impl Client {
         {
             self.presume_lost(index, true);
         }
-        if self.sessions.is_near_cap() {
+        let acknowledgement_deadline = self.get_acknowledgement_deadline();
+        if self.sessions.is_near_cap()
+            || acknowledgement_deadline.is_some_and(|deadline| deadline <= now)
+        {
             self.sessions.flush_acknowledgements(None);
-        } else if let Some(cutoff) = now.checked_sub(self.tuning.acknowledgement_delay) {
-            self.sessions.flush_acknowledgements(Some(cutoff));
         }
         self.sessions.release_capped();
         if self
@@ -64,18 +65,18 @@ impl Client {
 
     /// Returns when [`Self::poll`] must be called next, if no input arrives before.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        let acknowledgement_deadline = self
-            .sessions
-            .get_oldest_acknowledgement()
-            .map(|since| since + self.tuning.acknowledgement_delay);
         let deadlines = [
             self.get_overtaken().map(|(_, deadline)| deadline),
-            acknowledgement_deadline,
+            self.get_acknowledgement_deadline(),
             self.get_send_deadline(),
             self.get_copy_candidate().map(|(_, deadline)| deadline),
             self.probe_deadline,
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    fn get_acknowledgement_deadline(&self) -> Option<Duration> {
+        Some(self.sessions.get_oldest_acknowledgement()? + self.tuning.acknowledgement_delay)
     }
 
     pub(super) fn is_primary_connected(&self) -> bool {
@@ -125,6 +126,9 @@ impl Client {
     }
 
     fn send_requests(&mut self, now: Duration, environment: &mut dyn ClientEnvironment) {
+        if let Some(cutoff) = now.checked_sub(self.tuning.acknowledgement_delay / 2) {
+            self.sessions.flush_acknowledgements(Some(cutoff));
+        }
         while self.can_send() {
             let mut draft = self.create_draft(self.coalesced_count.clamp(1, COALESCED_COUNT_MAX));
             self.sessions.fill_envelope(&mut draft);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_protocol::client::{Acknowledgement, Command, RequestOptions, Tuning};
 use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::engine::REFUSAL_DELAY_US;
 use kestrel_protocol::ids::SessionId;
 
 use crate::harness::{CANCELLATION, Harness, MILLISECOND};
@@ -82,4 +83,62 @@ fn cache_that_is_full_because_an_acknowledgement_was_lost_refuses_nothing() {
     run_for(&mut harness, Duration::from_secs(1));
     assert!(harness.client.get_statistics().retry_later_count > 0);
     assert_eq!(harness.list_positions(), [(1, Some(8))]);
+}
+
+/// The results count toward the firm's quota, so the firm's other keys and processes may be waiting for them.
+#[test]
+fn delivered_results_are_released_before_another_process_is_refused() {
+    for second_request_ms in [0, 30, 70] {
+        let limits = Limits {
+            session_window: RESULT_COUNT_MAX,
+            results_per_client_max: RESULT_COUNT_MAX,
+            ..Limits::default()
+        };
+        let mut harness =
+            Harness::start_with(limits, Tuning::default(), Acknowledgement::OnDelivery);
+        harness.submit(2);
+        run_for(&mut harness, MILLISECOND * second_request_ms);
+        harness.submit(2);
+        run_for(&mut harness, Duration::from_micros(REFUSAL_DELAY_US / 2));
+
+        harness.replace_client();
+        harness
+            .client
+            .open_session(OTHER_SESSION, Acknowledgement::Explicit);
+        harness.settle();
+        for _ in 0..RESULT_COUNT_MAX {
+            harness.submit_with(OTHER_SESSION, RequestOptions::default());
+        }
+        run_for(&mut harness, Duration::from_secs(1));
+        assert_eq!(harness.output.deliveries.len(), RESULT_COUNT_MAX as usize);
+        assert_eq!(harness.output.reached_limits, [""; 0]);
+    }
+}
+
+#[test]
+fn acknowledgements_of_idle_sessions_share_the_envelopes_of_other_sessions() {
+    const SESSION_COUNT: u32 = 50;
+    let mut harness = Harness::start();
+    let sessions = (100..100 + SESSION_COUNT).map(SessionId);
+    for session in sessions.clone() {
+        harness
+            .client
+            .open_session(session, Acknowledgement::OnDelivery);
+    }
+    harness.settle();
+
+    let initial_count = harness.client.get_statistics().envelope_count;
+    for session in sessions {
+        harness.submit_with(session, RequestOptions::default());
+        run_for(&mut harness, 10 * MILLISECOND);
+    }
+    let envelope_count = harness.client.get_statistics().envelope_count - initial_count;
+    assert_eq!(envelope_count, SESSION_COUNT.into());
+
+    harness.replace_client();
+    harness
+        .client
+        .open_session(SessionId(140), Acknowledgement::Explicit);
+    harness.settle();
+    assert_eq!(harness.list_positions(), []);
 }
