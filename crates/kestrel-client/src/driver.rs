@@ -22,6 +22,9 @@ use crate::endpoints::{Endpoints, ResolvedEndpoints};
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 const TIMER_TOKEN: Token = Token(usize::MAX - 2);
 const EVENTS_PER_ROUND_MAX: usize = 1024;
+/// Candidate routes that one round dials. When many keys fail over together, the first handshakes then finish before
+/// the last begin, and no handshake times out because of the others.
+const DIALS_PER_ROUND_MAX: usize = 8;
 /// Longest single wait. It keeps deadline arithmetic from overflowing.
 const TIMEOUT_MAX: Duration = Duration::from_secs(3600);
 
@@ -204,7 +207,9 @@ impl Driver {
 
     /// Makes the client with `index` leave its relay, because the requests of one of its subscriptions get no answers.
     pub fn report_stream_stall(&mut self, index: usize) {
-        self.mark_ready(index).note_stream_stall(Instant::now());
+        if let Some(failover) = &mut self.mark_ready(index).failover {
+            failover.note_stream_stall(Instant::now());
+        }
     }
 
     /// Sends an encoded request to the event streams of `replica`. It is dropped if the link is down.
@@ -307,12 +312,14 @@ impl Driver {
         }
 
         let mut has_delivered = false;
+        let mut dial_budget = DIALS_PER_ROUND_MAX;
         for index in self.ready.drain(..) {
             let mut context = Context {
                 endpoints: &self.endpoints,
                 registry: self.poller.get_registry(),
                 now: Instant::now(),
                 start_time: self.start_time,
+                dial_budget: &mut dial_budget,
                 buffer: &mut self.buffer,
                 frame: &mut self.frame,
             };

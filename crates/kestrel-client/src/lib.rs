@@ -18,6 +18,7 @@ mod depth;
 mod driver;
 mod endpoints;
 mod error;
+mod failover;
 mod lease;
 mod operation;
 mod paging;

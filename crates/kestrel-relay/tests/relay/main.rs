@@ -1,5 +1,6 @@
 //! Clients that reach replicas through relays, correct and faulty.
 
+mod failover;
 mod faulty_replica;
 #[allow(dead_code, reason = "each user of the fixture needs a part of it")]
 #[path = "../../../kestrel-replica/tests/server/fixture.rs"]
