@@ -496,6 +496,14 @@ impl StateMachine for Book {
         self.free_client(firm, client);
     }
 
+    fn cancel_all_orders(&mut self, firm: ReplicaId, client: ClientId) {
+        self.schedule_client_removal(firm, client);
+    }
+
+    fn has_pending_work(&self) -> bool {
+        self.store.market.may_have_backlog && self.has_backlog()
+    }
+
     fn get_undo_mark(&self) -> UndoMark {
         self.undo_log.get_mark()
     }

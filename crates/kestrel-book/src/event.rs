@@ -208,7 +208,7 @@ pub struct Cancellation {
 pub enum CancelReason {
     MassCancel,
     SelfTradePrevention,
-    /// [`crate::Operation::CancelClientOrders`].
+    /// [`crate::Operation::CancelClientOrders`], the revocation of its client, or the suspension of its firm.
     Firm,
     /// Its time in force has ended.
     Expired,

@@ -26,17 +26,16 @@ impl Book {
         taker: &Order,
         reach: Reach,
     ) -> Result<bool, RejectReason> {
-        if !self.is_ordinary(Demand::new(taker, reach)) {
+        let demand = Demand::new(taker, reach);
+        if !self.is_ordinary(demand) {
             let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
             self.work_units += compute_sum_work_units(ladder.get_length());
         }
-        let quantity = u128::from(taker.open_quantity);
-        let totals = self.sum_levels(reach, |totals| totals.quantity >= quantity);
-        if totals.quantity < quantity {
+        if !self.is_covered(demand) {
             return Ok(false);
         }
 
-        let fill_limit = self.get_fill_limit(taker);
+        let fill_limit = self.get_fill_limit(taker.firm, taker.owner.client);
         let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
         let limit = if has_prevention && fill_limit >= FOK_SCAN_ORDERS_MAX as u64 {
             (FOK_SCAN_ORDERS_MAX as u64, RejectReason::FokScanLimit)
@@ -49,13 +48,19 @@ impl Book {
         let mut scan = Scan {
             limit,
             order_count: 0,
-            missing_quantity: quantity,
+            missing_quantity: demand.quantity.into(),
             own_quantity: 0,
             work_units: 0,
         };
         let result = self.scan_makers(taker, reach, &mut scan);
         self.work_units += scan.work_units;
         result
+    }
+
+    /// Returns whether the orders that `demand` reaches, whoever owns them, hold its quantity.
+    pub(crate) fn is_covered(&self, demand: Demand) -> bool {
+        let is_enough = |totals: Totals| totals.quantity >= demand.quantity.into();
+        is_enough(self.sum_levels(demand.reach, is_enough))
     }
 
     fn sum_levels(&self, reach: Reach, is_enough: impl Fn(Totals) -> bool) -> Totals {

@@ -225,7 +225,7 @@ impl Book {
             return;
         }
 
-        let mut remaining_fill_count = self.get_fill_limit(taker);
+        let mut remaining_fill_count = self.get_fill_limit(taker.firm, taker.owner.client);
         let prevention = Prevention::from_taker(taker);
         let mut last_price = None;
         while taker.open_quantity > 0

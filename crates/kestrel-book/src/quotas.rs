@@ -133,13 +133,13 @@ impl Book {
         )
     }
 
-    /// Returns the number of resting orders that `taker` may trade with or cancel.
-    pub(crate) fn get_fill_limit(&self, taker: &Order) -> u64 {
+    /// Returns the number of resting orders that one order of `client` may trade with or cancel.
+    pub(crate) fn get_fill_limit(&self, firm: FirmIndex, client: ClientId) -> u64 {
         if self.store.has_initial_rules() {
             return UNLIMITED;
         }
-        let account = self.store.accounts.find_account(taker.owner.client);
-        let firm_quotas = &self.store.accounts.get_firm(taker.firm).quotas;
+        let account = self.store.accounts.find_account(client);
+        let firm_quotas = &self.store.accounts.get_firm(firm).quotas;
         firm_quotas
             .fills_per_order
             .min(account.get_quotas().fills_per_order)

@@ -10,6 +10,7 @@
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
 //! 4. From version 2 on: the leases, the notes, the annotations and the short sales by ascending slot, the lists of
 //!    expiries, and the state of the venue.
+//! 5. From version 3 on: the removal debt.
 //!
 //! The version is the book's rules version. The bytes of a released version never change, because quorums have signed them.
 //! Version 1 has the listings in order of creation, and later versions, in which they can be removed, by symbol.
@@ -174,6 +175,9 @@ fn write_extension(store: &Store, slots: &ExtensionSlots, output: &mut Vec<u8>) 
     codec::encode_into(&slots.short_sales, output);
     store.write_expiries(&slots.expiring, output);
     store.market.write_snapshot(output);
+    if store.rules_version >= RulesVersion::V3 {
+        codec::encode_into(&store.removal_debt, output);
+    }
 }
 
 fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeError> {
@@ -204,6 +208,9 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
     }
     store.read_expiries(input)?;
     store.market = Market::read_snapshot(input)?;
+    if store.rules_version >= RulesVersion::V3 {
+        store.removal_debt = codec::decode_prefix(input)?;
+    }
     Ok(())
 }
 

@@ -249,6 +249,8 @@ pub struct Store {
     pub leases: Leases,
     pub expiries: Expiries,
     pub market: Market,
+    /// The orders that requests have removed from the backlog ahead of the batches' budgets.
+    pub removal_debt: usize,
 }
 
 impl Store {

@@ -38,6 +38,7 @@ enum UndoEntry {
     RemoveListing(Slot),
     AddListing(Symbol),
     SetRulesVersion(RulesVersion),
+    SetRemovalDebt(usize),
     SetHalted(Slot, bool),
     SetLimits(ClientId, Option<ClientLimits>),
     SetFlags(Slot, OrderFlags),
@@ -113,6 +114,7 @@ impl UndoEntry {
             Self::RemoveListing(slot) => store.remove_listing(slot),
             Self::AddListing(symbol) => drop(store.add_listing(symbol)),
             Self::SetRulesVersion(version) => store.rules_version = version,
+            Self::SetRemovalDebt(debt) => store.removal_debt = debt,
             Self::SetHalted(listing, is_halted) => store.listings[listing].is_halted = is_halted,
             Self::SetLimits(client, limits) => {
                 store
@@ -302,6 +304,11 @@ impl Book {
     pub(crate) fn set_rules_version(&mut self, version: RulesVersion) {
         let previous = std::mem::replace(&mut self.store.rules_version, version);
         self.undo_log.record(UndoEntry::SetRulesVersion(previous));
+    }
+
+    pub(crate) fn set_removal_debt(&mut self, debt: usize) {
+        let previous = std::mem::replace(&mut self.store.removal_debt, debt);
+        self.undo_log.record(UndoEntry::SetRemovalDebt(previous));
     }
 
     pub(crate) fn set_halted(&mut self, listing: Slot, is_halted: bool) {

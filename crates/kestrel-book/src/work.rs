@@ -1,6 +1,6 @@
 //! The work units of the operations, and their classification before they execute (`docs/trading.md`).
 
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::ids::{ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::{Context, FREE_WORK_UNITS, STALL_WORK_UNITS, WorkClass};
 
 use crate::book::Book;
@@ -79,17 +79,29 @@ impl Book {
             _ => None,
         };
 
-        // The scan of the backlog also bounds the order's own work.
         if self.store.market.may_have_backlog
-            && demand.is_some_and(|demand| self.get_best_level(demand.reach).is_some())
+            && let Some(demand) = demand
+            && self.get_best_level(demand.reach).is_some()
             && self.has_backlog()
         {
-            return WorkClass::Costly;
+            return self.classify_during_backlog(demand);
         }
         match demand.filter(|demand| !self.is_ordinary(*demand)) {
             None => WorkClass::Ordinary,
             Some(demand) if self.bound_makers(demand) <= STALL_WORK_UNITS => WorkClass::Costly,
             Some(_) => WorkClass::Stalling,
+        }
+    }
+
+    /// The totals of the levels include the backlog, so only the quantity of `demand` bounds its makers. Under rules
+    /// version 2, the scan of the backlog does.
+    fn classify_during_backlog(&self, demand: Demand) -> WorkClass {
+        let is_bounded =
+            demand.quantity <= STALL_WORK_UNITS && !demand.prevention.mode.cancels_resting();
+        if is_bounded || self.store.rules_version < RulesVersion::V3 {
+            WorkClass::Costly
+        } else {
+            WorkClass::Stalling
         }
     }
 

@@ -289,7 +289,7 @@ pub enum ReachedLimit {
     #[error("the firm has reached its quota {0} ({1}), which a quorum of firms sets")]
     FirmQuota(Resource, u64),
     #[error(
-        "the firm has used its share of execution with a large sweep; an order that could reach over {STALL_WORK_UNITS} orders is refused for another {0} ms"
+        "the firm has exceeded its share of execution over 10 s with large sweeps; an order that could reach over {STALL_WORK_UNITS} orders is refused for another {0} ms"
     )]
     WorkShare(u64),
 }

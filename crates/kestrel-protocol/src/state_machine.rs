@@ -190,6 +190,14 @@ pub trait StateMachine: Sized + Send + 'static {
     /// Frees the state that only the revoked `client` could use.
     fn release_client(&mut self, _firm: ReplicaId, _client: ClientId) {}
 
+    /// Cancels all orders of `client` in constant work. None of them trades afterwards, and [`Self::begin_batch`] removes them.
+    fn cancel_all_orders(&mut self, _firm: ReplicaId, _client: ClientId) {}
+
+    /// Returns whether [`Self::begin_batch`] has work left, for which an idle primary proposes empty batches.
+    fn has_pending_work(&self) -> bool {
+        false
+    }
+
     fn get_undo_mark(&self) -> UndoMark;
 
     /// Reverts everything that was executed after `mark`.

@@ -45,7 +45,7 @@ impl Book {
             self.update_status(call, status.is_halted);
         }
 
-        let budget = compute_removal_budget(step_us.unwrap_or(0));
+        let budget = compute_removal_budget(step_us.unwrap_or(0), self.store.rules_version);
         self.lapse_leases(budget);
         self.remove_backlog(call, budget);
         self.store.market.may_have_backlog = self.has_backlog();

@@ -7,6 +7,7 @@ mod expiries;
 mod operation;
 mod protection;
 mod queries;
+mod reachable;
 mod removal;
 mod rules;
 mod state;
@@ -18,6 +19,7 @@ pub use operation::{
     MarketInfo, MarketOperation, MarketStatus, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo,
     SymbolInfo,
 };
-pub use removal::{REACHABLE_SCAN_ORDERS_MAX, compute_removal_budget};
+pub use reachable::{REACHABLE_SCAN_ORDERS_MAX, REMOVAL_DEBT_MAX, SMALL_REMOVAL_ORDERS_MAX};
+pub use removal::compute_removal_budget;
 pub use rules::{ClientRules, MarketRules, SymbolRules};
 pub(crate) use state::{Market, MarketChange};

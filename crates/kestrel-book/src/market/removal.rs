@@ -1,29 +1,32 @@
-//! Removes the orders that have expired, or whose lease or kill switch has ended them.
+//! Removes the orders that have expired, or that a lease, a kill switch, a revocation or a suspension has ended.
 //!
-//! Each batch removes a bounded number. The rest are the backlog: an incoming order first removes those of them that it
-//! could reach, so the matching loop never meets one.
+//! Each batch removes a bounded number. The rest are the backlog, which never trades (`reachable.rs`, journal/removal.md).
 
-use kestrel_memory::{NO_SLOT, Slot};
+use kestrel_memory::Slot;
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::EventSink;
 
 use super::MarketChange;
-use super::state::{Scope, list_scopes};
+use super::state::{Control, Scope};
+use crate::CancelReason;
 use crate::book::{Book, Call};
-use crate::store::{LEVEL_LIST, Owner};
-use crate::work::Demand;
-use crate::{CancelReason, Operation};
+use crate::store::{LEVEL_LIST, Owner, SESSION_LIST};
 
-/// Resting orders that an incoming order examines while there is a backlog. If it needs more, it is refused.
-pub const REACHABLE_SCAN_ORDERS_MAX: usize = 4096;
 /// One removal for this much batch time, which takes about a twentieth of the executor's time.
 const REMOVAL_INTERVAL_US: u64 = 4;
 const BATCH_REMOVALS_MIN: u64 = 64;
-/// About 3 ms. Only a batch after 65 ms without requests reaches it.
-const BATCH_REMOVALS_MAX: u64 = 16_384;
+/// The requests of a batch wait for its removals, so it is no more than one mass cancel removes.
+const BATCH_REMOVALS_MAX: u64 = 1024;
+const V2_BATCH_REMOVALS_MAX: u64 = 16_384;
 
-/// Returns the number of orders that a batch removes if it is `step_us` later than its parent.
-pub fn compute_removal_budget(step_us: u64) -> usize {
-    (step_us / REMOVAL_INTERVAL_US).clamp(BATCH_REMOVALS_MIN, BATCH_REMOVALS_MAX) as usize
+/// Returns the number of removals that a batch allows if it is `step_us` later than its parent.
+pub fn compute_removal_budget(step_us: u64, rules_version: RulesVersion) -> usize {
+    let count_max = if rules_version >= RulesVersion::V3 {
+        BATCH_REMOVALS_MAX
+    } else {
+        V2_BATCH_REMOVALS_MAX
+    };
+    (step_us / REMOVAL_INTERVAL_US).clamp(BATCH_REMOVALS_MIN, count_max) as usize
 }
 
 impl Book {
@@ -32,9 +35,28 @@ impl Book {
         !market.removals.is_empty() || self.store.expiries.find_due_order(market).is_some()
     }
 
-    /// Removes up to `budget` orders: those of each scope that awaits removal, and then the expired ones. A scope
-    /// without orders counts as one.
+    /// Adds all orders of `client` to the backlog.
+    pub(crate) fn schedule_client_removal(&mut self, firm: ReplicaId, client: ClientId) {
+        let scope = (client, None);
+        if self.find_first_order(scope).is_some() {
+            let mut control = self.store.market.get_control(scope);
+            control.removal.get_or_insert(CancelReason::Firm);
+            self.change_market(MarketChange::Control(scope, Control { firm, ..control }));
+            self.store.market.may_have_backlog = true;
+        }
+    }
+
+    /// Spends up to seven eighths of `budget` on `removal_debt`, so that scopes still complete while requests renew the
+    /// debt. The rest removes the orders of each scope that awaits removal, and then the expired ones.
+    /// A scope without orders counts as one.
     pub(super) fn remove_backlog(&mut self, call: &mut Call<impl EventSink>, mut budget: usize) {
+        let debt = self.store.removal_debt;
+        if debt > 0 {
+            let repaid_count = debt.min(budget - budget / 8);
+            self.set_removal_debt(debt - repaid_count);
+            budget -= repaid_count;
+        }
+
         while budget > 0
             && let Some((&scope, _)) = self.store.market.removals.first_key_value()
         {
@@ -67,6 +89,8 @@ impl Book {
                 self.store.market.may_have_backlog = true;
                 return removed_count;
             }
+            let next_slot = self.store.orders[slot].links[SESSION_LIST].next;
+            self.store.prefetch_removal(next_slot);
             self.remove_unsolicited(call, slot, reason);
             removed_count += 1;
         }
@@ -101,80 +125,4 @@ impl Book {
         self.cancel_unsolicited(call, slot, reason);
         self.emit_depth(call, level);
     }
-
-    /// Returns why the order at `slot` awaits removal, if it does.
-    fn find_removal_reason(&self, slot: Slot) -> Option<CancelReason> {
-        let market = &self.store.market;
-        let scopes = list_scopes(self.store.orders[slot].owner);
-        let reason = scopes.iter().find_map(|scope| market.removals.get(scope));
-        let is_expired =
-            || (self.store.find_expiry(slot)).is_some_and(|expiry| expiry.is_due(market));
-        (reason.copied()).or_else(|| is_expired().then_some(CancelReason::Expired))
-    }
-
-    /// Removes the orders of the backlog that a new order or replace names or could trade with.
-    #[cold]
-    pub(crate) fn remove_reachable_backlog(
-        &mut self,
-        call: &mut Call<impl EventSink>,
-        operation: &Operation,
-    ) {
-        if !matches!(operation, Operation::New(_) | Operation::Replace(_)) || !self.has_backlog() {
-            return;
-        }
-
-        let named_ids = [operation.get_target_id(), operation.get_client_order_id()];
-        for id in named_ids.into_iter().flatten() {
-            if let Some(slot) = self.store.find_order(call.get_owner(), id)
-                && let Some(reason) = self.find_removal_reason(slot)
-            {
-                self.remove_unsolicited(call, slot, reason);
-            }
-        }
-
-        let Some(demand) = self.find_demand(call.context, operation) else {
-            return;
-        };
-        let scan = self.scan_reachable_orders(demand);
-        self.work_units += (scan.examined_count - scan.removals.len()) as u64;
-        call.may_reach_backlog = !scan.is_complete;
-        for (slot, reason) in scan.removals {
-            self.remove_unsolicited(call, slot, reason);
-        }
-    }
-
-    /// Examines the makers, best first, until those that may trade cover `demand`.
-    fn scan_reachable_orders(&self, demand: Demand) -> ReachableScan {
-        let mut scan = ReachableScan::default();
-        let mut missing_quantity = demand.quantity;
-        for (_, level) in self.iter_levels(demand.reach) {
-            let mut slot = level.queue.first;
-            while slot != NO_SLOT && missing_quantity > 0 {
-                if scan.examined_count == REACHABLE_SCAN_ORDERS_MAX {
-                    return scan;
-                }
-                scan.examined_count += 1;
-
-                let maker = &self.store.orders[slot];
-                match self.find_removal_reason(slot) {
-                    Some(reason) => scan.removals.push((slot, reason)),
-                    None if demand.prevention.applies_to(maker) => {}
-                    None => missing_quantity = missing_quantity.saturating_sub(maker.open_quantity),
-                }
-                slot = maker.links[LEVEL_LIST].next;
-            }
-            if missing_quantity == 0 {
-                break;
-            }
-        }
-        scan.is_complete = true;
-        scan
-    }
-}
-
-#[derive(Default)]
-struct ReachableScan {
-    removals: Vec<(Slot, CancelReason)>,
-    examined_count: usize,
-    is_complete: bool,
 }

@@ -291,6 +291,7 @@ impl ReferenceBook {
         let mut maker_count = 0;
         let mut fill_count = 0;
         while let Some(mut maker) = self.find_maker(&taker).filter(|_| taker.open_quantity > 0) {
+            debug_assert_eq!(self.venue.find_removal_reason(&maker), None);
             maker_count += 1;
             if taker.is_stopped_by(&maker) || maker_count > self.get_fill_limit(context) {
                 may_rest = false;

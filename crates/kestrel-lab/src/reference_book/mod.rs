@@ -3,6 +3,7 @@
 //! It shares only the public types with that crate, and follows their documentation. It uses standard maps and has no
 //! undo log: clone it to keep an earlier state.
 
+mod backlog;
 mod extended;
 mod matching;
 mod queries;

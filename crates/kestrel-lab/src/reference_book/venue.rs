@@ -6,8 +6,8 @@ use foldhash::HashMap;
 use kestrel_book::{
     CancelReason, ClientRules, ClientTag, CopiedChange, Date, DropCopy, EventKind, KillSwitch,
     MarketRules, MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult, Price,
-    REACHABLE_SCAN_ORDERS_MAX, RejectReason, Side, Symbol, SymbolRules, TimeInForce,
-    compute_lease_timeout_min_us, compute_removal_budget,
+    RejectReason, Side, Symbol, SymbolRules, TimeInForce, compute_lease_timeout_min_us,
+    compute_removal_budget,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context};
@@ -44,7 +44,8 @@ pub(super) struct Venue {
     /// By expiry and priority number.
     pub expiring_orders: BTreeMap<(Expiry, u64), OrderKey>,
     /// Set if the current request has not examined all orders that it could reach.
-    is_scan_incomplete: bool,
+    pub is_scan_incomplete: bool,
+    pub removal_debt: usize,
 }
 
 impl Venue {
@@ -66,6 +67,7 @@ impl Venue {
             removals: BTreeMap::new(),
             expiring_orders: BTreeMap::new(),
             is_scan_incomplete: false,
+            removal_debt: 0,
         }
     }
 
@@ -117,7 +119,7 @@ impl Venue {
         !self.removals.is_empty() || self.find_expired_order().is_some()
     }
 
-    fn find_removal_reason(&self, order: &Order) -> Option<CancelReason> {
+    pub fn find_removal_reason(&self, order: &Order) -> Option<CancelReason> {
         let is_expired = order.expiry.is_some_and(|expiry| self.is_expired(expiry));
         (self.removals.get(&(order.key.client, None)))
             .or(self
@@ -222,7 +224,7 @@ impl ReferenceBook {
             venue.update_status(venue.status.is_halted, emit);
         }
 
-        let mut budget = compute_removal_budget(step_us.max(0) as u64);
+        let mut budget = compute_removal_budget(step_us.max(0) as u64, batch.rules_version);
         let leases = venue
             .lease_deadlines
             .iter()
@@ -236,6 +238,9 @@ impl ReferenceBook {
                 .or_insert(CancelReason::Disconnect);
         }
 
+        let repaid_count = (7 * budget).div_ceil(8).min(venue.removal_debt);
+        venue.removal_debt -= repaid_count;
+        budget -= repaid_count;
         for scope in Vec::from_iter(venue.removals.keys().copied()) {
             if budget > 0 {
                 budget -= self.remove_scope_orders(scope, budget, emit).max(1);
@@ -278,7 +283,7 @@ impl ReferenceBook {
         orders.len().min(budget)
     }
 
-    fn remove_unsolicited(
+    pub(super) fn remove_unsolicited(
         &mut self,
         timestamp: Timestamp,
         key: OrderKey,
@@ -295,52 +300,6 @@ impl ReferenceBook {
             .for_each(|(audience, event)| emit(audience, event));
         self.extension.report_removal(timestamp, key, reason, emit);
         self.emit_depth(&order, emit);
-    }
-
-    /// Removes the orders of the backlog that a client's `operation` names or could reach.
-    pub(super) fn remove_reachable_backlog(
-        &mut self,
-        context: &Context,
-        operation: &Operation,
-        emit: &mut impl EventHandler,
-    ) {
-        self.venue.is_scan_incomplete = false;
-        let is_order = matches!(operation, Operation::New(_) | Operation::Replace(_));
-        if !is_order || context.authority != Authority::Client || !self.venue.has_backlog() {
-            return;
-        }
-
-        let ids = operation
-            .get_target_id()
-            .into_iter()
-            .chain(operation.get_client_order_id());
-        for key in ids.map(|id| OrderKey::new(context, id)) {
-            let order = self.find_order(key);
-            if let Some(reason) = order.and_then(|order| self.venue.find_removal_reason(&order)) {
-                self.remove_unsolicited(context.timestamp, key, reason, emit);
-            }
-        }
-
-        let Some(taker) = self.find_taker(context, operation) else {
-            return;
-        };
-        let makers = self
-            .iter_crossed_levels(&taker)
-            .flat_map(|level| self.iter_queue(level));
-        let makers = Vec::from_iter(makers.take(REACHABLE_SCAN_ORDERS_MAX + 1));
-        let mut quantity = 0;
-        for (index, maker) in makers.iter().enumerate() {
-            if quantity >= u128::from(taker.open_quantity) {
-                break;
-            } else if index == REACHABLE_SCAN_ORDERS_MAX {
-                self.venue.is_scan_incomplete = true;
-            } else if let Some(reason) = self.venue.find_removal_reason(maker) {
-                self.remove_unsolicited(context.timestamp, maker.key, reason, emit);
-            } else {
-                self.work_units += 1;
-                quantity += u128::from(maker.open_quantity) * u128::from(!taker.avoids(maker));
-            }
-        }
     }
 
     pub(super) fn check_attributes(

@@ -4,6 +4,7 @@ use kestrel_book::work::{CLASSIFIED_LEVEL_COUNT, ORDINARY_ORDER_COUNT, compute_s
 use kestrel_book::{
     ExtendedOperation, FOK_SCAN_ORDERS_MAX, Operation, Request, SelfTradePrevention, Side, Symbol,
 };
+use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Context, STALL_WORK_UNITS, WorkClass};
 
@@ -34,7 +35,13 @@ impl ReferenceBook {
                 if !self.venue.has_backlog() {
                     return self.classify_taker(&taker);
                 }
-                self.find_maker(&taker).is_some()
+                let has_maker = self.find_maker(&taker).is_some();
+                let is_large = taker.open_quantity > STALL_WORK_UNITS
+                    || taker.self_trade_prevention.cancels_resting();
+                if has_maker && is_large && self.rules_version >= RulesVersion::V3 {
+                    return WorkClass::Stalling;
+                }
+                has_maker
             }
             Some(Operation::MassCancel { symbol, side, .. }) => {
                 let session = self.find_session(context.client, context.session);

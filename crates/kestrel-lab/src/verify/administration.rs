@@ -45,8 +45,16 @@ impl Registry {
             AdminOperation::RevokeClient { client } if is_own_client(client) => {
                 self.get_client(client).is_revoked = true;
                 if sender.rules_version > RulesVersion::INITIAL {
-                    self.book_change = Some(BookChange::ReleaseClient(firm, client));
+                    self.book_changes
+                        .push(BookChange::ReleaseClient(firm, client));
                 }
+            }
+            AdminOperation::RevokeClientAndCancelOrders { client } if is_own_client(client) => {
+                self.get_client(client).is_revoked = true;
+                self.book_changes = vec![
+                    BookChange::ReleaseClient(firm, client),
+                    BookChange::CancelAllOrders(client),
+                ];
             }
             AdminOperation::ExecuteForClient {
                 client,
@@ -113,7 +121,7 @@ impl Registry {
                         .approvals
                         .add_approval(sender, round, Subject::from_change(change))
                 {
-                    self.apply_change(sequence, change);
+                    self.apply_change(sequence, sender.rules_version, change);
                 }
             }
             AdminOperation::WithdrawChange(change) => self
@@ -132,7 +140,8 @@ impl Registry {
                     let quotas = &mut self.get_client(client).quotas;
                     quotas[resource] = value;
                     let holder = QuotaHolder::Client(firm, client);
-                    self.book_change = Some(BookChange::SetQuotas(holder, *quotas));
+                    let change = BookChange::SetQuotas(holder, *quotas);
+                    self.book_changes.push(change);
                 }
             }
             AdminOperation::CloseSessions {
@@ -219,7 +228,12 @@ impl Registry {
         }
     }
 
-    fn apply_change(&mut self, sequence: Sequence, change: QuorumChange) {
+    fn apply_change(
+        &mut self,
+        sequence: Sequence,
+        rules_version: RulesVersion,
+        change: QuorumChange,
+    ) {
         match change {
             QuorumChange::SetQuota {
                 firm,
@@ -228,11 +242,12 @@ impl Registry {
             } => {
                 let quotas = &mut self.firms[firm.to_index()].quotas;
                 quotas[resource] = value;
-                self.book_change = Some(BookChange::SetQuotas(QuotaHolder::Firm(firm), *quotas));
+                self.book_changes
+                    .push(BookChange::SetQuotas(QuotaHolder::Firm(firm), *quotas));
             }
             QuorumChange::SetMember { firm, seat } => self.set_seat(firm, seat),
             QuorumChange::SetLimits(changes) => self.set_limits(&changes),
-            QuorumChange::SuspendFirm(firm) => self.suspend_firm(firm),
+            QuorumChange::SuspendFirm(firm) => self.suspend_firm(firm, rules_version),
             QuorumChange::Suspend(client) => self.get_client(client).is_suspended = true,
             QuorumChange::Reinstate(client) => {
                 let client = self.get_client(client);

@@ -2,6 +2,9 @@
 //!
 //! Clients 0, 7 and 14 belong to firm 0, and client 1 to firm 1.
 
+mod removals;
+mod sweeps;
+
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -16,7 +19,7 @@ use kestrel_protocol::crypto::Signature;
 use kestrel_protocol::engine::work::{CONTENTION_DURATION_US, LONE_BATCH_WORK_UNITS};
 use kestrel_protocol::engine::{AdminOperation, Engine, REFUSAL_DELAY_US};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
-use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::quota::{ReachedLimit, Resource};
 use kestrel_protocol::request::{Action, Outcome, Request};
 use kestrel_protocol::state_machine::{Mode, NoEvents, STALL_WORK_UNITS, StateMachine};
@@ -37,6 +40,7 @@ const BATCH_INTERVAL_US: u64 = 1000;
 #[expect(clippy::large_enum_variant, reason = "a test holds few of these")]
 enum Command {
     Book(Operation),
+    Encoded(&'static [u8]),
     Admin(AdminOperation<'static>),
 }
 
@@ -55,6 +59,9 @@ struct Venue {
     ledger: Engine<Book>,
     reference: ReferenceEngine,
     timestamp: Timestamp,
+    rules_version: RulesVersion,
+    /// The results of the latest batch.
+    results: Vec<(ClientId, OperationResult)>,
     /// Each client has one session, whose last consumed number this is.
     numbers: HashMap<u32, u64>,
     last_order_id: u64,
@@ -83,13 +90,18 @@ fn encode_request(number: u64, acknowledged: u64, action: Action<'_>) -> Vec<u8>
 
 impl Venue {
     fn new() -> Self {
-        let cluster = create_cluster(Limits::default());
+        Self::from_cluster(create_cluster(Limits::default()))
+    }
+
+    fn from_cluster(cluster: Arc<Cluster>) -> Self {
         Self {
             speculative: Engine::create(cluster.clone(), Mode::Speculative).unwrap(),
             ledger: Engine::create(cluster.clone(), Mode::Final).unwrap(),
             reference: ReferenceEngine::new(&cluster, BookConfiguration::default()),
             cluster,
             timestamp: Timestamp(1 << 40),
+            rules_version: RulesVersion::CURRENT,
+            results: Vec::new(),
             numbers: HashMap::default(),
             last_order_id: 0,
         }
@@ -100,6 +112,7 @@ impl Venue {
         let requests = (last_number + 1..).zip(commands).map(|(number, command)| {
             let action = match command {
                 Command::Book(operation) => Action::Execute(&codec::encode(operation)),
+                Command::Encoded(operation) => Action::Execute(operation),
                 Command::Admin(operation) => Action::Administer(&codec::encode(operation)),
             };
             encode_request(number, last_number, action)
@@ -113,7 +126,7 @@ impl Venue {
         Batch::from(BatchContent {
             parent: self.ledger.get_point(),
             timestamp: self.timestamp,
-            kind: BatchKind::PROPOSED,
+            kind: BatchKind::Requests(self.rules_version),
             envelopes,
         })
     }
@@ -148,6 +161,7 @@ impl Venue {
             expected.push((execution.client, execution.result.clone()));
         });
         assert!(results == expected, "batch {}", batch.get_sequence());
+        self.results = results;
 
         self.speculative.execute(&batch, &mut NoEvents);
         self.speculative.roll_back(batch.parent.sequence);
@@ -160,6 +174,18 @@ impl Venue {
     fn execute_contended(&mut self, client: u32, commands: &[Command]) -> Vec<Answer> {
         let mut answers = self.execute_batch(&[(RIVAL, &[]), (client, commands)]);
         answers.remove(&client).unwrap()
+    }
+
+    fn count_orders(&self) -> usize {
+        let count = self.ledger.get_state_machine().get_order_count();
+        assert_eq!(count, self.reference.get_book().get_order_count() as usize);
+        count
+    }
+
+    fn restore_ledger(&mut self) {
+        let mut snapshot = Vec::new();
+        self.ledger.write_snapshot(&mut snapshot);
+        self.ledger = Engine::restore(self.cluster.clone(), &snapshot, Mode::Final).unwrap();
     }
 
     fn create_order(&mut self, side: Side, price: u64, quantity: u64) -> NewOrder {
@@ -285,8 +311,9 @@ fn lone_client_is_limited_only_per_batch() {
 }
 
 #[test]
-fn sweep_is_atomic_and_its_debt_refuses_only_the_firms_next_large_sweep() {
+fn sweep_is_atomic_and_under_rules_version_2_refuses_the_firms_next_large_sweep() {
     let mut venue = Venue::new();
+    venue.rules_version = RulesVersion::V2;
     let sweep_count = 3 * STALL_WORK_UNITS;
     venue.rest_sells(RIVAL, 2 * sweep_count + 100);
     let sweep = venue.create_buy(sweep_count);
@@ -421,12 +448,7 @@ fn checker_rollback_and_snapshot_agree_on_random_costly_histories() {
             match random.gen_range(0..30) {
                 0 => venue.timestamp.0 -= 5 * BATCH_INTERVAL_US,
                 1 | 2 => venue.timestamp.0 += random.gen_range(0..2 * REFUSAL_DELAY_US),
-                3 | 4 => {
-                    let mut snapshot = Vec::new();
-                    venue.ledger.write_snapshot(&mut snapshot);
-                    let cluster = venue.cluster.clone();
-                    venue.ledger = Engine::restore(cluster, &snapshot, Mode::Final).unwrap();
-                }
+                3 | 4 => venue.restore_ledger(),
                 _ => {}
             }
 
@@ -461,7 +483,7 @@ fn checker_and_rollback_agree_while_day_orders_expire_at_midnight() {
     assert_eq!(count_orders(&venue), sells.len());
 
     venue.execute_batch(&[]);
-    let budget = kestrel_book::compute_removal_budget(BATCH_INTERVAL_US);
+    let budget = kestrel_book::compute_removal_budget(BATCH_INTERVAL_US, venue.rules_version);
     assert_eq!(count_orders(&venue), sells.len() - budget);
 
     // The buy rests, because it finds only expired orders.

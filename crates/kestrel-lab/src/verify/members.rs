@@ -2,10 +2,10 @@
 
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::engine::LimitChanges;
-use kestrel_protocol::ids::{ClientId, ReplicaId, View};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, View};
 use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, Membership, Seat};
 
-use super::registry::Registry;
+use super::registry::{BookChange, Registry};
 
 pub(super) struct Members {
     number: u64,
@@ -88,13 +88,16 @@ impl Registry {
             && (has_unrevoked_client || !self.is_firm_suspended(firm))
     }
 
-    pub fn suspend_firm(&mut self, firm: ReplicaId) {
+    pub fn suspend_firm(&mut self, firm: ReplicaId, rules_version: RulesVersion) {
         self.approvals.remove_firm(firm);
         for (id, client) in &mut self.clients {
             if *id == ClientId::from_firm(firm) {
                 client.is_suspended = true;
             } else if client.firm == firm {
                 client.is_revoked = true;
+                if rules_version >= RulesVersion::V3 {
+                    self.book_changes.push(BookChange::CancelAllOrders(*id));
+                }
             }
         }
     }

@@ -76,13 +76,14 @@ pub(super) struct Registry {
     pub approvals: Approvals,
     pub members: Members,
     /// What the latest administrative operation has changed for the book.
-    pub book_change: Option<BookChange>,
+    pub book_changes: Vec<BookChange>,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum BookChange {
     SetQuotas(QuotaHolder, Quotas),
     ReleaseClient(ReplicaId, ClientId),
+    CancelAllOrders(ClientId),
 }
 
 fn is_reserved_session(context: &Context) -> bool {
@@ -114,7 +115,7 @@ impl Registry {
             firms: vec![firm; cluster.get_replica_count()],
             approvals: Approvals::new(cluster),
             members: Members::new(cluster),
-            book_change: None,
+            book_changes: Vec::new(),
         }
     }
 

@@ -105,7 +105,7 @@ pub(super) enum Step<'a> {
 pub(super) enum BookEffect<'a> {
     /// An encoded operation that a firm or a quorum of firms has triggered. It has no position.
     Operation(Context, &'a [u8]),
-    Change(BookChange),
+    Changes(Vec<BookChange>),
 }
 
 /// The book and the shares of work.
@@ -253,7 +253,9 @@ impl SessionRules {
         let registry = &mut self.registry;
         let triggered = registry.administer(&self.cluster, batch.get_sequence(), sender, operation);
         let effect = triggered.map(|(context, bytes)| BookEffect::Operation(context, bytes));
-        effect.or(registry.book_change.take().map(BookEffect::Change))
+        effect.or(Some(BookEffect::Changes(std::mem::take(
+            &mut registry.book_changes,
+        ))))
     }
 }
 
@@ -327,16 +329,23 @@ impl BookHandler<'_> {
         match effect {
             BookEffect::Operation(context, operation) => {
                 (self.book).execute_encoded(&context, operation, &mut |_, _| {});
-                return self.book.get_work_units();
+                self.book.get_work_units()
             }
-            BookEffect::Change(BookChange::SetQuotas(holder, quotas)) => {
-                self.book.set_quotas(holder, quotas)
-            }
-            BookEffect::Change(BookChange::ReleaseClient(firm, client)) => {
-                self.book.release_client(firm, client)
+            BookEffect::Changes(changes) => {
+                changes
+                    .into_iter()
+                    .for_each(|change| self.apply_change(change));
+                0
             }
         }
-        0
+    }
+
+    fn apply_change(&mut self, change: BookChange) {
+        match change {
+            BookChange::SetQuotas(holder, quotas) => self.book.set_quotas(holder, quotas),
+            BookChange::ReleaseClient(firm, client) => self.book.release_client(firm, client),
+            BookChange::CancelAllOrders(client) => self.book.cancel_all_orders(client),
+        }
     }
 }
 

@@ -5,7 +5,8 @@ use kestrel_protocol::batch::Batch;
 use kestrel_protocol::engine::REFUSAL_DELAY_US;
 use kestrel_protocol::engine::work::{
     CLIENT_DEBT_BURST_US, CLIENT_US_PER_WORK_UNIT, CONTENTION_DURATION_US, FIRM_DEBT_BURST_US,
-    FIRM_DEBT_MAX_US, LONE_BATCH_WORK_UNITS, STALL_US_PER_WORK_UNIT,
+    FIRM_DEBT_MAX_US, LONE_BATCH_WORK_UNITS, STALL_CHARGE_MIN_US, STALL_WINDOW_US,
+    V2_STALL_US_PER_WORK_UNIT,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::state_machine::{Context, FREE_WORK_UNITS, STALL_WORK_UNITS, WorkClass};
@@ -98,7 +99,9 @@ impl WorkRules {
 
         let now_us = context.timestamp.0;
         let stall = self.stalls.get(&context.firm).copied().unwrap_or_default();
-        if conditions.is_contended && class == WorkClass::Stalling && now_us < stall.repaid_us {
+        let window_us = STALL_WINDOW_US * u64::from(context.rules_version >= RulesVersion::V3);
+        let exceeds_share = stall.repaid_us.saturating_sub(now_us) > window_us;
+        if conditions.is_contended && class == WorkClass::Stalling && exceeds_share {
             let since_us = self.throttled_since_us.entry(context.client).or_default();
             if *since_us < stall.began_us {
                 *since_us = now_us;
@@ -151,7 +154,10 @@ impl WorkRules {
         if units > STALL_WORK_UNITS {
             let stall = self.stalls.entry(context.firm).or_default();
             stall.began_us = now_us;
-            let duration_us = (units - STALL_WORK_UNITS) * STALL_US_PER_WORK_UNIT;
+            let duration_us = match context.rules_version {
+                RulesVersion::V2 => (units - STALL_WORK_UNITS) * V2_STALL_US_PER_WORK_UNIT,
+                _ => STALL_CHARGE_MIN_US.max(units),
+            };
             add_debt(&mut stall.repaid_us, duration_us);
         }
     }

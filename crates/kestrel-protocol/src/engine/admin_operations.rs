@@ -17,7 +17,8 @@ pub enum AdminOperation<'a> {
         client: ClientId,
         key: PublicKey,
     },
-    /// Permanently refuses the new requests of one of the firm's clients. Its cached outcomes stay readable.
+    /// Permanently refuses the new requests of one of the firm's clients. Its cached outcomes stay readable, and its
+    /// orders keep trading.
     RevokeClient {
         client: ClientId,
     },
@@ -90,6 +91,10 @@ pub enum AdminOperation<'a> {
         firm: ReplicaId,
         start: ClientId,
     },
+    /// Like `RevokeClient`, and atomically cancels all orders of `client`. Returns [`AdminResult::OrdersCanceled`].
+    RevokeClientAndCancelOrders {
+        client: ClientId,
+    },
 }
 
 impl AdminOperation<'_> {
@@ -102,6 +107,7 @@ impl AdminOperation<'_> {
             | Self::Approve { .. }
             | Self::Withdraw { .. }
             | Self::GetApprovals { .. } => RulesVersion::INITIAL,
+            Self::RevokeClientAndCancelOrders { .. } => RulesVersion::V3,
             _ => RulesVersion::V2,
         }
     }
@@ -148,6 +154,9 @@ pub enum AdminResult {
     Approvals {
         approvals: Vec<ListedApproval>,
         next: Option<Digest>,
+    },
+    OrdersCanceled {
+        count: u64,
     },
 }
 

@@ -41,6 +41,15 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 self.revoke_client(self.find_own_client(firm, client)?);
                 Ok(AdminResult::Revoked)
             }
+            AdminOperation::RevokeClientAndCancelOrders { client } => {
+                self.revoke_client(self.find_own_client(firm, client)?);
+                let state_machine = &mut self.state.state_machine;
+                let count = state_machine
+                    .get_usage(QuotaHolder::Client(firm, client))
+                    .resting_orders;
+                state_machine.cancel_all_orders(firm, client);
+                Ok(AdminResult::OrdersCanceled { count })
+            }
             AdminOperation::ExecuteForClient {
                 client,
                 session,

@@ -120,6 +120,7 @@ impl<S: StateMachine> Engine<S> {
                 .map(|envelope| (envelope.get_client(), envelope.get_size()))
                 .collect(),
             changed_clients: executor.changed_clients,
+            has_pending_work: self.state.state_machine.has_pending_work(),
             is_checkpoint,
             ..Execution::default()
         };

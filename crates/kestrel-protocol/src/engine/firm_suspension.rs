@@ -3,7 +3,7 @@
 use super::clients::ClientIndex;
 use super::execution::Executor;
 use super::{AdminError, AdminResult};
-use crate::ids::{ClientId, ReplicaId};
+use crate::ids::{ClientId, ReplicaId, RulesVersion};
 use crate::state_machine::{EventSink, StateMachine};
 
 impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
@@ -46,6 +46,10 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
 
         for client in Vec::from_iter(self.iter_firm_clients(firm)) {
             self.revoke_key(client);
+            if self.state.configuration.rules_version >= RulesVersion::V3 {
+                let id = self.state.clients[client].registration.id;
+                self.state.state_machine.cancel_all_orders(firm, id);
+            }
         }
     }
 

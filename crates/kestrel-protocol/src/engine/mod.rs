@@ -69,6 +69,8 @@ pub struct Execution {
     pub changed_clients: Vec<ClientProfile>,
     /// The client and the size of each envelope with a throttled request, unless its client was alone.
     pub throttled_envelopes: Vec<(ClientId, usize)>,
+    /// [`StateMachine::has_pending_work`] after this batch.
+    pub has_pending_work: bool,
     /// A checkpoint is due after this batch.
     pub is_checkpoint: bool,
     /// Set if this batch has approved or started a configuration.

@@ -29,8 +29,8 @@ pub enum QuorumChange {
     SetMember { firm: ReplicaId, seat: Seat },
     /// Replaces limits, in a new configuration.
     SetLimits(LimitChanges),
-    /// Suspends a firm's key, withdraws its approvals and revokes all its clients. Any firm may then cancel their
-    /// orders. `Reinstate` or a new key ends the suspension.
+    /// Suspends a firm's key, withdraws its approvals, revokes all its clients and atomically cancels their orders.
+    /// `Reinstate` or a new key ends the suspension.
     SuspendFirm(ReplicaId),
 }
 

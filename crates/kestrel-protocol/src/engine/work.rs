@@ -12,7 +12,7 @@ use super::{AdminOperation, State};
 use crate::batch::Batch;
 use crate::cluster::REPLICA_COUNT_MAX;
 use crate::codec;
-use crate::ids::{ClientId, Timestamp};
+use crate::ids::{ClientId, RulesVersion, Timestamp};
 use crate::quota::ReachedLimit;
 use crate::request::{Action, Request};
 use crate::state_machine::{
@@ -31,8 +31,14 @@ pub const FIRM_DEBT_MAX_US: u64 = 4 * STALL_WORK_UNITS;
 /// A client repays a unit in this time, so it keeps an eighth of its firm's share beside a client that floods.
 pub const CLIENT_US_PER_WORK_UNIT: u64 = 8;
 pub const CLIENT_DEBT_BURST_US: u64 = CLIENT_US_PER_WORK_UNIT * STALL_WORK_UNITS;
-/// Time without a further stall for each unit beyond [`STALL_WORK_UNITS`]. A firm's stalls then take 0.3% of the time.
-pub const STALL_US_PER_WORK_UNIT: u64 = 50;
+/// The stall debt up to which a firm is within its share. A firm that is charged at most this much in every period of this
+/// length never exceeds it.
+pub const STALL_WINDOW_US: u64 = 10_000_000;
+/// The least charge for a request above [`STALL_WORK_UNITS`]. The others' p99 depends on the number of stalls, which this
+/// limits to five a second.
+pub const STALL_CHARGE_MIN_US: u64 = 200_000;
+/// The charge for each unit beyond [`STALL_WORK_UNITS`] under rules version 2, which allows no stall debt.
+pub const V2_STALL_US_PER_WORK_UNIT: u64 = 50;
 
 /// The time at which all charged work is repaid.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,8 +74,31 @@ struct FirmWork {
 }
 
 impl FirmWork {
-    fn may_throttle(&self, now: Timestamp) -> bool {
-        self.stall_debt.get_remaining_us(now) > 0
+    /// Returns the time until the firm's stalling requests are within its share again.
+    fn get_stall_excess_us(&self, now: Timestamp, rules_version: RulesVersion) -> u64 {
+        let window_us = if rules_version >= RulesVersion::V3 {
+            STALL_WINDOW_US
+        } else {
+            0
+        };
+        self.stall_debt
+            .get_remaining_us(now)
+            .saturating_sub(window_us)
+    }
+
+    /// Charges a request whose `work_units` exceed [`STALL_WORK_UNITS`].
+    fn charge_stall(&mut self, now: Timestamp, rules_version: RulesVersion, work_units: u64) {
+        let duration_us = if rules_version >= RulesVersion::V3 {
+            work_units.max(STALL_CHARGE_MIN_US)
+        } else {
+            (work_units - STALL_WORK_UNITS).saturating_mul(V2_STALL_US_PER_WORK_UNIT)
+        };
+        self.stall_debt.add_us(now, duration_us);
+        self.stalled_at = now;
+    }
+
+    fn may_throttle(&self, now: Timestamp, rules_version: RulesVersion) -> bool {
+        self.get_stall_excess_us(now, rules_version) > 0
             || (self.debts.iter()).any(|debt| debt.get_remaining_us(now) >= FIRM_DEBT_BURST_US)
     }
 }
@@ -112,11 +141,14 @@ impl BatchWork {
             return Self::default();
         }
 
+        let rules_version = state.configuration.rules_version;
         let shares = &mut state.work_shares;
         shares.note_envelopes(batch);
         let is_contended = batch.timestamp < shares.contended_until;
         let firms = shares.firms.iter().take(state.configuration.firms.len());
-        let bits = firms.map(|firm| u32::from(is_contended && firm.may_throttle(batch.timestamp)));
+        let bits = firms.map(|firm| {
+            u32::from(is_contended && firm.may_throttle(batch.timestamp, rules_version))
+        });
         Self {
             is_contended,
             lone_units: 0,
@@ -173,11 +205,12 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
 
         let now = self.state.counters.timestamp;
         let firm = self.state.work_shares.firms[firm_index];
+        let excess_us = firm.get_stall_excess_us(now, self.state.configuration.rules_version);
         match self.classify_request(index, request) {
             WorkClass::Ordinary => return Admission::Execute,
             _ if !self.work.is_contended => return Admission::Throttle,
-            WorkClass::Stalling if firm.stall_debt.get_remaining_us(now) > 0 => {
-                return self.admit_after_stall(index, &firm);
+            WorkClass::Stalling if excess_us > 0 => {
+                return self.admit_after_stall(index, &firm, excess_us);
             }
             _ => {}
         }
@@ -208,7 +241,12 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
     }
 
     /// The debt of a stall can last seconds, and a waiting request would block the cancels behind it in its session.
-    fn admit_after_stall(&mut self, client: ClientIndex, firm: &FirmWork) -> Admission {
+    fn admit_after_stall(
+        &mut self,
+        client: ClientIndex,
+        firm: &FirmWork,
+        excess_us: u64,
+    ) -> Admission {
         let now = self.state.counters.timestamp;
         let throttled_since = self.state.clients[client].state.work.throttled_since;
         let Some(since) = throttled_since.filter(|since| *since >= firm.stalled_at) else {
@@ -219,8 +257,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         if now.0.saturating_sub(since.0) < REFUSAL_DELAY_US {
             return Admission::Throttle;
         }
-        let remaining_ms = firm.stall_debt.get_remaining_us(now).div_ceil(1000);
-        Admission::Refuse(ReachedLimit::WorkShare(remaining_ms))
+        Admission::Refuse(ReachedLimit::WorkShare(excess_us.div_ceil(1000)))
     }
 
     /// Charges `client` for a request that has executed.
@@ -245,16 +282,16 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         }
 
         let now = self.state.counters.timestamp;
+        let rules_version = self.state.configuration.rules_version;
         let registration = self.state.clients[client].registration;
         let firm = &mut self.state.work_shares.firms[registration.firm.to_index()];
         let shared_units = work_units.min(STALL_WORK_UNITS);
         firm.debts[usize::from(registration.is_firm_key())].add_us(now, shared_units);
         if work_units > shared_units {
-            let duration_us = (work_units - shared_units).saturating_mul(STALL_US_PER_WORK_UNIT);
-            firm.stall_debt.add_us(now, duration_us);
-            firm.stalled_at = now;
+            firm.charge_stall(now, rules_version, work_units);
         }
-        self.work.firm_mask |= u32::from(firm.may_throttle(now)) << registration.firm.0;
+        self.work.firm_mask |=
+            u32::from(firm.may_throttle(now, rules_version)) << registration.firm.0;
 
         // The limit lets a client that has stopped flooding recover soon.
         self.update_client(client, |state| {

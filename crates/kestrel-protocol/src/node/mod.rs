@@ -280,6 +280,7 @@ impl Node {
         match &result {
             ExecutionResult::ExecutedBatch { execution, .. } => {
                 self.charge_replies(&execution.replies);
+                self.pacer.set_pending_work(execution.has_pending_work);
                 if self.consensus.can_vote_on_proposals() && self.consensus.is_primary() {
                     let now = self.outbox.now.monotonic;
                     self.proposer

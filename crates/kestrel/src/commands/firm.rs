@@ -251,11 +251,16 @@ fn register_client(target: &TargetArguments, key_path: Option<PathBuf>) -> anyho
 fn revoke_client(target: &TargetArguments, keeps_orders: bool) -> anyhow::Result<()> {
     let connection = target.firm.connect()?;
     let client = ClientId(target.client);
-    execute_admin_operation(&connection, &AdminOperation::RevokeClient { client })?;
+    let operation = if keeps_orders {
+        AdminOperation::RevokeClient { client }
+    } else {
+        AdminOperation::RevokeClientAndCancelOrders { client }
+    };
+    let result = execute_admin_operation(&connection, &operation)?;
     print_notice!("revoked client {client}");
 
-    if !keeps_orders {
-        cancel_orders(&connection, client)?;
+    if let AdminResult::OrdersCanceled { count } = result {
+        print_canceled_count(client, count)?;
     }
     close_sessions(&connection, client, SessionId(0), SessionId(u32::MAX)).map(drop)
 }
@@ -405,6 +410,10 @@ fn cancel_orders(connection: &Connection, client: ClientId) -> anyhow::Result<()
     let count = cancel_in_pages(|_| {
         execute_for_client(connection, client, &Operation::CancelClientOrders)
     })?;
+    print_canceled_count(client, count)
+}
+
+fn print_canceled_count(client: ClientId, count: u64) -> anyhow::Result<()> {
     print_line!(
         "canceled {} of client {client}",
         format_count(count, "order")

@@ -296,10 +296,15 @@ pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
                     evidence,
                 };
                 let state = send_approval(connection, &approval)?;
-                if let QuorumChange::SuspendFirm(firm) = change
-                    && [APPLIED, IN_EFFECT].contains(&&*state)
-                {
-                    cancel_suspended_orders(connection, firm)?;
+                match (change, &*state) {
+                    (QuorumChange::SuspendFirm(firm), APPLIED) => {
+                        print_line!("canceled all orders of firm {firm}")?
+                    }
+                    // A suspension under rules version 2 has left the orders in the book.
+                    (QuorumChange::SuspendFirm(firm), IN_EFFECT) => {
+                        cancel_suspended_orders(connection, firm)?
+                    }
+                    _ => {}
                 }
                 Ok(state)
             }

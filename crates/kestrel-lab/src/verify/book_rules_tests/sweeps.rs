@@ -1,0 +1,62 @@
+//! A firm's share of large sweeps.
+
+use kestrel_protocol::engine::work::{STALL_CHARGE_MIN_US, STALL_WINDOW_US};
+
+use super::*;
+
+const SWEEP_ORDER_COUNT: u64 = STALL_WORK_UNITS + 1;
+
+#[test]
+fn firm_within_its_share_is_neither_delayed_nor_refused_after_its_sweeps() {
+    let mut venue = Venue::new();
+    venue.rest_sells(RIVAL, 12 * SWEEP_ORDER_COUNT);
+    for _ in 0..3 {
+        let unfillable = Command::Book(Operation::New(NewOrder {
+            time_in_force: TimeInForce::Fok,
+            ..venue.create_order(Side::Buy, 1000, venue.count_orders() as u64 + 1)
+        }));
+        let sweep = venue.create_buy(4 * SWEEP_ORDER_COUNT);
+        for command in [unfillable, sweep, unfillable] {
+            assert_eq!(
+                venue.execute_contended(FLOODER, &[command]),
+                [Answer::Executed]
+            );
+        }
+        venue.timestamp.0 += STALL_CHARGE_MIN_US;
+    }
+    assert_eq!(venue.count_orders(), 0);
+}
+
+/// Rests `order_count` orders at once, and sweeps them `step_us` later.
+fn sweep_after(venue: &mut Venue, step_us: u64, order_count: u64) -> Answer {
+    let sells = venue.create_sells(order_count.saturating_sub(venue.count_orders() as u64), 1);
+    for commands in sells.chunks(4000) {
+        venue.timestamp.0 -= BATCH_INTERVAL_US;
+        venue.execute_batch(&[(RIVAL, commands)]);
+    }
+    venue.timestamp.0 += step_us - BATCH_INTERVAL_US;
+    let sweep = venue.create_buy(order_count);
+    venue.execute_contended(FLOODER, &[sweep])[0]
+}
+
+#[test]
+fn flood_of_sweeps_is_paced_at_its_share_and_refused_far_beyond_it() {
+    const STEP_US: u64 = 10_000;
+    let mut venue = Venue::new();
+    let is_executed =
+        |_: &u64| sweep_after(&mut venue, STEP_US, SWEEP_ORDER_COUNT) == Answer::Executed;
+    let executed_count = (0..100).take_while(is_executed).count() as u64;
+    assert_eq!(
+        executed_count,
+        STALL_WINDOW_US / (STALL_CHARGE_MIN_US - STEP_US) + 1
+    );
+
+    let answer = sweep_after(&mut venue, 7 * STEP_US, REFUSAL_DELAY_US + 2 * STEP_US);
+    assert_eq!(answer, Answer::Executed);
+    let answers = [STEP_US, REFUSAL_DELAY_US, STEP_US]
+        .map(|step_us| sweep_after(&mut venue, step_us, SWEEP_ORDER_COUNT));
+    assert_eq!(
+        answers,
+        [Answer::Throttled, Answer::Refused, Answer::Executed]
+    );
+}
