@@ -136,6 +136,9 @@ impl Book {
                 if book.store.market.may_have_backlog && context.authority == Authority::Client {
                     book.remove_reachable_backlog(call, operation);
                 }
+                if book.has_drop_copies::<Sink>() {
+                    book.copy_target(call, operation);
+                }
                 let result = book.dispatch(call, operation);
                 if book.has_drop_copies::<Sink>() {
                     book.copy_basic_request(call, operation, &result);

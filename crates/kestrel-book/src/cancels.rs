@@ -1,11 +1,12 @@
 //! Cancels of one order, of a session's orders and of a client's orders.
 
 use kestrel_memory::Slot;
+use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::state_machine::EventSink;
 
 use crate::book::{Book, Call};
 use crate::firm_counts::FirmIndex;
-use crate::matching::summarize_order;
+use crate::matching::{require, summarize_order};
 use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, Owner, SESSION_LIST};
 use crate::{
@@ -57,6 +58,16 @@ impl Book {
         Side::ALL.into_iter().any(may_match_side)
     }
 
+    /// Refuses a mistyped `symbol`, whose mass cancel would succeed and leave the intended orders. A book that accepts any
+    /// symbol recognizes only the wrong letter case of an upper-case one.
+    fn check_canceled_symbol(&self, symbol: Symbol) -> Result<(), RejectReason> {
+        require(
+            self.resolve_symbol(symbol)?.is_some()
+                || self.store.find_listing(symbol.to_uppercase()).is_none(),
+            RejectReason::UnknownSymbol,
+        )
+    }
+
     /// Cancels the orders that match `symbol` and `side`, from `start` on in the list of the calling session. Returns
     /// their count, and the first order that it did not examine.
     pub(crate) fn cancel_session_orders(
@@ -66,6 +77,11 @@ impl Book {
         side: Option<Side>,
         start: Option<ClientOrderId>,
     ) -> Result<(u32, Option<ClientOrderId>), RejectReason> {
+        if let (Some(symbol), None) = (symbol, start)
+            && call.context.rules_version >= RulesVersion::V3
+        {
+            self.check_canceled_symbol(symbol)?;
+        }
         let mut slot = self.find_list_start(call.get_owner(), start)?;
         let firm = to_firm_index(call.context.firm);
         if !self.store.has_initial_rules() && !self.may_match(call.get_owner(), firm, symbol, side)
@@ -124,12 +140,15 @@ impl Book {
     }
 
     /// Removes an order that the request did not name, and tells its owner.
-    pub(crate) fn cancel_unsolicited(
+    pub(crate) fn cancel_unsolicited<Sink: EventSink>(
         &mut self,
-        call: &mut Call<impl EventSink>,
+        call: &mut Call<Sink>,
         slot: Slot,
         reason: CancelReason,
     ) {
+        if self.has_drop_copies::<Sink>() {
+            self.copy_order(call, slot);
+        }
         let order = &self.store.orders[slot];
         let key = self.store.levels[order.containers[LEVEL_LIST]].get_key();
         let timestamp = call.context.timestamp;

@@ -121,7 +121,7 @@ pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
         write_varint(level.price.0, output);
         write_varint(quantity, output);
         write_varint(level.order_count.into(), output);
-    } else if let EventKind::DropCopy(_) = event.kind {
+    } else if let EventKind::DropCopy(_) | EventKind::CopiedOrder(_) = event.kind {
         codec::encode_into(event, output);
     } else {
         let mut buffer = [0; Event::ENCODED_BYTES_MAX];

@@ -12,8 +12,8 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    ClientOrderId, ClientTag, DepthLevel, MarketStatus, Operation, OrderResult, OrderUpdate, Price,
-    Quantity, RejectReason, Side, Symbol,
+    ClientOrderId, ClientTag, DepthLevel, ListedOrder, MarketStatus, Operation, OrderResult,
+    OrderUpdate, Price, Quantity, RejectReason, Side, Symbol,
 };
 
 /// One effect of the operation at `position`. An effect of batch time, or of a firm's operation, has the next position.
@@ -24,7 +24,7 @@ pub struct Event {
 }
 
 impl Event {
-    /// An upper bound of the length of an encoded event other than an `OrderUpdate` or a `DropCopy`.
+    /// An upper bound of the length of an encoded event other than an `OrderUpdate`, a `DropCopy` or a `CopiedOrder`.
     pub const ENCODED_BYTES_MAX: usize = 112;
 
     /// Returns `None` for an `OrderUpdate`, and for an event that names no symbol.
@@ -44,6 +44,7 @@ impl Event {
                 CopiedChange::Execution(execution) => Some(execution.symbol),
                 CopiedChange::Cancellation(cancellation) => Some(cancellation.symbol),
             },
+            EventKind::CopiedOrder(ref copy) => Some(copy.order.state.symbol),
             EventKind::OrderUpdate(_)
             | EventKind::Marker(_)
             | EventKind::MarketStatus(_)
@@ -77,6 +78,7 @@ pub enum EventKind {
         is_engaged: bool,
     },
     DropCopy(Box<DropCopy>),
+    CopiedOrder(Box<CopiedOrder>),
 }
 
 /// Names a trade on both executions and in the public feed: the taker's position, and the number of its fill from 1.
@@ -124,7 +126,7 @@ impl<'de> Deserialize<'de> for TradeId {
     }
 }
 
-/// Reads a field that rules version 2 appends to an event. An event of version 1 ends before it, so a type with such a
+/// Reads a field that later rules append to an event. An event of earlier rules ends before it, so a type with such a
 /// field must be the last part of a binary encoding.
 fn read_appended_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
@@ -139,6 +141,15 @@ pub struct DropCopy {
     pub change: CopiedChange,
 }
 
+/// A resting order of a drop copy client's firm, just before it fills, is canceled, or is named by a cancel or replace.
+/// With it, the [`DropCopy`] of that change needs no earlier event. Rules version 3 emits it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopiedOrder {
+    pub client: ClientId,
+    pub session: SessionId,
+    pub order: ListedOrder,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CopiedChange {
@@ -149,6 +160,10 @@ pub enum CopiedChange {
         operation: Operation,
         tag: Option<ClientTag>,
         outcome: Result<OrderResult, RejectReason>,
+        /// Set for a tagged replace, from rules version 3 on.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[serde(deserialize_with = "read_appended_field")]
+        replaces_as_post_only: Option<bool>,
     },
     Execution(Execution),
     Cancellation(Cancellation),

@@ -47,8 +47,8 @@ pub use calendar::{
 pub use configuration::{BookConfiguration, ClientLimits};
 pub use csv_field::escape_formula;
 pub use event::{
-    CancelReason, Cancellation, CopiedChange, DepthUpdate, DropCopy, Event, EventKind, Execution,
-    Liquidity, Trade, TradeId,
+    CancelReason, Cancellation, CopiedChange, CopiedOrder, DepthUpdate, DropCopy, Event, EventKind,
+    Execution, Liquidity, Trade, TradeId,
 };
 pub use labels::{LabelError, OrderLabels};
 pub use listing::{

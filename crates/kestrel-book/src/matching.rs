@@ -268,7 +268,15 @@ impl Book {
     }
 
     #[inline]
-    fn fill_order(&mut self, call: &mut Call<impl EventSink>, taker: &mut Order, slot: Slot) {
+    fn fill_order<Sink: EventSink>(
+        &mut self,
+        call: &mut Call<Sink>,
+        taker: &mut Order,
+        slot: Slot,
+    ) {
+        if self.has_drop_copies::<Sink>() {
+            self.copy_order(call, slot);
+        }
         let mut maker = self.store.orders[slot];
         let LevelKey {
             symbol,

@@ -83,6 +83,10 @@ impl Book {
             self.remove_reachable_backlog(call, &request.operation);
         }
 
+        if self.has_drop_copies::<Sink>() {
+            self.copy_target(call, &request.operation);
+        }
+
         call.tagged = Some(Box::default());
         let outcome = match request.operation {
             Operation::New(order) => self.enter_tagged_order(call, &order, request),
@@ -109,7 +113,7 @@ impl Book {
         }
 
         if self.has_drop_copies::<Sink>() {
-            self.copy_request(call, &request.operation, Some(&request.tag), outcome);
+            self.copy_request(call, &request.operation, Some(request), outcome);
         }
 
         let updates = std::mem::take(&mut call.get_tagged_call().result_updates);

@@ -49,6 +49,10 @@ impl Symbol {
         self.0
     }
 
+    pub(crate) fn to_uppercase(self) -> Self {
+        Self(self.0.map(|byte| byte.to_ascii_uppercase()))
+    }
+
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.0)
             .expect("a symbol is ASCII")

@@ -383,6 +383,7 @@ impl Acceptor {
         };
         let Some(session) = connection.get_session() else {
             if now.monotonic >= connection.start_time + LOGON_TIMEOUT {
+                tracing::warn!(connection = id, timeout = ?LOGON_TIMEOUT, "closing a connection that has sent no Logon");
                 connection.close_connection();
             }
             return false;
@@ -394,6 +395,11 @@ impl Acceptor {
             return false;
         };
         close_if_refused(&mut call, readiness);
+        if is_writable {
+            call.continue_resend();
+        }
+        let has_resend_backlog = is_writable && call.session.is_resending();
+        let is_writable = is_writable && !call.session.is_resending();
         if let Some(notices) = application.get_notices().filter(|_| is_writable) {
             call.send_notices(notices);
         }
@@ -406,7 +412,7 @@ impl Acceptor {
             call.suspend_timeouts();
         }
         call.handle_timeouts();
-        may_send && call.store.count_unsent_messages() > 0
+        has_resend_backlog || may_send && call.store.count_unsent_messages() > 0
     }
 
     /// Returns an update of each connection that has been active since the previous call.

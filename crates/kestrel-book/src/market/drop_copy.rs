@@ -1,13 +1,14 @@
 //! Copies a firm's requests, fills and cancellations to its drop copy clients.
 
-use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_memory::Slot;
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::{Audience, Authority, EventSink};
 
 use crate::book::{Book, Call};
 use crate::store::Order;
 use crate::{
-    ClientTag, CopiedChange, DropCopy, EventKind, Operation, OperationResult, OrderResult,
-    RejectReason,
+    CopiedChange, CopiedOrder, DropCopy, EventKind, ListedOrder, Operation, OperationResult,
+    OrderResult, RejectReason, TaggedOperation,
 };
 
 impl Book {
@@ -35,6 +36,38 @@ impl Book {
         Sink::IS_ENABLED && !self.store.market.drop_copies.is_empty()
     }
 
+    /// Copies the order at `slot`, before it changes.
+    #[cold]
+    pub(crate) fn copy_order(&self, call: &mut Call<impl EventSink>, slot: Slot) {
+        if call.context.rules_version < RulesVersion::V3 {
+            return;
+        }
+        let Order { owner, firm, .. } = self.store.orders[slot];
+        for reader in self.store.market.iter_drop_copies(ReplicaId(firm.into())) {
+            call.emit_event(Audience::Client(reader), || {
+                EventKind::CopiedOrder(Box::new(CopiedOrder {
+                    client: owner.client,
+                    session: owner.session,
+                    order: ListedOrder {
+                        state: self.describe_state(slot),
+                        annotation: self.store.annotations.find_annotation(slot),
+                    },
+                }))
+            });
+        }
+    }
+
+    /// Copies the resting order that `operation` names, before `operation` executes.
+    #[cold]
+    pub(crate) fn copy_target(&self, call: &mut Call<impl EventSink>, operation: &Operation) {
+        if call.context.authority == Authority::Client
+            && let Some(id) = operation.get_target_id()
+            && let Some(slot) = self.store.find_order(call.get_owner(), id)
+        {
+            self.copy_order(call, slot);
+        }
+    }
+
     #[cold]
     pub(crate) fn copy_basic_request(
         &self,
@@ -51,18 +84,24 @@ impl Book {
         &self,
         call: &mut Call<impl EventSink>,
         operation: &Operation,
-        tag: Option<&ClientTag>,
+        tagged_request: Option<&TaggedOperation>,
         outcome: Result<OrderResult, RejectReason>,
     ) {
         let context = call.context;
         if context.authority == Authority::Client && operation.get_client_order_id().is_some() {
+            let tagged_replace = tagged_request.filter(|_| {
+                matches!(operation, Operation::Replace(_))
+                    && context.rules_version >= RulesVersion::V3
+            });
             self.emit_copies(call, context.firm, context.client, || {
                 CopiedChange::Request {
                     timestamp: context.timestamp,
                     session: context.session,
                     operation: *operation,
-                    tag: tag.cloned(),
+                    tag: tagged_request.map(|request| request.tag.clone()),
                     outcome,
+                    replaces_as_post_only: tagged_replace
+                        .map(|request| request.replaces_as_post_only),
                 }
             });
         }

@@ -4,6 +4,7 @@ mod incoming;
 mod logon;
 mod outgoing;
 mod queue;
+mod resend;
 mod schedule;
 mod timers;
 
@@ -15,6 +16,7 @@ use kestrel_protocol::ids::{Now, Timestamp};
 pub use self::incoming::is_sending_time_accurate;
 pub use self::outgoing::{OUTPUT_BYTES_MAX, Output, begin_rejection};
 pub use self::queue::{Content, QueuedMessage, SentRun};
+use self::resend::Resend;
 pub use self::schedule::SequenceDay;
 use crate::SessionConfig;
 use crate::message::Fields;
@@ -98,7 +100,12 @@ pub struct Session {
     /// The application messages that arrived while `unsent_reports_max` reports were waiting.
     excess_message_count: usize,
     /// The version of the notices that the trader has been sent.
-    notice_version: Option<u64>,
+    notice_version: u64,
+    /// When the latest notice was sent, until it counts as delivered.
+    notice_time: Option<Duration>,
+    /// A resend on this connection may have skipped notices.
+    has_gap_filled: bool,
+    resend: Option<Resend>,
 }
 
 impl Session {
@@ -121,12 +128,20 @@ impl Session {
             gap: None,
             probe: DeliveryProbe::default(),
             excess_message_count: 0,
-            notice_version: None,
+            notice_version: 0,
+            notice_time: None,
+            has_gap_filled: false,
+            resend: None,
         }
     }
 
     pub fn is_logged_on(&self) -> bool {
         self.phase == Phase::LoggedOn
+    }
+
+    /// New reports, notices and delivery probes wait for the end of a resend.
+    pub fn is_resending(&self) -> bool {
+        self.resend.is_some()
     }
 
     pub fn is_closed(&self) -> bool {

@@ -8,13 +8,15 @@ use super::message_type::{HEARTBEAT, LOGOUT, REJECT, SEQUENCE_RESET, TEST_REQUES
 use super::{Phase, QueuedMessage, SentRun, Session, SessionCall};
 use crate::message::{Fields, Header, Message};
 use crate::notices::Notices;
-use crate::store::{Coverage, Table};
+use crate::store::Coverage;
 use crate::tag::{self, Tag};
 use crate::validation::Violation;
 
 /// How long the gateway waits for the answer to its Logout.
 const LOGOUT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A connection with more unsent output is closed. A resend of all kept messages fits.
+/// A trader that still sends messages this long after a notice has received it.
+const NOTICE_DELIVERY_TIME: Duration = Duration::from_secs(60);
+/// A connection with more unsent output is closed.
 pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
 
 /// The messages of one round.
@@ -109,12 +111,26 @@ impl SessionCall<'_> {
 
     /// Sends the notices that the trader has not had on this connection.
     pub fn send_notices(&mut self, notices: &Notices) {
-        let version = Some(notices.get_version());
-        if self.session.is_logged_on() && self.session.notice_version != version {
-            let known_version = std::mem::replace(&mut self.session.notice_version, version);
-            for notice in notices.iter_notices(known_version) {
+        if !self.session.is_logged_on() {
+            return;
+        }
+        let known_version =
+            std::mem::replace(&mut self.session.notice_version, notices.get_version());
+        for notice in notices.iter_notices(known_version) {
+            if self
+                .store
+                .record_notice(notice, self.session.has_gap_filled)
+            {
                 self.send_session_message(notice.message_type, notice.fields.clone());
+                self.session.notice_time = Some(self.now.monotonic);
             }
+        }
+
+        let session = &mut *self.session;
+        let is_delivered =
+            |time: &mut Duration| session.last_received_time >= *time + NOTICE_DELIVERY_TIME;
+        if session.notice_time.take_if(is_delivered).is_some() {
+            self.store.forget_resumed_subjects();
         }
     }
 
@@ -129,7 +145,7 @@ impl SessionCall<'_> {
         if is_resend {
             end_index = end_index.min(counters.resend_end_index);
         }
-        if !self.session.is_logged_on() || first_index == end_index {
+        if !self.session.is_logged_on() || self.session.is_resending() || first_index == end_index {
             return;
         }
 
@@ -159,55 +175,10 @@ impl SessionCall<'_> {
             self.store.counters.first_unconfirmed_index = end_index;
         }
     }
-
-    /// Repeats the application messages of a range, and gap-fills the other numbers. A `last_number` of 0 means no end.
-    pub(super) fn resend_messages(&mut self, first_number: u64, last_number: u64) {
-        // An engine with a gap may answer a TestRequest before it has the earlier messages.
-        if std::mem::take(&mut self.session.probe.is_pending) {
-            self.session.probe.oldest_report_time = Some(self.now.monotonic);
-        }
-        self.session.output.needs_sync = true;
-        // The range may hold notices, which are gap-filled.
-        self.session.notice_version = self.session.notice_version.and(Some(0));
-
-        let requested_end = if last_number == 0 {
-            u64::MAX
-        } else {
-            last_number
-        };
-        let end_number = requested_end.min(self.store.counters.last_outgoing) + 1;
-        let mut next_number = first_number.max(1);
-        let first_run_number = self.store.find_last_key(Table::SentRuns, next_number);
-        let runs = self
-            .store
-            .iter_rows::<SentRun>(first_run_number.unwrap_or(0)..);
-
-        for (run_number, run) in runs.take_while(|(number, _)| *number < end_number) {
-            let indexes = run.first_index..run.first_index + run.message_count;
-            for (index, message) in self.store.iter_rows::<QueuedMessage>(indexes) {
-                let number = run_number + (index - run.first_index);
-                if (next_number..end_number).contains(&number) {
-                    let session = &mut *self.session;
-                    session.write_gap_fill(next_number, number, self.now);
-                    let original_time = Some(run.time);
-                    session.write_queued_message(
-                        &message,
-                        number,
-                        run.is_resend,
-                        self.now,
-                        original_time,
-                    );
-                    next_number = number + 1;
-                }
-            }
-        }
-        self.session
-            .write_gap_fill(next_number, end_number, self.now);
-    }
 }
 
 impl Session {
-    fn write_queued_message(
+    pub(super) fn write_queued_message(
         &mut self,
         message: &QueuedMessage,
         number: u64,
@@ -249,7 +220,7 @@ impl Session {
     }
 
     /// Skips the numbers from `first_number` to before `end_number`, if there are any.
-    fn write_gap_fill(&mut self, first_number: u64, end_number: u64, now: Now) {
+    pub(super) fn write_gap_fill(&mut self, first_number: u64, end_number: u64, now: Now) {
         if first_number < end_number {
             let fields = self
                 .logon_route

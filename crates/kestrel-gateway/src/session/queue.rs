@@ -48,7 +48,7 @@ impl Row for QueuedMessage {
 }
 
 /// Messages that were sent together, with consecutive numbers. Keyed by the first MsgSeqNum.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct SentRun {
     pub first_index: u64,
     pub message_count: u64,
@@ -116,6 +116,7 @@ impl SessionStore {
     pub(crate) fn find_unconfirmed_cursor(&self) -> Option<Cursor> {
         self.iter_rows::<QueuedMessage>(self.counters.first_unconfirmed_index..)
             .find_map(|(_, message)| message.cursor)
+            .or_else(|| self.find_backlog_cursor())
     }
 
     /// Records that the next `run.message_count` unsent messages have the numbers from `first_number`.

@@ -158,7 +158,10 @@ impl SessionCall<'_> {
 
     /// Sends a TestRequest if a report is unconfirmed and no probe has followed it.
     pub(super) fn probe_delivery(&mut self) {
-        if !self.session.is_logged_on() || self.session.probe.oldest_report_time.take().is_none() {
+        if !self.session.is_logged_on()
+            || self.session.is_resending()
+            || self.session.probe.oldest_report_time.take().is_none()
+        {
             return;
         }
 

@@ -25,10 +25,12 @@ pub enum Table {
     SentRuns,
     CopiedOrders,
     HeldExecutions,
+    CopyBacklog,
+    Announcements,
 }
 
 impl Table {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 10] = [
         Self::Requests,
         Self::Orders,
         Self::RetiredNames,
@@ -37,6 +39,8 @@ impl Table {
         Self::SentRuns,
         Self::CopiedOrders,
         Self::HeldExecutions,
+        Self::CopyBacklog,
+        Self::Announcements,
     ];
 }
 

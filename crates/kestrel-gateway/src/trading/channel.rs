@@ -252,15 +252,16 @@ impl Channel {
         position: Position,
         now: Timestamp,
     ) {
+        store.end_possible_resends();
         let counters = &mut store.counters;
-        counters.resend_end_index = counters.resend_end_index.min(counters.next_message_index);
         counters.history_start_time = counters.history_start_time.min(now);
         counters.needs_listing = false;
         // Each request consumes a position, so ids from here on are new even after the loss of the state.
         counters.last_id = counters.last_id.max(position.0);
 
         if let Some(listed_ids) = self.listed_ids.take() {
-            self.get_orders(store).reconcile_orders(&listed_ids, now);
+            self.get_orders(store)
+                .reconcile_orders(&listed_ids, position, now);
         }
         if std::mem::take(&mut store.counters.has_lost_refusals) {
             self.get_orders(store)
@@ -381,27 +382,24 @@ impl Channel {
         }
     }
 
+    pub fn get_unsent_reports_max(&self) -> u64 {
+        let limit = self.config.as_ref().map(|config| config.unsent_reports_max);
+        limit
+            .unwrap_or(SessionConfig::DEFAULT_UNSENT_REPORTS_MAX)
+            .get() as u64
+    }
+
     /// Other clients decide how many fills a resting order gets, so only its cancellation bounds the unsent reports.
     pub fn limit_unsent_reports(&mut self, store: &mut SessionStore) {
-        let unsent_reports_max = match &self.config {
-            Some(config) => config.unsent_reports_max,
-            None => SessionConfig::DEFAULT_UNSENT_REPORTS_MAX,
-        };
         let unsent_count = store.count_new_messages();
-        let is_overflowed = self.is_verified && unsent_count >= unsent_reports_max.get() as u64;
+        let is_overflowed = self.is_verified
+            && !store.counters.is_drop_copy
+            && unsent_count >= self.get_unsent_reports_max();
 
         if !std::mem::replace(&mut self.is_overflowed, is_overflowed) && is_overflowed {
             tracing::warn!(session = %store.id, unsent_count, "too many reports are unread");
-            if store.counters.is_drop_copy {
-                store.queue_overflow_notice();
-            } else {
-                self.get_orders(store).cancel_all_orders("UNREAD-REPORTS");
-            }
+            self.get_orders(store).cancel_all_orders("UNREAD-REPORTS");
         }
-    }
-
-    pub fn is_overflowed(&self) -> bool {
-        self.is_overflowed
     }
 }
 

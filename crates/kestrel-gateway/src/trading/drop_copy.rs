@@ -1,13 +1,13 @@
 //! Turns the copies of a firm's requests, fills and cancellations into the ExecutionReports of a drop copy session.
 //!
-//! A copied fill has no ClOrdID or Account, so the session keeps the firm's resting orders. A taker's fills precede the
-//! copy of their request, and are held until it arrives. An order that the session has not seen enter is described from
-//! its fill or cancellation, so no fill is ever skipped.
+//! The book precedes each change of a resting order with that order, so a report depends on no earlier request. A taker's
+//! fills precede the copy of their request, and are held until it arrives. The session also keeps the firm's resting
+//! orders, because the book has no OrderID and no notional for one without a tag, and rules version 2 copied no orders.
 
 use kestrel_book::{
-    Annotation, CancelCause, ClientOrderId, ClientTag, CopiedChange, DropCopy, EventKind,
-    Execution, Liquidity, NewOrder, Operation, OrderChange, OrderResult, OrderState, Price,
-    Quantity, Side, Symbol, TaggedOrder,
+    Annotation, CancelCause, ClientOrderId, ClientTag, CopiedChange, CopiedOrder, DropCopy, Event,
+    EventKind, Execution, Liquidity, NewOrder, Operation, OrderChange, OrderResult, OrderState,
+    Price, Quantity, Side, Symbol, TaggedOrder,
 };
 use kestrel_client::{ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
@@ -15,15 +15,13 @@ use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::fix_tag::{FixTag, build_plain_tag};
-use super::reports::{ABSENT_ORDER_ID, EXECUTION_REPORT, ExecutionId, format_order_change};
+use super::reports::{
+    ABSENT_ORDER_ID, EXECUTION_REPORT, ExecutionId, UNKNOWN_NOTIONAL, format_order_change,
+};
 use super::updates::{derive_change, describe_new_order};
 use crate::session::{Content, QueuedMessage};
 use crate::store::{Row, SessionStore, Table};
 use crate::tag;
-
-const OVERFLOW_HEADLINE: &str = "Execution reports are missing";
-const OVERFLOW_TEXT: &str = "The session has reached unsent_reports_max, and gets no copies until it has read \
-    its reports. Reconcile the fills with the venue's trade record.";
 
 /// Names an order in the firm.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,12 +40,12 @@ impl OrderAddress {
 }
 
 #[derive(Serialize, Deserialize)]
-struct CopiedOrder {
+struct StoredOrder {
     address: OrderAddress,
     order: TaggedOrder,
 }
 
-impl Row for CopiedOrder {
+impl Row for StoredOrder {
     const TABLE: Table = Table::CopiedOrders;
 }
 
@@ -67,7 +65,18 @@ fn convert_tag(tag: Option<&ClientTag>, id: ClientOrderId) -> ClientTag {
     }
 }
 
-/// Returns an order that the session has not seen enter. Its earlier fills count at `price`.
+/// Returns an order that the session has not seen enter, and for which the book has no annotation.
+fn annotate_unseen_order(state: OrderState) -> TaggedOrder {
+    let has_fills = state.cumulative_quantity.0 > 0;
+    let annotation = Annotation {
+        order_id: ABSENT_ORDER_ID,
+        notional: if has_fills { UNKNOWN_NOTIONAL } else { 0 },
+        tag: convert_tag(None, state.client_order_id),
+    };
+    TaggedOrder { state, annotation }
+}
+
+/// Returns an order that is known only from a fill or cancellation under rules version 2.
 fn describe_unseen_order(
     (id, symbol, side): (ClientOrderId, Symbol, Side),
     price: Price,
@@ -75,17 +84,10 @@ fn describe_unseen_order(
     cumulative_quantity: Quantity,
 ) -> TaggedOrder {
     let order = NewOrder::new(id, symbol, side, Some(price), open_quantity);
-    TaggedOrder {
-        state: OrderState {
-            cumulative_quantity,
-            ..OrderState::from_new_order(&order)
-        },
-        annotation: Annotation {
-            order_id: ABSENT_ORDER_ID,
-            notional: price.compute_notional(cumulative_quantity),
-            tag: convert_tag(None, id),
-        },
-    }
+    annotate_unseen_order(OrderState {
+        cumulative_quantity,
+        ..OrderState::from_new_order(&order)
+    })
 }
 
 /// The application of one event to a drop copy session.
@@ -100,17 +102,46 @@ struct CopyCall<'a> {
 }
 
 impl SessionStore {
-    /// Applies the event at `cursor`. Without `is_reported` it only changes the stored orders.
-    pub(super) fn apply_copy(
-        &mut self,
-        cursor: Cursor,
-        position: Position,
-        copy: &DropCopy,
-        is_reported: bool,
-    ) {
-        if cursor < self.counters.applied_cursor {
-            return;
+    /// Applies the event at `cursor` to a drop copy session, if it is a copy.
+    pub(crate) fn apply_copy(&mut self, cursor: Cursor, event: &Event) {
+        match &event.kind {
+            _ if cursor < self.counters.applied_cursor => {}
+            EventKind::CopiedOrder(copy) => self.store_copied_order(copy),
+            EventKind::DropCopy(copy) => self.apply_copied_change(cursor, event.position, copy),
+            _ => {}
         }
+    }
+
+    fn find_copied_order(&self, address: OrderAddress) -> Option<TaggedOrder> {
+        let row = self.find_row::<StoredOrder>(address.compute_key())?;
+        (row.address == address).then_some(row.order)
+    }
+
+    fn store_copied_order(&mut self, copy: &CopiedOrder) {
+        let state = copy.order.state;
+        let address = OrderAddress {
+            client: copy.client,
+            session: copy.session,
+            id: state.client_order_id,
+        };
+        let annotation = match &copy.order.annotation {
+            Some(annotation) => Some(Annotation {
+                tag: convert_tag(Some(&annotation.tag), address.id),
+                ..*annotation
+            }),
+            None => self
+                .find_copied_order(address)
+                .filter(|order| order.state.cumulative_quantity == state.cumulative_quantity)
+                .map(|order| order.annotation),
+        };
+        let order = match annotation {
+            Some(annotation) => TaggedOrder { state, annotation },
+            None => annotate_unseen_order(state),
+        };
+        self.put_row(address.compute_key(), &StoredOrder { address, order });
+    }
+
+    fn apply_copied_change(&mut self, cursor: Cursor, position: Position, copy: &DropCopy) {
         let (session, time) = match &copy.change {
             CopiedChange::Request {
                 session, timestamp, ..
@@ -119,7 +150,7 @@ impl SessionStore {
             CopiedChange::Cancellation(removal) => (removal.session, removal.timestamp),
         };
         let mut call = CopyCall {
-            is_reported: is_reported && cursor >= self.counters.reported_cursor,
+            is_reported: cursor >= self.counters.reported_cursor,
             store: self,
             cursor,
             position,
@@ -128,10 +159,6 @@ impl SessionStore {
             time,
         };
         call.apply_change(&copy.change);
-    }
-
-    pub(super) fn queue_overflow_notice(&mut self) {
-        self.queue_news(None, OVERFLOW_HEADLINE, OVERFLOW_TEXT);
     }
 }
 
@@ -167,9 +194,12 @@ impl CopyCall<'_> {
                 operation,
                 ref tag,
                 outcome: Ok(result),
+                replaces_as_post_only,
                 ..
             } => {
-                self.apply_request(operation, tag.as_ref(), result);
+                let change =
+                    self.describe_acceptance(operation, tag.as_ref(), replaces_as_post_only);
+                self.apply_request(operation, change, result);
             }
             CopiedChange::Request { .. } => {}
         }
@@ -178,10 +208,9 @@ impl CopyCall<'_> {
     fn apply_request(
         &mut self,
         operation: Operation,
-        tag: Option<&ClientTag>,
+        change: Option<OrderChange>,
         result: OrderResult,
     ) {
-        let change = self.describe_acceptance(operation, tag);
         if let Some(change) = &change {
             self.queue_report(change, ExecutionId::Outcome(self.position));
         }
@@ -210,12 +239,14 @@ impl CopyCall<'_> {
         }
     }
 
-    /// Returns `None` for the cancel or replace of an order that the session has not seen.
+    /// Returns `None` for the cancel or replace of an unseen order under rules version 2.
     fn describe_acceptance(
         &mut self,
         operation: Operation,
         tag: Option<&ClientTag>,
+        replaces_as_post_only: Option<bool>,
     ) -> Option<OrderChange> {
+        let is_tagged = tag.is_some();
         let tag = convert_tag(tag, operation.get_client_order_id()?);
         if let Operation::New(order) = &operation {
             return Some(OrderChange::Entered(describe_new_order(
@@ -227,7 +258,13 @@ impl CopyCall<'_> {
 
         let mut order = self.take_order(operation.get_target_id()?)?;
         let Operation::Replace(replacement) = operation else {
-            let cause = CancelCause::TaggedRequest(tag);
+            let has_cl_ord_id =
+                order.annotation.tag != convert_tag(None, order.state.client_order_id);
+            let cause = if has_cl_ord_id && !is_tagged {
+                CancelCause::UntaggedRequest
+            } else {
+                CancelCause::TaggedRequest(tag)
+            };
             return Some(OrderChange::Canceled { order, cause });
         };
         let earlier_quantity = if replacement.includes_fills {
@@ -237,6 +274,7 @@ impl CopyCall<'_> {
         };
         order.state.client_order_id = replacement.client_order_id;
         order.state.price = Some(replacement.price);
+        order.state.is_post_only = replaces_as_post_only.unwrap_or(order.state.is_post_only);
         order.state.open_quantity.0 = replacement.quantity.0.saturating_sub(earlier_quantity);
 
         let previous_tag = std::mem::replace(&mut order.annotation.tag, tag);
@@ -274,13 +312,10 @@ impl CopyCall<'_> {
 
     fn take_order(&mut self, id: ClientOrderId) -> Option<TaggedOrder> {
         let address = self.get_address(id);
-        let key = address.compute_key();
-        let row = self
-            .store
-            .find_row::<CopiedOrder>(key)
-            .filter(|row| row.address == address)?;
-        self.store.remove_row(Table::CopiedOrders, key);
-        Some(row.order)
+        let order = self.store.find_copied_order(address)?;
+        self.store
+            .remove_row(Table::CopiedOrders, address.compute_key());
+        Some(order)
     }
 
     /// Keeps `order` if it rests.
@@ -288,7 +323,7 @@ impl CopyCall<'_> {
         if order.state.open_quantity.0 > 0 {
             let address = self.get_address(order.state.client_order_id);
             self.store
-                .put_row(address.compute_key(), &CopiedOrder { address, order });
+                .put_row(address.compute_key(), &StoredOrder { address, order });
         }
     }
 

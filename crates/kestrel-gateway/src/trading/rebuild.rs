@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kestrel_book::{ClientOrderId, ListedOrder, TaggedOrder};
 use kestrel_client::Cursor;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{Position, Timestamp};
 
 use super::FixTag;
 use super::orders::{
@@ -31,6 +31,7 @@ impl SessionStore {
     /// Records that an earlier state directory has served the session.
     pub(crate) fn declare_state_lost(&mut self) {
         tracing::warn!(session = %self.id, "rebuilding the session from the cluster; its trader must reset the sequence numbers");
+        self.declare_notices_unknown();
         let counters = &mut self.counters;
         counters.needs_reset = true;
         counters.has_incomplete_history = true;
@@ -46,6 +47,7 @@ impl SessionStore {
     /// Records that the cluster no longer has some events that have been reported.
     pub(crate) fn declare_history_lost(&mut self) {
         self.declare_events_missed();
+        self.remove_rows_before(Table::CopyBacklog, u64::MAX);
         let counters = &mut self.counters;
         counters.has_lost_history = counters.has_missed_events;
         counters.applied_cursor = Cursor::default();
@@ -101,7 +103,12 @@ impl SessionOrders<'_> {
 
     /// Closes the open orders that the listing lacks, once the events up to it have been applied. After skipped events
     /// it also tells the trader which orders are open, and which requests have no known outcome.
-    pub fn reconcile_orders(&mut self, listed_ids: &BTreeSet<ClientOrderId>, now: Timestamp) {
+    pub fn reconcile_orders(
+        &mut self,
+        listed_ids: &BTreeSet<ClientOrderId>,
+        marker_position: Position,
+        now: Timestamp,
+    ) {
         let has_missed_events = std::mem::take(&mut self.store.counters.has_missed_events);
         if has_missed_events {
             let (headline, text) = if std::mem::take(&mut self.store.counters.has_lost_history) {
@@ -121,28 +128,37 @@ impl SessionOrders<'_> {
         for id in self.index.list_open_ids() {
             let is_listed = listed_ids.contains(&id);
             if !is_listed || has_missed_events {
-                let mut entry = self.find_order(id).expect("the index lists stored orders");
-                if !is_listed {
-                    entry.status = OrderStatus::Vanished;
-                    self.put_order(&entry);
+                let entry = self.find_order(id).expect("the index lists stored orders");
+                if is_listed {
+                    self.queue_status(&entry, now);
+                } else {
+                    self.close_vanished_order(entry, marker_position, now);
                 }
-                self.queue_status(&entry, now);
             }
         }
     }
 
     /// Queues a report of the order's state that no request has asked for.
     pub fn queue_status(&mut self, entry: &OrderEntry, now: Timestamp) {
-        let is_vanished = entry.status == OrderStatus::Vanished;
-        let mut report = ExecutionReport::from_order(&entry.order, entry.status, now);
-        if is_vanished {
-            let order_id = entry.order.annotation.order_id;
-            report.execution_type = code::DONE_FOR_DAY;
-            report.execution_id = ExecutionId::Removal { order_id };
-        }
+        let report = ExecutionReport::from_order(&entry.order, entry.status, now);
+        self.queue_report(&report, None);
+    }
 
-        let route = FixTag::from_tag(&entry.order.annotation.tag).format_route();
-        let text = is_vanished.then_some(VANISHED_TEXT);
+    /// Closes an order that the listing before the marker at `position` lacks.
+    fn close_vanished_order(&mut self, mut entry: OrderEntry, position: Position, now: Timestamp) {
+        entry.status = OrderStatus::Vanished;
+        self.put_order(&entry);
+        let order_id = entry.order.annotation.order_id;
+        let report = ExecutionReport {
+            execution_type: code::DONE_FOR_DAY,
+            execution_id: ExecutionId::Disappearance { order_id, position },
+            ..ExecutionReport::from_order(&entry.order, entry.status, now)
+        };
+        self.queue_report(&report, Some(VANISHED_TEXT));
+    }
+
+    fn queue_report(&mut self, report: &ExecutionReport<'_>, text: Option<&str>) {
+        let route = FixTag::from_tag(&report.order.annotation.tag).format_route();
         let fields = report.format_fields(route).add_optional(tag::TEXT, text);
         self.store.queue_fields(EXECUTION_REPORT, fields);
     }

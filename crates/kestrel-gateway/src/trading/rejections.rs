@@ -31,6 +31,7 @@ impl SessionStore {
                 .counters
                 .applied_cursor
                 .max(self.counters.reported_cursor)
+            || self.find_backlog_cursor().is_some()
         {
             return;
         }

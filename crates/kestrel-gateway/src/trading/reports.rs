@@ -4,14 +4,14 @@
 
 use kestrel_book::{
     CancelCause, CancelReason, Liquidity, Operation, OrderChange, OrderUpdate, Price, RejectReason,
-    Side, TaggedOrder, TimeInForce, TradeId,
+    Side, Symbol, TaggedOrder, TimeInForce, TradeId,
 };
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 
 use super::FixTag;
 use super::orders::{OrderEntry, OrderStatus};
-use super::refusal::Refusal;
+use super::refusal::{OrderRejectCode, Refusal};
 use super::updates::describe_new_order;
 use crate::message::{Fields, write_number};
 use crate::tag;
@@ -23,6 +23,8 @@ pub const MASS_CANCEL_REPORT: u8 = b'r';
 pub const NO_ORDER_ID: &str = "NONE";
 /// An `order_id` that is reported as [`NO_ORDER_ID`]. No position is this high.
 pub const ABSENT_ORDER_ID: u64 = u64::MAX;
+/// The `notional` of an order with fills at unknown prices. Its AvgPx is 0.
+pub const UNKNOWN_NOTIONAL: u128 = u128::MAX;
 
 /// Values of ExecType and of OrdStatus, which share most of their codes.
 pub mod code {
@@ -53,6 +55,8 @@ pub enum ExecutionId {
     },
     /// An order leaves the book once.
     Removal { order_id: u64 },
+    /// The listing before the marker at `position` lacked the order. Another gateway may have reported its removal.
+    Disappearance { order_id: u64, position: Position },
     /// A refusal by the gateway itself.
     Local {
         term: u64,
@@ -79,6 +83,9 @@ impl ExecutionId {
                 cumulative_quantity,
             } => &[("", Some(order_id)), ("-F", Some(cumulative_quantity))],
             Self::Removal { order_id } => &[("", Some(order_id)), ("-C", None)],
+            Self::Disappearance { order_id, position } => {
+                &[("", Some(order_id)), ("-D", Some(position.0))]
+            }
             Self::Local {
                 term,
                 session,
@@ -141,7 +148,10 @@ impl OrderStatus {
 
 /// Adds the AvgPx of `order`, cut to eight places.
 fn add_average_price(fields: Fields, order: &TaggedOrder) -> Fields {
-    let notional = order.annotation.notional;
+    let notional = match order.annotation.notional {
+        UNKNOWN_NOTIONAL => 0,
+        notional => notional,
+    };
     let quantity = u128::from(order.state.cumulative_quantity.0.max(1));
     let price = Price((notional / quantity) as u64);
     match notional % quantity * u128::from(Price::SCALE) / quantity {
@@ -240,6 +250,7 @@ impl<'a> ExecutionReport<'a> {
             TimeInForce::Gtd(_) | TimeInForce::Gtt(_) => b"6",
         };
         let fields = match state.time_in_force {
+            _ if state.price.is_none() => fields,
             TimeInForce::Gtd(date) => {
                 fields.add_value(tag::EXPIRE_DATE, date.to_string().replace('-', ""))
             }
@@ -269,6 +280,23 @@ pub fn format_update(position: Position, update: &OrderUpdate) -> (u8, Fields) {
             let fields =
                 format_mass_cancel(position, operation, FixTag::from_tag(tag), *canceled_count);
             return (MASS_CANCEL_REPORT, fields);
+        }
+        OrderChange::Rejected {
+            operation: Operation::MassCancel { symbol, .. },
+            tag,
+            reason,
+            ..
+        } => {
+            let tag = FixTag::from_tag(tag);
+            let request_fields = tag
+                .format_route()
+                .add_bytes(tag::CL_ORD_ID, tag.get_name())
+                .add_bytes(tag::MASS_CANCEL_REQUEST_TYPE, get_mass_cancel_type(*symbol))
+                .add_optional(tag::SYMBOL, *symbol);
+            return (
+                MASS_CANCEL_REPORT,
+                add_mass_cancel_refusal(request_fields, &(*reason).into()),
+            );
         }
         OrderChange::Rejected {
             operation: Operation::New(order),
@@ -375,6 +403,24 @@ fn add_change_details(fields: Fields, change: &OrderChange) -> Fields {
     }
 }
 
+fn get_mass_cancel_type(symbol: Option<Symbol>) -> &'static [u8] {
+    if symbol.is_some() { b"1" } else { b"7" }
+}
+
+/// Completes the OrderMassCancelReport that repeats `request_fields`.
+pub fn add_mass_cancel_refusal(request_fields: Fields, refusal: &Refusal) -> Fields {
+    let reason = match refusal.code {
+        OrderRejectCode::UnknownSymbol => b"1",
+        _ => b"0",
+    };
+    request_fields
+        .add_value(tag::ORDER_ID, NO_ORDER_ID)
+        .add_bytes(tag::MASS_CANCEL_RESPONSE, b"0")
+        .add_bytes(tag::MASS_CANCEL_REJECT_REASON, reason)
+        .add_number(tag::TOTAL_AFFECTED_ORDERS, 0)
+        .add_value(tag::TEXT, &refusal.text)
+}
+
 fn format_mass_cancel(
     position: Position,
     operation: &Operation,
@@ -385,7 +431,7 @@ fn format_mass_cancel(
         Operation::MassCancel { symbol, .. } => *symbol,
         _ => None,
     };
-    let request_type = if symbol.is_some() { b"1" } else { b"7" };
+    let request_type = get_mass_cancel_type(symbol);
     let canceled_count = tag.get_canceled_count() + u64::from(last_page_count);
 
     tag.format_route()

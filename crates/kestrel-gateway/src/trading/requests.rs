@@ -13,7 +13,7 @@ use super::orders::{NameHash, NameUse, OrderEntry, PendingRequest, Retirement, S
 use super::refusal::{OrderRejectCode, Refusal};
 use super::reports::{
     CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, MASS_CANCEL_REPORT,
-    NO_ORDER_ID, ORDER_CANCEL_REJECT, code,
+    NO_ORDER_ID, ORDER_CANCEL_REJECT, add_mass_cancel_refusal, code,
 };
 use super::terms::{parse_mass_cancel, parse_order, parse_side, refuse_unsupported};
 use super::updates::describe_new_order;
@@ -330,21 +330,13 @@ impl SessionOrders<'_> {
     }
 
     fn refuse_mass_cancel(&mut self, request: &Request<'_>, refusal: &Refusal) {
-        let reason = match refusal.code {
-            OrderRejectCode::UnknownSymbol => b"1",
-            _ => b"0",
-        };
-        let request_type = request.get_value(tag::MASS_CANCEL_REQUEST_TYPE);
-        let fields = request
-            .format_route()
-            .add_bytes(tag::CL_ORD_ID, request.get_value(tag::CL_ORD_ID))
-            .add_value(tag::ORDER_ID, NO_ORDER_ID)
-            .add_bytes(tag::MASS_CANCEL_REQUEST_TYPE, request_type)
-            .add_bytes(tag::MASS_CANCEL_RESPONSE, b"0")
-            .add_bytes(tag::MASS_CANCEL_REJECT_REASON, reason)
-            .add_number(tag::TOTAL_AFFECTED_ORDERS, 0)
-            .add_bytes(tag::SYMBOL, request.get_value(tag::SYMBOL))
-            .add_value(tag::TEXT, &refusal.text);
+        let echoed_tags = [tag::CL_ORD_ID, tag::MASS_CANCEL_REQUEST_TYPE, tag::SYMBOL];
+        let request_fields = echoed_tags
+            .into_iter()
+            .fold(request.format_route(), |fields, tag| {
+                fields.add_bytes(tag, request.get_value(tag))
+            });
+        let fields = add_mass_cancel_refusal(request_fields, refusal);
         self.store.queue_fields(MASS_CANCEL_REPORT, fields);
     }
 

@@ -82,6 +82,24 @@ fn create_anchor((cursor, event): &(Cursor, Event)) -> Anchor {
     }
 }
 
+/// Records in each session how far the stream has been applied, before the header's cursor moves back.
+pub fn advance_applied_cursors(store: &mut Store, includes_untracked: bool) {
+    let Header { cursor, anchor, .. } = store.header;
+    // The client has no event between the anchor and `cursor`, unless the history has changed.
+    let applied_cursor = [cursor, anchor.map(|anchor| anchor.cursor.next())];
+    let applied_cursor = applied_cursor
+        .into_iter()
+        .flatten()
+        .min()
+        .unwrap_or_default();
+    for id in store.list_sessions() {
+        let counters = &mut store.change_session(id).counters;
+        if counters.is_tracked || includes_untracked {
+            counters.applied_cursor = counters.applied_cursor.max(applied_cursor);
+        }
+    }
+}
+
 impl EventStream {
     pub fn new(history_cursor: Option<Cursor>, now: Duration) -> Self {
         Self {
@@ -106,6 +124,10 @@ impl EventStream {
         matches!(self.state, State::Checking { .. } | State::Following)
     }
 
+    pub fn is_following(&self) -> bool {
+        matches!(self.state, State::Following)
+    }
+
     pub fn needs_subscription(&self) -> bool {
         matches!(self.state, State::Unsubscribed)
     }
@@ -118,8 +140,10 @@ impl EventStream {
         self.state = State::Unsubscribed;
     }
 
-    /// Moves the start of the next subscription back to `cursor`, for a session without state.
+    /// Moves the start of the next subscription back to the batch of `cursor`, for a session without state. A copy's
+    /// report also needs the earlier events of its request.
     pub fn request_rebuild(&mut self, cursor: Cursor) {
+        let cursor = Cursor::from_sequence(cursor.sequence);
         self.rebuild_cursor = Some(
             self.rebuild_cursor
                 .map_or(cursor, |other| other.min(cursor)),
@@ -136,17 +160,7 @@ impl EventStream {
     ) {
         let Header { cursor, anchor, .. } = store.header;
         let rebuild_cursor = self.rebuild_cursor.take();
-        // The client has no event between the anchor and `cursor`, unless the history has changed.
-        let applied_cursor = [cursor, anchor.map(|anchor| anchor.cursor.next())];
-        let applied_cursor = applied_cursor.into_iter().flatten().min();
-        for id in store.list_sessions() {
-            let counters = &mut store.change_session(id).counters;
-            if counters.is_tracked || rebuild_cursor.is_none() {
-                counters.applied_cursor = counters
-                    .applied_cursor
-                    .max(applied_cursor.unwrap_or_default());
-            }
-        }
+        advance_applied_cursors(store, rebuild_cursor.is_none());
 
         let start_cursors = [
             cursor,

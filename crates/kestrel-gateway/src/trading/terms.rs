@@ -177,8 +177,8 @@ pub fn parse_order(message: &Message<'_>, id: ClientOrderId) -> Result<NewOrder,
     let quantity = parse_field(message, tag::ORDER_QTY, OrderRejectCode::IncorrectQuantity)?;
     let price = parse_price(message)?;
     let time_in_force = match parse_time_in_force(message)? {
-        // A market order never rests.
-        value if price.is_none() && value.is_resting() => TimeInForce::Gtc,
+        // A market order never rests. It keeps an explicit expiry, which the book checks.
+        TimeInForce::Day if price.is_none() => TimeInForce::Gtc,
         value => value,
     };
     let is_post_only = match message.get_value(tag::EXEC_INST) {

@@ -224,6 +224,7 @@ impl SessionOrders<'_> {
             OrderChange::Rejected {
                 operation: operation @ Operation::MassCancel { .. },
                 tag,
+                reason: RejectReason::UnknownOrder,
                 ..
             } => {
                 return self.continue_mass_cancel(*operation, tag, 0, None);
@@ -376,11 +377,12 @@ pub fn derive_change(mut order: TaggedOrder, event: &EventKind) -> Option<OrderC
             let skipped_quantity =
                 earlier_quantity.saturating_sub(order.state.cumulative_quantity.0);
             let price = order.state.price.unwrap_or_default();
-            order.annotation.notional += price.compute_notional(Quantity(skipped_quantity));
+            order.annotation.notional = (order.annotation.notional)
+                .saturating_add(price.compute_notional(Quantity(skipped_quantity)))
+                .saturating_add(fill.price.compute_notional(fill.quantity));
 
             order.state.open_quantity = fill.leaves_quantity;
             order.state.cumulative_quantity = fill.cumulative_quantity;
-            order.annotation.notional += fill.price.compute_notional(fill.quantity);
             Some(OrderChange::Filled {
                 order,
                 price: fill.price,

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use kestrel_book::{Date, MarketStatus, Symbol, SymbolInfo, format_timestamp};
 
 use super::access::Access;
+use crate::Store;
 use crate::notices::{Notices, VenueStatus};
 
 #[derive(Default)]
@@ -12,8 +13,8 @@ pub struct Venue {
     access: Access,
     /// As of the latest read, which follows each renewal of the lease.
     market: Option<MarketStatus>,
-    /// The symbols with an event since the public stream started. A page of symbols may be older than that event.
-    streamed_symbols: BTreeSet<Symbol>,
+    /// The symbols in an event or a page since the public stream started. A later page may be older than that event.
+    current_symbols: BTreeSet<Symbol>,
     notices: Notices,
 }
 
@@ -41,19 +42,35 @@ impl Venue {
         }
     }
 
+    /// The caller starts a listing of the symbols.
     pub fn handle_stream_start(&mut self) {
-        self.streamed_symbols.clear();
+        self.current_symbols.clear();
     }
 
     pub fn handle_symbol_event(&mut self, symbol: Symbol, is_halted: bool) {
-        self.streamed_symbols.insert(symbol);
+        self.current_symbols.insert(symbol);
         self.notices.set_symbol_status(symbol, is_halted);
     }
 
     pub fn handle_symbol_page(&mut self, page: &[SymbolInfo]) {
         for info in page {
-            if !self.streamed_symbols.contains(&info.symbol) {
+            if self.current_symbols.insert(info.symbol) {
                 self.notices.set_symbol_status(info.symbol, info.is_halted);
+            }
+        }
+    }
+
+    /// Handles the end of the pages. A book that accepts any symbol does not list one without orders, unless it is halted.
+    pub fn resume_unlisted_symbols(&mut self, store: &Store) {
+        let sessions = store.iter_sessions();
+        for symbol in sessions.flat_map(|session| session.iter_announced_symbols()) {
+            if self.current_symbols.insert(symbol) {
+                self.notices.set_symbol_status(symbol, false);
+            }
+        }
+        for symbol in Vec::from_iter(self.notices.iter_symbols()) {
+            if !self.current_symbols.contains(&symbol) {
+                self.notices.remove_symbol(symbol);
             }
         }
     }

@@ -12,10 +12,10 @@ use crate::recovery::{BUY, CONFIRMATION_DURATION};
 use crate::world::{ALPHA, BETA, World};
 
 const COPY_CLIENT: ClientId = ClientId(1);
-const COPY_HOST: usize = 1;
+pub const COPY_HOST: usize = 1;
 
 /// Moves BETA to a drop copy session.
-fn start_drop_copy(world: &mut World) {
+pub fn start_drop_copy(world: &mut World) {
     let operation = MarketOperation::SetDropCopy(true).encode();
     world.get_cluster().execute_operation(
         (COPY_CLIENT, SessionId(0)),
@@ -30,7 +30,7 @@ fn start_drop_copy(world: &mut World) {
 }
 
 /// Enters a sell order of another client of the firm, without a tag.
-fn enter_untagged_order(world: &mut World, id: u64, quantity: u64) {
+pub fn enter_untagged_order(world: &mut World, id: u64, quantity: u64) {
     let order = NewOrder::new(
         ClientOrderId(id),
         "X".parse().unwrap(),
@@ -99,7 +99,7 @@ fn fill_of_an_order_from_before_the_drop_copy_is_reported() {
         .expect_message("150=0");
     start_drop_copy(&mut world);
     enter_untagged_order(&mut world, 41, 3);
-    world.expect_message_of(BETA, "150=F|37=NONE|54=1|32=3|14=3|151=2|38=5");
+    world.expect_message_of(BETA, "150=F|11=a|54=1|32=3|14=3|151=2|38=5");
     world.expect_message_of(BETA, "150=0|11=41");
     world.expect_message_of(BETA, "150=F|11=41|39=2");
 }
@@ -127,27 +127,4 @@ fn lost_directory_repeats_only_the_unconfirmed_copies_with_their_ids() {
         world.expect_message_of(BETA, &format!("97=Y|17={execution_id}|11={name}"));
     }
     assert_eq!(world.traders[BETA].inbox.front(), None);
-}
-
-#[test]
-fn unread_copies_are_bounded_and_the_gap_is_announced() {
-    let mut world = World::start();
-    world.hosts[COPY_HOST].config.sessions[BETA].unsent_reports_max = 2.try_into().unwrap();
-    start_drop_copy(&mut world);
-    world.disconnect(BETA);
-    for id in 0..5 {
-        enter_untagged_order(&mut world, id, 1);
-        world.settle();
-    }
-
-    assert!(world.try_log_on(BETA, COPY_HOST, false));
-    enter_untagged_order(&mut world, 5, 1);
-    for expected in [
-        "11=0",
-        "11=1",
-        "35=B|148=Execution reports are missing",
-        "11=5",
-    ] {
-        world.expect_message_of(BETA, expected);
-    }
 }

@@ -1,6 +1,7 @@
 //! The whole gateway on a simulated disk and clock, with the real book behind a simulated cluster.
 
 mod cluster;
+mod copy_fidelity;
 mod day;
 mod drop_copy;
 mod failover;
@@ -13,4 +14,5 @@ mod recovery;
 mod refusals;
 mod resends;
 mod trader;
+mod venue_reports;
 mod world;

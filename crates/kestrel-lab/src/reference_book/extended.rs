@@ -3,14 +3,14 @@
 use foldhash::HashMap;
 use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
-    Annotation, CancelCause, CancelReason, ClientOrderId, ClientTag, EventKind, ExtendedOperation,
-    LISTED_ANNOTATION_BYTES, LISTED_EXPIRY_BYTES, LISTED_ORDER_BYTES, Lease, Liquidity,
-    ListedOrder, NOTES_PER_FIRM_MAX, Operation, OperationResult, OrderChange, OrderResult,
-    OrderState, OrderUpdate, PAGE_BYTES_MAX, PAGE_STARTS_MAX, Quantity, RESULT_UPDATES_MAX,
-    RejectReason, TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation, TaggedOrder, TaggedResult,
-    TimeInForce,
+    Annotation, CancelCause, CancelReason, ClientOrderId, ClientTag, CopiedOrder, EventKind,
+    ExtendedOperation, LISTED_ANNOTATION_BYTES, LISTED_EXPIRY_BYTES, LISTED_ORDER_BYTES, Lease,
+    Liquidity, ListedOrder, NOTES_PER_FIRM_MAX, Operation, OperationResult, OrderChange,
+    OrderResult, OrderState, OrderUpdate, PAGE_BYTES_MAX, PAGE_STARTS_MAX, Quantity,
+    RESULT_UPDATES_MAX, RejectReason, TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation, TaggedOrder,
+    TaggedResult, TimeInForce,
 };
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::quota::QuotaHolder;
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
@@ -256,6 +256,46 @@ fn apply_fill(
 }
 
 impl ReferenceBook {
+    /// Sends `order`, as it is before a change, to the drop copy clients of its firm.
+    pub(super) fn copy_order(&self, order: Order, emit: &mut impl EventHandler) {
+        let OrderKey {
+            client, session, ..
+        } = order.key;
+        for &(firm, reader) in &self.venue.drop_copies {
+            if self.rules_version >= RulesVersion::V3 && firm == self.venue.firms[&client] {
+                let tagged = self.extension.find_order(order.key);
+                let order = ListedOrder {
+                    state: order.to_state(),
+                    annotation: tagged.map(|tagged| tagged.annotation),
+                };
+                let copy = CopiedOrder {
+                    client,
+                    session,
+                    order,
+                };
+                emit(
+                    Audience::Client(reader),
+                    EventKind::CopiedOrder(copy.into()),
+                );
+            }
+        }
+    }
+
+    pub(super) fn copy_target(
+        &self,
+        context: &Context,
+        operation: &Operation,
+        emit: &mut impl EventHandler,
+    ) {
+        if !self.venue.drop_copies.is_empty()
+            && context.authority == Authority::Client
+            && let Some(id) = operation.get_target_id()
+            && let Some(order) = self.find_order(OrderKey::new(context, id))
+        {
+            self.copy_order(order, emit);
+        }
+    }
+
     fn collect_events(
         &mut self,
         context: &Context,
@@ -426,6 +466,7 @@ impl ReferenceBook {
         emit: &mut impl EventHandler,
     ) -> OperationResult {
         self.remove_reachable_backlog(context, &request.operation, emit);
+        self.copy_target(context, &request.operation, emit);
         let mut emitter = Emitter::new(context, emit);
         let outcome = self.apply_tagged(context, request, &mut emitter);
         if let Err(reason) = outcome {
@@ -444,13 +485,7 @@ impl ReferenceBook {
         let mut updates = emitter.own_updates;
         updates.truncate(RESULT_UPDATES_MAX);
         let result = OperationResult::Tagged(Box::new(TaggedResult { outcome, updates }));
-        (self.venue).copy_request(
-            context,
-            request.operation,
-            Some(&request.tag),
-            &result,
-            emit,
-        );
+        (self.venue).copy_request(context, request.operation, Some(request), &result, emit);
         result
     }
 

@@ -305,6 +305,7 @@ impl ReferenceBook {
             }
             self.work_units += 1;
             self.remove_order(maker.key);
+            self.copy_order(maker, emit);
             if taker.avoids(&maker) {
                 emit_cancellation(
                     &self.venue,

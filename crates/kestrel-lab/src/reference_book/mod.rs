@@ -197,6 +197,7 @@ impl ReferenceBook {
     ) -> OperationResult {
         self.begin_operation(context);
         self.remove_reachable_backlog(context, operation, emit);
+        self.copy_target(context, operation, emit);
         let result = if self.extension.has_orders() {
             self.execute_with_updates(context, operation, emit)
         } else {
@@ -291,6 +292,17 @@ impl ReferenceBook {
         start: Option<ClientOrderId>,
         emit: &mut impl EventHandler,
     ) -> Result<OperationResult, RejectReason> {
+        if context.rules_version >= RulesVersion::V3
+            && start.is_none()
+            && let Some(symbol) = symbol
+            && self.find_market(symbol)?.is_none()
+            && let Ok(upper_case) = symbol.as_str().to_uppercase().parse::<Symbol>()
+        {
+            require(
+                !self.markets.contains_key(&upper_case),
+                RejectReason::UnknownSymbol,
+            )?;
+        }
         let (mut orders, next) = self.get_page(context, start, MASS_CANCEL_ORDERS_MAX)?;
         if context.rules_version > RulesVersion::INITIAL && !self.may_match(context, symbol, side) {
             return Ok(self.cancel_orders(context, &[], None, CancelReason::MassCancel, emit));
@@ -333,6 +345,7 @@ impl ReferenceBook {
         self.work_units += orders.len() as u64;
         for order in orders {
             self.remove_order(order.key);
+            self.copy_order(*order, emit);
             emit_cancellation(&self.venue, context.timestamp, order, reason, emit);
             self.emit_depth(order, emit);
         }

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use kestrel_book::{
-    CancelReason, ClientRules, ClientTag, CopiedChange, Date, DropCopy, EventKind, KillSwitch,
-    MarketRules, MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult, Price,
-    RejectReason, Side, Symbol, SymbolRules, TimeInForce, compute_lease_timeout_min_us,
+    CancelReason, ClientRules, CopiedChange, Date, DropCopy, EventKind, KillSwitch, MarketRules,
+    MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult, Price, RejectReason, Side,
+    Symbol, SymbolRules, TaggedOperation, TimeInForce, compute_lease_timeout_min_us,
     compute_removal_budget,
 };
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context};
 
 use super::{EventHandler, Order, OrderKey, ReferenceBook, emit_cancellation, require};
@@ -182,7 +182,7 @@ impl Venue {
         &self,
         context: &Context,
         operation: Operation,
-        tag: Option<&ClientTag>,
+        tagged_request: Option<&TaggedOperation>,
         result: &OperationResult,
         emit: &mut impl EventHandler,
     ) {
@@ -191,7 +191,15 @@ impl Venue {
                 timestamp: context.timestamp,
                 session: context.session,
                 operation,
-                tag: tag.cloned(),
+                tag: tagged_request.map(|request| request.tag.clone()),
+                replaces_as_post_only: match (operation, tagged_request) {
+                    (Operation::Replace(_), Some(request))
+                        if context.rules_version >= RulesVersion::V3 =>
+                    {
+                        Some(request.replaces_as_post_only)
+                    }
+                    _ => None,
+                },
                 outcome: result
                     .get_reject_reason()
                     .map_or(Ok(result.get_quantities()), Err),
@@ -291,6 +299,7 @@ impl ReferenceBook {
         emit: &mut impl EventHandler,
     ) {
         let order = self.remove_order(key).expect("the order rests");
+        self.copy_order(order, emit);
         let mut events = Vec::new();
         let mut collect_event = |audience, event| events.push((audience, event));
         emit_cancellation(&self.venue, timestamp, &order, reason, &mut collect_event);

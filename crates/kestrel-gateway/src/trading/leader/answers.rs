@@ -65,6 +65,7 @@ impl Leader {
             }
             LinkEvent::PublicStreamStarted => {
                 venue.handle_stream_start();
+                self.symbol_listing_count += 1;
                 self.queue_market_operation(MarketOperation::ListSymbols { start: None });
             }
             LinkEvent::SymbolStatus { symbol, is_halted } => {
@@ -160,7 +161,9 @@ impl Leader {
         venue: &mut Venue,
     ) {
         match (self.control.take_completed(), result) {
-            (ExtendedOperation::Market(_), result) => self.handle_market_result(result, venue),
+            (ExtendedOperation::Market(_), result) => {
+                self.handle_market_result(result, store, venue)
+            }
             (ExtendedOperation::Mark(value), _) => {
                 let check = self
                     .stream
@@ -226,7 +229,7 @@ impl Leader {
         }
     }
 
-    fn handle_market_result(&mut self, result: OperationResult, venue: &mut Venue) {
+    fn handle_market_result(&mut self, result: OperationResult, store: &Store, venue: &mut Venue) {
         match result {
             OperationResult::Market(market) => {
                 self.venue_day.set_market(&market);
@@ -236,6 +239,11 @@ impl Leader {
                 venue.handle_symbol_page(&symbols);
                 if next.is_some() {
                     self.queue_market_operation(MarketOperation::ListSymbols { start: next });
+                } else {
+                    self.symbol_listing_count -= 1;
+                    if self.symbol_listing_count == 0 {
+                        venue.resume_unlisted_symbols(store);
+                    }
                 }
             }
             OperationResult::Client(client) if !client.is_drop_copy => {
@@ -304,16 +312,8 @@ impl Leader {
                 EventKind::Marker(value) => {
                     self.handle_marker(value, event.position, store, link)?
                 }
-                EventKind::DropCopy(copy) => {
-                    for &id in &self.drop_copy_ids {
-                        let channel = self
-                            .channels
-                            .get_mut(&id)
-                            .expect("the session has a channel");
-                        let session = store.change_session(id);
-                        channel.limit_unsent_reports(session);
-                        session.apply_copy(cursor, event.position, &copy, !channel.is_overflowed());
-                    }
+                EventKind::DropCopy(_) | EventKind::CopiedOrder(_) => {
+                    self.distribute_copy(cursor, &event, store)
                 }
                 EventKind::KillSwitch {
                     session,

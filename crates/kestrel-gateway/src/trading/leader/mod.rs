@@ -1,6 +1,7 @@
 //! The gateway during one term of the lease: it renews the lease, recovers its sessions, and trades.
 
 mod answers;
+mod copy_backlog;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub struct Leader {
     unread_note_count: usize,
     stream: EventStream,
     drop_copy_ids: Vec<SessionId>,
+    /// The listings of the symbols that have not reached their last page.
+    symbol_listing_count: usize,
     marker_count: u32,
     in_flight_count: usize,
     /// `None` while a renewal is unanswered.
@@ -56,6 +59,7 @@ impl Leader {
             unread_note_count: 0,
             stream: EventStream::new(term.history_cursor, link.get_time()),
             drop_copy_ids: Vec::new(),
+            symbol_listing_count: 0,
             marker_count: marker_seed,
             in_flight_count: 0,
             renewal_time: Some(Duration::ZERO),
@@ -176,6 +180,7 @@ impl Leader {
             self.queue_market_operation(MarketOperation::GetMarket);
             self.stream.renew_anchor_if_due(&mut self.control, now);
         }
+        self.replay_copy_backlogs(store);
         if self.stream.needs_subscription() && self.unread_note_count == 0 {
             store.header.is_moved = false;
             self.marker_count = self.marker_count.wrapping_add(1);
