@@ -98,7 +98,8 @@ pub struct Genesis {
     pub limits: Limits,
     /// The argument of [`crate::state_machine::StateMachine::create`].
     pub application: Vec<u8>,
-    /// The initial quotas of each firm. `None` is unlimited, and adds no byte to the encoding that the cluster id hashes.
+    /// The initial quotas of each firm. `None` adds no byte to the encoding that the cluster id hashes, and is unlimited
+    /// until rules version 3 applies [`Quotas::get_upgrade_defaults`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quotas: Option<Quotas>,
 }

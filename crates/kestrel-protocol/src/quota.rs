@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::Genesis;
 use crate::envelope::ENVELOPE_BYTES_MAX;
 use crate::ids::{ClientId, ReplicaId};
 use crate::state_machine::STALL_WORK_UNITS;
@@ -135,7 +136,7 @@ pub struct Quotas {
 }
 
 impl Quotas {
-    /// Those of a firm whose genesis names none, and of a client whose firm has set none.
+    /// Those of a client whose firm has set none and, before rules version 3, of a firm whose genesis names none.
     pub const UNLIMITED: Self = Self {
         clients: UNLIMITED,
         sessions: UNLIMITED,
@@ -178,6 +179,22 @@ impl Quotas {
         tag_bytes: 1 << 30,
         fills_per_order: UNLIMITED,
     };
+
+    /// Returns the least quotas that rules version 3 gives the firms of a `genesis` without quotas: those of a new cluster
+    /// of its kind. Only a development cluster has clients in its genesis. The two quotas that bound no memory stay
+    /// unlimited, because the state does not record a firm's use of them.
+    pub fn get_upgrade_defaults(genesis: &Genesis) -> Self {
+        let quotas = if genesis.clients.is_empty() {
+            Self::STANDARD
+        } else {
+            Self::DEVELOPMENT
+        };
+        Self {
+            log_bytes_per_second: UNLIMITED,
+            fills_per_order: UNLIMITED,
+            ..quotas
+        }
+    }
 
     pub fn validate(&self) -> Result<(), InvalidQuota> {
         (Resource::ALL.into_iter()).try_for_each(|resource| resource.check_quota(self[resource]))

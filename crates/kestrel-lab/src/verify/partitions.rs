@@ -144,7 +144,8 @@ impl PartitionedBook {
         configuration: &BookConfiguration,
         partition_count: usize,
     ) -> Self {
-        let quotas = cluster.genesis.quotas.unwrap_or(Quotas::UNLIMITED);
+        let quotas =
+            (cluster.genesis.quotas).unwrap_or(Quotas::get_upgrade_defaults(&cluster.genesis));
         let symbol_capacity = (configuration.symbols_max as usize)
             .saturating_sub(configuration.symbols.len())
             .min(quotas.symbols as usize);

@@ -12,7 +12,7 @@ use kestrel_protocol::engine::{REFUSAL_DELAY_US, RESERVE_DIVISOR, RESERVED_SESSI
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp,
 };
-use kestrel_protocol::quota::{QuotaHolder, Quotas};
+use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas, Resource, UNLIMITED};
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
 use kestrel_protocol::state_machine::Context;
 
@@ -127,6 +127,33 @@ impl Registry {
             let is_registered = id.0 > ClientId::from_firm(client.firm).0;
             client.is_revoked |= is_registered && client.key.has_small_order();
         }
+    }
+
+    /// Limits the unlimited resources of `firm`, and returns its quotas.
+    pub fn set_default_quotas(
+        &mut self,
+        firm: ReplicaId,
+        defaults: &Quotas,
+        book_usage: BookUsage,
+    ) -> Quotas {
+        let clients = self.clients.iter().filter(|(id, client)| {
+            client.firm == firm && !client.is_revoked && **id != ClientId::from_firm(firm)
+        });
+        let client_count = clients.count() as u64;
+
+        let firm = &mut self.firms[firm.to_index()];
+        for resource in Resource::ALL {
+            let amount = match resource {
+                Resource::Clients => client_count,
+                Resource::Sessions => firm.session_count,
+                Resource::CachedResults => firm.unacknowledged_count,
+                _ => book_usage.get_amount(resource).unwrap_or(0),
+            };
+            if firm.quotas[resource] == UNLIMITED {
+                firm.quotas[resource] = defaults[resource].max(amount * 5 / 4);
+            }
+        }
+        firm.quotas
     }
 
     pub fn get_client(&mut self, id: ClientId) -> &mut Client {

@@ -10,7 +10,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::{ClientId, Epoch, Position, RulesVersion, SessionId};
-use kestrel_protocol::quota::{QuotaHolder, Quotas};
+use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas};
 use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context, WorkClass};
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,10 @@ pub(super) enum BookEffect<'a> {
 
 /// The book and the shares of work.
 pub(super) trait StepHandler {
+    fn get_book_mut(&mut self) -> Option<&mut ReferenceBook> {
+        None
+    }
+
     fn begin_batch(&mut self, _batch: &BatchContext) {}
 
     fn admit_step(&mut self, _step: &Step<'_>) -> Admission {
@@ -164,6 +168,12 @@ impl SessionRules {
         if self.rules_version == RulesVersion::INITIAL && rules_version > RulesVersion::INITIAL {
             self.registry.leave_initial_rules(&self.cluster);
         }
+        if self.rules_version < RulesVersion::V3
+            && rules_version >= RulesVersion::V3
+            && self.cluster.genesis.quotas.is_none()
+        {
+            self.set_default_quotas(handler.get_book_mut());
+        }
         self.rules_version = rules_version;
         self.registry.approvals.set_time(batch.timestamp);
         if let BatchKind::ViewStart(view) = batch.kind {
@@ -184,6 +194,18 @@ impl SessionRules {
                 |request: &Request<'_>| request.action.get_first_rules_version() <= rules_version;
             for request in envelope.iter_requests().take_while(is_known) {
                 self.admit_request(envelope.get_client(), &request, batch, handler);
+            }
+        }
+    }
+
+    fn set_default_quotas(&mut self, mut book: Option<&mut ReferenceBook>) {
+        let defaults = Quotas::get_upgrade_defaults(&self.cluster.genesis);
+        for firm in self.cluster.iter_replicas() {
+            let holder = QuotaHolder::Firm(firm);
+            let usage = (book.as_ref()).map_or(BookUsage::default(), |book| book.get_usage(holder));
+            let quotas = self.registry.set_default_quotas(firm, &defaults, usage);
+            if let Some(book) = &mut book {
+                book.set_quotas(holder, quotas);
             }
         }
     }
@@ -350,6 +372,10 @@ impl BookHandler<'_> {
 }
 
 impl StepHandler for BookHandler<'_> {
+    fn get_book_mut(&mut self) -> Option<&mut ReferenceBook> {
+        Some(self.book)
+    }
+
     fn begin_batch(&mut self, batch: &BatchContext) {
         self.book
             .begin_batch(batch, &mut create_event_logger(&mut self.client_log));

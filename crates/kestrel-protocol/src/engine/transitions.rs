@@ -5,7 +5,8 @@ use super::execution::Executor;
 use super::undo::Change;
 use super::work::BatchWork;
 use crate::batch::{Batch, BatchKind};
-use crate::ids::Timestamp;
+use crate::ids::{RulesVersion, Timestamp};
+use crate::quota::{QuotaHolder, Quotas, Resource, UNLIMITED};
 use crate::state_machine::{EventSink, StateMachine};
 
 impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
@@ -16,6 +17,12 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         {
             if self.state.configuration.has_initial_rules() {
                 self.revoke_weak_keys();
+            }
+            if self.state.configuration.rules_version < RulesVersion::V3
+                && version >= RulesVersion::V3
+                && self.cluster.genesis.quotas.is_none()
+            {
+                self.set_default_quotas();
             }
             self.update_configuration(|configuration| configuration.rules_version = version);
         }
@@ -42,6 +49,27 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         self.undo.record_change(Change::Configuration(previous));
         update(&mut self.state.configuration);
         self.state.apply_firm_quotas();
+    }
+
+    /// Replaces each unlimited quota with its default, or with a quarter more than the firm's usage if that is higher.
+    fn set_default_quotas(&mut self) {
+        let defaults = Quotas::get_upgrade_defaults(&self.cluster.genesis);
+        for firm in self.cluster.iter_replicas() {
+            let usage = *self.state.clients.get_firm_usage(firm);
+            let book_usage = self.state.state_machine.get_usage(QuotaHolder::Firm(firm));
+            self.update_configuration(|configuration| {
+                let quotas = &mut configuration.firms[firm.to_index()].quotas;
+                for resource in Resource::ALL {
+                    if quotas[resource] == UNLIMITED
+                        && let Some(amount) = usage
+                            .get_amount(resource)
+                            .or(book_usage.get_amount(resource))
+                    {
+                        quotas[resource] = defaults[resource].max(amount + amount / 4);
+                    }
+                }
+            });
+        }
     }
 
     /// The initial rules let a firm register a key for which anyone can sign.

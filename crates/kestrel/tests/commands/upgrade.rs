@@ -115,7 +115,10 @@ fn upgrade_keeps_orders_clients_limits_and_halts_and_restores_a_released_backup(
     fixture.expect_failure("firm register 1000001 --firm 0", "already registered");
     fixture.expect_failure("order list --client 1000002", "revoked");
 
-    assert!(fixture.read_json("firm quotas --firm 0")["sessions"]["quota"].is_null());
+    assert_eq!(
+        fixture.read_json("firm quotas --firm 0")["sessions"]["quota"],
+        kestrel_protocol::quota::Quotas::DEVELOPMENT.sessions
+    );
     for firm in 0..5 {
         fixture.run(&format!(
             "firm approve quotas sessions=1 --of-firms 0 --firm {firm}"
