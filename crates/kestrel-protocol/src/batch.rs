@@ -42,17 +42,20 @@ pub enum BatchKind {
     ViewStart(View),
     /// Requests under the given rules. The first batch of a higher version switches the state to it (rule O9).
     Requests(RulesVersion),
+    /// The empty batch that announces a large step of time (rule F4). It keeps the timestamp and the rules of its
+    /// parent. Its certificate shows that a quorum has compared the announced time with their clocks.
+    ClockCheck(Timestamp),
 }
 
 impl BatchKind {
-    /// The kind of every proposed batch.
+    /// The kind of every proposed batch that may hold requests.
     pub const PROPOSED: Self = Self::Requests(RulesVersion::CURRENT);
 
     /// Returns the rules under which the batch's requests execute, or `None` if it cannot hold requests.
     pub fn get_rules_version(self) -> Option<RulesVersion> {
         match self {
             Self::InitialRequests => Some(RulesVersion::INITIAL),
-            Self::ViewStart(_) => None,
+            Self::ViewStart(_) | Self::ClockCheck(_) => None,
             Self::Requests(version) => Some(version),
         }
     }
@@ -65,6 +68,16 @@ pub struct BatchContent {
     pub timestamp: Timestamp,
     pub kind: BatchKind,
     pub envelopes: Vec<Envelope>,
+}
+
+impl BatchContent {
+    /// Returns the time that a replica compares with its clock before it votes for the batch.
+    pub fn get_checked_time(&self) -> Timestamp {
+        match self.kind {
+            BatchKind::ClockCheck(announced_time) => announced_time,
+            _ => self.timestamp,
+        }
+    }
 }
 
 /// A batch with its digests, which are computed on construction and on decoding.

@@ -43,6 +43,8 @@ pub(in crate::node) struct Chain {
     final_point: HistoryPoint,
     /// `None` while the executor installs a checkpoint.
     final_timestamp: Option<Timestamp>,
+    /// `get_checked_time` of the last final batch, or its timestamp if only a checkpoint is known.
+    final_checked_time: Timestamp,
     /// Consecutive batches that are not final, or whose result has not arrived.
     issued: VecDeque<IssuedBatch>,
     speculative_bytes: usize,
@@ -65,6 +67,7 @@ impl Chain {
             tree,
             final_point,
             final_timestamp: Some(final_timestamp),
+            final_checked_time: final_timestamp,
             issued: VecDeque::new(),
             speculative_bytes: 0,
             outstanding_sizes: VecDeque::new(),
@@ -121,6 +124,12 @@ impl Chain {
         timestamp
             .or(self.final_timestamp)
             .expect("a node that installs a checkpoint is congested")
+    }
+
+    /// Returns `get_checked_time` of the last batch of `point`, which is the final history or in the tree.
+    pub(super) fn get_checked_time(&self, point: &HistoryPoint) -> Timestamp {
+        let batch = self.tree.get_batch(point);
+        batch.map_or(self.final_checked_time, |batch| batch.get_checked_time())
     }
 
     fn find_index(&self, sequence: Sequence) -> Option<usize> {
@@ -261,6 +270,7 @@ impl Chain {
 
         self.final_point = statement.point;
         self.final_timestamp = Some(self.issued[index].batch.timestamp);
+        self.final_checked_time = self.issued[index].batch.get_checked_time();
         self.speculative_bytes -= batches.iter().map(|batch| batch.get_size()).sum::<usize>();
         self.tree.drop_through(statement.point.sequence);
 
@@ -326,5 +336,6 @@ impl Chain {
 
     pub(super) fn finish_install(&mut self, timestamp: Timestamp) {
         self.final_timestamp = Some(timestamp);
+        self.final_checked_time = timestamp;
     }
 }

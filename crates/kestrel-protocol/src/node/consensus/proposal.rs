@@ -53,19 +53,29 @@ impl Consensus {
             && self.can_vote_on_proposals()
             && self.can_extend_chain(envelope_bytes + BATCH_OVERHEAD_BYTES)
             && !self.is_congested(outbox)
-            && self.compute_uncertified_time_us() <= UNCERTIFIED_TIME_MAX_US
+            && !self.awaits_certificate(outbox)
     }
 
-    fn compute_uncertified_time_us(&self) -> u64 {
-        let tip = self.chain.get_timestamp(&self.get_tip());
-        let certified = self.chain.get_timestamp(&self.get_certified().point);
-        tip.0.saturating_sub(certified.0)
+    /// Returns whether batch time may advance only after a certificate of the batches that are in flight.
+    fn awaits_certificate(&self, outbox: &Outbox) -> bool {
+        if self.get_tip() == self.get_certified().point {
+            return false;
+        }
+        let rule = self.create_timestamp_rule(&self.get_tip(), outbox);
+        rule.parent.0.saturating_sub(rule.certified.0) > UNCERTIFIED_TIME_MAX_US
+            || rule.needs_clock_check(rule.choose_timestamp())
+    }
+
+    /// Returns whether the next proposal is a [`BatchKind::ClockCheck`], which holds no envelope.
+    pub fn needs_clock_check(&self, outbox: &Outbox) -> bool {
+        let rule = self.create_timestamp_rule(&self.get_tip(), outbox);
+        rule.needs_clock_check(rule.choose_timestamp())
     }
 
     /// Closes a batch of verified `submissions`, sends it and votes for it.
     ///
     /// # Panics
-    /// Unless [`Self::can_propose`].
+    /// Unless [`Self::can_propose`], or if [`Self::needs_clock_check`] and `submissions` is not empty.
     pub fn propose(
         &mut self,
         submissions: Vec<Submission>,
@@ -86,12 +96,18 @@ impl Consensus {
         let backup_macs: Vec<_> = self.identity.iter_peers().map(collect_macs).collect();
 
         let parent = self.get_tip();
+        let rule = self.create_timestamp_rule(&parent, outbox);
+        let (timestamp, kind) = match rule.choose_timestamp() {
+            time if rule.needs_clock_check(time) => {
+                assert!(submissions.is_empty(), "a clock check holds no envelope");
+                (rule.parent, BatchKind::ClockCheck(time))
+            }
+            time => (time, BatchKind::PROPOSED),
+        };
         let batch = Arc::new(Batch::from(BatchContent {
             parent,
-            timestamp: self
-                .create_timestamp_rule(&parent, outbox)
-                .choose_timestamp(),
-            kind: BatchKind::PROPOSED,
+            timestamp,
+            kind,
             envelopes: submissions
                 .into_iter()
                 .map(|submission| submission.envelope)

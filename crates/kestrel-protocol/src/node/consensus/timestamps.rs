@@ -11,13 +11,22 @@
 //! | More | steps back | a step back |
 //!
 //! The overlap lets replicas whose clocks differ by up to half of `skew` agree at each boundary.
+//!
+//! A start history can hold a batch that only `f + 1` replicas have voted for (rule V3), so their clocks alone must not
+//! move time far. A timestamp therefore stays near the time of the voter's certificate, and a longer step needs a
+//! certified [`crate::batch::BatchKind::ClockCheck`] first.
 
 use crate::ids::Timestamp;
+
+/// The lower bound of the step that needs no clock check. It exceeds the interval between an idle cluster's batches.
+const UNCHECKED_STEP_MIN_US: u64 = 2_000_000;
 
 /// The readings from which a batch's timestamp is chosen or checked.
 #[derive(Clone, Copy)]
 pub(super) struct TimestampRule {
     pub parent: Timestamp,
+    /// The checked time of the replica's highest certified batch. It is 0 until the first batch with a time is certified.
+    pub certified: Timestamp,
     pub clock: Timestamp,
     pub skew_max_us: u64,
 }
@@ -33,6 +42,13 @@ impl TimestampRule {
         } else {
             self.clock.max(self.parent)
         }
+    }
+
+    /// Returns whether `timestamp` is too far from `certified` for any batch. Twice `skew_max_us` covers the round trip
+    /// of a clock check on every network on which a proposal arrives in time.
+    pub fn needs_clock_check(&self, timestamp: Timestamp) -> bool {
+        let step_max_us = UNCHECKED_STEP_MIN_US.max(self.skew_max_us.saturating_mul(2));
+        self.certified != Timestamp(0) && timestamp.0.abs_diff(self.certified.0) > step_max_us
     }
 
     /// Returns whether a backup may vote for a batch with `timestamp`. A refused batch can still be adopted with a
@@ -61,6 +77,7 @@ mod tests {
     fn create_rule(parent: u64, clock: u64) -> TimestampRule {
         TimestampRule {
             parent: Timestamp(parent),
+            certified: Timestamp(parent),
             clock: Timestamp(clock),
             skew_max_us: SKEW_US,
         }

@@ -1,0 +1,146 @@
+//! Batch time follows a step of the clocks only if a quorum of them has made it (rule F4).
+
+use kestrel_book::{
+    ClientOrderId, NewOrder, Operation, OperationResult, Price, Quantity, Side, TimeInForce,
+};
+use kestrel_lab::simulator::check::history::FinalOutcome;
+use kestrel_lab::simulator::{Configuration, Endpoint, MessageKind, World};
+use kestrel_protocol::batch::BatchKind;
+use kestrel_protocol::cluster::Limits;
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::status::ReplicaState;
+
+use crate::support::*;
+
+const SECOND_US: i64 = 1_000_000;
+const DAY_US: i64 = 86_400 * SECOND_US;
+const ORDER_ID: ClientOrderId = ClientOrderId(1);
+
+fn execute_operation(world: &mut World, operation: Operation) -> OperationResult {
+    let request = world.submit_operation(0, codec::encode(&operation));
+    match world.wait_for_completion(request).unwrap().outcome {
+        FinalOutcome::Executed { result, .. } => codec::decode(&result).unwrap(),
+        outcome => panic!("expected an executed request, got {outcome:?}"),
+    }
+}
+
+fn start_with_day_order(seed: u64) -> World {
+    let configuration = Configuration {
+        seed,
+        limits: Limits::default(),
+        ..Configuration::new(7)
+    };
+    let mut world = World::start(configuration).unwrap();
+    let symbol = "CLOCK".parse().unwrap();
+    let order = NewOrder {
+        time_in_force: TimeInForce::Day,
+        ..NewOrder::new(ORDER_ID, symbol, Side::Buy, Some(Price(100)), Quantity(10))
+    };
+    assert!(execute_operation(&mut world, Operation::New(order)).is_accepted());
+    world.run_for(to_duration(10)).unwrap();
+    world
+}
+
+fn is_order_resting(world: &mut World) -> bool {
+    execute_operation(world, Operation::GetOrder(ORDER_ID)).is_accepted()
+}
+
+/// Offsets the clocks of `nodes` for `duration_ms`, while client 1 has a request pending.
+fn step_clocks(world: &mut World, nodes: &[usize], offset_us: i64, duration_ms: u64) {
+    for &node in nodes {
+        world.set_clock_offset(node, offset_us);
+    }
+    world.submit_operation(1, codec::encode(&Operation::GetOrder(ORDER_ID)));
+    world.run_for(to_duration(duration_ms)).unwrap();
+    for &node in nodes {
+        world.set_clock_offset(node, 0);
+    }
+}
+
+/// Asserts that the day order rests, and that no request has executed at a wrong time.
+fn assert_step_had_no_effect(world: &mut World, label: &str) {
+    assert!(is_order_resting(world), "{label}: the order has expired");
+    let now = world.get_wall_time();
+    for request in world.replay_history() {
+        let error_us = request.timestamp.0.abs_diff(now.0);
+        assert!(
+            error_us < 10 * SECOND_US as u64,
+            "{label}: a request's timestamp is wrong by {error_us} us"
+        );
+    }
+}
+
+#[test]
+fn three_wrong_clocks_do_not_move_batch_time() {
+    for offset_us in [DAY_US, -DAY_US, 30 * SECOND_US, -30 * SECOND_US] {
+        for seed in 0..40 {
+            let mut world = start_with_day_order(seed);
+            let nodes = [0, 1, 2].map(|distance| get_backup(&world, distance));
+            step_clocks(&mut world, &nodes, offset_us, 100);
+            assert_step_had_no_effect(&mut world, &format!("offset {offset_us} us, seed {seed}"));
+        }
+    }
+}
+
+/// The primary and its successor use the wrong replica's time, and the successor ignores two correct reports.
+#[test]
+fn two_byzantine_replicas_and_one_wrong_clock_do_not_move_batch_time() {
+    for offset_us in [-DAY_US, DAY_US] {
+        let mut world = start_with_day_order(0);
+        let impaired_node = get_backup(&world, 4);
+        world.set_clock_offset(impaired_node, offset_us);
+        world
+            .wait_until("the replica reports its wrong clock", |world| {
+                get_running_status(world, impaired_node).state == ReplicaState::Impaired
+            })
+            .unwrap();
+        assert!(is_order_resting(&mut world));
+        world.run_for(to_duration(50)).unwrap();
+
+        let faulty_nodes = [world.get_primary(), get_backup(&world, 1)];
+        for node in faulty_nodes {
+            world.mark_faulty(node);
+        }
+        let ignored_sources = [2, 3].map(|distance| Endpoint::Node(get_backup(&world, distance)));
+        drop_packets(&mut world, move |packet| {
+            packet.payload.get_kind() == MessageKind::ViewChange
+                && ignored_sources.contains(&packet.source)
+        });
+
+        step_clocks(&mut world, &faulty_nodes, offset_us, 10);
+        assert_step_had_no_effect(&mut world, &format!("offset {offset_us} us"));
+    }
+}
+
+#[test]
+fn batch_time_follows_a_quorum_of_clocks_without_a_view_change() {
+    let mut world = start_with_day_order(0);
+    let primary = world.get_primary();
+    for distance in 0..5 {
+        world.set_clock_offset(get_backup(&world, distance), DAY_US);
+    }
+
+    assert!(!is_order_resting(&mut world));
+    assert_eq!(world.get_primary(), primary);
+}
+
+#[test]
+fn backup_with_a_wrong_clock_votes_for_a_clock_check_but_not_for_its_step() {
+    let mut world = start_with_day_order(0);
+    let backup = get_backup(&world, 1);
+    world.mark_faulty(world.get_primary());
+    world.set_clock_offset(backup, DAY_US);
+    let wrong_time = Timestamp(world.get_wall_time().0 + DAY_US as u64);
+
+    let timestamp = world.replay_history()[0].timestamp;
+    let mut clock_check = create_next_batch(&world, timestamp);
+    clock_check.kind = BatchKind::ClockCheck(wrong_time);
+    let mut step = create_next_batch(&world, wrong_time);
+    let check_point = inject_proposal(&mut world, &[backup], clock_check);
+    step.parent = check_point;
+    inject_proposal(&mut world, &[backup], step);
+
+    world.run_for(to_duration(20)).unwrap();
+    assert_eq!(world.get_synced_state(backup).tip, check_point);
+}

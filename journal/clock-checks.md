@@ -1,0 +1,31 @@
+# Steps of time that no quorum has checked
+
+## Problem
+
+A start history takes every batch that `f + 1` reports contain, because it may have completed (rule V3). Three wrong clocks of
+seven, or two Byzantine replicas and one wrong clock, could so put any timestamp into the final history. In the simulator a step of a day
+for 100 ms expired a day order. The same holds backward, which the row did not list: a request executed at a time one day in the
+past, where its maximum age, the trading hours and the date of a day order are all wrong.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Drop the batch in the view change | Unsafe: it may have completed on the fast path |
+| The engine expires nothing until the next batch confirms the step (the row's suggestion) | The next batch confirms nothing. The same three replicas can vote for up to `speculation_window` batches, and all enter the start history |
+| The engine waits for `speculation_window` batches of one view | Sound, but an idle cluster needs 256 s for them. Meanwhile orders can neither trade nor expire, and the requests of those batches still execute at the wrong time |
+| Backups accept a large step only in an empty batch | The view's start batch inherits its timestamp, so the engine still needs a second clock |
+| **An empty batch announces the time and keeps the old timestamp; a timestamp must be near the time of the voter's certificate** | The engine, its snapshots and the reference book do not change, and every use of batch time is covered at once |
+
+The rejected options were judged by reading, and not built.
+
+A step of up to twice `clock_skew_max_us` (4 s) needs no check, so an ordinary view change has no extra round. The first request after a longer outage
+waits for one round of votes. The bound is a round trip on the slowest network on which rule F4 accepts a proposal at all.
+
+What remains: `f + 1` clocks that are wrong by a few seconds can move batch time by those 4 s in each view that one of them leads. The first
+timestamp of a new cluster is not checked, because there is no certified time to compare it with, and nothing to expire.
+
+| Row | Test in `simulator/clock_steps.rs` |
+|---|---|
+| D2, three clocks | `three_wrong_clocks_do_not_move_batch_time` |
+| D2, two Byzantine replicas | `two_byzantine_replicas_and_one_wrong_clock_do_not_move_batch_time`, `backup_with_a_wrong_clock_votes_for_a_clock_check_but_not_for_its_step` |
