@@ -5,6 +5,11 @@ cd "$(dirname "$0")/.."
 scratch=$(mktemp --directory)
 trap 'rm -rf "$scratch"' EXIT
 
+if git grep -I --line-number --extended-regexp '^(<{7}|>{7}|[|]{7})( |$)|^={7}$'; then
+  echo 'error: the lines above are merge conflict markers' >&2
+  exit 1
+fi
+
 cargo fmt --all --check
 cargo fmt --manifest-path fuzz/Cargo.toml --check
 git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck
