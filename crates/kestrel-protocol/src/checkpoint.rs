@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::batch::HistoryPoint;
-use crate::cluster::Cluster;
 use crate::crypto::{Digest, Domain};
 use crate::signed::{Quorum, Signable};
 
@@ -53,13 +52,6 @@ impl Signable for CheckpointVote {
 
 /// Makes a checkpoint stable (rule K2).
 pub type CheckpointProof = Quorum<CheckpointVote>;
-
-impl CheckpointProof {
-    /// Returns the latest known configuration of which the signers are a quorum. A checkpoint vote names no view.
-    pub fn find_configuration(&self, cluster: &Cluster) -> Option<u64> {
-        (0..=cluster.get_configuration_number()).rfind(|number| self.is_valid_in(cluster, *number))
-    }
-}
 
 /// What a lagging replica needs to fetch a stable checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

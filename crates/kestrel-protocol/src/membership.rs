@@ -87,6 +87,16 @@ pub struct ConfigurationProof {
     pub votes: Quorum<ConfigurationVote>,
 }
 
+impl ConfigurationProof {
+    /// Returns whether a quorum of the known predecessor has signed the configuration.
+    pub fn is_valid(&self, cluster: &Cluster) -> bool {
+        self.membership.number <= CONFIGURATION_NUMBER_MAX
+            && self.membership.seats.len() == cluster.get_replica_count()
+            && self.votes.body == self.membership.to_vote()
+            && self.votes.is_valid(cluster)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChainError {
     #[error("configuration {actual} does not follow the latest known one, which is {latest}")]
@@ -169,11 +179,7 @@ impl Cluster {
         }
 
         if number > latest {
-            let is_valid = number <= CONFIGURATION_NUMBER_MAX
-                && proof.membership.seats.len() == self.get_replica_count()
-                && proof.votes.body == proof.membership.to_vote()
-                && proof.votes.is_valid(self);
-            if !is_valid {
+            if !proof.is_valid(self) {
                 return Err(ChainError::InvalidProof(number));
             }
 

@@ -63,6 +63,33 @@ impl<T: Signable> Quorum<T> {
             && verify_signatures_in(cluster, number, &self.body, &self.signatures)
     }
 
+    /// Returns how many signers of this verified quorum have the same key in the latest known configuration.
+    pub fn count_current_signers(&self, cluster: &Cluster) -> usize {
+        let latest = cluster.get_latest_membership();
+        let number = match self.body.get_view() {
+            Some(view) => Some(view.get_configuration_number()),
+            None => self.find_configuration(cluster),
+        };
+        let Some(signing) = number.and_then(|number| cluster.get_membership(number)) else {
+            return 0;
+        };
+        let signers = self.signatures.iter().map(|(signer, _)| *signer);
+        signers
+            .filter(|signer| signing.get_replica_key(*signer) == latest.get_replica_key(*signer))
+            .count()
+    }
+
+    /// Rule M5: returns whether over `f` signers of this verified quorum are still members. Otherwise `f` faulty
+    /// members and the holders of evicted keys can have forged it.
+    pub fn has_correct_signer(&self, cluster: &Cluster) -> bool {
+        self.count_current_signers(cluster) > cluster.get_fault_limit()
+    }
+
+    /// Returns the latest known configuration of which the signers are a quorum, for a statement that names no view.
+    pub fn find_configuration(&self, cluster: &Cluster) -> Option<u64> {
+        (0..=cluster.get_configuration_number()).rfind(|number| self.is_valid_in(cluster, *number))
+    }
+
     /// Returns the statement with the signature of `signer` alone, if the quorum includes it. Nothing is verified.
     pub fn extract_signed(&self, signer: ReplicaId) -> Option<Signed<T>>
     where

@@ -122,7 +122,7 @@ impl Background {
 
         if let Some((request, runs)) = backfill_answer {
             self.backfill
-                .handle_answer(now, request, runs, &mut self.archive)?;
+                .handle_answer(now, request, runs, &self.archive);
         }
         if let Some(request) = self.backfill.poll(now, &mut self.archive)? {
             self.shared.lock().peers.expected_answer = Some(request);

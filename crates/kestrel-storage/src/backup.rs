@@ -24,7 +24,38 @@ impl Store {
 
     /// Copies `backup` into this data directory, which must be empty or missing. The replica starts fenced.
     pub fn restore(&self, backup: Arc<dyn Disk>) -> Result<()> {
-        self.with_disk(backup).copy_fenced(self)
+        let backup = self.with_disk(backup);
+        backup.load_configurations()?;
+        match backup.has_superseded_proof() {
+            Ok(true) => Err(backup.report_unusable(
+                "",
+                "its history ends with a proof that evicted keys can have forged; start the replica without data, \
+                 and it fetches the history from its peers",
+            )),
+            // The copy decides which damage is acceptable.
+            Err(error) if !error.is_damage() => Err(error),
+            _ => backup.copy_fenced(self),
+        }
+    }
+
+    /// Rule M5: returns whether the stable checkpoint or the last final batch lacks a correct signer.
+    fn has_superseded_proof(&self) -> Result<bool> {
+        let cluster = &self.cluster;
+        if cluster.get_configuration_number() == 0 {
+            return Ok(false);
+        }
+        if let Some(sequence) = self.find_stable_sequence()? {
+            let (_, manifest) = self.open_checkpoint(CHECKPOINT_DIRECTORY, sequence)?;
+            if !self
+                .read_proof(CHECKPOINT_DIRECTORY, &manifest)?
+                .has_correct_signer(cluster)
+            {
+                return Ok(true);
+            }
+        }
+        let proof = self.find_last_proof()?;
+        Ok(proof
+            .is_some_and(|proof| !proof.is_valid(cluster) || !proof.has_correct_signer(cluster)))
     }
 
     /// Lifts the fence of a stopped replica, and returns whether it was fenced. The replica may then contradict votes

@@ -165,24 +165,41 @@ impl Store {
 
     /// Returns the final history that ends at `sequence`, or `None` if that batch is pruned, missing or not final.
     pub fn find_final_point(&self, sequence: Sequence) -> Result<Option<HistoryPoint>> {
-        let Some(parent_sequence) = sequence.0.checked_sub(1).map(Sequence) else {
+        if sequence == Sequence(0) {
             return Ok(Some(self.cluster.get_genesis_point()));
-        };
+        }
         retry_after_races(|| {
             if self.find_base_sequence()? == Some(sequence) {
                 let (_, manifest) = self.open_checkpoint(ARCHIVE_DIRECTORY, sequence)?;
                 return Ok(Some(manifest.point));
             }
-            // The log can drop the batch only after the archive has stored it, so the archive is read a second time.
-            let run = match self.find_archived_run(sequence)? {
-                Some(run) => Some(run),
-                None => match self.read_log_tail(parent_sequence)?.runs.into_iter().next() {
-                    Some(run) => Some(run),
-                    None => self.find_archived_run(sequence)?,
-                },
-            };
+            let run = self.find_final_run(sequence)?;
             Ok(run.and_then(|run| Some(run.batches.first()?.get_point())))
         })
+    }
+
+    /// Returns the run that begins with `sequence`, from the archive or the log.
+    fn find_final_run(&self, sequence: Sequence) -> Result<Option<FinalRun>> {
+        if let Some(run) = self.find_archived_run(sequence)? {
+            return Ok(Some(run));
+        }
+        let tail = self.read_log_tail(Sequence(sequence.0.saturating_sub(1)))?;
+        match tail.runs.into_iter().next() {
+            // The log can drop the batch only after the archive has stored it, so the archive is read a second time.
+            None => self.find_archived_run(sequence),
+            run => Ok(run),
+        }
+    }
+
+    /// Returns the commit proof of the last final batch in the archive or the log.
+    pub(crate) fn find_last_proof(&self) -> Result<Option<CommitProof>> {
+        let ranges = ArchiveIndex::load_all(self)?.merge_ranges([]);
+        let archived_sequence = ranges.last().map_or(Sequence(0), |range| range.last);
+        let run = match self.read_log_tail(archived_sequence)?.runs.pop() {
+            None => self.find_archived_run(archived_sequence)?,
+            run => run,
+        };
+        Ok(run.map(|run| run.proof))
     }
 
     /// Returns the run that begins with `sequence`.

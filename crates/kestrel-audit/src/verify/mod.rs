@@ -37,7 +37,9 @@ pub use self::envelopes::{EnvelopeFault, InvalidEnvelope};
 pub use self::evidence::verify_evidence;
 pub use self::extract::{ExtractOptions, extract_rows};
 use self::log_files::LogFiles;
-pub use self::receipt::{OperationEvidence, ReceiptOutcome, ReceiptReport, verify_receipt};
+pub use self::receipt::{
+    OperationEvidence, ReceiptOutcome, ReceiptReport, read_receipt, verify_receipt,
+};
 use self::receipt_search::ReceiptSearch;
 use self::results::{Replayed, ResultChecker};
 use self::series::LogSeries;
@@ -294,6 +296,7 @@ fn replay_logs<S: RowSink>(
         spawn_parallel_stage(scope, "audit-check", thread_count, replayed, check)
             .try_for_each(|checked| rows.handle_checked(checked?, &mut observer))
     })?;
+    results.check_outer_proofs()?;
     let report = rows.finish_report(earlier, &results)?;
     for receipt in receipts {
         results.receipts.compare_receipt(receipt, results.start)?;

@@ -4,11 +4,12 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use kestrel_protocol::batch::HistoryPoint;
-use kestrel_protocol::client::Receipt;
+use kestrel_protocol::client::{Receipt, ReceiptError};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position, RequestNumber, SessionId};
 use kestrel_protocol::message::client::FROM_REPLICA_BYTES_MAX;
+use kestrel_protocol::message::consensus::CommitProof;
 use kestrel_protocol::request::{Action, Outcome};
 
 use crate::error::{AuditError, Result};
@@ -63,10 +64,26 @@ pub struct ReceiptReport {
     pub number: RequestNumber,
     /// The final batch that returned the outcome. For a retry or a `Void`, the request executed in an earlier one.
     pub point: HistoryPoint,
+    /// The commit proof of that batch.
+    pub proof: CommitProof,
     /// The outcome of `number`.
     pub outcome: ReceiptOutcome,
     /// The operation that gave `outcome`.
     pub operation: OperationEvidence,
+}
+
+impl ReceiptReport {
+    /// Fails if `cluster` has evicted so many of the signers that the receipt can be forged.
+    pub fn check_signers(&self, cluster: &Cluster) -> Result<()> {
+        if self.proof.has_correct_signer(cluster) {
+            return Ok(());
+        }
+        Err(AuditError::from_invalid_file(
+            RECEIPT_KIND,
+            &self.path,
+            ReceiptError::EvictedSigners,
+        ))
+    }
 }
 
 /// Verifies the receipt at `path` with the public keys alone. [`crate::verify_logs`] can compare it with the history.
@@ -90,6 +107,13 @@ pub struct ReceiptReport {
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub fn verify_receipt(cluster: &Cluster, path: &Path) -> Result<ReceiptReport> {
+    let report = read_receipt(cluster, path)?;
+    report.check_signers(cluster).map(|()| report)
+}
+
+/// Like [`verify_receipt`], but it accepts signers that have been evicted since. The report proves nothing until
+/// [`crate::verify_logs`] or [`ReceiptReport::check_signers`] has confirmed it.
+pub fn read_receipt(cluster: &Cluster, path: &Path) -> Result<ReceiptReport> {
     let mut bytes = Vec::new();
     InputFile::open(path)?
         .take(FROM_REPLICA_BYTES_MAX as u64)
@@ -97,7 +121,7 @@ pub fn verify_receipt(cluster: &Cluster, path: &Path) -> Result<ReceiptReport> {
         .map_err(AuditError::wrap_io("read", path))?;
     let refuse = |error| AuditError::from_invalid_file(RECEIPT_KIND, path, error);
     let receipt = Receipt::decode(&bytes).map_err(refuse)?;
-    let verified = receipt.verify(cluster).map_err(refuse)?;
+    let verified = receipt.verify_links(cluster).map_err(refuse)?;
 
     let final_outcome = match verified.outcome {
         Outcome::Unbound(encoded) => {
@@ -131,6 +155,7 @@ pub fn verify_receipt(cluster: &Cluster, path: &Path) -> Result<ReceiptReport> {
         session: verified.request.session,
         number: verified.request.number,
         point: verified.statement.point,
+        proof: receipt.proof.clone(),
         outcome,
         operation,
     })

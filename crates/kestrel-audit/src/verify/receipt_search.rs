@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_protocol::batch::{Batch, HistoryPoint};
+use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::engine::RequestOutcome;
 use kestrel_protocol::ids::{ClientId, Position, RequestNumber, RulesVersion, Sequence, SessionId};
 use kestrel_protocol::request::{Action, Outcome};
@@ -34,6 +35,7 @@ struct LoggedExecution {
 #[derive(Clone, Copy)]
 struct LoggedBatch {
     point: HistoryPoint,
+    results_digest: Digest,
     /// Whether its rules return a plain cached outcome only for the operation that gave it.
     binds_operations: bool,
 }
@@ -79,10 +81,15 @@ impl ReceiptSearch {
         }
     }
 
-    pub fn observe_batch(&mut self, batch: &Batch) {
+    pub fn has_receipt(&self, sequence: Sequence) -> bool {
+        self.batches.contains_key(&sequence)
+    }
+
+    pub fn observe_batch(&mut self, batch: &Batch, results_digest: Digest) {
         if let Some(entry) = self.batches.get_mut(&batch.get_sequence()) {
             *entry = Some(LoggedBatch {
                 point: batch.get_point(),
+                results_digest,
                 binds_operations: batch.kind.get_rules_version() > Some(RulesVersion::INITIAL),
             });
         }
@@ -148,6 +155,11 @@ impl ReceiptSearch {
         if batch.point != receipt.point {
             return Err(format!(
                 "it and the log prove different histories at batch {sequence}"
+            ));
+        }
+        if batch.results_digest != receipt.proof.body.0.results_digest {
+            return Err(format!(
+                "it is forged: the log has other results in batch {sequence}"
             ));
         }
         let Some((key, result)) = receipt.get_execution() else {

@@ -4,12 +4,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_protocol::batch::Batch;
+use kestrel_protocol::checkpoint::CheckpointProof;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::engine::{ClientProfile, RequestOutcome};
 use kestrel_protocol::ids::{ClientId, Position, Sequence};
+use kestrel_protocol::message::consensus::CommitProof;
 
 use super::envelopes::{EnvelopeFault, Registration, Registry, find_invalid_envelopes};
+use super::log_files::LOG_KIND;
 use super::receipt_search::ReceiptSearch;
 use super::series::{ChainBreak, ProvenBatches, SeriesItem};
 use super::{HistoryStart, LogInputs};
@@ -42,6 +45,10 @@ pub(super) struct ResultChecker {
     /// The logs so far.
     paths: Vec<PathBuf>,
     registry: Arc<Registry>,
+    /// The proof of the checkpoint at which the replay began.
+    start_proof: Option<CheckpointProof>,
+    /// The latest commit proof.
+    end_proof: Option<CommitProof>,
 }
 
 impl ResultChecker {
@@ -62,6 +69,8 @@ impl ResultChecker {
             decoder: Arc::new(RowDecoder::new(cluster, &inputs.filter)),
             paths: Vec::new(),
             registry: Arc::default(),
+            start_proof: None,
+            end_proof: None,
         };
         checker.begin_history();
         checker
@@ -106,7 +115,8 @@ impl ResultChecker {
                     self.replayer.reset_origin();
                 }
             }
-            SeriesItem::Snapshot(snapshot) => {
+            SeriesItem::Snapshot(snapshot, proof) => {
+                self.start_proof = Some(proof);
                 self.replayer = Replayer::create(&self.cluster, Some(&snapshot))?;
                 self.begin_history();
             }
@@ -120,7 +130,11 @@ impl ResultChecker {
     fn replay_proven(&mut self, proven: ProvenBatches) -> Result<Replayed> {
         let last_index = proven.batches.len() - 1;
         for (index, batch) in proven.batches.into_iter().enumerate() {
-            let signed_digest = proven.results_digest.filter(|_| index == last_index);
+            let proof = proven
+                .proof
+                .as_ref()
+                .filter(|proof| index == last_index && self.is_proof_credible(proof));
+            let signed_digest = proof.map(|proof| proof.body.0.results_digest);
             let start = self.get_next_start();
             let results_digest = self.replay_batch(batch, signed_digest.is_some());
             if signed_digest.is_some_and(|digest| digest != results_digest) {
@@ -130,6 +144,7 @@ impl ResultChecker {
             }
             self.proof_count += u64::from(signed_digest.is_some());
         }
+        self.end_proof = proven.proof;
         Ok(Replayed {
             file_index: self.paths.len() - 1,
             read_bytes: proven.read_bytes,
@@ -138,16 +153,75 @@ impl ResultChecker {
         })
     }
 
+    /// Rule M5: returns whether a correct member has signed `proof`, for the replayed state. Otherwise only a later
+    /// proof makes its batches final.
+    fn is_proof_credible(&self, proof: &CommitProof) -> bool {
+        let state = self.replayer.engine.get_configuration();
+        // Evicted keys can also sign another chain of configurations. The state can be one approved seat ahead.
+        let is_chain_replayed = || {
+            self.cluster
+                .get_membership(state.started_number)
+                .is_some_and(|membership| {
+                    let pairs = membership.seats.iter().zip(&state.firms);
+                    let changed_count = pairs
+                        .filter(|(seat, firm)| seat.member != firm.seat.member)
+                        .count();
+                    changed_count as u64 <= state.number - state.started_number
+                })
+        };
+        proof.body.0.view.get_configuration_number() >= state.started_number
+            && proof.has_correct_signer(&self.cluster)
+            && is_chain_replayed()
+    }
+
+    /// Fails if evicted keys can have forged the first state or the last batches. Call it after all logs have added
+    /// their configurations.
+    pub fn check_outer_proofs(&self) -> Result<()> {
+        if self
+            .end_proof
+            .as_ref()
+            .is_some_and(|proof| !self.is_proof_credible(proof))
+        {
+            let reason = format!(
+                "its last batch {} is signed by a configuration that has ended, whose evicted keys can sign any \
+                 history; add the later logs",
+                self.replayer.engine.get_point().sequence
+            );
+            let path = self.paths.last().expect("a file precedes its batches");
+            return Err(AuditError::from_invalid_file(LOG_KIND, path, reason));
+        }
+        if self
+            .start_proof
+            .as_ref()
+            .is_some_and(|proof| !proof.has_correct_signer(&self.cluster))
+        {
+            let reason = format!(
+                "evicted keys can have forged its checkpoint before batch {}; add the earlier logs, or --state",
+                self.start.sequence
+            );
+            return Err(AuditError::from_invalid_file(
+                LOG_KIND,
+                &self.paths[0],
+                reason,
+            ));
+        }
+        Ok(())
+    }
+
     /// Executes `batch`. The digest of its results is meaningful only if `needs_results_digest`.
     fn replay_batch(&mut self, batch: Arc<Batch>, needs_results_digest: bool) -> Digest {
         let sequence = batch.get_sequence();
-        self.receipts.observe_batch(&batch);
+        let has_receipt = self.receipts.has_receipt(sequence);
         let needs_requests = self.receipts.needs_requests();
         let mut observe = |outcome: &RequestOutcome<'_>| self.receipts.observe_request(outcome);
         let observer = needs_requests.then_some::<Observer<'_>>(&mut observe);
-        let execution = self
-            .replayer
-            .replay_batch(batch, needs_results_digest, observer);
+        let execution = self.replayer.replay_batch(
+            batch.clone(),
+            needs_results_digest || has_receipt,
+            observer,
+        );
+        self.receipts
+            .observe_batch(&batch, execution.results_digest);
 
         self.register_clients(execution.changed_clients, sequence);
         if sequence == self.replayer.rows_after {

@@ -9,7 +9,6 @@ use std::sync::Arc;
 use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::checkpoint::{CheckpointProof, Manifest, compute_chunk_digest};
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::consensus::CommitProof;
 
@@ -25,7 +24,7 @@ pub(super) enum SeriesItem {
     /// The following items are from the next file.
     File { path: PathBuf },
     /// The history begins at this checkpoint, which a quorum has signed.
-    Snapshot(Vec<u8>),
+    Snapshot(Vec<u8>, CheckpointProof),
     /// The rows of the first file begin after this sequence.
     Continuation(Sequence),
     /// Final batches that extend the history.
@@ -36,8 +35,8 @@ pub(super) enum SeriesItem {
 
 pub(super) struct ProvenBatches {
     pub batches: Vec<Arc<Batch>>,
-    /// The results of the last batch, if a quorum has signed them.
-    pub results_digest: Option<Digest>,
+    /// The commit proof of the last batch, if it has one. Its signatures are valid.
+    pub proof: Option<CommitProof>,
     /// The bytes of all files through these batches.
     pub read_bytes: u64,
 }
@@ -75,9 +74,6 @@ pub(super) struct LogSeries<I> {
     /// The end of the history that the earlier files, or an earlier verification, cover. `None` in the first file.
     covered: Option<HistoryPoint>,
     earlier_bytes: u64,
-    /// The configuration of the latest commit proof. No later batch may have a proof of an earlier one.
-    configuration_number: u64,
-
     output: VecDeque<SeriesItem>,
 }
 
@@ -96,7 +92,6 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             log: None,
             covered,
             earlier_bytes: 0,
-            configuration_number: 0,
             output: VecDeque::new(),
         }
     }
@@ -173,12 +168,12 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
         manifest: &Manifest,
         proof: Option<CheckpointProof>,
     ) -> std::result::Result<(), Failure> {
-        let is_valid = |proof: CheckpointProof| {
+        let is_valid = |proof: &CheckpointProof| {
             proof.body == manifest.to_vote() && proof.find_configuration(&self.cluster).is_some()
         };
-        if !proof.is_some_and(is_valid) {
+        let Some(proof) = proof.filter(is_valid) else {
             return Err(log.report_invalid("invalid initial checkpoint: a quorum did not sign it"));
-        }
+        };
 
         let mut snapshot = Vec::new();
         for (index, digest) in manifest.chunk_digests.iter().enumerate() {
@@ -199,7 +194,7 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
         log.point = manifest.point;
         log.has_checkpoint = true;
         match self.covered {
-            None => self.output.push_back(SeriesItem::Snapshot(snapshot)),
+            None => self.output.push_back(SeriesItem::Snapshot(snapshot, proof)),
             Some(covered) if covered.sequence < log.point.sequence => {
                 let reason = format!("the file continues only after batch {}", log.point.sequence);
                 return Err(log.report_break(0, reason));
@@ -234,14 +229,6 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             return Err(log.report_break(0, reason));
         }
         let statement = proof.body.0;
-        let number = statement.view.get_configuration_number();
-        let is_new = self
-            .covered
-            .is_none_or(|covered| statement.point.sequence > covered.sequence);
-        if is_new && std::mem::replace(&mut self.configuration_number, number) > number {
-            let reason = "the commit proof that covers the batch is signed by a configuration that had ended";
-            return Err(log.report_break(0, reason));
-        }
         if let Some((index, reason)) = find_broken_link(log.point, &log.batches, statement.point) {
             return Err(log.report_break(index, reason));
         }
@@ -263,7 +250,7 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
                 .is_some_and(|batch| batch.get_point() == statement.point);
             self.output.push_back(SeriesItem::Batches(ProvenBatches {
                 batches,
-                results_digest: is_last.then_some(statement.results_digest),
+                proof: is_last.then(|| proof.clone()),
                 read_bytes: self.earlier_bytes + log.offset,
             }));
         }

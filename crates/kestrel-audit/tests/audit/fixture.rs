@@ -16,12 +16,14 @@ use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::Receipt;
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
+use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::engine::{Engine, Execution};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
 };
+use kestrel_protocol::membership::{ConfigurationProof, Membership};
 use kestrel_protocol::message::consensus::{CommitProof, LocalCommit, Statement};
 use kestrel_protocol::record::Record;
 use kestrel_protocol::request::{Action, Request};
@@ -45,6 +47,8 @@ pub struct Venue {
     pub timestamp: Timestamp,
     /// The kind of the next batch.
     pub kind: BatchKind,
+    /// The configuration that signs the next batch. Configuration `N` has replaced the keys of the first `N` seats.
+    pub configuration_number: u64,
     engine: Engine<Book>,
     storage: Opened<Book>,
     storage_time: Duration,
@@ -127,6 +131,7 @@ impl Venue {
         let mut venue = Self {
             timestamp: START_TIME,
             kind,
+            configuration_number: 0,
             engine: Engine::create(config.cluster.clone(), Mode::Final).unwrap(),
             storage: Self::initialize_storage(&directory, &config),
             storage_time: Duration::ZERO,
@@ -223,11 +228,13 @@ impl Venue {
     }
 
     fn sign_quorum<T: Signable + Copy>(&self, body: T) -> Quorum<T> {
-        let sign = |id| {
-            let key = self
-                .get_directory()
-                .load_replica_key(&self.config, id)
-                .unwrap();
+        let sign = |id: ReplicaId| {
+            let path = if u64::from(id.0) < self.configuration_number {
+                self.get_path(&format!("new-{id}.key"))
+            } else {
+                self.get_directory().get_replica_key_path(id)
+            };
+            let key = kestrel_config::load_key_file(&path).unwrap();
             (
                 id,
                 Signed::sign(body, &self.config.cluster, id, &key).signature,
@@ -235,6 +242,21 @@ impl Venue {
         };
         let signatures = (0..QUORUM_SIZE).map(ReplicaId).map(sign).collect();
         Quorum { body, signatures }
+    }
+
+    /// Replaces the key of the next seat in the chain of configurations.
+    pub fn evict_member(&mut self) {
+        let (cluster, seat) = (&self.config.cluster, self.configuration_number as usize);
+        let key = kestrel_config::generate_key_file(&self.get_path(&format!("new-{seat}.key")));
+        let mut membership = Membership::clone(&cluster.get_latest_membership());
+        membership.number += 1;
+        membership.seats[seat].member.replica_key = key.unwrap().get_public_key();
+        let proof = ConfigurationProof {
+            votes: self.sign_quorum(membership.to_vote()),
+            membership: Arc::new(membership),
+        };
+        cluster.add_configuration(&proof).unwrap();
+        self.configuration_number += 1;
     }
 
     /// Makes a batch final, and stores it with any checkpoint that it causes.
@@ -250,7 +272,7 @@ impl Venue {
             .engine
             .execute_with_outcomes(&batch, &mut NoEvents, |_| {});
         let proof = self.sign_quorum(LocalCommit(Statement {
-            view: View(0),
+            view: View::from_configuration(self.configuration_number),
             point: batch.get_point(),
             results_digest: execution.results_digest,
         }));

@@ -3,6 +3,7 @@
 mod clock_steps;
 mod csv_files;
 mod envelopes;
+mod evicted_keys;
 mod fixture;
 mod prune;
 mod receipts;

@@ -73,6 +73,10 @@ pub enum ReceiptError {
     Decode(#[from] DecodeError),
     #[error("the commit proof lacks valid signatures of a quorum of this cluster")]
     InvalidProof,
+    #[error(
+        "too many signers of the commit proof have been evicted since, so only the signed log can confirm the receipt"
+    )]
+    EvictedSigners,
     #[error(transparent)]
     InvalidChain(#[from] ChainError),
     #[error("the reply is not among the results that the commit proof covers")]
@@ -147,6 +151,14 @@ impl Receipt {
     /// envelope, so the client's key is not needed and the envelope's own signature is not checked. The receipt's
     /// configurations are verified and added to the chain of `cluster`.
     pub fn verify(&self, cluster: &Cluster) -> Result<VerifiedReceipt<'_>, ReceiptError> {
+        let verified = self.verify_links(cluster)?;
+        (self.proof.has_correct_signer(cluster))
+            .then_some(verified)
+            .ok_or(ReceiptError::EvictedSigners)
+    }
+
+    /// Like [`Self::verify`], but evicted keys count. The caller must confirm the statement against the history.
+    pub fn verify_links(&self, cluster: &Cluster) -> Result<VerifiedReceipt<'_>, ReceiptError> {
         for configuration in &self.configurations {
             cluster.add_configuration(configuration)?;
         }

@@ -109,7 +109,7 @@ impl Checkpoints {
         if self.get_unstable_sequence() == Some(proof.body.point.sequence) {
             let number = proof.find_configuration(&self.identity.cluster);
             // Rule M5. A correct peer can hold such a proof until the checkpoint of the new configuration is stable.
-            if !consensus.is_configuration_superseded(number.ok_or(Rejection::InvalidSignature)?) {
+            if !consensus.is_proof_superseded(&proof, number.ok_or(Rejection::InvalidSignature)?) {
                 self.mark_stable(proof, consensus, outbox);
             }
         }

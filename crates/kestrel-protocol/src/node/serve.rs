@@ -10,7 +10,7 @@ use super::outbox::Target;
 use super::{Node, Rejection};
 use crate::batch::HistoryPoint;
 use crate::effect::LedgerTask;
-use crate::ids::{ReplicaId, Sequence};
+use crate::ids::{ReplicaId, Sequence, View};
 use crate::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage, Progress};
 
 impl Node {
@@ -42,12 +42,17 @@ impl Node {
         let progress = self.get_progress();
         let first_sequence = final_sequence.next();
 
-        let oldest_held = self
-            .consensus
-            .get_chain()
-            .get_recent_runs()
-            .get_first_sequence();
-        if first_sequence >= oldest_held.unwrap_or(self.consensus.get_final_sequence().next()) {
+        let recent_runs = self.consensus.get_chain().get_recent_runs();
+        let oldest_held = recent_runs.get_first_sequence();
+        // Rule M5: the sender would refuse such a run, so it needs the checkpoint.
+        let cluster = &self.identity.cluster;
+        let first_view = View::from_configuration(cluster.get_configuration_number());
+        let has_superseded_run = (recent_runs.iter_after(final_sequence))
+            .take_while(|run| run.proof.body.0.view < first_view)
+            .any(|run| !run.proof.has_correct_signer(cluster));
+        if first_sequence >= oldest_held.unwrap_or(self.consensus.get_final_sequence().next())
+            && !has_superseded_run
+        {
             let mut history = History {
                 progress,
                 ..History::default()

@@ -43,7 +43,7 @@ impl Transfer {
         let manifest = &checkpoint.manifest;
         let number = checkpoint.proof.find_configuration(cluster);
         if manifest.to_vote() != checkpoint.proof.body
-            || number.is_none_or(|number| consensus.is_configuration_superseded(number))
+            || number.is_none_or(|number| consensus.is_proof_superseded(&checkpoint.proof, number))
         {
             return Err(Rejection::InvalidSignature);
         }

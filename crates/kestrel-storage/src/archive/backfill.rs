@@ -9,6 +9,7 @@ use std::time::Duration;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 
+use super::answers::Answers;
 use super::file::{SequenceRange, trim_run};
 use super::writer::{Archive, Source};
 use crate::error::Result;
@@ -25,6 +26,7 @@ pub(crate) struct Backfill {
     /// The peer of the latest request.
     peer: ReplicaId,
     unanswered: Option<BackfillRequest>,
+    answers: Answers,
     /// For each replica, the time until which the others are preferred.
     demoted_until: Vec<Duration>,
     /// The peers that have not supplied the first batch of the current gap.
@@ -42,6 +44,7 @@ impl Backfill {
             store: store.clone(),
             peer: store.replica,
             unanswered: None,
+            answers: Answers::default(),
             demoted_until: vec![Duration::ZERO; store.cluster.get_replica_count()],
             failed_peers: Vec::new(),
             resume_sequence: None,
@@ -75,7 +78,21 @@ impl Backfill {
         }
 
         while let Some(gap) = find_gap(archive, self.cursor) {
-            if let Some(peer) = self.choose_peer(now) {
+            if self.answers.get_first_sequence() != Some(gap.first) {
+                self.answers = Answers::default();
+            }
+            let peer = self.choose_peer(now);
+            let is_complete = peer.is_none_or(|peer| now < self.demoted_until[peer.to_index()]);
+            if let Some(runs) = self
+                .answers
+                .take_final_runs(&self.store.cluster, is_complete)
+            {
+                runs.iter()
+                    .try_for_each(|run| archive.append_run(Source::Backfill, run))?;
+                self.clear_failures();
+                continue;
+            }
+            if let Some(peer) = peer {
                 self.peer = peer;
                 self.deadline = now + self.store.options.backfill_timeout;
                 self.unanswered = Some(BackfillRequest {
@@ -97,8 +114,11 @@ impl Backfill {
     }
 
     fn choose_peer(&self, now: Duration) -> Option<ReplicaId> {
-        let is_candidate =
-            |peer: &ReplicaId| *peer != self.store.replica && !self.failed_peers.contains(peer);
+        let is_candidate = |peer: &ReplicaId| {
+            *peer != self.store.replica
+                && !self.failed_peers.contains(peer)
+                && !self.answers.has_answer(*peer)
+        };
         let candidates = self.store.cluster.iter_replicas().filter(is_candidate);
         candidates.min_by_key(|peer| {
             let is_demoted = now < self.demoted_until[peer.to_index()];
@@ -116,28 +136,29 @@ impl Backfill {
         self.resume_sequence = None;
     }
 
-    /// Archives the valid prefix of `runs`. There is one final history, so a chain with a commit proof is part of it.
+    /// Keeps the valid prefix of `runs` for the next [`Self::poll`].
     pub fn handle_answer(
         &mut self,
         now: Duration,
         request: BackfillRequest,
         runs: Vec<Arc<FinalRun>>,
-        archive: &mut Archive,
-    ) -> Result<()> {
+        archive: &Archive,
+    ) {
         if self
             .unanswered
             .take_if(|unanswered| *unanswered == request)
             .is_none()
         {
-            return Ok(());
+            return;
         }
         self.deadline = now + self.store.options.backfill_interval;
         let gap = find_gap(archive, request.first_sequence);
         let Some(mut gap) = gap.filter(|gap| gap.first == request.first_sequence) else {
-            return Ok(());
+            return;
         };
 
         let mut later_sequence = None;
+        let mut valid_runs: Vec<FinalRun> = Vec::new();
         for run in runs {
             let range = SequenceRange::from_run(&run);
             let is_useful = range.first.max(gap.first) <= range.last.min(gap.last);
@@ -148,20 +169,23 @@ impl Backfill {
                 later_sequence = Some(range.first);
                 break;
             }
-            archive.append_run(
-                Source::Backfill,
-                &trim_run(Arc::unwrap_or_clone(run), gap.first),
-            )?;
+            let run = trim_run(Arc::unwrap_or_clone(run), gap.first);
+            if valid_runs
+                .last()
+                .is_some_and(|previous| previous.proof.body.0.point != run.batches[0].parent)
+            {
+                break;
+            }
+            valid_runs.push(run);
             gap.first = range.last.next();
         }
 
-        if gap.first == request.first_sequence {
+        if valid_runs.is_empty() {
             self.record_failure(now, request.peer);
             self.resume_sequence = self.resume_sequence.into_iter().chain(later_sequence).min();
         } else {
-            self.clear_failures();
+            self.answers.add_answer(request.peer, valid_runs);
         }
-        Ok(())
     }
 }
 

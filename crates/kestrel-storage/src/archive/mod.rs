@@ -1,5 +1,6 @@
 //! The archive: every final batch, compressed, in files that are named after the sequences that they hold.
 
+mod answers;
 pub(crate) mod backfill;
 pub(crate) mod file;
 pub(crate) mod index;

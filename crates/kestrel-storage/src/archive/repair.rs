@@ -51,26 +51,39 @@ fn join_blocks(blocks: impl IntoIterator<Item = IntactBlock>) -> Vec<BlockSeries
 impl Store {
     /// Returns the intact blocks among the `contents` of an archive file, including those after a damaged one.
     pub(crate) fn find_intact_blocks(&self, contents: &[u8]) -> Vec<IntactBlock> {
-        // The checksums have no key, so client bytes within a damaged block can imitate a block.
-        let is_proven = |block: &IntactBlock| {
-            decode_run(&contents[block.payload.clone()], block.range)
-                .is_ok_and(|run| run.proof.is_valid(&self.cluster))
-        };
-
         let mut blocks = Vec::new();
         let mut offset = 0;
-        let mut is_after_damage = false;
+        while let Some(block) = self.parse_block(contents, offset) {
+            offset = block.bytes.end;
+            blocks.push(block);
+        }
+        blocks.extend(self.find_proven_blocks(contents, offset).into_iter().rev());
+        blocks
+    }
+
+    /// Returns the blocks from `offset` that are proven to be final, the last one first. The checksums have no key, so
+    /// client bytes within a damaged block can imitate a block, also with a proof of evicted keys.
+    fn find_proven_blocks(&self, contents: &[u8], mut offset: usize) -> Vec<IntactBlock> {
+        let mut candidates = Vec::new();
         while offset < contents.len() {
-            let block = self.parse_block(contents, offset);
-            match block.filter(|block| !is_after_damage || is_proven(block)) {
-                Some(block) => {
-                    offset = block.bytes.end;
-                    blocks.push(block);
-                }
-                None => {
-                    offset += BLOCK_ALIGNMENT_MIN;
-                    is_after_damage = true;
-                }
+            if let Some(block) = self.parse_block(contents, offset)
+                && let Ok(run) = decode_run(&contents[block.payload.clone()], block.range)
+                && run.proof.is_valid(&self.cluster)
+            {
+                offset = block.bytes.end;
+                candidates.push((block, run.batches[0].parent, run.proof));
+            } else {
+                offset += BLOCK_ALIGNMENT_MIN;
+            }
+        }
+
+        let mut blocks = Vec::new();
+        let mut proven_parent = None;
+        for (block, parent, proof) in candidates.into_iter().rev() {
+            if proven_parent == Some(proof.body.0.point) || proof.has_correct_signer(&self.cluster)
+            {
+                proven_parent = Some(parent);
+                blocks.push(block);
             }
         }
         blocks
@@ -198,6 +211,7 @@ impl Store {
     pub fn repair_archive(&self) -> Result<Vec<String>> {
         self.check_io("list", "", self.disk.list_directory(""))?;
         let _lock = self.lock()?;
+        self.load_configurations()?;
         self.split_damaged_archive_files(Sequence(0))
     }
 }

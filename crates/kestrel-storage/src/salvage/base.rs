@@ -9,12 +9,9 @@ use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::Sequence;
 use serde_bytes::ByteBuf;
 
-use super::copies::merge_copies;
+use super::copies::{COPY_COUNT_MAX, DamagedCopies};
 use super::format::{Holders, ItemKey, SalvageFile, Trust};
 use crate::checkpoint::file::Checkpoint;
-
-/// Copies of one chunk that are read from one salvage file.
-const COPY_COUNT_MAX: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Base {
@@ -53,7 +50,7 @@ fn collect_candidates(
             .summary
             .checkpoint_proofs
             .iter()
-            .filter(|proof| proof.find_configuration(cluster).is_some())
+            .filter(|proof| proof.has_correct_signer(cluster))
         {
             let key = (proof.body.point, proof.body.manifest_digest);
             candidates.entry(key).or_default().proof = Some(proof.clone());
@@ -110,7 +107,7 @@ fn restore_chunk(
     digest: &Digest,
 ) -> Option<Vec<u8>> {
     let is_correct = |chunk: &Vec<u8>| compute_chunk_digest(chunk) == *digest;
-    let mut copies = Vec::new();
+    let mut copies = DamagedCopies::default();
     for file in files {
         let entries: Vec<_> = file
             .find_entries(key)
@@ -126,13 +123,8 @@ fn restore_chunk(
             if is_correct(&copy) {
                 return Some(copy);
             }
-            // A pin and the archive's base are links to one file, whose damage must count once.
-            if !copies.contains(&copy) {
-                copies.push(copy);
-            }
+            copies.add_copy(file.replica, copy);
         }
     }
-
-    let copies: Vec<&[u8]> = copies.iter().map(Vec::as_slice).collect();
-    merge_copies(&copies, |merged| Some(merged).filter(is_correct))
+    copies.merge_copies(|merged| Some(merged).filter(is_correct))
 }

@@ -181,7 +181,26 @@ pub(super) struct SalvageFile {
 }
 
 impl SalvageFile {
+    /// Opens a file that a member of the latest known configuration has signed.
     pub fn open(directory: &Store, name: &str) -> Result<Self> {
+        let (salvage_file, signed) = Self::open_unverified(directory, name)?;
+        if signed.is_valid(&directory.cluster) {
+            return Ok(salvage_file);
+        }
+        let detail = format!("replica {} has not signed it", signed.signer);
+        Err(salvage_file.file.report_damage(detail))
+    }
+
+    /// Returns the replica that a file names, and its chain of configurations. Neither is verified.
+    pub fn read_chain(
+        directory: &Store,
+        name: &str,
+    ) -> Result<(ReplicaId, Vec<ConfigurationProof>)> {
+        let (file, _) = Self::open_unverified(directory, name)?;
+        Ok((file.replica, file.summary.configurations))
+    }
+
+    fn open_unverified(directory: &Store, name: &str) -> Result<(Self, Signed<FileDigest>)> {
         let file = directory.open_file(name, OpenMode::Read)?;
         let mut entries = Vec::new();
         let mut hasher = blake3::Hasher::new();
@@ -203,10 +222,8 @@ impl SalvageFile {
 
         let (signed, _) =
             directory.read_container::<Signed<FileDigest>>(&file, next_offset, HEADER_BYTES_MAX)?;
-        let unsigned_error =
-            file.report_damage(format!("replica {} has not signed it", signed.signer));
         if signed.body.0.0 != *hasher.finalize().as_bytes() {
-            return Err(unsigned_error);
+            return Err(file.report_damage(format!("replica {} has not signed it", signed.signer)));
         }
 
         let limits = directory.cluster.get_limits();
@@ -223,17 +240,7 @@ impl SalvageFile {
         let summary_entry =
             summary_entry.ok_or_else(|| salvage_file.file.report_damage("it has no summary"))?;
         salvage_file.summary = salvage_file.decode_item(summary_entry)?;
-
-        // The chain verifies itself, and may name the key that has signed the file.
-        for proof in &salvage_file.summary.configurations {
-            let result = directory.cluster.add_configuration(proof);
-            result.map_err(|error| salvage_file.file.report_damage(error))?;
-        }
-        if signed.is_valid(&directory.cluster) {
-            Ok(salvage_file)
-        } else {
-            Err(unsigned_error)
-        }
+        Ok((salvage_file, signed))
     }
 
     pub fn get_description(&self) -> &str {
@@ -264,7 +271,7 @@ impl SalvageFile {
             .get_or_insert_with(|| self.file.report_damage(detail));
     }
 
-    fn decode_item<T: DeserializeOwned>(
+    pub fn decode_item<T: DeserializeOwned>(
         &self,
         ItemEntry { header, offset }: ItemEntry,
     ) -> Result<T> {
@@ -283,6 +290,20 @@ impl SalvageFile {
             .map_err(|error| report_damage(&error))?;
         codec::decode(&encoded).map_err(|error| report_damage(&error))
     }
+}
+
+/// Returns the history items of `files` in order, each with its first sequence and the index of its file.
+pub(super) fn list_history_entries(files: &[SalvageFile]) -> Vec<(Sequence, usize, ItemEntry)> {
+    let mut entries = Vec::new();
+    for (file_index, file) in files.iter().enumerate() {
+        for entry in &file.entries {
+            if let ItemKey::History { first_sequence } = entry.get_key() {
+                entries.push((first_sequence, file_index, *entry));
+            }
+        }
+    }
+    entries.sort_by_key(|(first_sequence, ..)| *first_sequence);
+    entries
 }
 
 /// The replicas whose salvage files hold something.

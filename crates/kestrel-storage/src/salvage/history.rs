@@ -10,17 +10,15 @@ use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::consensus::{Certificate, CommitProof, Rank, Statement};
 
-use super::copies::merge_copies;
-
-use super::format::{HistoryItem, Holders, ItemKey, SalvageFile};
+use super::ancestry::Ancestry;
+use super::copies::{COPY_COUNT_MAX, DamagedCopies};
+use super::format::{HistoryItem, Holders, SalvageFile, list_history_entries};
 use crate::error::Result;
 
 /// Bytes of one replica's items after the final history that are kept. It is many times what a replica may vote for.
 const HELD_BYTES_MAX: usize = 128 << 20;
 /// What a batch takes in memory besides its encoding.
 const BATCH_MEMORY_BYTES: usize = 256;
-/// Damaged copies of one sequence that are merged, per replica.
-const COPY_COUNT_MAX: usize = 4;
 
 pub(super) struct HeldBatch {
     pub batch: Arc<Batch>,
@@ -39,6 +37,7 @@ pub(super) struct FinalLink {
 
 pub(super) struct MergedHistory<'a> {
     cluster: &'a Cluster,
+    ancestry: Ancestry,
     /// The end of the final history that continues the base.
     pub final_point: HistoryPoint,
     /// The statement of the commit proof of `final_point`, if one survives.
@@ -68,18 +67,9 @@ pub(super) fn merge_history<'a>(
     base: HistoryPoint,
     mut visit_run: impl FnMut(FinalRun) -> Result<()>,
 ) -> Result<MergedHistory<'a>> {
-    let mut entries = Vec::new();
-    for (file_index, file) in files.iter().enumerate() {
-        for entry in &file.entries {
-            if let ItemKey::History { first_sequence } = entry.get_key() {
-                entries.push((first_sequence, file_index, *entry));
-            }
-        }
-    }
-    entries.sort_by_key(|(first_sequence, ..)| *first_sequence);
-
-    let mut history = MergedHistory::new(cluster, base);
-    for (first_sequence, file_index, entry) in entries {
+    let mut history =
+        MergedHistory::new(cluster, Ancestry::trace_files(cluster, files, base), base);
+    for (first_sequence, file_index, entry) in list_history_entries(files) {
         history.apply_proofs_before(first_sequence, &mut visit_run)?;
         let file = &mut files[file_index];
         if let Some(item) = file.read_item(entry)
@@ -97,9 +87,10 @@ pub(super) fn merge_history<'a>(
 }
 
 impl<'a> MergedHistory<'a> {
-    fn new(cluster: &'a Cluster, base: HistoryPoint) -> Self {
+    fn new(cluster: &'a Cluster, ancestry: Ancestry, base: HistoryPoint) -> Self {
         Self {
             cluster,
+            ancestry,
             final_point: base,
             final_statement: None,
             final_links: VecDeque::new(),
@@ -134,14 +125,23 @@ impl<'a> MergedHistory<'a> {
 
         for proof in item.commit_proofs {
             let statement = proof.body.0;
+            // Evicted keys can also sign a true history, with false results.
+            let is_weaker = |held: &CommitProof| {
+                held.count_current_signers(self.cluster) < proof.count_current_signers(self.cluster)
+            };
             if statement.point.sequence > self.run_end.sequence
-                && !self.pending_proofs.contains_key(&statement.point)
+                && self
+                    .pending_proofs
+                    .get(&statement.point)
+                    .is_none_or(is_weaker)
             {
                 if !proof.is_valid(self.cluster) {
                     return Err("it holds an invalid commit proof");
                 }
-                self.highest_view = self.highest_view.max(statement.view);
-                self.pending_proofs.insert(statement.point, proof);
+                if self.ancestry.is_proof_credible(self.cluster, &proof) {
+                    self.highest_view = self.highest_view.max(statement.view);
+                    self.pending_proofs.insert(statement.point, proof);
+                }
             }
         }
 
@@ -152,8 +152,10 @@ impl<'a> MergedHistory<'a> {
                 if !certificate.is_valid(self.cluster) {
                     return Err("it holds an invalid certificate");
                 }
-                self.highest_view = self.highest_view.max(statement.view);
-                self.certificates.insert(key, certificate);
+                if certificate.has_correct_signer(self.cluster) {
+                    self.highest_view = self.highest_view.max(statement.view);
+                    self.certificates.insert(key, certificate);
+                }
             }
         }
         Ok(())
@@ -300,7 +302,7 @@ impl<'a> MergedHistory<'a> {
 
     /// Adds a batch for which `is_acceptable` holds, if a majority of the damaged copies at `sequence` gives one.
     pub fn restore_batch(&mut self, sequence: Sequence, is_acceptable: impl Fn(&Batch) -> bool) {
-        let mut copies_by_length = BTreeMap::<usize, (Vec<Vec<u8>>, Holders)>::new();
+        let mut copies_by_length = BTreeMap::<usize, DamagedCopies>::new();
         for replica in self.cluster.iter_replicas() {
             let is_carved = |held: &&HeldBatch| {
                 held.holders.contains(replica) && !held.intact_holders.contains(replica)
@@ -309,21 +311,19 @@ impl<'a> MergedHistory<'a> {
             carved.sort_by_key(|held| std::cmp::Reverse(held.batch.get_size()));
             for held in carved.into_iter().take(COPY_COUNT_MAX) {
                 let copy = codec::encode(&held.batch);
-                let (copies, holders) = copies_by_length.entry(copy.len()).or_default();
-                copies.push(copy);
-                holders.insert(replica);
+                let copies = copies_by_length.entry(copy.len()).or_default();
+                copies.add_copy(replica, copy);
             }
         }
 
-        for (copies, holders) in copies_by_length.into_values() {
-            let copies: Vec<&[u8]> = copies.iter().map(Vec::as_slice).collect();
+        for copies in copies_by_length.into_values() {
             let decode = |merged: Vec<u8>| {
                 codec::decode::<Arc<Batch>>(&merged)
                     .ok()
                     .filter(|batch| is_acceptable(batch))
             };
-            if let Some(batch) = merge_copies(&copies, decode) {
-                for replica in holders.to_ids() {
+            if let Some(batch) = copies.merge_copies(decode) {
+                for replica in copies.iter_replicas() {
                     self.insert_batch(Arc::clone(&batch), replica);
                 }
             }

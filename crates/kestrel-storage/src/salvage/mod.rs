@@ -7,14 +7,17 @@
 //! 2. `history`: the batches after it, as far as commit proofs and the hash chain reach. They are final.
 //! 3. `chain`: the highest certificate whose batches exist, and then the batches that were only voted for.
 //!
-//! Steps 1 and 2 and the certificate rest on quorum signatures and digests, so a lying firm can only withhold data. The
+//! Steps 1 and 2 and the certificate rest on quorum signatures and digests, so a lying firm can only withhold data
+//! (`ancestry` and `configurations` keep that true after keys were evicted). The
 //! voted batches rest on the firms' claims, and the plan names those that `f` liars could have added or displaced. The
 //! plan becomes the replica's report, and the next view change (rule V3) makes it the start history.
 
+mod ancestry;
 mod apply;
 mod base;
 mod carve;
 mod chain;
+mod configurations;
 mod copies;
 mod export;
 mod format;

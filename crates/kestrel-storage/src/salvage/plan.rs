@@ -15,6 +15,7 @@ use kestrel_protocol::state_machine::{Mode, NoEvents, StateMachine};
 
 use super::base::{Base, select_base};
 use super::chain::{Chain, TailSelection, is_unused_view_start};
+use super::configurations::extend_chain;
 use super::format::{Endorsement, Holders, SALVAGE_SUFFIX, SalvageFile, Trust};
 use super::history::{MergedHistory, merge_history};
 use super::report::{PossibleLoss, RecoveryAction, SalvageReport};
@@ -54,12 +55,12 @@ impl Store {
     /// Locks the data directory of this stopped replica, and computes its recovery.
     pub fn plan_recovery<S: StateMachine>(&self, options: RecoveryOptions) -> Result<RecoveryPlan> {
         let shared = Shared::new(self.lock()?);
-        let (mut files, mut file_problems) = self.open_salvage_files(&options)?;
         let cluster = &*self.cluster;
         let trust = Trust {
             fault_limit: cluster.get_fault_limit(),
             trusted_replica: options.trusted_replica,
         };
+        let (mut files, mut file_problems) = self.open_salvage_files(&options, trust)?;
 
         let base = select_base(cluster, &mut files, trust);
         let mut engine = self.restore_engine::<S>(base.checkpoint.as_ref(), Mode::Final)?;
@@ -126,15 +127,14 @@ impl Store {
     fn open_salvage_files(
         &self,
         options: &RecoveryOptions,
+        trust: Trust,
     ) -> Result<(Vec<SalvageFile>, Vec<String>)> {
         let directory = self.with_disk(options.salvage_directory.clone());
         directory.check_io("list", "", directory.disk.list_directory(""))?;
         let mut names = directory.list_names("")?;
         names.retain(|name| name.ends_with(SALVAGE_SUFFIX));
-        // Each file extends the chain, and the second pass checks all signatures against the latest configuration.
-        for name in &names {
-            _ = SalvageFile::open(&directory, name);
-        }
+        self.load_configurations()?;
+        extend_chain(&directory, &names, trust)?;
 
         let own_name = format!("replica-{}.current", self.replica);
         self.export_files(&directory, &own_name, &[], &*options.key, options.now)?;

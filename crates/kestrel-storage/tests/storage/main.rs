@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod evicted_keys;
 mod fixture;
 mod formats;
 mod mutation;

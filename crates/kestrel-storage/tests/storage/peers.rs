@@ -62,7 +62,7 @@ pub fn fetch_chunk(node: &mut Node, sequence: Sequence, index: u32) -> Vec<u8> {
 }
 
 /// Returns a replica that holds the first batches, the stable checkpoint of `source` and the batches after it.
-fn create_rebuilt_node(disk: &SimulatedDisk, source: &mut Node) -> Node {
+pub fn create_rebuilt_node(disk: &SimulatedDisk, source: &mut Node) -> Node {
     let checkpoint = source.stable.clone().unwrap();
     let Manifest {
         point,

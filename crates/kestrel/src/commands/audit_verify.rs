@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::bail;
 use kestrel_audit::{
     LogInputs, LogReport, Notice, OperationEvidence, ReceiptOutcome, ReceiptReport, format_time,
-    verify_evidence, verify_logs, verify_receipt,
+    read_receipt, verify_evidence, verify_logs,
 };
 use kestrel_book::Request;
 use kestrel_config::{ClusterConfig, ClusterDirectory};
@@ -88,13 +88,19 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let receipts = arguments
         .receipt
         .iter()
-        .map(|path| verify_receipt(&cluster, path));
+        .map(|path| read_receipt(&cluster, path));
     let mut receipts = receipts.collect::<Result<Vec<_>, _>>()?;
     let mut evidence_lines = Vec::new();
     for path in &arguments.evidence {
         evidence_lines.extend(describe_evidence(&cluster, path)?);
     }
     let has_logs = !arguments.log.is_empty();
+    if !has_logs {
+        // Any of the files may have shown that a receipt's signers were evicted.
+        receipts
+            .iter()
+            .try_for_each(|receipt| receipt.check_signers(&cluster))?;
+    }
     let report = has_logs
         .then(|| check_logs(&config, &arguments, &mut receipts))
         .transpose()?;

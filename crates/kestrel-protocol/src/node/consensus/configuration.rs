@@ -8,6 +8,7 @@ use crate::message::consensus::TimeoutCertificate;
 use crate::message::peer::PeerMessage;
 use crate::node::Rejection;
 use crate::node::outbox::{Outbox, Target};
+use crate::signed::{Quorum, Signable};
 
 impl Consensus {
     /// Returns the configuration in the final, executed state.
@@ -34,10 +35,11 @@ impl Consensus {
         }
     }
 
-    /// Rule M5: returns whether a configuration after `number` has started in the final history. Every later batch and
-    /// checkpoint then has a proof of a later configuration, so evicted keys prove nothing.
-    pub fn is_configuration_superseded(&self, number: u64) -> bool {
+    /// Rule M5: returns whether `proof`, which configuration `number` has signed, no longer counts: a later
+    /// configuration has started in the final history, or evicted keys can have forged it.
+    pub fn is_proof_superseded(&self, proof: &Quorum<impl Signable>, number: u64) -> bool {
         number < self.final_configuration.started_number
+            || !proof.has_correct_signer(&self.identity.cluster)
     }
 
     /// Rule M3: enters the first view of the latest known configuration, unless this replica is in that configuration.

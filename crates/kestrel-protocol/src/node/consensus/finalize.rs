@@ -60,7 +60,7 @@ impl Consensus {
 
     /// Verifies the proof of a history that is longer than the final one (rule M5).
     pub(super) fn is_commit_proof_valid(&self, proof: &CommitProof) -> bool {
-        !self.is_configuration_superseded(proof.body.0.view.get_configuration_number())
+        !self.is_proof_superseded(proof, proof.body.0.view.get_configuration_number())
             && proof.is_valid(&self.identity.cluster)
     }
 

@@ -1,0 +1,96 @@
+//! Logs and receipts that were signed by keys which the cluster has evicted since.
+
+use kestrel_audit::{OperationEvidence, read_receipt, verify_receipt};
+use kestrel_book::Side;
+use kestrel_protocol::batch::BatchKind;
+use kestrel_protocol::crypto::Digest;
+
+use crate::fixture::{Venue, assert_error};
+
+fn evict_two_members(venue: &mut Venue) {
+    venue.evict_member();
+    venue.evict_member();
+    venue.append_trade();
+}
+
+#[test]
+fn log_of_evicted_keys_neither_extends_nor_replaces_the_history() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    evict_two_members(&mut venue);
+    venue.export_history("true", false);
+    let mut inputs = venue.create_inputs("true");
+    inputs.state = Some(venue.get_path("state"));
+    venue.verify_inputs(&inputs).unwrap();
+
+    venue.configuration_number = 0;
+    venue.append_trade();
+    venue.export_history("extended", true);
+    let mut inputs = venue.create_inputs("extended");
+    inputs.state = Some(venue.get_path("state"));
+    assert_error(
+        venue.verify_inputs(&inputs),
+        "a configuration that has ended",
+    );
+
+    venue.restart_history();
+    venue.trade_past_checkpoints(2);
+    venue.export_history("replaced", false);
+    assert_error(
+        venue.verify_with_logs("replaced.log", &mut []),
+        "a configuration that has ended",
+    );
+}
+
+#[test]
+fn earlier_history_verifies_with_a_log_of_the_current_members() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.trade_past_checkpoints(1);
+    venue.export_history("old", true);
+    venue.evict_member();
+    venue.verify_with_logs("old.log", &mut []).unwrap();
+
+    venue.evict_member();
+    venue.append_trade();
+    venue.export_history("new", true);
+    let report = venue
+        .verify_inputs(&venue.create_inputs("old new"))
+        .unwrap();
+    assert_eq!(report.counts.trade_count, 4);
+    assert_error(
+        venue.verify_with_logs("old.log", &mut []),
+        "add the later logs",
+    );
+    assert_error(
+        venue.verify_with_logs("new.log", &mut []),
+        "add the earlier logs",
+    );
+}
+
+#[test]
+fn receipt_of_evicted_keys_is_valid_only_if_the_logs_confirm_it() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    let envelope = venue.sign_order(0, Side::Sell);
+    venue.append_batch(vec![envelope.clone()]);
+    let path = venue.write_receipt("receipt", &envelope);
+    let cluster = venue.config.cluster.clone();
+    venue.evict_member();
+    verify_receipt(&cluster, &path).unwrap();
+
+    venue.evict_member();
+    assert_error(verify_receipt(&cluster, &path), "evicted");
+
+    venue.append_trade();
+    venue.export_history("day", false);
+    let mut receipts = [read_receipt(&cluster, &path).unwrap()];
+    venue.verify_with_logs("day.log", &mut receipts).unwrap();
+    assert!(matches!(
+        receipts[0].operation,
+        OperationEvidence::Logged(_)
+    ));
+
+    receipts[0].proof.body.0.results_digest = Digest::default();
+    assert_error(
+        venue.verify_with_logs("day.log", &mut receipts),
+        "other results",
+    );
+}
