@@ -140,17 +140,16 @@ fn batch_time_stops_without_a_quorum_even_under_a_long_progress_timeout() {
         |world| {
             complete_requests(world, 1)?;
             let primary = world.get_primary();
-            let initial_sequence = get_running_status(world, primary).executed_sequence;
             for distance in 1..=world.get_cluster().get_fault_limit() + 1 {
                 world.crash_node(get_backup(world, distance), Crash::PowerLoss)?;
             }
 
-            world.run_for(to_duration(6000))?;
+            // The second idle batch is the last one that the primary may propose.
+            world.run_for(to_duration(2010))?;
+            let expected_sequence = get_running_status(world, primary).executed_sequence;
+            world.run_for(to_duration(3990))?;
             let sequence = get_running_status(world, primary).executed_sequence;
-            assert!(
-                sequence.0 - initial_sequence.0 <= 2,
-                "{initial_sequence} to {sequence}"
-            );
+            assert_eq!(sequence, expected_sequence);
             Ok(())
         },
     );
