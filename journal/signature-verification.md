@@ -60,3 +60,42 @@ The vector library needs its target features at compile time. `.cargo/rustc` ena
 
 Client MACs are now SipHash-2-4 with 128 bits. A keyed BLAKE3 call per replica and envelope had been a visible share of the
 client's and the backups' profiles; the change was not timed by itself.
+
+## The same code from every install
+
+`cargo install --git` reads neither `.cargo/rustc` nor the flags, so it verified a group 2 to 3 times as slowly, without saying so.
+The binary also linked four Ed25519 libraries. `ed25519-simd` does not compile without target features, and `curve25519-dalek` 5.1
+omits its IFMA code without a flag, so neither can stay on the fast path.
+
+`kestrel-ifma` now has its own eight-lane arithmetic under `#[target_feature]`. That reverses the earlier refusal of signature code of
+our own. It is acceptable because verification has no secrets, and because `ed25519-zebra` remains as the tests' reference. The
+binary keeps `aws-lc-rs`, which signs, and `curve25519-dalek`, for scalars and for processors without IFMA. Both paths check the
+ZIP 215 equation itself, so a refused group is no longer verified twice.
+
+The keys are known, so each has a table of 4 KiB with a row per 64-bit word of the scalar: 60 doublings instead of 252. A group of
+up to four signatures spreads those words over the idle lanes.
+
+Microseconds of thread CPU time per signature, over 1,000 keys, as the median (range) of 7 to 11 runs. The variants of a run shared one
+core of an AMD EPYC under a load average of 45 to 65, so they met the same contention.
+
+| Group size | 1 | 4 | 8 | 24 | 100 | 8, all keys new |
+|---|---|---|---|---|---|---|
+| 0.2.0 in the checkout, IFMA | 24.0 (22.0-27.2) | 13.4 (11.2-17.8) | 6.7 (5.6-8.9) | 6.7 (5.4-8.8) | 6.9 (5.7-9.1) | 7.1 (5.7-9.2) |
+| **Now, IFMA** | 17.4 (14.2-21.2) | 5.9 (4.6-7.4) | 4.4 (3.5-5.7) | 4.4 (3.4-5.7) | 4.4 (3.4-5.6) | 13.8 (11.1-17.8) |
+| 0.2.0 without the flags (AVX2) | 41.9 (38.0-55.2) | 25.5 (24.2-29.6) | 21.1 (20.3-25.3) | 18.2 (17.1-22.7) | 17.8 (15.8-20.8) | 26.6 (24.4-38.9) |
+| **Now, with IFMA disabled** | 43.4 (39.6-57.7) | 25.7 (23.5-28.9) | 20.7 (19.6-24.5) | 17.8 (16.6-21.9) | 16.8 (15.4-19.5) | 25.7 (23.9-37.6) |
+
+A group with a new key costs twice what it did, once. The cache holds 16,384 keys per process.
+
+| Step | Gain by itself |
+|---|---|
+| The tables alone | 6.7 to 6.4 us in groups of 8. Counting multiplications had predicted a factor of 2, but 1,000 tables do not fit the L2 cache |
+| Spreading a small group over the lanes | A single signature from 41 to 29 us, in separate runs. Without it, it was slower than before |
+| Prefetching each whole table first | 6.7 to 6.5 us, within the noise. Removed |
+| Prefetching the next digits' entries before each run of doublings | 5.8 to 4.4 us |
+| Enabling AVX-512DQ | 6.4 to 5.8 us. LLVM turns the shifts for 19 x into a multiplication, which takes six instructions without it |
+
+| Row | Test |
+|---|---|
+| C, public edge cases | `verifier::tests`: the 196 vectors of ZIP 215, every encoding that is not canonical, and generated cases of the kinds in `ed25519-speccheck`, on both paths against `ed25519-zebra`. Once, 30,000 random groups with torsion and flipped bits also agreed |
+| Limb overflow | `arithmetic_on_extreme_limbs_equals_that_of_integers` |

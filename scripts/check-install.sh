@@ -9,17 +9,13 @@ builds=$repository/target/install
 rm -rf "$builds"
 trap 'rm -rf "$scratch" "$builds"' EXIT
 cd "$scratch"
-# Only a build inside the checkout reads .cargo/config.toml, so the two builds share nothing, and run side by side.
-CARGO_TARGET_DIR=$builds/git cargo install --locked --git "file://$repository" --root "$scratch/cargo" kestrel &
-install_process_id=$!
-status=0
-archive=$(CARGO_TARGET_DIR=$builds/archive "$repository/scripts/build-release.sh" "$scratch") || status=$?
-wait "$install_process_id"
-((status == 0)) || exit "$status"
+# Both builds have the same flags, so the second reuses the dependencies of the first.
+export CARGO_TARGET_DIR=$builds
+cargo install --locked --git "file://$repository" --root "$scratch/cargo" kestrel
+archive=$("$repository/scripts/build-release.sh" "$scratch")
 
 cargo/bin/kestrel demo
 
 sha256sum --check "$archive.sha256"
 tar --extract --file "$archive"
 "${archive%.tar.gz}/bin/kestrel" demo
-"$repository/scripts/check-portability.sh" "${archive%.tar.gz}/bin/kestrel"

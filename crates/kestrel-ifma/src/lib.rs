@@ -1,40 +1,32 @@
-//! Verifies eight Ed25519 signatures at a time.
+//! Checks the Ed25519 equations of eight signatures at a time, with AVX-512 IFMA.
 //!
-//! `.cargo/rustc` compiles this crate and `ed25519-simd` for AVX-512 IFMA, and no other crate. So the caller detects the
-//! processor, and nothing here is generic or inlined into it. A build without `.cargo/config.toml` gets an empty crate.
+//! The instructions are enabled per function and detected at run time, so every build has them. All inputs are public,
+//! so nothing takes constant time. The caller computes the hashes and reduces the scalars, and its tests compare the
+//! verdicts with `ed25519-zebra`. See journal/signature-verification.md.
 
-#![cfg(kestrel_ifma)]
+#[cfg(target_arch = "x86_64")]
+mod vector;
 
-use std::cell::RefCell;
-
-use ed25519_simd::{DalekVerifier, VerifyInput};
-
-/// Signatures per call of the library, which shares one inversion among this many.
-pub const CHUNK_SIZE_MAX: usize = 64;
-
-thread_local! {
-    static VERIFIER: RefCell<DalekVerifier> = RefCell::default();
+/// The equation `[8][response]B = [8]commitment + [8][challenge]key` of one signature, under ZIP 215.
+#[derive(Clone, Copy, Debug)]
+pub struct Equation {
+    /// A compressed point, which need not be canonical.
+    pub key: [u8; 32],
+    /// A compressed point, which need not be canonical.
+    pub commitment: [u8; 32],
+    /// A little-endian scalar below the order of the base point `B`.
+    pub response: [u8; 32],
+    /// A little-endian scalar below the order of `B`.
+    pub challenge: [u8; 32],
 }
 
-/// A key, a signature and the signed message.
-pub type Check<'a> = (&'a [u8; 32], &'a [u8; 64], &'a [u8; 32]);
-
-/// Returns whether each of up to [`CHUNK_SIZE_MAX`] signatures satisfies the strict rule: canonical encodings, no point of
-/// small order, and the equation without the cofactor.
-///
-/// # Safety
-/// The processor must have the listed target features.
-#[inline(never)]
-#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512ifma")]
-pub fn verify_strictly<'a>(checks: &[Check<'a>]) -> bool {
-    let create_input = |(key, signature, message): &Check<'a>| VerifyInput {
-        public_key: **key,
-        signature: **signature,
-        message: *message,
-    };
-    let inputs: Vec<_> = checks.iter().map(create_input).collect();
-
-    let verdicts = &mut [false; CHUNK_SIZE_MAX][..inputs.len()];
-    VERIFIER.with_borrow_mut(|verifier| verifier.verify_batch(&inputs, verdicts));
-    verdicts.iter().all(|is_valid| *is_valid)
+/// Returns whether all points are on the curve and all equations hold, or `None` if the processor lacks AVX-512 IFMA.
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn check_equations(equations: &[Equation]) -> Option<bool> {
+    #[cfg(target_arch = "x86_64")]
+    if vector::is_supported() {
+        // SAFETY: the processor has the function's target features.
+        return Some(unsafe { vector::check_equations(equations) });
+    }
+    None
 }
