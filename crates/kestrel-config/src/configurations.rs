@@ -2,8 +2,10 @@
 //!
 //! Each file holds one proof and never changes, so processes that share a directory need no lock.
 
-use std::fs::{self, File};
+use std::env;
+use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use kestrel_protocol::cluster::Cluster;
@@ -26,18 +28,45 @@ const NAME_ID_BYTES: usize = 8;
 #[derive(Clone, Debug)]
 pub struct ConfigurationFiles {
     directory: PathBuf,
+    /// Holds the files that this user cannot write to `directory`.
+    user_directory: Option<PathBuf>,
+}
+
+/// Returns `$XDG_STATE_HOME/kestrel/configurations`, with the default of the XDG Base Directory Specification.
+fn find_user_directory() -> Option<PathBuf> {
+    let read_variable = |name| {
+        env::var_os(name)
+            .map(PathBuf::from)
+            .filter(|path| path.is_absolute())
+    };
+    let state_directory = read_variable("XDG_STATE_HOME")
+        .or_else(|| Some(read_variable("HOME")?.join(".local/state")))?;
+    Some(state_directory.join("kestrel/configurations"))
+}
+
+fn format_file_name(cluster: &Cluster, number: u64) -> String {
+    let id = hex::encode(&cluster.id.0[..NAME_ID_BYTES]);
+    format!("{id}-{number}.configuration")
 }
 
 impl ConfigurationFiles {
     pub fn from_cluster_path(cluster_path: &Path) -> Self {
         Self {
             directory: cluster_path.with_file_name("configurations"),
+            user_directory: find_user_directory(),
         }
     }
 
+    /// Returns the file of configuration `number` in `user_directory` if that exists, and otherwise in `directory`.
     fn get_path(&self, cluster: &Cluster, number: u64) -> PathBuf {
-        let id = hex::encode(&cluster.id.0[..NAME_ID_BYTES]);
-        self.directory.join(format!("{id}-{number}.configuration"))
+        let name = format_file_name(cluster, number);
+        let user_path = self
+            .user_directory
+            .as_ref()
+            .map(|directory| directory.join(&name));
+        user_path
+            .filter(|path| path.exists())
+            .unwrap_or_else(|| self.directory.join(name))
     }
 
     /// Verifies the stored configurations, and adds them to the chain of `cluster`.
@@ -64,21 +93,28 @@ impl ConfigurationFiles {
     /// Durably writes the configurations of `cluster` that have no file yet.
     pub fn store_chain(&self, cluster: &Cluster) -> Result<(), ConfigError> {
         for proof in cluster.iter_configurations_after(0) {
-            let path = self.get_path(cluster, proof.membership.number);
-            if !path.exists() {
-                create_directories(&self.directory)?;
+            let write_proof = |directory: &PathBuf| {
+                let path = directory.join(format_file_name(cluster, proof.membership.number));
+                create_directories(directory)?;
                 replace_file(&path, &[FILE_PREFIX, &codec::encode(&proof)].concat())
-                    .map_err(ConfigError::wrap_io("write", &path))?;
+                    .map_err(ConfigError::wrap_io("write", &path))
+            };
+            if !self.get_path(cluster, proof.membership.number).exists()
+                && let Err(error) = write_proof(&self.directory)
+                && !matches!(self.user_directory.as_ref().map(write_proof), Some(Ok(())))
+            {
+                return Err(error);
             }
         }
         Ok(())
     }
 }
 
-/// Writes `path` so that no reader sees a part of `content`.
+/// Writes `path` so that no reader sees a part of `content`. A proof is public, so any user may read it.
 fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
     fs::write(&temporary_path, content)
+        .and_then(|()| fs::set_permissions(&temporary_path, Permissions::from_mode(0o644)))
         .and_then(|()| File::open(&temporary_path)?.sync_all())
         .and_then(|()| fs::rename(&temporary_path, path))
         .inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;

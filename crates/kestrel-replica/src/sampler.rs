@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::envelope::{Envelope, Submission};
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::firm_keys::ConfigurationTracker;
+use kestrel_protocol::ids::{ClientId, Sequence};
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -18,9 +19,17 @@ use crate::shared::Shared;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLE_SIZE: usize = 64;
 
+struct SampledEnvelope {
+    envelope: Envelope,
+    sequence: Sequence,
+    /// The configuration that ordered it. It can be unknown in the first run after a start or a state transfer.
+    configuration_number: Option<u64>,
+}
+
 #[derive(Default)]
 struct Reservoir {
-    envelopes: Vec<(Sequence, Envelope)>,
+    tracker: ConfigurationTracker,
+    envelopes: Vec<SampledEnvelope>,
     offered_count: usize,
 }
 
@@ -32,53 +41,69 @@ impl EnvelopeSample {
     pub fn offer_run(&self, run: &FinalRun) {
         let mut reservoir = self.0.lock();
         let mut random = rand::thread_rng();
-        for batch in &run.batches {
+        for (batch, configuration_number) in reservoir.tracker.list_batches(run) {
             for envelope in &batch.envelopes {
+                let copy_envelope = || SampledEnvelope {
+                    envelope: envelope.clone(),
+                    sequence: batch.get_sequence(),
+                    configuration_number,
+                };
                 reservoir.offered_count += 1;
                 if reservoir.envelopes.len() < SAMPLE_SIZE {
-                    reservoir
-                        .envelopes
-                        .push((batch.get_sequence(), envelope.clone()));
+                    reservoir.envelopes.push(copy_envelope());
                 } else if let index @ ..SAMPLE_SIZE = random.gen_range(0..reservoir.offered_count) {
-                    reservoir.envelopes[index] = (batch.get_sequence(), envelope.clone());
+                    reservoir.envelopes[index] = copy_envelope();
                 }
             }
         }
     }
+
+    fn take_envelopes(&self) -> Vec<SampledEnvelope> {
+        let mut reservoir = self.0.lock();
+        reservoir.offered_count = 0;
+        mem::take(&mut reservoir.envelopes)
+    }
 }
 
 pub fn run(shared: &Shared) {
+    let cluster = &shared.identity.cluster;
     while !shared.wait_for_stop_within(SAMPLE_INTERVAL) {
-        let reservoir = mem::take(&mut *shared.sample.0.lock());
-        let mut sampled = Vec::new();
-        for (sequence, envelope) in reservoir.envelopes {
-            if let Some(entry) = shared.directory.get_entry(envelope.get_client()) {
-                sampled.push((
-                    sequence,
-                    entry.profile,
-                    Submission::new(envelope, Vec::new()),
-                ));
+        let samples = shared.sample.take_envelopes();
+        let sampled = samples.iter().filter_map(|sample| {
+            let mut profile = shared
+                .directory
+                .get_entry(sample.envelope.get_client())?
+                .profile;
+            if profile.id == ClientId::from_firm(profile.firm) {
+                profile.key = cluster.find_firm_key(profile.id, sample.configuration_number?)?;
             }
-        }
+            Some((
+                sample,
+                profile,
+                Submission::new(sample.envelope.clone(), Vec::new()),
+            ))
+        });
+        let mut sampled: Vec<_> = sampled.collect();
 
         let mut checks: Vec<_> = sampled
             .iter_mut()
             .map(|(_, profile, submission)| (submission, profile.key))
             .collect();
-        Submission::verify_all(&shared.identity.cluster, &mut checks);
+        Submission::verify_all(cluster, &mut checks);
         shared
             .metrics
             .sampled_signatures
             .inc_by(sampled.len() as u64);
 
-        for (sequence, profile, _) in sampled
-            .iter()
-            .filter(|(.., submission)| !submission.is_verified())
-        {
+        for (sample, profile, submission) in sampled {
+            let is_early = |number| cluster.is_signed_by_next_firm_key(&sample.envelope, number);
+            if submission.is_verified() || sample.configuration_number.is_some_and(is_early) {
+                continue;
+            }
             shared.metrics.record_invalid_signature(profile.firm);
             tracing::error!(
                 event = "invalid_final_signature",
-                sequence = sequence.0,
+                sequence = sample.sequence.0,
                 client = profile.id.0,
                 firm = profile.firm.0,
                 "a final batch holds an envelope with an invalid signature"

@@ -207,3 +207,12 @@ impl ConfigurationFollower {
         Some(std::mem::replace(&mut self.reported_number, number))
     }
 }
+
+impl Drop for ConfigurationFollower {
+    /// The process may exit before the thread of a round has stored what it has fetched.
+    fn drop(&mut self) {
+        if self.round.is_some() {
+            self.source.store_chain();
+        }
+    }
+}

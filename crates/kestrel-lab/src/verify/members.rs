@@ -1,10 +1,11 @@
 //! Plain rules for the changes of members and of limits, and for the suspension of a firm.
 
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::engine::LimitChanges;
-use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, View};
+use kestrel_protocol::engine::{LimitChanges, QuorumChange};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence, View};
 use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, Membership, Seat};
 
+use super::approvals::Subject;
 use super::registry::{BookChange, Registry};
 
 pub(super) struct Members {
@@ -102,7 +103,8 @@ impl Registry {
         }
     }
 
-    pub fn start_view(&mut self, view: View) {
+    /// `sequence` is that of the last batch before the view.
+    pub fn start_view(&mut self, view: View, sequence: Sequence, rules_version: RulesVersion) {
         if view.get_configuration_number() < self.members.number {
             return;
         }
@@ -111,6 +113,14 @@ impl Registry {
         if let Some(firm) = self.members.joining_firm.take() {
             let id = ClientId::from_firm(firm);
             self.get_client(id).is_suspended = false;
+            if rules_version >= RulesVersion::V3 {
+                self.get_client(id).reinstated_sequence = sequence;
+                let subject = Subject::from_change(QuorumChange::Suspend(id));
+                for approver in 0..self.firms.len() as u16 {
+                    self.approvals
+                        .remove_approval(ReplicaId(approver), &subject);
+                }
+            }
             for session in Vec::from_iter(self.clients[&id].sessions.keys().copied()) {
                 self.close_session(id, session);
             }

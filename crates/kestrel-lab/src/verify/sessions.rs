@@ -177,7 +177,8 @@ impl SessionRules {
         self.rules_version = rules_version;
         self.registry.approvals.set_time(batch.timestamp);
         if let BatchKind::ViewStart(view) = batch.kind {
-            self.registry.start_view(view);
+            self.registry
+                .start_view(view, batch.parent.sequence, rules_version);
         }
         if rules_version > RulesVersion::INITIAL {
             self.contention.note_batch(batch);

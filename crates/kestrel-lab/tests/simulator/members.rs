@@ -299,3 +299,29 @@ fn fixed_seeds_with_replacements_pass() {
     }
     assert!(coverage.get_count(Counter::Twins) > 0);
 }
+
+#[test]
+fn startup_answer_of_an_evicted_key_does_not_count_toward_a_rejoin() -> CheckResult {
+    let mut configuration = Configuration::new(7);
+    configuration.replacements = vec![ReplicaId(6)];
+    let world = &mut World::start(configuration)?;
+    let silent_peers = [5, world.get_joining_node(1)].map(Endpoint::Node);
+    let is_withheld_answer = move |packet: &Packet| {
+        matches!(packet.payload, Payload::Peer(PeerMessage::StartupAnswer(_)))
+            && silent_peers.contains(&packet.source)
+            && packet.target == Endpoint::Node(3)
+    };
+    approve_without_handover(world)?;
+    drop_packets(world, move |packet| {
+        is_configuration_vote(packet) || is_withheld_answer(packet)
+    });
+    world.wipe_disk(3)?;
+    world.start_node(3)?;
+    world.run_for(to_duration(2000))?;
+
+    drop_packets(world, is_withheld_answer);
+    wait_for_member(world, 1)?;
+    world.run_for(to_duration(2000))?;
+    assert_eq!(get_running_status(world, 3).state, ReplicaState::Fenced);
+    world.heal_and_check()
+}

@@ -6,6 +6,7 @@ use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use kestrel_protocol::message::client::ToReplica;
+use kestrel_protocol::nonce::NonceGenerator;
 use kestrel_protocol::request::{Action, Request};
 
 /// Returns a request in the first epoch of a session that no simulated client uses. It acknowledges nothing.
@@ -48,9 +49,10 @@ pub fn create_submission(world: &World, client: ClientId, nonce: u64, body: Vec<
     Submission::new(envelope.clone(), macs.collect())
 }
 
-/// Sends `node` an envelope of `client`, over the link of client 1. Its nonce is the time plus `node`.
+/// Sends `node` an envelope of `client`, over the link of client 1. Its nonce holds the view, and the time plus `node`.
 pub fn send_envelope(world: &mut World, client: ClientId, node: usize, body: Vec<u8>) {
-    let nonce = world.get_time().as_nanos() as u64 + node as u64;
+    let first_nonce = NonceGenerator::default().generate_nonce(world.get_view(), 0);
+    let nonce = first_nonce + world.get_time().as_nanos() as u64 + node as u64;
     let submission = create_submission(world, client, nonce, body);
     world.inject_packet(Packet {
         source: Endpoint::Client(1),

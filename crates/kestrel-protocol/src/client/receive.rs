@@ -85,6 +85,12 @@ impl Client {
                 envelope_digest,
                 cause,
             } => self.handle_retry_later(now, replica, &envelope_digest, cause),
+            // Another thread has extended the chain, and the subscribers may have discarded this key's claims already.
+            ToClient::Stream(_)
+                if self.cluster.get_configuration_number() > self.membership.number
+                    && self
+                        .cluster
+                        .is_replaced_after(replica, self.membership.number) => {}
             ToClient::Stream(payload) => {
                 environment.handle_event(Event::Stream { replica, payload })
             }

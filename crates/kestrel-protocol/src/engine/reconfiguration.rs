@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::AdminError;
 use super::configuration::Configuration;
 use super::execution::Executor;
 use super::undo::Change;
+use super::{AdminError, QuorumChange};
 use crate::cluster::{Limits, check_limits};
-use crate::ids::{ClientId, ReplicaId, SessionId, View};
+use crate::ids::{ClientId, ReplicaId, RulesVersion, SessionId, View};
 use crate::membership::{CONFIGURATION_NUMBER_MAX, Seat};
 use crate::state_machine::{EventSink, StateMachine};
 
@@ -161,6 +161,9 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
             let index = self.get_firm_index(firm);
             while self.close_sessions(index, SessionId(0)..=SessionId(u32::MAX)) > 0 {}
             self.update_client(index, |state| state.is_suspended = false);
+            if self.state.configuration.rules_version >= RulesVersion::V3 {
+                self.discard_signature_evidence(firm);
+            }
             self.publish_client(index);
         }
         self.update_configuration(|configuration| {
@@ -168,6 +171,20 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
             configuration.joining_firm = None;
         });
         true
+    }
+
+    /// Keeps the envelopes of `firm`'s previous key, and the approvals that rest on them, from suspending its new key.
+    fn discard_signature_evidence(&mut self, firm: ReplicaId) {
+        let sequence = self.state.counters.point.sequence;
+        self.update_client(self.get_firm_index(firm), |state| {
+            state.reinstated_sequence = sequence
+        });
+        let suspension = QuorumChange::Suspend(ClientId::from_firm(firm)).compute_digest();
+        for approver in self.cluster.iter_replicas() {
+            self.state
+                .approvals
+                .remove_approval(approver, suspension, self.undo);
+        }
     }
 
     pub(super) fn get_firm_index(&self, firm: ReplicaId) -> super::ClientIndex {

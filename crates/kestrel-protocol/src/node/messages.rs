@@ -218,6 +218,7 @@ impl Node {
         self.index_ordered_batches();
         self.proposer.handle_forward(
             forward,
+            self.consensus.get_view(),
             &self.identity.cluster,
             &self.directory,
             &self.ordered,

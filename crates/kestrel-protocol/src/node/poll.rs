@@ -237,6 +237,7 @@ impl Node {
             self.proposer.close_batch(
                 self.get_batch_bytes_max(),
                 self.fast_path.is_expected(),
+                &self.identity.cluster,
                 &mut self.consensus,
                 &mut self.outbox,
             );
@@ -261,6 +262,7 @@ impl Node {
     /// Rule R1: applies the startup answers once there are enough.
     pub(super) fn poll_startup(&mut self) {
         let now = self.outbox.now.monotonic;
+        self.startup.discard_evicted_answers();
         if !self.consensus.knows_own_configuration() {
             return;
         }
@@ -363,7 +365,7 @@ impl Node {
         {
             let consensus = &self.consensus;
             let conditions = WatchConditions {
-                primary: consensus.get_primary(),
+                view: consensus.get_view(),
                 checked_sequence: consensus.get_chain().get_issued_point().sequence,
                 excuse: self.find_excuse(),
                 quota_auditor: &self.quota_auditor,

@@ -30,11 +30,14 @@ pub(super) struct Startup {
     phase: Phase,
     /// For a fenced replica: the view that each unfenced peer has proved since the fence was set.
     proven_views: BTreeMap<ReplicaId, View>,
+    /// Every held answer is from a member of this configuration.
+    configuration_number: u64,
 }
 
 impl Startup {
     pub fn new(identity: Identity, nonce: u64, deadline: Duration) -> Self {
         Self {
+            configuration_number: identity.cluster.get_configuration_number(),
             identity,
             nonce,
             phase: Phase::Querying {
@@ -47,6 +50,21 @@ impl Startup {
 
     pub fn is_answered(&self) -> bool {
         matches!(self.phase, Phase::Answered { .. })
+    }
+
+    /// An evicted key no longer counts against `f`, so its answer must not count toward a quorum.
+    pub fn discard_evicted_answers(&mut self) {
+        let cluster = &self.identity.cluster;
+        let number = cluster.get_configuration_number();
+        let previous_number = std::mem::replace(&mut self.configuration_number, number);
+        if number == previous_number {
+            return;
+        }
+        let is_member = |peer: &ReplicaId| !cluster.is_replaced_after(*peer, previous_number);
+        self.proven_views.retain(|peer, _| is_member(peer));
+        if let Phase::Querying { answers, .. } = &mut self.phase {
+            answers.retain(|peer, _| is_member(peer));
+        }
     }
 
     /// Asks `peer`, if its answer is still needed.

@@ -22,7 +22,7 @@ use crate::cluster::Cluster;
 use crate::directory::ClientDirectory;
 use crate::effect::{Event, Suspicion};
 use crate::envelope::Submission;
-use crate::ids::{ClientId, ReplicaId, Sequence};
+use crate::ids::{ClientId, Sequence, View};
 use crate::message::peer::PeerMessage;
 use crate::token_bucket::{TokenBucket, compute_byte_cost};
 
@@ -42,7 +42,7 @@ const CLIENT_WATCH_COUNT_MAX: usize = 2;
 
 /// The conditions that apply to every watch in one poll.
 pub(super) struct WatchConditions<'a> {
-    pub primary: ReplicaId,
+    pub view: View,
     /// The latest batch that the watches have been compared with.
     pub checked_sequence: Sequence,
     pub excuse: Option<Excuse>,
@@ -251,7 +251,10 @@ impl Watcher {
             submission: submission.clone(),
             checked_sequence: conditions.checked_sequence,
         };
-        outbox.send(Target::One(conditions.primary), forward);
+        outbox.send(
+            Target::One(self.cluster.get_primary(conditions.view)),
+            forward,
+        );
         outbox.report_event(Event::ForwardedEnvelope);
     }
 
@@ -269,7 +272,7 @@ impl Watcher {
             && let Some(lateness) = watch.find_lateness(conditions.lateness_limit)
         {
             // Only an envelope that the primary had to order is evidence. Most never get here, and need no verification.
-            if !self.verify_submission(&mut watch.submission) {
+            if !self.verify_submission(&mut watch.submission, conditions.view) {
                 return false;
             }
             watch.lateness = Some(lateness);
@@ -294,7 +297,7 @@ impl Watcher {
         }
 
         if watch.is_censored(conditions.censorship_timeout, conditions.excuse) {
-            if self.verify_submission(&mut watch.submission) {
+            if self.verify_submission(&mut watch.submission, conditions.view) {
                 *suspicion = Some(Suspicion::Censorship);
             }
             return false;
@@ -329,11 +332,12 @@ impl Watcher {
         evidence.is_conclusive(now, evidence_duration)
     }
 
-    fn verify_submission(&self, submission: &mut Submission) -> bool {
+    fn verify_submission(&self, submission: &mut Submission, view: View) -> bool {
         if !submission.is_verified()
             && let Some(entry) = self.directory.get_entry(submission.envelope.get_client())
         {
-            Submission::verify_all(&self.cluster, &mut [(submission, entry.profile.key)]);
+            let key = self.cluster.get_client_key(&entry.profile, view);
+            Submission::verify_all(&self.cluster, &mut [(submission, key)]);
         }
         submission.is_verified()
     }

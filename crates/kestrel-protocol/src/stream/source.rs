@@ -58,6 +58,8 @@ pub(super) struct Source {
     /// `None` if a request is due at once.
     request_time: Option<Duration>,
     unanswered_count: u32,
+    /// The seat has a new key, which has had no request yet. So a response can only be a queued one of the evicted key.
+    is_replaced: bool,
 }
 
 impl Source {
@@ -66,6 +68,16 @@ impl Source {
             detail: Some(Detail::Events),
             ..Self::default()
         }
+    }
+
+    /// Discards everything that the seat's evicted key has stated.
+    pub fn replace_key(&mut self) {
+        *self = Self {
+            detail: self.detail,
+            request_number: self.request_number,
+            is_replaced: true,
+            ..Self::default()
+        };
     }
 
     pub fn get_detail(&self) -> Option<Detail> {
@@ -79,6 +91,7 @@ impl Source {
                 attempt: self.attempt.saturating_add(1),
                 request_number: self.request_number,
                 has_reported_revocation: self.has_reported_revocation,
+                is_replaced: self.is_replaced,
                 ..Self::default()
             };
         }
@@ -131,6 +144,7 @@ impl Source {
     /// `cursor` is the subscriber's, once its start is known.
     pub fn handle_response(&mut self, response: StreamResponse, cursor: Option<Cursor>) {
         match (response, cursor) {
+            _ if self.is_replaced => return,
             (StreamResponse::Revoked, _) => self.has_reported_revocation = true,
             _ if self.detail.is_none() => return,
             (StreamResponse::Range { first, end }, None) => self.range = Some(first..end),
@@ -237,6 +251,7 @@ impl Source {
         if std::mem::take(&mut self.needs_restart) {
             self.attempt = self.attempt.saturating_add(1);
         }
+        self.is_replaced = false;
         self.request_number += 1;
         self.request_time = Some(now);
         self.unanswered_count = self.unanswered_count.saturating_add(1);

@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -89,6 +90,9 @@ pub enum StreamError {
 /// [`Self::get_next_deadline`], call [`Self::poll_update`] until it returns `None`, and then [`Self::send_requests`].
 /// It acknowledges only what it has returned, so it buffers a bounded amount for a caller that stops polling.
 pub struct Subscriber {
+    cluster: Arc<Cluster>,
+    /// `sources` hold only the statements of this configuration's members.
+    configuration_number: u64,
     id: SubscriptionId,
     topic: Topic,
     /// It becomes [`Start::At`] once the start is known, and then advances.
@@ -111,8 +115,10 @@ pub struct Subscriber {
 
 impl Subscriber {
     /// `id` must be random.
-    pub fn new(cluster: &Cluster, id: SubscriptionId, topic: Topic, start: Start) -> Self {
+    pub fn new(cluster: &Arc<Cluster>, id: SubscriptionId, topic: Topic, start: Start) -> Self {
         Self {
+            cluster: Arc::clone(cluster),
+            configuration_number: cluster.get_configuration_number(),
             id,
             topic,
             position: if let Start::At(cursor) = start {
@@ -146,9 +152,24 @@ impl Subscriber {
         }
     }
 
+    /// Rule M6: an evicted key no longer counts against `f`, so nothing that it has stated may count toward `f + 1`.
+    fn discard_evicted_sources(&mut self) {
+        let number = self.cluster.get_configuration_number();
+        let previous_number = std::mem::replace(&mut self.configuration_number, number);
+        if number == previous_number {
+            return;
+        }
+        for (replica, source) in self.cluster.iter_replicas().zip(&mut self.sources) {
+            if self.cluster.is_replaced_after(replica, previous_number) {
+                source.replace_key();
+            }
+        }
+    }
+
     /// Handles the authenticated content of a `ToClient::Stream`. It ignores malformed ones, and those of other
     /// subscriptions.
     pub fn handle_response(&mut self, replica: ReplicaId, mut payload: &[u8]) {
+        self.discard_evicted_sources();
         let cursor = self.get_cursor();
         if payload.len() <= BUFFERED_BYTES_MAX
             && codec::decode_prefix(&mut payload) == Ok(self.id)
@@ -161,6 +182,7 @@ impl Subscriber {
 
     /// Returns the next events or progress, if there is any.
     pub fn poll_update(&mut self, now: Duration) -> Result<Option<Update>, StreamError> {
+        self.discard_evicted_sources();
         if self.find_attested(|source| source.has_reported_revocation) {
             return Err(StreamError::Revoked);
         }

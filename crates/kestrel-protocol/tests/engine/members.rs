@@ -10,7 +10,7 @@ use kestrel_protocol::engine::AdminOperation::{
     ApproveChange, ExecuteForClient, GetApprovals, ListSuspendedClients,
 };
 use kestrel_protocol::engine::{
-    AdminError, AdminResult, ClientStatus, Engine, LimitChanges, QuorumChange,
+    AdminError, AdminResult, ClientStatus, Engine, LimitChanges, QuorumChange, SignatureEvidence,
 };
 use kestrel_protocol::ids::{Epoch, ReplicaId, SessionId, View};
 use kestrel_protocol::membership::{
@@ -95,6 +95,45 @@ fn replaced_firm_loses_its_approvals_and_sessions_and_waits_for_the_new_configur
         [Outcome::Refused(SessionError::WrongEpoch {
             current: Epoch(1)
         })]
+    );
+}
+
+#[test]
+fn neither_evidence_nor_approvals_against_a_replaced_firm_key_suspend_the_new_one() {
+    let mut fixture = Fixture::new(Limits::default());
+    administer_as_firm(&mut fixture, 0, APPROVAL);
+    let approve_suspension = |fixture: &mut Fixture, firm, sequence| {
+        let evidence = SignatureEvidence {
+            sequence,
+            envelope_digest: Default::default(),
+            signature: Signature([7; 64]),
+        };
+        let approval = ApproveChange {
+            round: 0,
+            change: QuorumChange::Suspend(get_firm_client(0)),
+            evidence: Some(evidence),
+        };
+        administer_as_firm(fixture, firm, approval)
+    };
+    let old_sequence = fixture.engine.get_point().sequence;
+    for firm in [1, 2] {
+        approve_suspension(&mut fixture, firm, old_sequence);
+    }
+    approve_as_quorum(&mut fixture, create_replacement(), None);
+    start_view(&mut fixture, View::from_configuration(1));
+
+    let result = approve_suspension(&mut fixture, 3, old_sequence);
+    assert!(
+        matches!(
+            result,
+            AdminResult::Refused(AdminError::StaleEvidence { .. })
+        ),
+        "{result:?}"
+    );
+    let sequence = fixture.engine.get_point().sequence;
+    assert_eq!(
+        approve_suspension(&mut fixture, 3, sequence),
+        create_pending(0, &[3])
     );
 }
 

@@ -71,11 +71,16 @@ struct Pass {
 
 pub(crate) struct Backfill<'a, Exchange> {
     shared: &'a Shared,
-    peers: Peers<Exchange>,
+    peers: Peers<'a, Exchange>,
 }
 
 impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Backfill<'a, Exchange> {
-    pub fn new(shared: &'a Shared, cluster: &Cluster, id: ReplicaId, exchange: Exchange) -> Self {
+    pub fn new(
+        shared: &'a Shared,
+        cluster: &'a Cluster,
+        id: ReplicaId,
+        exchange: Exchange,
+    ) -> Self {
         Self {
             shared,
             peers: Peers::new(cluster, id, exchange),

@@ -27,14 +27,15 @@ struct Peer {
     has_failed: bool,
 }
 
-pub(super) struct Peers<Exchange> {
+pub(super) struct Peers<'a, Exchange> {
+    cluster: &'a Cluster,
     peers: Vec<Peer>,
     fault_limit: usize,
     exchange: Exchange,
 }
 
-impl<Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<Exchange> {
-    pub fn new(cluster: &Cluster, own_id: ReplicaId, exchange: Exchange) -> Self {
+impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<'a, Exchange> {
+    pub fn new(cluster: &'a Cluster, own_id: ReplicaId, exchange: Exchange) -> Self {
         let create_peer = |id| Peer {
             id,
             elapsed_time: Duration::ZERO,
@@ -48,6 +49,7 @@ impl<Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<Exchange> {
                 .collect(),
             fault_limit: cluster.get_fault_limit(),
             exchange,
+            cluster,
         }
     }
 
@@ -89,6 +91,7 @@ impl<Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<Exchange> {
             range: gap.clone(),
             is_confirmation: false,
         };
+        let configuration_number = self.cluster.get_configuration_number();
         let mut holder_count = 0;
         let mut held_ends = Vec::new();
 
@@ -100,7 +103,10 @@ impl<Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<Exchange> {
                         range: start..gap.end,
                         is_confirmation: true,
                     };
-                    if self.confirm_records(source_index, &confirmation, &records) {
+                    // After a change of members, one of the `f + 1` answers can be that of an evicted key.
+                    if self.confirm_records(source_index, &confirmation, &records)
+                        && self.cluster.get_configuration_number() == configuration_number
+                    {
                         return Fetch::Confirmed { start, records };
                     }
                     holder_count += 1;

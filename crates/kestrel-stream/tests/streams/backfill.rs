@@ -4,8 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::crypto::{Digest, SecretKey, Signer};
+use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::membership::{ConfigurationProof, Membership};
+use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{Cursor, Start, Topic};
 use kestrel_stream::{StreamOptions, StreamService};
@@ -260,4 +264,67 @@ fn arbitrary_requests_get_a_bounded_answer() {
         }
     }
     assert!(answer_count > 400);
+}
+
+fn evict_first_replica(cluster: &Cluster) {
+    let create_key = |index| SecretKey::from_seed(&[index; 32]);
+    let mut membership = Membership::from_genesis(&cluster.genesis);
+    membership.number = 1;
+    membership.seats[0].member.replica_key = create_key(8).get_public_key();
+    let body = membership.to_vote();
+    let signatures = (cluster.iter_replicas().take(cluster.get_quorum_size()))
+        .map(|id| {
+            (
+                id,
+                Signed::sign(body, cluster, id, &create_key(id.0 as u8)).signature,
+            )
+        })
+        .collect();
+    let proof = ConfigurationProof {
+        membership: Arc::new(membership),
+        votes: Quorum { body, signatures },
+    };
+    cluster.add_configuration(&proof).unwrap();
+}
+
+#[test]
+fn two_later_liars_cannot_confirm_the_answer_of_an_evicted_one() {
+    let mut fixture = create_fixture(create_small_options());
+    // The backfill begins with the last partition of the last firm.
+    fixture.generate_events = |_| {
+        let first_id = ClientId::from_firm(ReplicaId(6)).0;
+        Vec::from_iter(
+            (first_id..first_id + 16).map(|id| (Audience::Client(ClientId(id)), vec![1])),
+        )
+    };
+    fixture.record_batches(0..7, 1..=100);
+    let cluster = fixture.cluster.clone();
+    fixture.answer_backfill = Some(Arc::new(move |index, service, request| {
+        let is_evicted_now = index == 0 && cluster.get_configuration_number() == 0;
+        if is_evicted_now {
+            evict_first_replica(&cluster);
+        }
+        if is_evicted_now || matches!(index, 1 | 2) {
+            return claim_no_events(service, codec::decode(request).unwrap());
+        }
+        service.answer_backfill_request(request)
+    }));
+    fixture.replace_disk(6);
+    fixture.record_batches(0..7, 101..=110);
+    wait_for_backfill(&fixture, 6);
+    assert_eq!(fixture.cluster.get_configuration_number(), 1);
+
+    let list_digests = |index| {
+        let create_request = |partition_index| Request {
+            partition_index,
+            range: get_cursor(1)..get_cursor(101),
+            is_confirmation: true,
+        };
+        let service = fixture.get_service(index);
+        Vec::from_iter((0..).map_while(|index| answer_truthfully(&service, &create_request(index))))
+    };
+    assert_eq!(
+        list_digests(6).last().unwrap(),
+        list_digests(3).last().unwrap()
+    );
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey};
+use kestrel_protocol::crypto::{Ed25519Verifier, SecretKey, Signer};
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
@@ -38,7 +38,7 @@ pub type AnswerBackfill =
     Arc<dyn Fn(usize, &StreamService, &[u8]) -> Option<Vec<u8>> + Send + Sync>;
 
 pub struct Fixture {
-    cluster: Arc<Cluster>,
+    pub cluster: Arc<Cluster>,
     recorders: Vec<Option<EventRecorder>>,
     services: Arc<Mutex<Vec<Option<StreamService>>>>,
     pub directories: Vec<TempDir>,
@@ -104,10 +104,7 @@ pub fn get_cursor(sequence: u64) -> Cursor {
 
 impl Fixture {
     pub fn new(options: StreamOptions) -> Self {
-        let create_key = |index| PublicKey {
-            signing: [index; 32],
-            exchange: [index; 32],
-        };
+        let create_key = |index| SecretKey::from_seed(&[index; 32]).get_public_key();
         let members = (0..7).map(|index| Member {
             replica_key: create_key(index),
             firm_key: create_key(index),

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 
 use kestrel_client::ClientId;
-use kestrel_config::{ClusterDirectory, find_free_ports};
+use kestrel_config::{ClusterDirectory, ClusterFile, find_free_ports};
 use kestrel_protocol::ids::ReplicaId;
 
 use crate::audit::trade_past_checkpoint;
@@ -86,6 +86,31 @@ impl Venue {
         self.start_member(id, &directory);
         self.directories[id] = directory;
         self.fixture.wait_for_all();
+    }
+
+    /// Approves `address` for replica `id` as the firms other than 0, and waits for the new configuration.
+    fn move_replica(&self, id: u16, address: &str) {
+        let file = ClusterFile::read(&self.fixture.get_path("cluster.toml")).unwrap();
+        let mut entry = file.replicas[usize::from(id)].clone();
+        entry.address = address.parse().unwrap();
+        let text = format!(
+            "version = 1\n[replica]\n{}",
+            toml::to_string(&entry).unwrap()
+        );
+        fs::write(self.fixture.get_path("moved.toml"), text).unwrap();
+
+        let read_number = || {
+            self.fixture
+                .load_config()
+                .cluster
+                .get_configuration_number()
+        };
+        let previous_number = read_number();
+        self.approve_change("member moved.toml", 0);
+        wait_until("the configuration changes", || {
+            self.fixture.collect_output("status");
+            read_number() > previous_number
+        });
     }
 
     /// Every seat moves except the first. A party with the first file needs one address at which a member answers.
@@ -187,6 +212,55 @@ fn evicted_keys_can_neither_run_nor_administer() {
 }
 
 #[test]
+fn envelopes_of_a_replaced_firm_key_are_no_evidence_against_the_new_key() {
+    let venue = Venue::new(Fixture::create_cluster(4).start());
+    venue.create_member(3, &find_free_address());
+    let fixture = &venue.fixture;
+    for firm in [0, 1, 3] {
+        fixture.run(&format!(
+            "firm approve member new-3/public/firm-3.toml --firm {firm} --timeout 90"
+        ));
+    }
+    wait_until("the new key is in force", || {
+        fixture
+            .collect_output("firm quotas --firm 3 --dir new-3")
+            .status
+            .success()
+    });
+
+    fixture.expect_failure(
+        "firm approve suspend 4000000 --firm 0 --timeout 90",
+        "holds no final envelope",
+    );
+    for id in 0..3 {
+        let log = fixture.read_file(&format!("replica-{id}/test.log"));
+        assert!(!log.contains("invalid signature"), "{log}");
+    }
+}
+
+#[test]
+fn client_that_cannot_write_beside_its_cluster_file_remembers_an_eviction() {
+    let mut venue = Venue::new(Fixture::create_cluster(4).start());
+    venue.copy_cluster_file("trader");
+    let path = venue.fixture.get_path("trader/configurations");
+    std::os::unix::fs::symlink("missing/directory", path).unwrap();
+    let address = find_free_address();
+    venue.replace_member(3, &address);
+
+    let read_status = |fixture: &Fixture| {
+        let mut command = fixture.create_command("status --dir trader");
+        let output = command
+            .env("XDG_STATE_HOME", fixture.get_path("state"))
+            .output();
+        String::from_utf8(output.unwrap().stdout).unwrap()
+    };
+    assert_contains(&read_status(&venue.fixture), &address);
+    venue.joined_replicas.clear();
+    (0..3).for_each(|id| venue.fixture.stop_replica(id));
+    assert_contains(&read_status(&venue.fixture), &address);
+}
+
+#[test]
 fn member_that_starts_before_its_approval_joins_by_state_transfer() {
     let mut venue = Venue::new(Fixture::create_cluster_with_checkpoints().start());
     trade_past_checkpoint(&venue.fixture, 0);
@@ -236,6 +310,24 @@ fn change_that_would_leave_no_quorum_is_refused() {
         "firm approve limits session_window=1 --firm 1 --timeout 90",
         "would decrease",
     );
+}
+
+#[test]
+fn moved_replicas_keep_the_quorum_until_they_restart_and_a_move_can_be_undone() {
+    let mut venue = Venue::new(Fixture::create_cluster(4).start());
+    let first_address = venue.get_address(2);
+    venue.fixture.stop_replica(0);
+    for id in [2, 3, 3] {
+        venue.move_replica(id, &find_free_address());
+        venue.fixture.run("order buy ACME 1 --price 1 --timeout 20");
+    }
+    venue.move_replica(2, &first_address);
+
+    for id in [1, 3] {
+        venue.fixture.stop_replica(id);
+        venue.fixture.start_replica(id);
+        venue.fixture.run("order buy ACME 1 --price 1 --timeout 90");
+    }
 }
 
 #[test]

@@ -137,3 +137,16 @@ fn command_of_the_systemd_unit_logs_json_and_stops_cleanly() {
             .any(|event| event["message"] == "stopping")
     );
 }
+
+#[test]
+fn every_systemd_unit_can_store_a_change_of_members() {
+    for name in ["replica@", "relay@", "gateway"] {
+        let unit =
+            fs::read_to_string(format!("{DEPLOY_DIRECTORY}/kestrel-{name}.service")).unwrap();
+        let values = unit
+            .lines()
+            .filter_map(|line| line.strip_prefix("StateDirectory="));
+        let directories = Vec::from_iter(values.flat_map(str::split_whitespace));
+        assert!(directories.contains(&"kestrel/configurations"), "{name}");
+    }
+}

@@ -5,10 +5,12 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::PublicKey;
 use kestrel_protocol::engine::SignatureEvidence;
 use kestrel_protocol::envelope::Envelope;
+use kestrel_protocol::firm_keys::ConfigurationTracker;
 use kestrel_protocol::ids::{ClientId, Sequence};
 use kestrel_storage::Store;
 
 /// Returns the latest envelope of `client` that `key` has not signed, in the batch at `sequence` or in any batch.
+/// For a firm's own id, it reads only the configurations in which `key` was that firm's (rule M7).
 pub fn find_evidence(
     store: &Store,
     cluster: &Cluster,
@@ -29,12 +31,24 @@ pub fn find_evidence(
         envelopes.is_empty() || cluster.verifier.verify_all(&Vec::from_iter(checks))
     };
 
+    let is_firm = cluster.find_firm_key(client, 0).is_some();
+    let is_key_in_force = |number: Option<u64>| {
+        // An unknown configuration is harmless if the firm has never had another key.
+        let mut numbers = number.map_or(0..=cluster.get_configuration_number(), |number| {
+            number..=number
+        });
+        !is_firm || numbers.all(|number| cluster.find_firm_key(client, number) == Some(*key))
+    };
+
+    let mut tracker = ConfigurationTracker::default();
     let mut evidence = None;
     for run in reader {
         let run = run?;
         let mut envelopes = Vec::new();
-        for batch in &run.batches {
-            if sequence.is_none_or(|sequence| sequence == batch.get_sequence()) {
+        for (batch, configuration_number) in tracker.list_batches(&run) {
+            if sequence.is_none_or(|sequence| sequence == batch.get_sequence())
+                && is_key_in_force(configuration_number)
+            {
                 let own_envelopes = batch
                     .envelopes
                     .iter()
