@@ -84,6 +84,7 @@ pub struct ClientEntry {
 pub struct ClusterConfig {
     pub cluster: Arc<Cluster>,
     /// Indexed by replica id.
+    /// They are those of `cluster.toml`: see [`Self::list_latest_addresses`].
     pub replica_addresses: Vec<Address>,
     /// The relays of all clients. It is empty except in a development cluster.
     pub relay_addresses: Vec<Address>,
@@ -231,11 +232,22 @@ impl ClusterConfig {
         Ok(config)
     }
 
-    /// Replaces the addresses of each firm for which the latest known configuration names others.
+    /// Returns each replica's address in the latest known configuration.
+    pub fn list_latest_addresses(&self) -> Vec<Address> {
+        let get_address = |(firm, initial_address): (ReplicaId, &Address)| {
+            FirmAddresses::find_latest(&self.cluster, firm)
+                .map_or_else(|| initial_address.clone(), |latest| latest.replica)
+        };
+        (self.cluster.iter_replicas())
+            .zip(&self.replica_addresses)
+            .map(get_address)
+            .collect()
+    }
+
+    /// Replaces the relay addresses of each firm for which the latest known configuration names others.
     pub fn update_addresses(&mut self) {
         for firm in self.cluster.iter_replicas() {
             if let Some(addresses) = FirmAddresses::find_latest(&self.cluster, firm) {
-                self.replica_addresses[firm.to_index()] = addresses.replica;
                 self.firm_relay_addresses[firm.to_index()] = addresses.relays;
             }
         }

@@ -12,7 +12,8 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::membership::{
-    CONFIGURATION_PROOF_BYTES_MAX, ConfigurationProof, SEAT_ADDRESSES_BYTES_MAX, SeatAddresses,
+    CONFIGURATION_PROOF_BYTES_MAX, ConfigurationProof, Membership, SEAT_ADDRESSES_BYTES_MAX,
+    SeatAddresses,
 };
 
 use crate::address::Address;
@@ -131,7 +132,35 @@ pub struct FirmAddresses {
 impl FirmAddresses {
     /// Returns the addresses of `firm` in the latest known configuration, unless those of `cluster.toml` apply.
     pub fn find_latest(cluster: &Cluster, firm: ReplicaId) -> Option<Self> {
-        let membership = cluster.get_latest_membership();
+        Self::from_membership(&cluster.get_latest_membership(), firm)
+    }
+
+    /// Returns every address that the current replica key of `firm` has had, latest first. A moved replica listens
+    /// at an earlier one until it restarts. `initial_address` is the one in `cluster.toml`.
+    pub fn list_replica_addresses(
+        cluster: &Cluster,
+        firm: ReplicaId,
+        initial_address: &Address,
+    ) -> Vec<Address> {
+        let latest = cluster.get_latest_membership();
+        let memberships = (0..=latest.number)
+            .rev()
+            .filter_map(|number| cluster.get_membership(number))
+            .take_while(|membership| {
+                membership.get_replica_key(firm) == latest.get_replica_key(firm)
+            });
+        let mut addresses = Vec::new();
+        for membership in memberships {
+            let address = Self::from_membership(&membership, firm)
+                .map_or_else(|| initial_address.clone(), |named| named.replica);
+            if !addresses.contains(&address) {
+                addresses.push(address);
+            }
+        }
+        addresses
+    }
+
+    fn from_membership(membership: &Membership, firm: ReplicaId) -> Option<Self> {
         let text = membership.seats.get(firm.to_index())?.addresses;
         let mut addresses = text.split(',').map(|text| text.parse().ok());
         Some(Self {

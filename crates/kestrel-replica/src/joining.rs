@@ -9,7 +9,7 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{PublicKey, Signer};
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_storage::{RealDisk, StorageOptions, Store};
-use kestrel_transport::ConfigurationSource;
+use kestrel_transport::{ConfigurationSource, update_replica_addresses};
 
 use crate::error::ServerError;
 
@@ -55,6 +55,7 @@ pub fn wait_for_seat(
         replicas: addresses.map(Into::into).collect(),
         files: config.configuration_files.clone(),
     };
+    update_replica_addresses(&cluster, &source.replicas);
 
     let mut warning_time = Instant::now();
     while cluster.get_replica_key(id) != Some(key) {

@@ -87,7 +87,7 @@ fn reload_addresses(
     addresses: &[RemoteAddress],
 ) {
     let cluster_id = cluster.id;
-    let mut config = match directory.load_config() {
+    let config = match directory.load_config() {
         Ok(config) if config.cluster.id == cluster_id => config,
         Ok(config) => {
             return tracing::warn!(expected = %cluster_id, actual = %config.cluster.id, "cluster.toml has another cluster id; keeping the addresses");
@@ -97,14 +97,12 @@ fn reload_addresses(
         }
     };
 
-    // The files may lack configurations that this process knows.
-    config.cluster = Arc::clone(cluster);
-    config.update_addresses();
     for (replica, (current, address)) in addresses.iter().zip(config.replica_addresses).enumerate()
     {
         if current.set_address(address) {
             tracing::info!(replica, address = %current, "a replica's address has changed");
         }
     }
+    kestrel_transport::update_replica_addresses(cluster, addresses);
     tracing::info!("reloaded the addresses in cluster.toml");
 }

@@ -91,12 +91,15 @@ fn fetch_from_address(
     }
 }
 
-/// Directs each of `addresses`, which are indexed by replica id, to the one that the latest configuration names.
+/// Directs each of `addresses`, which are indexed by replica id, to the one that the latest configuration names, and
+/// then to the earlier ones of the same key. So a move costs no link before its replica restarts.
 pub fn update_replica_addresses(cluster: &Cluster, addresses: &[RemoteAddress]) {
     for (replica, address) in cluster.iter_replicas().zip(addresses) {
-        if let Some(latest) = FirmAddresses::find_latest(cluster, replica) {
-            address.set_address(latest.replica);
-        }
+        address.redirect(FirmAddresses::list_replica_addresses(
+            cluster,
+            replica,
+            &address.get_address(),
+        ));
     }
 }
 

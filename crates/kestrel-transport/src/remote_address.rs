@@ -22,6 +22,8 @@ pub struct RemoteAddress(Arc<Mutex<State>>);
 
 struct State {
     address: Address,
+    /// The addresses to dial, in order. Without a redirection, that is only `address`.
+    targets: Vec<Address>,
     /// The result of the latest successful lookup, in the order of dialing. If there has been none, the reason, and
     /// `None` until the first lookup has ended.
     candidates: Option<Result<Vec<SocketAddr>, String>>,
@@ -35,16 +37,28 @@ struct State {
 }
 
 impl State {
-    fn new(address: Address) -> Self {
-        let is_host_name = address.is_host_name();
+    fn new(address: Address, targets: Vec<Address>) -> Self {
+        let is_host_name = targets.iter().any(Address::is_host_name);
         Self {
-            candidates: (!is_host_name).then(|| look_up_candidates(&address)),
+            candidates: (!is_host_name).then(|| look_up_targets(&targets)),
             next_lookup_time: is_host_name.then(Instant::now),
             address,
+            targets,
             preferred: None,
             logged_failures: Vec::new(),
             mismatch: None,
         }
+    }
+}
+
+/// Fails with the error of the first of `targets` if none of them has a candidate.
+fn look_up_targets(targets: &[Address]) -> Result<Vec<SocketAddr>, String> {
+    let mut results = Vec::from_iter(targets.iter().map(look_up_candidates));
+    let candidates = Vec::from_iter(results.iter().flatten().flatten().copied());
+    if candidates.is_empty() {
+        results.swap_remove(0)
+    } else {
+        Ok(candidates)
     }
 }
 
@@ -82,16 +96,17 @@ fn interleave_families(addresses: impl Iterator<Item = SocketAddr>) -> Vec<Socke
 impl RemoteAddress {
     /// Looks the host name up now, which blocks. A failed lookup keeps the previous result.
     pub fn resolve(&self) -> io::Result<()> {
-        let address = self.lock_state().address.clone();
-        let result = look_up_candidates(&address);
+        let targets = self.lock_state().targets.clone();
+        let result = look_up_targets(&targets);
 
         let mut state = self.lock_state();
-        if state.address == address {
+        if state.targets == targets {
             if result.is_ok() || !matches!(state.candidates, Some(Ok(_))) {
                 state.candidates = Some(result.clone());
             }
-            state.next_lookup_time = address
-                .is_host_name()
+            state.next_lookup_time = targets
+                .iter()
+                .any(Address::is_host_name)
                 .then(|| Instant::now() + LOOKUP_INTERVAL);
         }
         result.map(drop).map_err(io::Error::other)
@@ -106,9 +121,17 @@ impl RemoteAddress {
         let mut state = self.lock_state();
         let is_change = state.address != address;
         if is_change {
-            *state = State::new(address);
+            *state = State::new(address.clone(), vec![address]);
         }
         is_change
+    }
+
+    /// Makes later attempts dial `targets`, which is not empty, in order. Established links stay.
+    pub(crate) fn redirect(&self, targets: Vec<Address>) {
+        let mut state = self.lock_state();
+        if state.targets != targets {
+            *state = State::new(state.address.clone(), targets);
+        }
     }
 
     /// Returns why the latest attempt failed, if the remote end answered and cannot be used.
@@ -191,7 +214,10 @@ impl RemoteAddress {
 /// It does not block: a host name is first looked up by [`RemoteAddress::resolve`] or by a dialer.
 impl From<Address> for RemoteAddress {
     fn from(address: Address) -> Self {
-        Self(Arc::new(Mutex::new(State::new(address))))
+        Self(Arc::new(Mutex::new(State::new(
+            address.clone(),
+            vec![address],
+        ))))
     }
 }
 
@@ -212,7 +238,7 @@ impl<const COUNT: usize> From<[SocketAddr; COUNT]> for RemoteAddress {
 
 impl fmt::Display for RemoteAddress {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.lock_state().address.fmt(formatter)
+        self.lock_state().targets[0].fmt(formatter)
     }
 }
 

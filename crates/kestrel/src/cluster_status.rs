@@ -40,11 +40,9 @@ impl ClusterStatus {
             )
             .copied();
         let primary = view.map(|view| config.cluster.get_primary(view));
-        let mut latest_config = config.clone();
-        latest_config.update_addresses();
         Self {
             replicas,
-            addresses: latest_config.replica_addresses,
+            addresses: config.list_latest_addresses(),
             view,
             primary,
             quorum_size: config.cluster.get_quorum_size(),
