@@ -10,7 +10,7 @@ use crate::application::Readiness;
 use crate::authentication::{Authenticator, LogonRefusal};
 use crate::message::{Frame, Message, find_frame};
 use crate::session::{Output, Session, SessionCall, is_session_message};
-use crate::{Application, GatewayConfig, SessionConfig, Store};
+use crate::{Application, GatewayConfig, GatewayState, SessionConfig, Store, tag};
 
 /// A connection that has sent no valid Logon by then is closed.
 pub const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
@@ -95,6 +95,14 @@ fn close_if_refused(call: &mut SessionCall<'_>, readiness: Readiness) {
     if let Readiness::Refused(error) = readiness {
         call.close_with_logout(&format!("The cluster refuses the gateway: {error}"));
     }
+}
+
+/// Returns whether `logon` has ResetSeqNumFlag, or exactly the next MsgSeqNum of `session`.
+fn continues_or_resets(logon: &Message<'_>, session: SessionId, store: &Store) -> bool {
+    let next_number = store
+        .find_session(session)
+        .map(|session| session.counters.last_incoming + 1);
+    logon.is_flag_set(tag::RESET_SEQ_NUM_FLAG) || logon.get_number(tag::MSG_SEQ_NUM) == next_number
 }
 
 /// What one round has done to a connection.
@@ -293,6 +301,16 @@ impl Acceptor {
                 && message.is_some_and(|message| !is_session_message(message.get_type()));
             return Ok(());
         }
+
+        // Without a quorum, a standby may have taken over and begun other sequences with this trader.
+        let is_doubtful = application.get_state() == GatewayState::NoQuorum
+            && matches!(readiness, Readiness::Ready | Readiness::Unverified)
+            && !message.is_some_and(|logon| continues_or_resets(logon, session.config.id, store));
+        let readiness = if is_doubtful {
+            Readiness::Unknown
+        } else {
+            readiness
+        };
 
         let waiting_time = now.monotonic - connection.start_time;
         let is_deferred = match readiness {

@@ -34,7 +34,8 @@ pub enum Readiness {
 
 /// Receives the application messages of all sessions, each once and in order, and queues answers in the store.
 pub trait Application {
-    /// Whether the trader is asked to confirm the application's messages, so that a sequence reset loses none.
+    /// Whether the trader is asked to confirm the application's messages, so that a sequence reset loses none, and
+    /// whether output waits for the session's note in the cluster.
     const TRACKS_DELIVERY: bool = false;
 
     fn handle_message(&mut self, session: &mut SessionStore, message: &Message<'_>, now: Timestamp);
@@ -48,7 +49,7 @@ pub trait Application {
     }
 
     /// Returns the venue's current trading date, or the next one while it is closed.
-    fn get_trading_date(&self) -> Option<Date> {
+    fn get_trading_date(&self, _now: Timestamp) -> Option<Date> {
         None
     }
 

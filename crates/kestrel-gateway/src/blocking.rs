@@ -6,6 +6,8 @@ use std::time::Duration;
 use kestrel_book::{Event, EventKind, ExtendedOperation, Lease, OperationResult};
 use kestrel_client::{Acknowledgement, Cursor, RequestNumber, SessionId, Start};
 use kestrel_protocol::request::SessionError;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::GatewayError;
 use crate::link::{Answer, ClusterLink, LinkEvent};
@@ -35,14 +37,18 @@ pub struct CaughtUpEvents {
 pub struct BlockingLink<L> {
     link: L,
     control_session: SessionId,
+    random: StdRng,
 }
 
 impl<L: ClusterLink> BlockingLink<L> {
     pub fn open(link: L) -> Result<Self, GatewayError> {
-        let control_session = draw_candidate_session(&mut rand::thread_rng());
+        // The clock gives each process other values, and a simulated one makes them repeatable.
+        let mut random = StdRng::seed_from_u64(link.get_wall_time().0);
+        let control_session = draw_candidate_session(&mut random);
         let mut link = Self {
             link,
             control_session,
+            random,
         };
         link.open_sessions(&[control_session], Acknowledgement::OnDelivery)?;
         Ok(link)
@@ -171,7 +177,7 @@ impl<L: ClusterLink> BlockingLink<L> {
     }
 
     fn send_marker(&mut self) -> Result<u64, GatewayError> {
-        let value = rand::random();
+        let value = self.random.r#gen();
         self.execute_control(&ExtendedOperation::Mark(value))?;
         Ok(value)
     }

@@ -235,15 +235,15 @@ impl<A: Application> Gateway<A> {
         self.gate.take_releases(now, |held| {
             let output = &held.update.output;
             let needs_sync = output.needs_sync || self.syncs_all_output;
-            // Only a tracked session has a note. That excludes the echo application, and a store that has been cleared.
-            let session = held
-                .update
-                .session
-                .and_then(|id| self.store.find_session(id));
-            let session = session.filter(|session| session.counters.is_tracked);
+            let is_covered = |required| {
+                let session = held
+                    .update
+                    .session
+                    .and_then(|id| self.store.find_session(id));
+                session.is_some_and(|session| session.coverage.covers_output(required))
+            };
             (!needs_sync || held.record_number <= synced_count)
-                && session
-                    .is_none_or(|session| session.coverage.covers_output(output.required_coverage))
+                && output.missing_coverage.is_none_or(is_covered)
         })
     }
 

@@ -14,7 +14,7 @@ use crate::link::ClusterLink;
 use crate::store::{Header, Table};
 use crate::trading::{
     OrderIndex, SessionNote, SessionOrders, create_acquisition, create_term_marker,
-    get_event_session, is_own_lease,
+    get_event_session, is_own_lease, is_retired_lease,
 };
 use crate::{GatewayError, Store};
 
@@ -44,6 +44,11 @@ pub fn move_to_client(
                     session.declare_events_missed();
                 }
             }
+        }
+        Err(GatewayError::StaleState) => {
+            tracing::warn!("another gateway has moved the sessions; discarding the state");
+            store.clear_state();
+            return Ok(());
         }
         Err(error) => return Err(error),
     }
@@ -102,6 +107,9 @@ fn retire_old_key(
     let term = loop {
         let lease = link.read_lease()?;
         if !is_own_lease(&lease, &store.header) {
+            if is_retired_lease(&lease) {
+                return Err(GatewayError::StaleState);
+            }
             let old_client = store.header.client.expect("the state has a client");
             return Err(GatewayError::OldKeyInUse(old_client));
         }

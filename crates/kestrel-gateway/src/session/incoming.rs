@@ -118,7 +118,9 @@ impl SessionCall<'_> {
         application: &mut impl Application,
     ) {
         match *message.get_type() {
-            [LOGON] => self.handle_logon(message, number, application.get_trading_date()),
+            [LOGON] => {
+                self.handle_logon(message, number, application.get_trading_date(self.now.wall))
+            }
             [LOGOUT] => {
                 self.consume_if_expected(message);
                 self.answer_logout();
@@ -198,7 +200,7 @@ impl SessionCall<'_> {
         message: &Message<'_>,
         application: &mut impl Application,
     ) {
-        self.record_request_day(message, application.get_trading_date());
+        self.record_request_day(message, application);
         let previous_count = self.store.count_unsent_messages();
         application.handle_message(self.store, message, self.now.wall);
         // An immediate answer precedes the answers to later session messages, unless it would overtake a backlog.

@@ -9,7 +9,7 @@ use super::message_type::LOGON;
 use super::schedule::{SequenceDay, SessionHours, find_session_hours};
 use super::{DeliveryProbe, Phase, SessionCall};
 use crate::message::{Fields, Message};
-use crate::tag;
+use crate::{Application, tag};
 
 /// A longer HeartBtInt is treated as this one, which keeps deadlines from overflowing.
 const HEARTBEAT_SECONDS_MAX: u64 = 86_400;
@@ -104,18 +104,24 @@ impl SessionCall<'_> {
     }
 
     /// Records the day of the application message `message`, whose connection may have begun on an earlier day.
-    pub(super) fn record_request_day(&mut self, message: &Message<'_>, trading_date: Option<Date>) {
-        // A day begins at a whole second, so the calendar is read at most once a second.
-        let second = self.now.wall.0 / MICROSECONDS_PER_SECOND;
-        if std::mem::replace(&mut self.session.dated_second, second) == second {
-            return;
-        }
-
+    pub(super) fn record_request_day(
+        &mut self,
+        message: &Message<'_>,
+        application: &impl Application,
+    ) {
         // The day has begun for an engine only when its own clock says so.
         let sending_time = message.get_time(tag::SENDING_TIME);
         let time = sending_time.map_or(self.now.wall, |time| time.min(self.now.wall));
         let time = time.max(self.session.logon_time);
-        if let Ok(hours) = find_session_hours(&self.session.config, trading_date, time) {
+        // A day begins at a whole second, so the calendar is read once for each second.
+        let second = time.0 / MICROSECONDS_PER_SECOND;
+        if std::mem::replace(&mut self.session.dated_second, second) != second
+            && let Ok(hours) = find_session_hours(
+                &self.session.config,
+                application.get_trading_date(time),
+                time,
+            )
+        {
             self.set_sequence_day(hours.day);
         }
     }

@@ -84,7 +84,7 @@ pub struct Session {
     /// The mirrored routing fields of the Logon, for the session layer's own messages.
     logon_route: Fields,
     logon_time: Timestamp,
-    /// The latest second of the wall clock in which the day of a request has been recorded.
+    /// The time, in whole seconds, of the latest request whose day has been recorded.
     dated_second: u64,
     /// When the schedule ends this connection.
     end_time: Option<Timestamp>,

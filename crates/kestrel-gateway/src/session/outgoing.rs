@@ -23,8 +23,8 @@ pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
 #[derive(Default)]
 pub struct Output {
     pub bytes: Vec<u8>,
-    /// What the session's note must cover before they leave.
-    pub required_coverage: Coverage,
+    /// What the session's note must cover before they leave, if it does not yet.
+    pub missing_coverage: Option<Coverage>,
     /// One of them could be contradicted after a power loss, so they must wait until their record is durable.
     pub needs_sync: bool,
 }
@@ -42,12 +42,15 @@ impl SessionCall<'_> {
     fn take_outgoing_numbers(&mut self, number_count: u64) -> u64 {
         let counters = &mut self.store.counters;
         counters.last_outgoing += number_count;
-        self.session.output.required_coverage = Coverage {
+        let required = Coverage {
             revision: counters.decisions.revision,
             reset_count: counters.decisions.reset_count,
             last_number: counters.last_outgoing,
         };
-        counters.last_outgoing
+        if self.session.tracks_delivery && !self.store.coverage.covers_output(required) {
+            self.session.output.missing_coverage = Some(required);
+        }
+        required.last_number
     }
 
     /// `fields` may begin with header fields.
@@ -93,7 +96,7 @@ impl SessionCall<'_> {
         self.send_session_message(LOGOUT, fields);
         if refuses_logon {
             // The reason may be that the cluster refuses the gateway, which then cannot write a note.
-            self.session.output.required_coverage = Coverage::default();
+            self.session.output.missing_coverage = None;
             self.session.output.needs_sync = true;
         }
     }

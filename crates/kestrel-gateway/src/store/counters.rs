@@ -84,6 +84,8 @@ pub struct Counters {
     pub needs_listing: bool,
     /// Some of the session's events were not available, so their reports are missing.
     pub has_missed_events: bool,
+    /// When the trader was last told of missing reports.
+    pub missed_report_time: Option<Timestamp>,
     /// The cause of `has_missed_events` is that the cluster has lost the end of its history.
     pub has_lost_history: bool,
     /// The session's events before it have been applied, even if the header's cursor is earlier.

@@ -371,10 +371,6 @@ impl Channel {
         updates_cursor: bool,
         now: Duration,
     ) {
-        if self.refusal == Some(SessionError::Suspended) {
-            // No note can be written, and the trader must still get the refusals.
-            store.coverage.revision = store.counters.decisions.revision;
-        }
         if self.note_writer.has_written_note() {
             let updates_cursor = updates_cursor && self.is_verified;
             self.note_writer

@@ -81,6 +81,8 @@ pub struct ControlSession {
     submitted_count: usize,
     /// The outcomes that are still due for operations behind a refused one. Those operations are sent again.
     obsolete_count: usize,
+    /// The cluster has refused the session or an operation, and has completed none since.
+    pub is_refused: bool,
 }
 
 impl Default for ControlSession {
@@ -90,6 +92,7 @@ impl Default for ControlSession {
             operations: VecDeque::new(),
             submitted_count: 0,
             obsolete_count: 0,
+            is_refused: false,
         }
     }
 }
@@ -120,11 +123,13 @@ impl ControlSession {
     /// Returns the operation that has just completed.
     pub fn take_completed(&mut self) -> ExtendedOperation {
         self.submitted_count -= 1;
+        self.is_refused = false;
         self.operations.pop_front().expect("it was submitted")
     }
 
-    pub fn handle_failure(&mut self, now: Duration) {
+    pub fn handle_failure(&mut self, error: SessionError, now: Duration) {
         self.opener.handle_failure(now);
+        self.is_refused = is_lasting_refusal(error);
         self.submitted_count = 0;
         self.obsolete_count = 0;
     }
@@ -139,6 +144,7 @@ impl ControlSession {
     /// Sends the refused operation and all later ones again after a delay, so that their results stay in order.
     pub fn handle_refusal(&mut self, now: Duration) {
         if !self.skip_obsolete_outcome() {
+            self.is_refused = true;
             self.opener.handle_failure(now);
             self.obsolete_count = std::mem::take(&mut self.submitted_count) - 1;
         }

@@ -65,6 +65,11 @@ pub fn is_own_lease(lease: &Lease, header: &Header) -> bool {
         || is_holder && lineage.revision <= header.lineage.revision
 }
 
+/// Returns whether the sessions of the key with `lease` have moved to another key.
+pub fn is_retired_lease(lease: &Lease) -> bool {
+    LeaseNote::from_lease(lease).successor.is_some()
+}
+
 /// Returns the operation that begins the term after `lease`, for the state directory with `lineage`. With a
 /// `successor`, it also retires the key.
 pub fn create_acquisition(
@@ -179,7 +184,7 @@ impl Election {
                 (ExtendedOperation::GetLease, Step::Reading)
             }
             Step::Persisting(lease) if header.lineage == durable_header.lineage => {
-                let was_retired = LeaseNote::from_lease(lease).successor.is_some();
+                let was_retired = is_retired_lease(lease);
                 (
                     create_acquisition(lease, header.lineage, None),
                     Step::Acquiring { was_retired },

@@ -36,7 +36,8 @@ use rand::{Rng, SeedableRng};
 use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
-    RESERVED_SESSIONS, create_acquisition, create_term_marker, draw_candidate_session, is_own_lease,
+    RESERVED_SESSIONS, create_acquisition, create_term_marker, draw_candidate_session,
+    is_own_lease, is_retired_lease,
 };
 pub use self::fix_tag::{FixTag, build_plain_tag};
 use self::leader::Leader;
@@ -236,6 +237,12 @@ impl<L: ClusterLink> Application for Trading<L> {
                 GatewayState::KeyReplaced
             }
             (Role::Candidate(election), _) if election.is_standby() => GatewayState::Standby,
+            // A standby may have taken over.
+            (Role::Leader(leader), _)
+                if self.link.get_time() >= leader.confirmed_time + self.takeover_timeout =>
+            {
+                GatewayState::NoQuorum
+            }
             (Role::Leader(leader), _) if leader.has_verified_session() => GatewayState::Active,
             _ => GatewayState::Starting,
         }
@@ -252,8 +259,11 @@ impl<L: ClusterLink> Application for Trading<L> {
         Some(self.venue.get_notices())
     }
 
-    fn get_trading_date(&self) -> Option<Date> {
-        self.venue.get_trading_date()
+    fn get_trading_date(&self, now: Timestamp) -> Option<Date> {
+        match &self.role {
+            Role::Leader(leader) => leader.venue_day.get_trading_date(now),
+            _ => None,
+        }
     }
 
     fn handle_connection_change(&mut self, id: SessionId) {

@@ -1,6 +1,6 @@
 //! What a request's ClOrdID names on the current day, and whether a resend may be entered.
 
-use kestrel_book::{MarketInfo, MarketStatus, TimeInForce};
+use kestrel_book::{Date, MarketInfo, MarketStatus, TimeInForce};
 use kestrel_protocol::ids::Timestamp;
 
 use super::orders::{NameUse, OrderEntry, OrderStatus, RetiredName, Retirement, SessionOrders};
@@ -12,13 +12,15 @@ use crate::tag;
 /// How far before the next opening a closed venue's latest trading day is searched: 31 days.
 const SEARCHED_PERIOD_US: u64 = 31 * 86_400_000_000;
 
-/// The venue's latest trading day that has opened.
+/// The venue's latest trading day that has opened. The cluster's status lags by a second, or by an outage, so the
+/// clock decides when the next day begins.
 #[derive(Clone, Copy, Default)]
 pub struct VenueDay {
     /// The status from which the other fields were computed.
     status: Option<MarketStatus>,
     opening_time: Timestamp,
-    next_opening_time: Option<Timestamp>,
+    /// The date and the opening of the day after it.
+    next_day: Option<(Date, Timestamp)>,
 }
 
 impl VenueDay {
@@ -30,7 +32,8 @@ impl VenueDay {
         let find_day = |time| rules.schedule.find_trading_day(&rules.holidays, time);
         if status.is_open {
             self.opening_time = status.opens_at;
-            self.next_opening_time = Some(find_day(status.closes_at).opens_at);
+            let next_day = find_day(status.closes_at);
+            self.next_day = Some((next_day.date, next_day.opens_at));
             return;
         }
         let mut day = find_day(Timestamp(
@@ -40,12 +43,22 @@ impl VenueDay {
             self.opening_time = day.opens_at;
             day = find_day(day.closes_at);
         }
-        self.next_opening_time = Some(status.opens_at);
+        self.next_day = Some((status.trading_date, status.opens_at));
     }
 
-    /// Returns the next opening if `now` has passed it. The status lags by a second, or by an outage.
+    /// Returns the trading date at `now`, or the next one while the venue is closed.
+    pub fn get_trading_date(&self, now: Timestamp) -> Option<Date> {
+        match (self.status?, self.next_day) {
+            (status, Some((next_date, _))) if now >= status.closes_at => Some(next_date),
+            (status, _) => Some(status.trading_date),
+        }
+    }
+
+    /// Returns the next opening if `now` has passed it.
     fn find_passed_opening(&self, now: Timestamp) -> Option<Timestamp> {
-        self.next_opening_time.filter(|time| *time <= now)
+        self.next_day
+            .map(|(_, time)| time)
+            .filter(|time| *time <= now)
     }
 
     fn is_open(&self, now: Timestamp) -> bool {
@@ -76,6 +89,19 @@ impl SessionOrders<'_> {
                     || self.is_first_use_of_day(&name, request)
             }
             _ => !counters.has_incomplete_history || is_first_delivery,
+        }
+    }
+
+    /// Returns whether a ClOrdID without a stored order may name an order of this day that has executed.
+    pub(super) fn may_name_unknown_order(
+        &self,
+        name_use: Option<&NameUse>,
+        request: &Request<'_>,
+    ) -> bool {
+        match name_use {
+            // Its request was abandoned, or its order is no longer remembered.
+            Some(name_use) => name_use.get_order_id().is_some(),
+            None => self.store.counters.missed_report_time >= Some(self.get_day_start(request)),
         }
     }
 

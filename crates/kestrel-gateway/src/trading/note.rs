@@ -91,6 +91,9 @@ pub struct NoteWriter {
     is_in_flight: bool,
     /// The session's `first_unconfirmed_index` at `write_time`.
     first_unconfirmed_index: u64,
+    /// Output waits for this revision without [`DECISION_TIMEOUT`], because it has a refusal at a limit. A state
+    /// without that refusal would submit the request again.
+    pub required_revision: u64,
     /// The gateway is stopping, and sends no further message.
     is_releasing: bool,
 }
@@ -116,8 +119,11 @@ impl NoteWriter {
         now: Duration,
     ) {
         let revision = store.counters.decisions.revision;
-        let is_overdue = self.is_in_flight && now >= self.write_time + DECISION_TIMEOUT;
-        if is_overdue || !recovery.control.opener.is_open() {
+        let is_overdue = self.is_in_flight
+            && now >= self.write_time + DECISION_TIMEOUT
+            && store.coverage.revision >= self.required_revision;
+        // A trader must get the reason for which the cluster refuses the gateway's requests.
+        if is_overdue || recovery.control.is_refused {
             store.coverage.revision = revision;
         }
         if self.is_in_flight {

@@ -117,6 +117,7 @@ impl SessionOrders<'_> {
                 (MISSED_EVENTS_HEADLINE, MISSED_EVENTS_TEXT)
             };
             self.store.queue_news(None, headline, text);
+            self.store.counters.missed_report_time = Some(now);
             self.store.counters.irreplaceable_end_index = self.store.counters.next_message_index;
 
             let requests: Vec<_> = self.store.iter_rows::<PendingRequest>(..).collect();

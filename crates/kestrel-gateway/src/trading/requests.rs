@@ -348,8 +348,7 @@ impl SessionOrders<'_> {
                 return BusinessRejection::UnprovenResend
                     .reject_message(self.store, request.message);
             }
-            // The ClOrdID's request was abandoned, or its order is no longer remembered.
-            None if name_use.and_then(NameUse::get_order_id).is_some() => {
+            None if self.may_name_unknown_order(name_use, request) => {
                 return BusinessRejection::UnknownOutcome
                     .reject_message(self.store, request.message);
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_book::{Date, MarketStatus, Symbol, SymbolInfo, format_timestamp};
+use kestrel_book::{MarketStatus, Symbol, SymbolInfo, format_timestamp};
 
 use super::access::Access;
 use crate::Store;
@@ -25,10 +25,6 @@ impl Venue {
 
     pub fn get_access(&self) -> Access {
         self.access
-    }
-
-    pub fn get_trading_date(&self) -> Option<Date> {
-        self.market.map(|market| market.trading_date)
     }
 
     pub fn set_access(&mut self, access: Access) {

@@ -51,6 +51,24 @@ fn resumed_gateway_reports_nothing_that_follows_the_takeover() {
 }
 
 #[test]
+fn deposed_gateway_without_a_quorum_answers_no_logon_of_the_standbys_sequence() {
+    let mut world = start_with_orders();
+    world.start_gateway(1).unwrap();
+    world.connect(ALPHA, 1, true);
+    for step_index in 0..500 {
+        world.advance_clock();
+        world.step_host(1).unwrap();
+        if step_index > 450 {
+            world.send_message("H 11=rest|54=1");
+        }
+    }
+    assert!(world.traders[ALPHA].is_logged_on);
+
+    world.get_cluster().pace.execution_percent = 0;
+    assert!(!world.try_log_on(ALPHA, 0, false));
+}
+
+#[test]
 fn copy_of_any_age_reuses_no_number_and_flags_the_repeated_fills() {
     for age_ms in (0..4000).step_by(400) {
         let mut world = start_with_orders();
@@ -136,6 +154,8 @@ fn standby_of_a_replaced_key_does_not_take_over() {
     world.run_for(TAKEOVER_DURATION);
     assert!(world.try_log_on(ALPHA, 1, true));
     world.expect_message("35=B|148=Execution reports may be missing");
+    world.send_message("H 11=rest|54=1");
+    world.expect_message("35=j|380=0");
 }
 
 #[test]

@@ -32,7 +32,7 @@ struct Run {
     crashes: Vec<Crash>,
 }
 
-fn get_name(tag: &ClientTag) -> String {
+pub fn get_name(tag: &ClientTag) -> String {
     String::from_utf8(FixTag::parse(tag).unwrap().get_name().to_vec()).unwrap()
 }
 

@@ -96,7 +96,7 @@ impl Trader {
             fields: text[1..].trim_start().to_owned(),
             time: self.now,
         };
-        if b"DFGq".contains(&sent.message_type) {
+        if b"DFGq".contains(&sent.message_type) && !sent.fields.contains("|60=") {
             sent.fields += &format!("|60={}", FixTime(self.now));
         }
         if self.is_logged_on || sent.message_type == b'A' {

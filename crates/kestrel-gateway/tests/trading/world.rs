@@ -124,6 +124,24 @@ impl World {
         world
     }
 
+    /// Adds a stopped host, and the trader `comp_id` with a session on it. Returns the host's configuration.
+    pub fn add_host(&mut self, client: ClientId, comp_id: &str) -> &mut GatewayConfig {
+        let session_id = get_session_id(self.traders.len());
+        self.traders.push(Trader::new(comp_id));
+        self.connections.push(None);
+        self.hosts.push(Host {
+            config: GatewayConfig {
+                client,
+                sessions: vec![SessionConfig::create_unauthenticated(comp_id, session_id)],
+                ..GatewayConfig::default()
+            },
+            disk: SimulatedDisk::new(self.random.r#gen()),
+            sync_percent: 100,
+            process: None,
+        });
+        &mut self.hosts.last_mut().unwrap().config
+    }
+
     pub fn get_cluster(&self) -> RefMut<'_, Cluster> {
         self.cluster.borrow_mut()
     }
@@ -177,18 +195,31 @@ impl World {
             .set_sessions(&host.config.sessions, now);
     }
 
-    pub fn stop_gateway(&mut self, host_index: usize) {
+    pub fn begin_stop(&mut self, host_index: usize) {
         let now = self.get_cluster().now;
         let process = self.hosts[host_index].process.as_mut().unwrap();
         process.gateway.begin_stop("stopping", now);
-        self.settle();
-        let process = self.hosts[host_index].process.as_mut().unwrap();
-        process.gateway.release_numbers();
-        self.settle();
+    }
 
-        let process = self.hosts[host_index].process.take().unwrap();
-        assert!(process.gateway.is_idle());
-        process.gateway.finish_stop().unwrap();
+    /// Ends a stopping gateway if it has nothing left to do. Returns whether it has ended.
+    pub fn try_finish_stop(&mut self, host_index: usize) -> bool {
+        let is_done =
+            |process: &mut Process| process.gateway.is_idle() && process.gateway.release_numbers();
+        let Some(process) = self.hosts[host_index].process.take_if(is_done) else {
+            return false;
+        };
+        let result = process.gateway.finish_stop();
+        assert!(matches!(result, Ok(()) | Err(GatewayError::DiskStalled)));
+        true
+    }
+
+    pub fn stop_gateway(&mut self, host_index: usize) {
+        self.begin_stop(host_index);
+        let has_ended = (0..50).any(|_| {
+            self.run_for(STEP_DURATION);
+            self.try_finish_stop(host_index)
+        });
+        assert!(has_ended);
     }
 
     pub fn connect(&mut self, trader_index: usize, host_index: usize, is_reset: bool) {

@@ -129,6 +129,11 @@ impl Leader {
             self.control.handle_refusal(now);
         } else if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
             orders.reject_unexecuted_request(key, BusinessRejection::OverLimit(limit));
+            let revision = orders.store.counters.decisions.revision;
+            let channel = self
+                .change_channel(session)
+                .expect("it has sent the request");
+            channel.note_writer.required_revision = revision;
         }
     }
 
@@ -140,7 +145,7 @@ impl Leader {
     ) -> Result<(), GatewayError> {
         GatewayError::check_key(error)?;
         if session == CONTROL_SESSION {
-            self.control.handle_failure(link.get_time());
+            self.control.handle_failure(error, link.get_time());
         } else if let Some(channel) = self.change_channel(session) {
             tracing::warn!(%session, %error, "a cluster session failed; reopening it");
             self.in_flight_count -= channel.handle_failure(error, link);
@@ -171,6 +176,7 @@ impl Leader {
                 check.unwrap_or_else(|HistoryLost| self.handle_history_loss(store));
             }
             (ExtendedOperation::RenewLease { .. }, _) => {
+                self.confirmed_time = self.renewal_send_time;
                 self.renewal_time = Some(link.get_time() + RENEWAL_INTERVAL);
             }
             (ExtendedOperation::GetNote(id), OperationResult::Note(note)) => {

@@ -39,6 +39,9 @@ pub struct Leader {
     in_flight_count: usize,
     /// `None` while a renewal is unanswered.
     renewal_time: Option<Duration>,
+    renewal_send_time: Duration,
+    /// When the latest accepted renewal was sent. Its result may have waited through a pause of the process.
+    pub confirmed_time: Duration,
 }
 
 impl Leader {
@@ -63,6 +66,8 @@ impl Leader {
             marker_count: marker_seed,
             in_flight_count: 0,
             renewal_time: Some(Duration::ZERO),
+            renewal_send_time: link.get_time(),
+            confirmed_time: link.get_time(),
         };
         store.header.is_moved &= !term.was_retired;
         leader
@@ -176,6 +181,7 @@ impl Leader {
         let now = link.get_time();
         let is_renewal_due = self.renewal_time.is_some_and(|time| now >= time);
         if is_renewal_due {
+            self.renewal_send_time = now;
             self.renew_lease(&mut store.header, durable_header);
             self.queue_market_operation(MarketOperation::GetMarket);
             self.stream.renew_anchor_if_due(&mut self.control, now);
