@@ -18,8 +18,8 @@ use crate::error::{AuditError, Result};
 const SLICE_BYTES: usize = 256 << 10;
 /// Alignment of the offset, length and buffer of a direct write. It covers 512-byte and 4 KiB sectors.
 const DIRECT_ALIGNMENT: usize = 4096;
-/// The mode of any new file, before the umask.
-const FILE_MODE: u32 = 0o666;
+/// An export holds the orders of all firms, so only its owner may read it.
+const FILE_MODE: u32 = 0o600;
 const TEMPORARY_PREFIX: &str = ".kestrel-export-";
 /// Names the open files of this process.
 const DESCRIPTOR_DIRECTORY: &str = "/proc/self/fd";
@@ -141,6 +141,12 @@ impl OutputFile {
             slice_offset,
             byte_count: 0,
         })
+    }
+
+    /// Lets every user read the file. It must hold nothing of the record.
+    pub fn make_public(&self) -> Result<()> {
+        let result = self.file.set_permissions(Permissions::from_mode(0o644));
+        result.map_err(AuditError::wrap_io("create", &self.path))
     }
 
     pub fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {

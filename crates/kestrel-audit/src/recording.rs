@@ -28,6 +28,8 @@ pub(crate) struct RecordedBatch {
     /// The rules under which it executed.
     pub rules_version: RulesVersion,
     pub trading_date: Date,
+    /// The trading day of its expiries. It is the previous one until the orders that ended at that close are removed.
+    pub expiry_date: Date,
     /// The batch's timestamp plus all earlier steps back, so that it never decreases.
     pub monotonic_us: u64,
     /// Those that its requests consumed.

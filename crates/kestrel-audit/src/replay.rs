@@ -2,19 +2,18 @@
 
 use std::sync::Arc;
 
-use kestrel_book::{Book, Date};
+use kestrel_book::Book;
 use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::engine::{Engine, Execution, RequestOutcome};
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::state_machine::Mode;
 
+use crate::coverage::Boundary;
 use crate::error::Result;
 use crate::notice::ClockStep;
 use crate::recording::{RecordedBatch, Recording};
 use crate::rows::RowDecoder;
-
-const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
 /// Sees each request with its outcome, at a cost to the replay.
 pub(crate) type Observer<'a> = &'a mut dyn FnMut(&RequestOutcome<'_>);
@@ -24,6 +23,8 @@ pub(crate) struct Replayer {
     pub engine: Engine<Book>,
     /// The batches through this sequence only advance the state. Their rows are in an earlier export.
     pub rows_after: Sequence,
+    /// The time at `rows_after`, once the replay has reached that.
+    pub row_boundary: Boundary,
     recording: Recording,
     primary: Option<ReplicaId>,
     /// The sum of the steps back of batch time.
@@ -42,6 +43,7 @@ impl Replayer {
         Ok(Self {
             cluster: cluster.clone(),
             rows_after: engine.get_point().sequence,
+            row_boundary: Boundary::from_engine(&engine),
             engine,
             recording: Recording::default(),
             primary: None,
@@ -67,6 +69,9 @@ impl Replayer {
             self.primary = Some(self.cluster.get_primary(view));
         }
 
+        let closing_date = self.engine.get_state_machine().find_closing_date();
+        let previous_date =
+            closing_date.unwrap_or(Boundary::from_engine(&self.engine).trading_date);
         let first_position = self.engine.get_next_position();
         let event_start = self.recording.bytes.len();
         let (execution, outcomes) =
@@ -74,11 +79,16 @@ impl Replayer {
         let outcome_start = self.recording.bytes.len();
         self.recording.bytes.extend_from_slice(outcomes);
 
+        let boundary = Boundary::from_engine(&self.engine);
+        if batch.get_sequence() == self.rows_after {
+            self.row_boundary = boundary;
+        }
         self.recording.batches.push(RecordedBatch {
             primary: self.primary,
             has_rows: batch.get_sequence() > self.rows_after,
             rules_version: self.engine.get_configuration().rules_version,
-            trading_date: self.find_trading_date(),
+            trading_date: boundary.trading_date,
+            expiry_date: previous_date.min(boundary.trading_date),
             monotonic_us: batch.timestamp.0.saturating_add(self.stepped_back_us),
             positions: first_position..self.engine.get_next_position(),
             events: event_start..outcome_start,
@@ -101,14 +111,6 @@ impl Replayer {
                 timestamp: batch.timestamp,
             });
         }
-    }
-
-    /// The first rules have no trading day, and use the date in UTC.
-    fn find_trading_date(&self) -> Date {
-        let status = self.engine.get_state_machine().get_market_status();
-        let day_count = self.engine.get_timestamp().0 / DAY_US;
-        let utc_date = || u16::try_from(day_count).map_or(Date::MAX, Date);
-        status.map_or_else(utc_date, |status| status.trading_date)
     }
 
     /// Returns what the batches since the last call did.

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use kestrel_book::{
-    CancelCause, Cancellation, ClientTag, Date, Event, EventKind, Execution, ExtendedOperation,
-    Liquidity, Operation, OperationResult, OrderChange, OrderResult, RejectReason, Request, Side,
-    Symbol, TradeId,
+    CancelCause, CancelReason, Cancellation, ClientTag, Date, Event, EventKind, Execution,
+    ExtendedOperation, Liquidity, Operation, OperationResult, OrderChange, OrderResult,
+    RejectReason, Request, Side, Symbol, TradeId,
 };
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
@@ -78,6 +78,7 @@ pub(crate) struct TradeRow {
 
 pub(crate) struct CancellationRow {
     pub position: Position,
+    pub trading_date: Date,
     pub party: Party,
     pub cancellation: Cancellation,
 }
@@ -158,6 +159,8 @@ fn find_target<'a>(
 pub(crate) struct RowDecoder {
     pub cluster: Arc<Cluster>,
     pub filter: RowFilter,
+    /// Whether the expiries at a close belong to the next trading day, as in the files of release 0.2.0.
+    pub has_next_day_expiries: bool,
     /// `Cluster::find_firm` searches these clients linearly.
     genesis_firms: HashMap<ClientId, ReplicaId>,
 }
@@ -168,6 +171,7 @@ impl RowDecoder {
         Self {
             cluster: cluster.clone(),
             filter: filter.clone(),
+            has_next_day_expiries: false,
             genesis_firms: clients.map(|entry| (entry.id, entry.firm)).collect(),
         }
     }
@@ -178,13 +182,15 @@ impl RowDecoder {
     ) -> impl Iterator<Item = &'a RecordedBatch> {
         recording.batches.iter().filter(|recorded| {
             recorded.has_rows
-                && self.filter.includes_date(recorded.trading_date)
+                && (self.filter.includes_date(recorded.trading_date)
+                    || self.filter.includes_date(recorded.expiry_date))
                 && self.filter.includes_time(recorded.batch.timestamp)
         })
     }
 
     pub fn visit_orders(&self, recording: &Recording, mut visit: impl FnMut(OrderRow)) {
-        for batch in self.iter_batches(recording) {
+        let batches = self.iter_batches(recording);
+        for batch in batches.filter(|batch| self.filter.includes_date(batch.trading_date)) {
             let mut events = recording.iter_events(batch).peekable();
             recording.visit_requests(batch, |request| {
                 let party = self.create_party(request.client);
@@ -226,7 +232,14 @@ impl RowDecoder {
                         }
                     }
                     EventKind::Cancellation(cancellation) => {
+                        let is_expiry = cancellation.reason == CancelReason::Expired
+                            && !self.has_next_day_expiries;
                         rows.cancellations.push(CancellationRow {
+                            trading_date: if is_expiry {
+                                batch.expiry_date
+                            } else {
+                                batch.trading_date
+                            },
                             position,
                             party: self.create_party(client),
                             cancellation,
@@ -243,12 +256,22 @@ impl RowDecoder {
 
     fn apply_filter(&self, rows: &mut EventRows) {
         let filter = &self.filter;
-        rows.trades.retain(|TradeRow { taker, maker, .. }| {
-            (filter.includes_firm(taker.party.firm) || filter.includes_firm(maker.party.firm))
-                && filter.includes_symbol(Some(taker.execution.symbol))
-        });
+        rows.trades.retain(
+            |TradeRow {
+                 taker,
+                 maker,
+                 trading_date,
+                 ..
+             }| {
+                filter.includes_date(*trading_date)
+                    && (filter.includes_firm(taker.party.firm)
+                        || filter.includes_firm(maker.party.firm))
+                    && filter.includes_symbol(Some(taker.execution.symbol))
+            },
+        );
         rows.cancellations.retain(|row| {
-            filter.includes_firm(row.party.firm)
+            filter.includes_date(row.trading_date)
+                && filter.includes_firm(row.party.firm)
                 && filter.includes_symbol(Some(row.cancellation.symbol))
         });
     }

@@ -12,7 +12,7 @@ use crate::disk::{Disk, DiskFile, DiskLock, OpenMode};
 
 /// Alignment of the offset, length and buffer of a direct write. It covers 512-byte and 4 KiB sectors.
 const DIRECT_ALIGNMENT: usize = 4096;
-/// A data directory or a backup holds the orders of all firms, so other users have no access to it.
+/// A data directory holds the orders of all firms, so other users have no access to it.
 const DIRECTORY_MODE: u32 = 0o750;
 /// A killed process holds its lock until the kernel has released its memory, so a restart retries for 2 s.
 const LOCK_RETRY_COUNT: usize = 100;
@@ -28,6 +28,8 @@ const VOLATILE_FILE_SYSTEM_TYPES: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 pub struct RealDisk {
     root: PathBuf,
     has_direct_writes: bool,
+    /// The mode of a new directory. A new file has it without the execute bits.
+    mode: u32,
 }
 
 impl RealDisk {
@@ -36,6 +38,15 @@ impl RealDisk {
         Self {
             root: root.into(),
             has_direct_writes: true,
+            mode: DIRECTORY_MODE,
+        }
+    }
+
+    /// Like [`Self::new`], for a copy of the record: only the owner can access what is created.
+    pub fn create_private(root: impl Into<PathBuf>) -> Self {
+        Self {
+            mode: 0o700,
+            ..Self::new(root)
         }
     }
 
@@ -50,12 +61,12 @@ impl RealDisk {
 }
 
 /// Creates `path` and its missing ancestors durably.
-fn create_directories(path: &Path) -> io::Result<()> {
+fn create_directories(path: &Path, mode: u32) -> io::Result<()> {
     if let (false, Some(parent)) = (path.is_dir(), path.parent()) {
-        create_directories(parent)?;
+        create_directories(parent, mode)?;
         fs::DirBuilder::new()
             .recursive(true)
-            .mode(DIRECTORY_MODE)
+            .mode(mode)
             .create(path)?;
         File::open(parent)?.sync_all()?;
     }
@@ -83,7 +94,7 @@ impl Disk for RealDisk {
     }
 
     fn lock(&self) -> io::Result<DiskLock> {
-        create_directories(&std::path::absolute(&self.root)?)?;
+        create_directories(&std::path::absolute(&self.root)?, self.mode)?;
         let directory = File::open(&self.root)?;
         let mut result = directory.try_lock();
         for _ in 0..LOCK_RETRY_COUNT {
@@ -105,6 +116,7 @@ impl Disk for RealDisk {
             .write(is_writable)
             .create(is_new)
             .truncate(is_new)
+            .mode(self.mode & 0o666)
             .open(&path)?;
         let direct = match (is_writable && self.has_direct_writes).then(|| {
             OpenOptions::new()
@@ -124,7 +136,10 @@ impl Disk for RealDisk {
     }
 
     fn create_directory(&self, path: &str) -> io::Result<()> {
-        fs::create_dir_all(self.root.join(path))
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(self.mode)
+            .create(self.root.join(path))
     }
 
     fn list_directory(&self, path: &str) -> io::Result<Vec<String>> {

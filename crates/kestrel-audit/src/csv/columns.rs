@@ -21,7 +21,7 @@ pub(crate) enum Content {
 pub(crate) struct Column {
     pub name: &'static str,
     pub content: Content,
-    /// Whether release 0.1.0 lacks it, so that a file may lack it too.
+    /// Whether an earlier release lacks it, so that a file may lack it too.
     pub is_appended: bool,
 }
 
@@ -126,6 +126,7 @@ const CANCELLATION_COLUMNS: &[Column] = &[
     define_column("price", Content::Price),
     define_column("canceled_quantity", Content::Integer),
     define_column("cumulative_quantity", Content::Integer),
+    append_column("trading_date", Content::Date),
 ];
 
 const POSITION_COLUMNS: &[Column] = &[

@@ -152,6 +152,10 @@ impl CsvComparison {
         Ok(comparison)
     }
 
+    pub fn has_column(&self, name: &str) -> bool {
+        self.columns.iter().any(|found| found.column.name == name)
+    }
+
     /// Checks that the file's next rows are the `row_count` rows of `expected_text`.
     pub fn compare_rows(&mut self, expected_text: &[u8], row_count: u64) -> Result<()> {
         if self.is_exact && self.match_bytes(expected_text)? {

@@ -266,5 +266,6 @@ fn write_cancellation(row: &CancellationRow, times: &mut TimeCache, output: &mut
         order.price,
         order.canceled_quantity.0,
         order.cumulative_quantity.0,
+        Displayed(row.trading_date),
     );
 }

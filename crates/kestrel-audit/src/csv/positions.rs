@@ -94,6 +94,10 @@ impl Positions {
         Ok(())
     }
 
+    pub fn get_first_date(&self) -> Option<Date> {
+        self.0.keys().next().map(|key| key.trading_date)
+    }
+
     /// Returns the lines, whose fields follow `POSITION_COLUMNS`, and their count.
     pub fn format_rows(self) -> (Vec<u8>, u64) {
         let row_count = self.0.len() as u64;

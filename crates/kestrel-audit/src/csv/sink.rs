@@ -43,6 +43,11 @@ pub(crate) trait RowSink {
     /// Returns whether it has a file for each [`Table`].
     fn list_tables(&self) -> [bool; TABLE_COUNT];
 
+    /// Returns whether its cancellations are those of release 0.2.0, which have no trading date.
+    fn has_undated_cancellations(&self) -> bool {
+        false
+    }
+
     /// Takes the next `row_count` rows of `table`, which come from the log with `file_index`.
     fn accept_rows(
         &mut self,
@@ -91,7 +96,7 @@ impl RowSink for CsvWriter {
 pub(crate) struct RowCollector<S> {
     pub sink: S,
     pub counts: RowCounts,
-    positions: Positions,
+    pub positions: Positions,
 }
 
 impl<S: RowSink> RowCollector<S> {

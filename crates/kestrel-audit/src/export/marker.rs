@@ -100,6 +100,8 @@ impl ReplicaRecord {
         let text =
             toml::to_string(&marker).expect("every sequence of a history fits a TOML integer");
         let mut file = OutputFile::create(&self.marker_path)?;
+        // Another user may run the prune.
+        file.make_public()?;
         file.write_bytes(text.as_bytes())?;
         file.finish().map(drop)
     }

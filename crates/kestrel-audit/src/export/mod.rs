@@ -22,6 +22,7 @@ pub use self::prune::PruneScope;
 pub use self::targets::ExportTargets;
 pub(crate) use self::targets::{check_targets, has_content};
 use self::writer::HistoryWriter;
+use crate::coverage::Coverage;
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
 use crate::notice::Notice;
@@ -181,7 +182,11 @@ impl ReplicaRecord {
             HistoryWriter::create(&self.cluster, &options.targets, &mut reader, continuation)?;
         writer.write_runs(reader, &options.filter, options.thread_count, observer)?;
         let end = writer.point;
-        let (counts, log) = writer.finish_rows()?;
+        let (counts, log) = writer.finish_rows(&Coverage {
+            targets: &options.targets.csv,
+            filter: &options.filter,
+            is_incremental: continuation.is_some(),
+        })?;
         report.counts = counts;
         let Some(log) = log else {
             return Ok(());

@@ -19,7 +19,7 @@ pub enum PruneScope {
     /// What [`ReplicaRecord::export_history`] has written to signed logs.
     #[default]
     Exported,
-    /// What these signed logs hold, oldest first. They are verified and synced, and may come from any replica.
+    /// What these signed logs hold, in any order. They are verified and synced, and may come from any replica.
     Logs(Vec<PathBuf>),
     /// Everything up to the stable checkpoint. Unless another replica keeps that history, it is lost.
     All,

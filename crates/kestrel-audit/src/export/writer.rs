@@ -15,6 +15,7 @@ use kestrel_protocol::ids::Sequence;
 use kestrel_storage::{Checkpoint, EncodedRun, FinalReader, StorageError};
 
 use super::ExportTargets;
+use crate::coverage::Coverage;
 use crate::csv::{CsvText, CsvWriter, RowCollector, RowSelection, RowSink};
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
@@ -219,7 +220,10 @@ impl HistoryWriter {
     }
 
     /// Completes the CSV files, and returns the signed log for the caller to finish.
-    pub fn finish_rows(self) -> Result<(RowCounts, Option<OutputFile>)> {
+    pub fn finish_rows(self, coverage: &Coverage<'_>) -> Result<(RowCounts, Option<OutputFile>)> {
+        if let Some(replayer) = &self.replayer {
+            coverage.check_start(replayer.row_boundary, self.rows.positions.get_first_date())?;
+        }
         let counts = self.rows.finish_files()?;
         let log = self.log.map(|log| log.entries.close()).transpose()?;
         Ok((counts, log))

@@ -38,6 +38,11 @@ impl RowSink for CsvFiles {
         self.0.each_ref().map(|files| !files.is_empty())
     }
 
+    fn has_undated_cancellations(&self) -> bool {
+        let mut files = self.0[Table::Cancellations as usize].iter();
+        files.any(|file| !file.has_column("trading_date"))
+    }
+
     fn accept_rows(
         &mut self,
         table: Table,

@@ -5,19 +5,22 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::ids::Timestamp;
 
 use super::{LogInputs, LogReport, replay_logs};
+use crate::coverage::{Boundary, Coverage};
 use crate::csv::{CsvTargets, CsvWriter};
 use crate::error::{AuditError, Result};
 use crate::export::{check_targets, has_content};
 use crate::filter::RowFilter;
 use crate::notice::Notice;
+use crate::replay::Replayer;
 use crate::signed_file::is_signed_log;
 
 /// The arguments of [`extract_rows`].
 #[derive(Clone, Debug, Default)]
 pub struct ExtractOptions {
-    /// Signed logs, oldest first. They may overlap, and must leave no gap.
+    /// Signed logs, in any order. They may overlap, and must leave no gap.
     pub logs: Vec<PathBuf>,
     /// The files to write.
     pub targets: CsvTargets,
@@ -25,6 +28,8 @@ pub struct ExtractOptions {
     pub filter: RowFilter,
     /// Replace existing files, except signed logs.
     pub can_overwrite: bool,
+    /// The current time. If the selected period has ended by then, the logs must reach its end.
+    pub now: Option<Timestamp>,
     /// Threads that check signatures and format rows. The default is one per CPU.
     pub thread_count: Option<NonZeroUsize>,
 }
@@ -82,6 +87,25 @@ pub fn extract_rows(
         thread_count: options.thread_count,
         ..LogInputs::default()
     };
-    let open_sink = || CsvWriter::create(&options.targets);
-    replay_logs(cluster, &inputs, open_sink, &mut [], observer)
+    let coverage = Coverage {
+        targets: &options.targets,
+        filter: &options.filter,
+        is_incremental: false,
+    };
+    let check_coverage = |replayer: &Replayer, first_position_date| {
+        coverage.check_start(replayer.row_boundary, first_position_date)?;
+        coverage.check_end(
+            Boundary::from_engine(&replayer.engine),
+            options.now.unwrap_or_default(),
+        )
+    };
+    let open_sink = |_: &LogInputs| CsvWriter::create(&options.targets);
+    replay_logs(
+        cluster,
+        &inputs,
+        open_sink,
+        check_coverage,
+        &mut [],
+        observer,
+    )
 }

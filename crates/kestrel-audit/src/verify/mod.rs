@@ -15,6 +15,7 @@ mod envelopes;
 mod evidence;
 mod extract;
 mod log_files;
+mod log_order;
 mod receipt;
 mod receipt_search;
 mod results;
@@ -27,6 +28,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
+use kestrel_book::Date;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{Position, Sequence, Timestamp};
@@ -37,6 +39,7 @@ pub use self::envelopes::{EnvelopeFault, InvalidEnvelope};
 pub use self::evidence::verify_evidence;
 pub use self::extract::{ExtractOptions, extract_rows};
 use self::log_files::LogFiles;
+use self::log_order::sort_logs;
 pub use self::receipt::{
     OperationEvidence, ReceiptOutcome, ReceiptReport, read_receipt, verify_receipt,
 };
@@ -51,12 +54,12 @@ use crate::notice::{Notice, Progress};
 use crate::output_file::OutputFile;
 use crate::pipeline::{count_threads, spawn_parallel_stage, spawn_stage};
 use crate::replay::Replayer;
-use crate::rows::RowCounts;
+use crate::rows::{RowCounts, RowDecoder};
 
 /// The files of one call of [`verify_logs`].
 #[derive(Clone, Debug, Default)]
 pub struct LogInputs {
-    /// Signed logs, oldest first. They may overlap, and must leave no gap.
+    /// Signed logs, in any order. They may overlap, and must leave no gap.
     pub logs: Vec<PathBuf>,
     /// No file, one with the requests of all logs, or one per log with the requests that this log adds.
     pub orders: Vec<PathBuf>,
@@ -239,20 +242,24 @@ pub fn verify_logs(
     replay_logs(
         cluster,
         inputs,
-        || CsvFiles::open(inputs),
+        CsvFiles::open,
+        |_, _| Ok(()),
         receipts,
         observer,
     )
 }
 
-/// Verifies `inputs.logs`, and passes their rows to the result of `open_sink`.
+/// Verifies `inputs.logs`, and passes their rows to the result of `open_sink`. `check_coverage` gets the finished
+/// replay and the first date of the positions, before the files are completed.
 fn replay_logs<S: RowSink>(
     cluster: &Arc<Cluster>,
     inputs: &LogInputs,
-    open_sink: impl FnOnce() -> Result<S>,
+    open_sink: impl FnOnce(&LogInputs) -> Result<S>,
+    check_coverage: impl FnOnce(&Replayer, Option<Date>) -> Result<()>,
     receipts: &mut [ReceiptReport],
     mut observer: impl FnMut(Notice),
 ) -> Result<LogReport> {
+    let inputs = &sort_logs(cluster, inputs);
     let state_path = inputs.state.as_deref();
     let state = state_path
         .map(|path| read_state(cluster, path))
@@ -267,12 +274,14 @@ fn replay_logs<S: RowSink>(
     let files = LogFiles::open(cluster, &inputs.logs)?;
     let headers: VecDeque<_> = files.iter_headers().collect();
     let mut rows = RowChecker {
-        rows: RowCollector::new(open_sink()?),
+        rows: RowCollector::new(open_sink(inputs)?),
         total_bytes: headers.iter().map(|header| header.file_bytes).sum(),
         envelope_count: 0,
         invalid_envelope_count: 0,
     };
-    let mut results = ResultChecker::new(cluster, replayer, ReceiptSearch::new(receipts), inputs);
+    let mut decoder = RowDecoder::new(cluster, &inputs.filter);
+    decoder.has_next_day_expiries = rows.rows.sink.has_undated_cancellations();
+    let mut results = ResultChecker::new(decoder, replayer, ReceiptSearch::new(receipts), inputs);
     let decoder = results.decoder.clone();
     let selection = RowSelection {
         decoder: &decoder,
@@ -297,6 +306,7 @@ fn replay_logs<S: RowSink>(
             .try_for_each(|checked| rows.handle_checked(checked?, &mut observer))
     })?;
     results.check_outer_proofs()?;
+    check_coverage(&results.replayer, rows.rows.positions.get_first_date())?;
     let report = rows.finish_report(earlier, &results)?;
     for receipt in receipts {
         results.receipts.compare_receipt(receipt, results.start)?;

@@ -53,20 +53,20 @@ pub(super) struct ResultChecker {
 
 impl ResultChecker {
     pub fn new(
-        cluster: &Arc<Cluster>,
+        decoder: RowDecoder,
         replayer: Replayer,
         receipts: ReceiptSearch,
         inputs: &LogInputs,
     ) -> Self {
         let mut checker = Self {
-            cluster: cluster.clone(),
+            cluster: decoder.cluster.clone(),
             replayer,
             start: HistoryStart::default(),
             row_start: HistoryStart::default(),
             receipts,
             proof_count: 0,
             has_orders_per_log: inputs.orders.len() > 1,
-            decoder: Arc::new(RowDecoder::new(cluster, &inputs.filter)),
+            decoder: Arc::new(decoder),
             paths: Vec::new(),
             registry: Arc::default(),
             start_proof: None,

@@ -270,7 +270,7 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             .filter(|covered| log.point.sequence < covered.sequence)
         {
             return Err(log.report_invalid(format!(
-                "it ends at batch {}, and the history is verified through batch {}; give the files oldest first",
+                "it ends at batch {}, and the history is verified through batch {}; omit it, or give pipes oldest first",
                 log.point.sequence, covered.sequence
             )));
         }

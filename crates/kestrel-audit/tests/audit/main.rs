@@ -1,6 +1,7 @@
 //! Exports, verification and pruning, on histories that the tests order and sign themselves.
 
 mod clock_steps;
+mod coverage;
 mod csv_files;
 mod envelopes;
 mod evicted_keys;

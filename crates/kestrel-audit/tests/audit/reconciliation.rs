@@ -244,7 +244,7 @@ fn symbol_time_and_date_select_rows() {
     filters[2].end_time = midnight;
     filters[3].trading_date = Some("2027-01-08".parse().unwrap());
 
-    let expected_counts = [[3, 1, 0, 2], [2, 1, 1, 2], [4, 2, 0, 3], [2, 1, 1, 2]];
+    let expected_counts = [[3, 1, 0, 2], [2, 1, 1, 2], [4, 2, 0, 3], [2, 1, 0, 2]];
     for (filter, expected) in filters.iter().zip(expected_counts) {
         let counts = export_rows(&venue, filter);
         let actual = [

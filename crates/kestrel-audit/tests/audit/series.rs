@@ -76,15 +76,24 @@ fn incremental_exports_hold_each_row_once_and_verify_in_every_way() {
 }
 
 #[test]
-fn omitted_or_reordered_export_is_refused() {
+fn logs_are_verified_oldest_first_with_their_csv_files_in_any_order_of_arguments() {
+    let venue = create_series();
+    let verify = |names| venue.verify_inputs(&venue.create_inputs(names)).unwrap();
+    for (names, sorted_names) in [
+        ("e d c b a", "a b c d e"),
+        ("c e a d b", "a b c d e"),
+        ("c b", "b c"),
+    ] {
+        assert_eq!(verify(names), verify(sorted_names));
+    }
+}
+
+#[test]
+fn omitted_export_is_refused() {
     let venue = create_series();
     assert_error(
         venue.verify_inputs(&venue.create_inputs("a d")),
         "continues only after batch",
-    );
-    assert_error(
-        venue.verify_inputs(&venue.create_inputs("b a")),
-        "oldest first",
     );
 
     let mut inputs = venue.create_inputs("a b c");

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Market;
 use crate::store::{Ends, Links, OrderFlags, Store};
-use crate::{Date, TimeInForce};
+use crate::{Book, Date, TimeInForce};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Expiry {
@@ -104,6 +104,25 @@ impl Expiries {
         variant_starts.into_iter().find_map(|start| {
             let (expiry, ends) = self.lists.range(start..).next()?;
             expiry.is_due(market).then_some(ends.first)
+        })
+    }
+}
+
+impl Book {
+    /// Returns the latest trading day that has closed and of which orders still await their expiry.
+    pub fn find_closing_date(&self) -> Option<Date> {
+        let market = &self.store.market;
+        let find_last_due = |variant: fn(Date) -> Expiry| {
+            let due_range = variant(Date(0))..variant(market.status.trading_date);
+            match self.store.expiries.lists.range(due_range).next_back()? {
+                (Expiry::Date(date) | Expiry::Day(date), _) => Some(*date),
+                (Expiry::Time(_), _) => None,
+            }
+        };
+        let last_due = find_last_due(Expiry::Date).max(find_last_due(Expiry::Day))?;
+        let rules = &market.rules;
+        (0..=last_due.0).map(Date).rfind(|date| {
+            rules.schedule.weekdays.contains(&date.get_weekday()) && !rules.holidays.contains(date)
         })
     }
 }

@@ -114,6 +114,8 @@ fn format_temporary_name(name: &str) -> String {
 
 impl<'a> SalvageWriter<'a> {
     pub fn create(directory: &'a Store, name: &str) -> Result<Self> {
+        // An existing file would keep its mode.
+        directory.remove_file(&format_temporary_name(name))?;
         Ok(Self {
             directory,
             name: name.to_owned(),

@@ -11,13 +11,14 @@ use super::audit_rows::{
     CSV_ARGUMENT_IDS, CsvArguments, FilterArguments, describe_counts, warn_if_empty,
 };
 use super::audit_verify::{ClusterArguments, InvalidEnvelopes};
+use super::data_recover::read_clock;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("csv").args(CSV_ARGUMENT_IDS).multiple(true).required(true))]
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
-    /// Signed logs from `kestrel audit export --log`, oldest first; they may overlap
+    /// Signed logs from `kestrel audit export --log`, in any order; they may overlap
     #[arg(long, value_name = "F", num_args = 1.., required = true)]
     log: Vec<PathBuf>,
     #[command(flatten)]
@@ -38,6 +39,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         targets: arguments.csv.into_targets(),
         filter: arguments.filter.to_filter(&config)?,
         can_overwrite: arguments.can_overwrite,
+        now: Some(read_clock()),
         thread_count: arguments.resources.thread_count,
     };
     arguments

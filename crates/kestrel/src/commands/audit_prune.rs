@@ -13,7 +13,7 @@ use crate::output::format_count;
 pub struct Arguments {
     #[command(flatten)]
     data: DataArguments,
-    /// Verify these signed logs, oldest first, and remove what they hold [default: what this replica has exported]
+    /// Verify these signed logs, in any order, and remove what they hold [default: what this replica has exported]
     #[arg(long, value_name = "F", num_args = 1.., conflicts_with = "discard_unexported")]
     log: Vec<PathBuf>,
     /// Also remove history that has not been exported; unless another replica keeps it, it is lost

@@ -46,7 +46,7 @@ impl ClusterArguments {
 pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArguments,
-    /// Signed logs from `kestrel audit export --log`, oldest first; they may overlap
+    /// Signed logs from `kestrel audit export --log`, in any order; they may overlap
     #[arg(long, value_name = "F", num_args = 1..)]
     log: Vec<PathBuf>,
     /// An orders file that must hold exactly the requests of the logs, or one such file per log

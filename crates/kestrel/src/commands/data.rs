@@ -89,7 +89,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Backup { data, to } => {
             let replica = data.load()?;
             print_notice!("Copying replica {} to {}", replica.id, to.display());
-            replica.store.back_up(Arc::new(RealDisk::new(&to)))?;
+            replica
+                .store
+                .back_up(Arc::new(RealDisk::create_private(&to)))?;
             let copy = create_store(replica.config.cluster.clone(), replica.id, &to);
             check_archive(&copy)
                 .context("the backup is written, but a part of its trade record is unreadable")?;

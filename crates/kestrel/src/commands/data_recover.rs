@@ -58,7 +58,7 @@ pub struct RecoverArguments {
     trust: Option<u16>,
 }
 
-fn read_clock() -> Timestamp {
+pub fn read_clock() -> Timestamp {
     Timestamp(
         SystemTime::UNIX_EPOCH
             .elapsed()
@@ -72,7 +72,7 @@ pub fn salvage_data(arguments: SalvageArguments) -> anyhow::Result<()> {
     let key = replica
         .directory
         .load_replica_key(&replica.config, replica.id)?;
-    let open_disk = |path: &PathBuf| Arc::new(RealDisk::new(path)) as Arc<dyn Disk>;
+    let open_disk = |path: &PathBuf| Arc::new(RealDisk::create_private(path)) as Arc<dyn Disk>;
     let backups: Vec<_> = arguments.backup.iter().map(open_disk).collect();
 
     print_notice!("Reading the files of replica {}", replica.id);
@@ -128,7 +128,7 @@ fn recover_from_files(
 
     print_notice!("Reading the salvage files in {}", directory.display());
     let plan = replica.store.plan_recovery::<Book>(RecoveryOptions {
-        salvage_directory: Arc::new(RealDisk::new(directory)),
+        salvage_directory: Arc::new(RealDisk::create_private(directory)),
         key: Arc::new(replica.directory.load_replica_key(&replica.config, id)?),
         now: read_clock(),
         trusted_replica,

@@ -1,6 +1,7 @@
 //! `kestrel order`: trading by hand.
 
 use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -210,7 +211,8 @@ fn send_request(
     let operation = create_operation(id);
     // The file is created first, because a receipt cannot be requested after the request has completed.
     let receipt_file = arguments.receipt.as_ref().map(|path| {
-        let file = File::create_new(path)
+        let file = (File::options().write(true).create_new(true).mode(0o600))
+            .open(path)
             .with_context(|| format!("cannot create receipt {}", path.display()))?;
         anyhow::Ok((file, path))
     });

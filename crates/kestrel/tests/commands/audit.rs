@@ -582,7 +582,10 @@ fn prune_drops_only_exported_history_and_export_continues() {
         "audit verify --log log-0 log-2",
         "continues only after batch",
     );
-    fixture.expect_failure("audit verify --log log-2 log-0", "oldest first");
+    fixture.expect_failure(
+        "audit verify --log log-2 log-0",
+        "continues only after batch",
+    );
     let bytes = fs::read(fixture.get_path("log-2")).unwrap();
     write_flipped(
         &fixture,

@@ -4,6 +4,7 @@ mod administration;
 mod audit;
 mod cluster;
 mod connections;
+mod file_modes;
 mod fixture;
 mod gateway;
 mod hosts;

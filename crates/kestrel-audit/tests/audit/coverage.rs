@@ -1,0 +1,168 @@
+//! A file of one trading day holds the whole day, or is refused.
+
+use std::fs;
+
+use kestrel_audit::{AuditError, ExtractOptions, LogInputs, PruneScope, RowFilter, extract_rows};
+use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side, parse_timestamp};
+use kestrel_protocol::batch::BatchKind;
+use kestrel_protocol::codec;
+
+use crate::fixture::{Venue, assert_error};
+
+const FIRST_DATE: &str = "2027-01-07";
+const SECOND_DATE: &str = "2027-01-08";
+const FIRST_CLOSE: &str = "2027-01-08T00:00:00Z";
+
+fn select_date(date: &str) -> RowFilter {
+    RowFilter {
+        trading_date: Some(date.parse().unwrap()),
+        ..RowFilter::default()
+    }
+}
+
+/// Exports three trades as `first`, prunes, and exports a fourth trade as `second`.
+fn create_pruned_venue() -> Venue {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.trade_past_checkpoints(1);
+    venue.export_history("first", true);
+    venue
+        .get_record()
+        .prune_history(&PruneScope::Exported)
+        .unwrap();
+    venue.append_trade();
+    venue.export_history("second", true);
+    venue
+}
+
+/// Appends empty batches at intervals of 1 s, until just before the first close.
+fn approach_close(venue: &mut Venue) {
+    let close = parse_timestamp(FIRST_CLOSE).unwrap();
+    for remaining_us in [2_000_010, 1_000_010, 10] {
+        venue.timestamp.0 = close.0 - remaining_us;
+        venue.append_batch(Vec::new());
+    }
+}
+
+fn extract_positions(
+    venue: &Venue,
+    logs: &str,
+    filter: RowFilter,
+) -> Result<Vec<String>, AuditError> {
+    let mut options = ExtractOptions {
+        logs: venue.list_paths(logs),
+        filter,
+        can_overwrite: true,
+        now: Some(venue.timestamp),
+        ..ExtractOptions::default()
+    };
+    options.targets.positions = Some(venue.get_path("positions"));
+    extract_rows(&venue.config.cluster, &options, |_| {})?;
+    Ok(venue.read_column("positions", "net_quantity"))
+}
+
+#[test]
+fn export_of_a_partly_pruned_period_is_refused_and_writes_no_file() {
+    let venue = create_pruned_venue();
+    let mut exports = [(); 3].map(|()| venue.create_options("day", false));
+    exports[0].filter = select_date(FIRST_DATE);
+    exports[1].filter.start_time = Some(parse_timestamp("2027-01-07T09:00:00Z").unwrap());
+    exports[2].targets.csv.positions = Some(venue.get_path("positions"));
+    for options in exports {
+        let result = venue.get_record().export_history(&options, |_| {});
+        assert_error(result, "the logs through batch 3 ");
+        assert!(options.targets.iter_paths().all(|path| !path.exists()));
+    }
+}
+
+#[test]
+fn extract_needs_every_log_of_the_day() {
+    let mut venue = create_pruned_venue();
+    let extract = |venue: &Venue, logs, date| extract_positions(venue, logs, select_date(date));
+    assert_error(
+        extract(&venue, "second.log", FIRST_DATE),
+        "the logs through batch 4 ",
+    );
+    let result = extract_positions(&venue, "second.log", RowFilter::default());
+    assert_error(result, "the logs through batch 4 ");
+    assert_eq!(
+        extract(&venue, "first.log second.log", FIRST_DATE).unwrap(),
+        ["-4000", "4000"]
+    );
+
+    venue.append_trade();
+    approach_close(&mut venue);
+    venue.append_trade();
+    venue.export_history("third", true);
+    assert_error(
+        extract(&venue, "first.log second.log", FIRST_DATE),
+        "the logs after batch 5 ",
+    );
+    assert_eq!(
+        extract(&venue, "third.log first.log second.log", FIRST_DATE).unwrap(),
+        ["-5000", "5000"]
+    );
+    assert_eq!(
+        extract(&venue, "third.log", SECOND_DATE).unwrap(),
+        ["-1000", "1000"]
+    );
+}
+
+#[test]
+fn expiries_at_a_close_belong_to_the_closing_day_in_every_batch() {
+    const DAY_ORDER_COUNT: u64 = 1500;
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    approach_close(&mut venue);
+    venue.timestamp.0 -= 5;
+    let sign_order = |id| {
+        let price = Some("5".parse().unwrap());
+        let mut order = NewOrder::new(
+            ClientOrderId(id + 1),
+            "ACME".parse().unwrap(),
+            Side::Buy,
+            price,
+            Quantity(1),
+        );
+        let time_in_force = if id == 0 {
+            "gtt:2027-01-08T00:00:01Z"
+        } else {
+            "day"
+        };
+        order.time_in_force = time_in_force.parse().unwrap();
+        venue.sign_operation(0, &codec::encode(&Operation::New(order)))
+    };
+    let envelopes = (0..=DAY_ORDER_COUNT).map(sign_order).collect();
+    venue.append_batch(envelopes);
+    for _ in 0..20 {
+        venue.append_batch(Vec::new());
+        venue.timestamp.0 += 100_000;
+    }
+
+    for (date, expected_count) in [(FIRST_DATE, DAY_ORDER_COUNT), (SECOND_DATE, 1)] {
+        let mut options = venue.create_options("day", false);
+        options.targets.csv.cancellations = Some(venue.get_path(date));
+        options.filter = select_date(date);
+        venue.get_record().export_history(&options, |_| {}).unwrap();
+        assert_eq!(
+            venue.read_column(date, "trading_date"),
+            vec![date; expected_count as usize]
+        );
+    }
+    let times = venue.read_column(FIRST_DATE, "timestamp_us");
+    assert_ne!(times.first(), times.last());
+
+    // Release 0.2.0 wrote no trading_date, and listed all these rows under the second day.
+    let [first, second] =
+        [FIRST_DATE, SECOND_DATE].map(|date| fs::read_to_string(venue.get_path(date)).unwrap());
+    let lines = first.lines().chain(second.lines().skip(1));
+    let released = Vec::from_iter(lines.map(|line| line.rsplit_once(',').unwrap().0));
+    fs::write(venue.get_path("released"), released.join("\n")).unwrap();
+    for (name, date) in [(FIRST_DATE, FIRST_DATE), ("released", SECOND_DATE)] {
+        let inputs = LogInputs {
+            logs: venue.list_paths("day.log"),
+            cancellations: venue.list_paths(name),
+            filter: select_date(date),
+            ..LogInputs::default()
+        };
+        venue.verify_inputs(&inputs).unwrap();
+    }
+}
