@@ -1,4 +1,5 @@
-//! A firm's own names for an order, which the trade record shows. The book stores them as an uninterpreted tag.
+//! A firm's own names for an order, which the trade record shows. `kestrel-labels` encrypts them, and the book stores
+//! them as an uninterpreted tag.
 
 use crate::ClientTag;
 
@@ -15,6 +16,8 @@ pub enum LabelError {
     Delimiter(&'static str),
     #[error("cl_ord_id and account need a tag of {0} bytes, and the limit is {max}", max = ClientTag::BYTES_MAX)]
     TooLong(usize),
+    #[error("cl_ord_id and account cannot be encrypted, because the client id belongs to no firm")]
+    NoFirm,
 }
 
 /// The fields of a tag such as `11=a1|1=ACCT|`, where `|` is the FIX delimiter. The FIX gateway writes this format.
@@ -26,15 +29,22 @@ pub struct OrderLabels<'a> {
 }
 
 impl<'a> OrderLabels<'a> {
+    /// The longest tag that is still within [`ClientTag::BYTES_MAX`] when it is encrypted.
+    pub const BYTES_MAX: usize = 155;
+
+    /// Returns whether `tag` holds labels in plain text.
+    pub fn is_label_tag(tag: &ClientTag) -> bool {
+        tag.as_bytes().starts_with(CL_ORD_ID_PREFIX) && tag.as_bytes().ends_with(&[DELIMITER])
+    }
+
     /// Skips unknown fields, and uses the first of a repeated one. A tag of another format has empty labels.
     pub fn from_tag(tag: &'a ClientTag) -> Self {
-        let bytes = tag.as_bytes();
-        if !bytes.starts_with(CL_ORD_ID_PREFIX) || !bytes.ends_with(&[DELIMITER]) {
+        if !Self::is_label_tag(tag) {
             return Self::default();
         }
 
         let find_value = |prefix: &[u8]| {
-            let mut fields = bytes.split(|&byte| byte == DELIMITER);
+            let mut fields = tag.as_bytes().split(|&byte| byte == DELIMITER);
             fields.find_map(|field| field.strip_prefix(prefix))
         };
         Self {

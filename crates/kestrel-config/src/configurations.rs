@@ -17,6 +17,7 @@ use kestrel_protocol::membership::{
 };
 
 use crate::address::Address;
+use crate::directory::ClusterDirectory;
 use crate::error::ConfigError;
 use crate::files::{create_directories, sync_parent_directory};
 
@@ -59,6 +60,11 @@ impl ConfigurationFiles {
     }
 
     /// Returns the file of configuration `number` in `user_directory` if that exists, and otherwise in `directory`.
+    /// Returns the directory of that `cluster.toml`.
+    pub fn get_cluster_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::new(self.directory.with_file_name(""))
+    }
+
     fn get_path(&self, cluster: &Cluster, number: u64) -> PathBuf {
         let name = format_file_name(cluster, number);
         let user_path = self

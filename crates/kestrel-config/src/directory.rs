@@ -5,6 +5,7 @@
 //! configurations/         the signed changes of members and limits since then
 //! clients/client-N.key    a client's private key
 //! firms/firm-N.key        a firm's administrative key
+//! labels/                 the keys that decrypt clients' ClOrdID and Account
 //! public/                 the public files that `kestrel keys` writes
 //! relays/HOST-PORT.key    a relay's private key
 //! replica-N/replica.key   a replica's private key
@@ -62,12 +63,18 @@ impl ClusterDirectory {
         self.get_firms_directory().join(format!("firm-{firm}.key"))
     }
 
+    pub fn get_public_directory(&self) -> PathBuf {
+        self.root.join("public")
+    }
+
     pub fn get_firm_public_path(&self, firm: ReplicaId) -> PathBuf {
-        self.root.join(format!("public/firm-{firm}.toml"))
+        self.get_public_directory()
+            .join(format!("firm-{firm}.toml"))
     }
 
     pub fn get_client_public_path(&self, client: ClientId) -> PathBuf {
-        self.root.join(format!("public/client-{client}.pub"))
+        self.get_public_directory()
+            .join(format!("client-{client}.pub"))
     }
 
     pub fn get_replica_directory(&self, replica: ReplicaId) -> PathBuf {

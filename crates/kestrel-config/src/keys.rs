@@ -32,16 +32,14 @@ pub(crate) fn generate_secret() -> [u8; 32] {
     secret
 }
 
-pub(crate) fn write_secret_file(
-    path: &Path,
-    prefix: &str,
-    secret: &[u8],
-) -> Result<(), ConfigError> {
+/// Stores `prefix` and `secret` in hexadecimal at `path`, readable by its owner only. It fails if `path` exists.
+pub fn write_secret_file(path: &Path, prefix: &str, secret: &[u8]) -> Result<(), ConfigError> {
     let content = format!("{prefix}{}\n", hex::encode(secret));
     write_new_file(path, &content, OWNER_ONLY_MODE)
 }
 
-pub(crate) fn read_secret_file<const LENGTH: usize>(
+/// Reads what [`write_secret_file`] has stored. It refuses a file that its group or other users can access.
+pub fn read_secret_file<const LENGTH: usize>(
     path: &Path,
     prefix: &str,
 ) -> Result<[u8; LENGTH], ConfigError> {

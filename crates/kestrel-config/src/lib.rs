@@ -26,6 +26,7 @@ pub use error::{BoxedError, ConfigError};
 pub use files::{read_text, read_toml, sync_parent_directory, write_durably, write_public_file};
 pub use keys::{
     format_public_key, generate_key_file, load_key_file, parse_public_key, public_key_text,
+    read_secret_file, write_secret_file,
 };
 pub use ports::find_free_ports;
 pub use relay_keys::load_relay_key_file;
