@@ -248,6 +248,10 @@ impl Book {
             &ExtendedOperation::ListPageStarts { session, start } => {
                 self.read_page_starts(Owner { client, session }, start)
             }
+            &ExtendedOperation::TransferOrder {
+                previous_client,
+                client_order_id,
+            } => self.transfer_order(context, previous_client, client_order_id),
             ExtendedOperation::GetLease => {
                 Ok(OperationResult::Lease(self.get_lease(client).into()))
             }

@@ -34,6 +34,7 @@ mod store;
 mod tag;
 mod tagged;
 mod time_in_force;
+mod transfers;
 mod undo;
 mod update;
 mod values;
@@ -74,6 +75,7 @@ pub use request::{
 pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, RestingOrder};
 pub use tag::{ClientTag, TagTooLong};
 pub use time_in_force::TimeInForce;
+pub use transfers::create_transfer_note;
 pub use update::{
     Annotation, CancelCause, OrderChange, OrderState, OrderUpdate, RESULT_UPDATES_MAX, TaggedOrder,
     TaggedResult,

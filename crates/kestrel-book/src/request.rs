@@ -1,7 +1,7 @@
 //! The operations that rules version 2 adds: tagged orders, leases, notes, and reads of any session of the client.
 
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{RulesVersion, SessionId};
+use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Annotation, ClientOrderId, ClientTag, MarketOperation, Operation, Quantity};
@@ -35,6 +35,11 @@ impl Request {
         let operation = codec::decode(extension).ok()?;
         if let ExtendedOperation::Tagged(tagged) = &operation
             && !tagged.is_well_formed()
+        {
+            return None;
+        }
+        if matches!(operation, ExtendedOperation::TransferOrder { .. })
+            && rules_version < RulesVersion::V3
         {
             return None;
         }
@@ -108,6 +113,13 @@ pub enum ExtendedOperation {
     /// Emits [`crate::EventKind::Marker`] with this value to the client.
     Mark(u64),
     Market(MarketOperation),
+    /// Moves a resting `gtc` order without a tag from the same session of `previous_client`, and keeps its priority. That
+    /// client must be of the same firm, and its session's note must be [`crate::create_transfer_note`] of the sender.
+    /// It needs rules version 3.
+    TransferOrder {
+        previous_client: ClientId,
+        client_order_id: ClientOrderId,
+    },
 }
 
 impl ExtendedOperation {

@@ -10,6 +10,8 @@ mod histories;
 mod market;
 #[path = "book/quotas.rs"]
 mod quotas;
+#[path = "book/transfers.rs"]
+mod transfers;
 #[path = "book/version_1.rs"]
 mod version_1;
 #[path = "book/version_2.rs"]

@@ -14,7 +14,7 @@ use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
-    Cursor, Detail, Segment, StreamRequest, StreamResponse, SubscriptionId,
+    Cursor, Detail, Segment, StreamRequest, StreamResponse, SubscriptionId, Topic,
 };
 
 use crate::feeds::Feeds;
@@ -106,11 +106,27 @@ impl Subscriptions {
         });
     }
 
+    fn may_read_topic(&self, subscriber: ClientId, topic: Topic) -> bool {
+        let Topic::Predecessor(client) = topic else {
+            return true;
+        };
+        self.directory.get_entry(client).is_some_and(|entry| {
+            entry.profile.status == ClientStatus::Revoked
+                && entry.profile.successor == Some(subscriber)
+        })
+    }
+
     pub fn handle_request(&mut self, history: &History, request: Request, now: Instant) {
         let key = (request.client, request.id);
         let previous_lease = self.entries.get(&key).map(|entry| entry.subscription.lease);
 
         match request.content {
+            StreamRequest::GetRange(topic) | StreamRequest::Subscribe { topic, .. }
+                if !self.may_read_topic(request.client, topic) =>
+            {
+                self.remove_subscription(key);
+                self.queue_response(key, request.link, StreamResponse::Revoked);
+            }
             StreamRequest::GetRange(topic) => {
                 let partition_index = history
                     .partition_map

@@ -22,4 +22,4 @@ pub use operation::{
 pub use reachable::{REACHABLE_SCAN_ORDERS_MAX, REMOVAL_DEBT_MAX, SMALL_REMOVAL_ORDERS_MAX};
 pub use removal::compute_removal_budget;
 pub use rules::{ClientRules, MarketRules, SymbolRules};
-pub(crate) use state::{Market, MarketChange};
+pub(crate) use state::{Market, MarketChange, list_scopes};

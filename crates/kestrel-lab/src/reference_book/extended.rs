@@ -36,6 +36,15 @@ impl Extension {
         self.orders.contains_key(&key)
     }
 
+    pub fn find_note(
+        &self,
+        firm: ReplicaId,
+        client: ClientId,
+        session: SessionId,
+    ) -> Option<&ClientTag> {
+        self.notes.get(&firm)?.get(&(client, session))
+    }
+
     pub fn get_tag_bytes(&self, holder: QuotaHolder) -> u64 {
         let (QuotaHolder::Firm(firm) | QuotaHolder::Client(firm, _)) = holder;
         let Some(clients) = self.tag_bytes.get(&firm) else {
@@ -387,6 +396,10 @@ impl ReferenceBook {
             ExtendedOperation::ListPageStarts { session, start } => {
                 return self.read_page_starts(context, session, start);
             }
+            ExtendedOperation::TransferOrder {
+                previous_client,
+                client_order_id,
+            } => self.transfer_order(context, previous_client, client_order_id)?,
             ExtendedOperation::GetLease => return Ok(OperationResult::Lease(lease.clone().into())),
             ExtendedOperation::AcquireLease {
                 term,

@@ -10,6 +10,7 @@ mod queries;
 mod quotas;
 #[cfg(test)]
 mod tests;
+mod transfers;
 mod venue;
 mod venue_operations;
 mod work;

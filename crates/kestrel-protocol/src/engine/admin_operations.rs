@@ -95,6 +95,12 @@ pub enum AdminOperation<'a> {
     RevokeClientAndCancelOrders {
         client: ClientId,
     },
+    /// Lets `successor` read the retained events of `client` once that is revoked, as `Topic::Predecessor`. Both are the
+    /// firm's clients. It replaces an earlier successor.
+    SetSuccessor {
+        client: ClientId,
+        successor: ClientId,
+    },
 }
 
 impl AdminOperation<'_> {
@@ -107,7 +113,9 @@ impl AdminOperation<'_> {
             | Self::Approve { .. }
             | Self::Withdraw { .. }
             | Self::GetApprovals { .. } => RulesVersion::INITIAL,
-            Self::RevokeClientAndCancelOrders { .. } => RulesVersion::V3,
+            Self::RevokeClientAndCancelOrders { .. } | Self::SetSuccessor { .. } => {
+                RulesVersion::V3
+            }
             _ => RulesVersion::V2,
         }
     }

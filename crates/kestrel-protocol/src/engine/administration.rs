@@ -95,6 +95,9 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
                 resource,
                 value,
             } => self.set_client_quota(firm, client, resource, value),
+            AdminOperation::SetSuccessor { client, successor } => {
+                self.set_successor(firm, client, successor)
+            }
             AdminOperation::GetClientKey(client) => {
                 let client = &self.state.clients[self.find_client(client)?];
                 Ok(AdminResult::ClientKey(client.registration.key))
@@ -192,6 +195,19 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
             let state_machine = &mut self.state.state_machine;
             state_machine.release_client(registration.firm, registration.id);
         }
+    }
+
+    fn set_successor(
+        &mut self,
+        firm: ReplicaId,
+        client: ClientId,
+        successor: ClientId,
+    ) -> Result<AdminResult, AdminError> {
+        let index = self.find_own_client(firm, client)?;
+        self.find_own_client(firm, successor)?;
+        self.update_client(index, |state| state.successor = Some(successor));
+        self.publish_client(index);
+        Ok(AdminResult::Applied)
     }
 
     fn set_client_quota(

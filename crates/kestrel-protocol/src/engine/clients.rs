@@ -60,6 +60,9 @@ pub(super) struct ClientState {
     /// When a full cache first deferred one of its requests, unless one has found room since.
     pub blocked_since: Option<Timestamp>,
     pub work: ClientWork,
+    /// See [`ClientProfile::successor`]. Snapshots store it after the other fields, from rules version 3 on.
+    #[serde(skip)]
+    pub successor: Option<ClientId>,
 }
 
 impl Default for ClientState {
@@ -72,6 +75,7 @@ impl Default for ClientState {
             closed_number: RequestNumber(0),
             blocked_since: None,
             work: ClientWork::default(),
+            successor: None,
         }
     }
 }
@@ -83,6 +87,8 @@ pub struct ClientProfile {
     pub firm: ReplicaId,
     pub key: PublicKey,
     pub status: ClientStatus,
+    /// The client of the same firm that may read this one's events after its revocation.
+    pub successor: Option<ClientId>,
     /// The client's quota, which is at most its firm's. `None` is unlimited.
     pub log_bytes_per_second: Option<u64>,
     /// The quota that all clients of `firm` share, the firm's own key included. `None` is unlimited.
@@ -130,6 +136,7 @@ impl Client {
             firm,
             key,
             status: self.get_status(),
+            successor: self.state.successor,
             log_bytes_per_second: to_option(self.state.quotas.log_bytes_per_second.min(firm_quota)),
             firm_log_bytes_per_second: to_option(firm_quota),
         }

@@ -72,6 +72,9 @@ impl<S: StateMachine> Engine<S> {
             codec::encode_into(&state.approvals.withdrawals, output);
             for client in state.clients.iter_clients() {
                 codec::encode_into(&client.state, output);
+                if state.configuration.rules_version >= RulesVersion::V3 {
+                    codec::encode_into(&client.state.successor, output);
+                }
             }
         }
 
@@ -193,11 +196,14 @@ fn restore_clients(
 ) -> Result<ClientRegistry, DecodeError> {
     let mut clients = ClientRegistry::new(cluster.get_replica_count());
     for registration in registrations {
-        let state = if version == RulesVersion::INITIAL {
+        let mut state = if version == RulesVersion::INITIAL {
             ClientState::default()
         } else {
             codec::decode_prefix(input)?
         };
+        if version >= RulesVersion::V3 {
+            state.successor = codec::decode_prefix(input)?;
+        }
         if clients.find_index(registration.id).is_some()
             || registration.firm.to_index() >= cluster.get_replica_count()
             || state.closed_number.0 > REQUEST_NUMBER_MAX

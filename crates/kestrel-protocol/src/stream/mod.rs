@@ -83,7 +83,7 @@ impl FromStr for Cursor {
     }
 }
 
-/// What a client can subscribe to. No topic names another client's events.
+/// What a client can subscribe to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Topic {
     /// The events of the subscribing client: for the book, its executions and unrequested cancellations.
@@ -92,6 +92,9 @@ pub enum Topic {
     Public,
     /// For the book, depth updates.
     PublicState,
+    /// The events of this revoked client. Only the successor that its firm has named may read them, and any other
+    /// subscriber gets [`StreamError::Revoked`].
+    Predecessor(ClientId),
 }
 
 impl Topic {
@@ -101,6 +104,7 @@ impl Topic {
             Self::Private => Audience::Client(subscriber),
             Self::Public => Audience::Public,
             Self::PublicState => Audience::PublicState,
+            Self::Predecessor(client) => Audience::Client(client),
         }
     }
 }
@@ -159,6 +163,6 @@ pub enum StreamResponse {
     },
     /// The client or its firm is at its limit of subscriptions.
     TooManySubscriptions,
-    /// The client's firm has revoked its key.
+    /// The client's firm has revoked its key, or the client may not read the events of [`Topic::Predecessor`].
     Revoked,
 }

@@ -6,11 +6,11 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::PublicKey;
 use kestrel_protocol::engine::AdminOperation::*;
 use kestrel_protocol::engine::{
-    APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult, ClientStatus,
+    APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, AdminError, AdminResult, ClientStatus, Engine,
 };
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RequestNumber, SessionId};
 use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
-use kestrel_protocol::state_machine::Authority;
+use kestrel_protocol::state_machine::{Authority, Mode};
 
 use crate::fixture::*;
 
@@ -299,4 +299,34 @@ fn key_of_small_order_is_refused_and_one_from_the_initial_rules_is_revoked() {
             matches!(result, AdminResult::Refused(error) if error.to_string().contains("small order"))
         );
     }
+}
+
+#[test]
+fn a_firm_names_a_successor_among_its_own_clients_and_a_snapshot_keeps_it() {
+    let mut fixture = Fixture::new(Limits::default());
+    let (own_client, rival) = (ClientId(1_000_001), ClientId(2_000_001));
+    for (firm, client) in [(0, own_client), (1, rival)] {
+        let key = create_key(1);
+        administer_as_firm(&mut fixture, firm, RegisterClient { client, key });
+    }
+
+    let refusal = AdminResult::Refused(AdminError::NotOwnClient);
+    for (firm, successor, expected) in [
+        (0, own_client, &AdminResult::Applied),
+        (0, rival, &refusal),
+        (1, rival, &refusal),
+    ] {
+        let operation = SetSuccessor {
+            client: CLIENT,
+            successor,
+        };
+        assert_eq!(&administer_as_firm(&mut fixture, firm, operation), expected);
+    }
+
+    let snapshot = create_snapshot(&fixture.engine);
+    let engine =
+        Engine::<Recorder>::restore(create_cluster(Limits::default()), &snapshot, Mode::Final)
+            .unwrap();
+    let profile = engine.iter_clients().find(|profile| profile.id == CLIENT);
+    assert_eq!(profile.unwrap().successor, Some(own_client));
 }

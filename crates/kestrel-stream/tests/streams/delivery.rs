@@ -8,7 +8,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{MacKey, PublicKey};
 use kestrel_protocol::directory::ClientEntry;
 use kestrel_protocol::engine::{ClientProfile, ClientStatus};
-use kestrel_protocol::ids::{ReplicaId, Timestamp};
+use kestrel_protocol::ids::{ClientId, ReplicaId, Timestamp};
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
     Cursor, Detail, SEGMENT_EVENT_COUNT, SegmentContent, Start, StreamError, StreamRequest,
@@ -18,7 +18,9 @@ use kestrel_stream::LinkId;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::fixture::{CLIENT, Fixture, RIVAL, TEST_TIMEOUT, create_small_options, get_cursor};
+use crate::fixture::{
+    CLIENT, Fixture, PARTITION_PEER, RIVAL, TEST_TIMEOUT, create_small_options, get_cursor,
+};
 
 /// Per replica, the segments that it has sent whole and as digests.
 type SegmentCounts = Rc<RefCell<[[usize; 2]; 7]>>;
@@ -227,8 +229,13 @@ fn repeated_requests_neither_divert_nor_end_a_subscription() {
 }
 
 fn set_client_status(fixture: &Fixture, status: ClientStatus) {
+    set_profile(fixture, CLIENT, status, None);
+}
+
+fn set_profile(fixture: &Fixture, id: ClientId, status: ClientStatus, successor: Option<ClientId>) {
     let profile = ClientProfile {
-        id: CLIENT,
+        id,
+        successor,
         firm: ReplicaId(0),
         key: PublicKey {
             signing: [9; 32],
@@ -262,6 +269,40 @@ fn suspended_key_keeps_its_streams_and_revoked_key_gets_no_further_segment() {
         );
         assert_eq!(*counts.borrow(), [[0, 0]; 7]);
     }
+}
+
+#[test]
+fn only_the_named_successor_reads_the_events_of_a_revoked_key() {
+    let mut fixture = Fixture::new(create_small_options());
+    fixture.record_batches(0..7, 1..=20);
+    let topic = Topic::Predecessor(PARTITION_PEER);
+    let assert_refusal = |fixture: &mut Fixture| {
+        for start in [Start::Earliest, Start::At(Cursor::GENESIS)] {
+            let mut subscriber = fixture.create_subscriber(topic, start);
+            assert_eq!(
+                fixture.read_events(&mut subscriber, 20),
+                Err(StreamError::Revoked)
+            );
+        }
+    };
+    for (status, successor) in [
+        (ClientStatus::Active, Some(CLIENT)),
+        (ClientStatus::Revoked, None),
+        (ClientStatus::Revoked, Some(RIVAL)),
+    ] {
+        set_profile(&fixture, PARTITION_PEER, status, successor);
+        assert_refusal(&mut fixture);
+    }
+
+    set_profile(
+        &fixture,
+        PARTITION_PEER,
+        ClientStatus::Revoked,
+        Some(CLIENT),
+    );
+    fixture.assert_stream(topic, 1..=20);
+    set_client_status(&fixture, ClientStatus::Revoked);
+    assert_refusal(&mut fixture);
 }
 
 /// Batches of up to three segments, whose blocks end within segments.

@@ -42,6 +42,9 @@ pub enum Command {
         /// Leave the resting orders in the book
         #[arg(long)]
         keep_orders: bool,
+        /// Let this client of the firm read the revoked client's retained fills; a repeated revocation can add it
+        #[arg(long, value_name = "ID")]
+        successor: Option<u32>,
     },
     /// Replace both trading limits of a client
     SetLimits {
@@ -169,7 +172,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Revoke {
             target,
             keep_orders,
-        } => revoke_client(&target, keep_orders),
+            successor,
+        } => revoke_client(&target, keep_orders, successor.map(ClientId)),
         Command::SetLimits {
             target,
             order_quantity_max,
@@ -248,7 +252,11 @@ fn register_client(target: &TargetArguments, key_path: Option<PathBuf>) -> anyho
     print_line!("registered client {client}")
 }
 
-fn revoke_client(target: &TargetArguments, keeps_orders: bool) -> anyhow::Result<()> {
+fn revoke_client(
+    target: &TargetArguments,
+    keeps_orders: bool,
+    successor: Option<ClientId>,
+) -> anyhow::Result<()> {
     let connection = target.firm.connect()?;
     let client = ClientId(target.client);
     let operation = if keeps_orders {
@@ -262,7 +270,16 @@ fn revoke_client(target: &TargetArguments, keeps_orders: bool) -> anyhow::Result
     if let AdminResult::OrdersCanceled { count } = result {
         print_canceled_count(client, count)?;
     }
-    close_sessions(&connection, client, SessionId(0), SessionId(u32::MAX)).map(drop)
+    close_sessions(&connection, client, SessionId(0), SessionId(u32::MAX))?;
+
+    if let Some(successor) = successor {
+        let operation = AdminOperation::SetSuccessor { client, successor };
+        execute_admin_operation(&connection, &operation).map_err(|error| {
+            error.context(format!("cannot make client {successor} the successor"))
+        })?;
+        print_line!("client {successor} may read the events of client {client}")?;
+    }
+    Ok(())
 }
 
 fn set_limits(target: &TargetArguments, limits: ClientLimits) -> anyhow::Result<()> {

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The client whose key is D/clients/client-ID.key
     #[arg(long, value_name = "ID", env = "KESTREL_CLIENT", default_value_t = 0)]
     client: u32,
+    /// Print the executions of this revoked client, whose firm has named the watching client as its successor
+    #[arg(long, value_name = "ID")]
+    predecessor: Option<u32>,
     /// Resume after the line that has this cursor [default: new events only]
     #[arg(long, value_name = "CURSOR")]
     after: Option<Cursor>,
@@ -60,8 +63,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let id = ClientId(arguments.client);
     let key = Arc::new(directory.load_client_key(&config, id)?);
     let client = Client::connect(Endpoints::from_config(&config), id, key, Options::default())?;
+    let predecessor = arguments.predecessor.map(ClientId);
     let topic = match arguments.stream {
-        Stream::Executions => Topic::Private,
+        Stream::Executions => predecessor.map_or(Topic::Private, Topic::Predecessor),
+        _ if predecessor.is_some() => {
+            anyhow::bail!("--predecessor applies to the stream `executions` only")
+        }
         Stream::Trades => Topic::Public,
         Stream::Depth => Topic::PublicState,
     };
@@ -85,6 +92,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     });
 
     result.map_err(|error| match error.downcast_ref() {
+        Some(StreamError::Revoked) if let Some(predecessor) = predecessor => {
+            anyhow::anyhow!("client {id} is revoked, or is not the successor of client {predecessor}; see `kestrel firm revoke --successor`")
+        }
         Some(StreamError::Revoked | StreamError::UnknownKey) => {
             let path = directory.get_client_key_path(id);
             error.context(format!(
@@ -103,9 +113,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     })
 }
 
-/// An event without a symbol concerns all of them. Only the sender of tagged operations needs their events.
+/// An event without a symbol concerns all of them. The internal events serve a gateway or the sender of tagged operations.
 fn is_selected(event: &Event, symbols: &[Symbol]) -> bool {
-    let is_internal = matches!(event.kind, EventKind::OrderUpdate(_) | EventKind::Marker(_));
+    let is_internal = matches!(
+        event.kind,
+        EventKind::OrderUpdate(_) | EventKind::Marker(_) | EventKind::CopiedOrder(_)
+    );
     !is_internal
         && event
             .get_symbol()
