@@ -154,3 +154,23 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations:
               summary: The relay reaches no quorum, so its clients use other routes.
+
+  - name: a dead gateway or relay raises its alert under any job name, and another target raises none
+    interval: 15s
+    input_series:
+      - { series: 'up{job="kestrel-gateway", instance="never-started"}', values: 0x80 }
+      - { series: 'up{job="kestrel-gateway", instance="running"}', values: 1x80 }
+      - { series: 'up{job="kestrel-relay", instance="never-started"}', values: 0x80 }
+      - { series: 'up{job="access", instance="gateway"}', values: 1x3 0x76 }
+      - { series: 'up{job="access", instance="relay"}', values: 1x3 0x76 }
+      - { series: 'up{job="access", instance="other"}', values: 1x3 0x76 }
+      - { series: 'kestrel_gateway_logged_on_sessions{job="access", instance="gateway"}', values: 0x3 stale }
+      - { series: 'kestrel_relay_quorum_size{job="access", instance="relay"}', values: 5x3 stale }
+    promql_expr_test:
+      - expr: sum by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="KestrelGatewayDown", instance="never-started"}', value: 1 }
+          - { labels: '{alertname="KestrelGatewayDown", instance="gateway"}', value: 1 }
+          - { labels: '{alertname="KestrelRelayDown", instance="never-started"}', value: 1 }
+          - { labels: '{alertname="KestrelRelayDown", instance="relay"}', value: 1 }

@@ -106,9 +106,28 @@ groups:
         annotations:
           summary: A client of firm {{ $labels.firm }} has an invalid signature in a final batch. The log names it.
 
-  # Scrape gateways and relays under other job names.
+  # Gateways are scraped under the job name "kestrel-gateway", and relays under "kestrel-relay". Under another name, a
+  # dead one is recognized by its metrics of the last day.
   - name: kestrel-access
     rules:
+      - alert: KestrelGatewayDown
+        expr: >
+          up{job="kestrel-gateway"} == 0
+          or up == 0 and on (job, instance) last_over_time(kestrel_gateway_logged_on_sessions[1d])
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: The FIX gateway does not answer. The last line of its log names the cause of a stop.
+
+      - alert: KestrelRelayDown
+        expr: >
+          up{job="kestrel-relay"} == 0
+          or up == 0 and on (job, instance) last_over_time(kestrel_relay_quorum_size[1d])
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: The relay does not answer, so its clients use other routes.
+
       - alert: KestrelGatewayNotServing
         expr: kestrel_gateway_state{state=~"starting|no_quorum|refused"} == 1
         for: 1m

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_book::{Event, EventKind, ExtendedOperation, Lease, OperationResult};
-use kestrel_client::{Acknowledgement, Cursor, RequestNumber, SessionId, Start};
+use kestrel_book::{
+    ClientTag, Event, EventKind, ExtendedOperation, Lease, OperationResult, RejectReason,
+};
+use kestrel_client::{Acknowledgement, ClientId, Cursor, RequestNumber, SessionId, Start};
 use kestrel_protocol::request::SessionError;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -15,6 +17,7 @@ use crate::trading::draw_candidate_session;
 
 /// The link wakes by itself for its own deadlines.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const IN_FLIGHT_OPERATIONS_MAX: usize = 256;
 
 /// What a session held when it was opened.
 #[derive(Default)]
@@ -117,18 +120,31 @@ impl<L: ClusterLink> BlockingLink<L> {
         session: SessionId,
         operation: &[u8],
     ) -> Result<OperationResult, GatewayError> {
-        let is_submitted = self.link.submit_operation(session, operation, 0);
-        assert!(
-            is_submitted,
-            "the session is open, and has no other request"
-        );
-        loop {
-            for event in self.poll_events()? {
-                if let LinkEvent::Completed { answer, .. } = event {
-                    return Ok(answer.result);
+        Ok(self.execute_operations(session, &[operation])?.remove(0))
+    }
+
+    /// Returns the results in the order of `operations`.
+    pub fn execute_operations(
+        &mut self,
+        session: SessionId,
+        operations: &[impl AsRef<[u8]>],
+    ) -> Result<Vec<OperationResult>, GatewayError> {
+        let mut results = Vec::new();
+        for chunk in operations.chunks(IN_FLIGHT_OPERATIONS_MAX) {
+            for operation in chunk {
+                let is_submitted = self.link.submit_operation(session, operation.as_ref(), 0);
+                assert!(is_submitted, "the session is open, and has few requests");
+            }
+            let expected_count = results.len() + chunk.len();
+            while results.len() < expected_count {
+                for event in self.poll_events()? {
+                    if let LinkEvent::Completed { answer, .. } = event {
+                        results.push(answer.result);
+                    }
                 }
             }
         }
+        Ok(results)
     }
 
     pub fn execute_control(
@@ -143,6 +159,54 @@ impl<L: ClusterLink> BlockingLink<L> {
             OperationResult::Lease(lease) => Ok(*lease),
             result => unreachable!("GetLease got {result:?}"),
         }
+    }
+
+    /// Writes the note of `session` in whichever term the lease has.
+    pub fn write_note(
+        &mut self,
+        session: SessionId,
+        note: &ClientTag,
+    ) -> Result<OperationResult, GatewayError> {
+        loop {
+            let (term, note) = (self.read_lease()?.term, note.clone());
+            match self.execute_control(&ExtendedOperation::SetNote {
+                term,
+                session,
+                note,
+            })? {
+                OperationResult::Rejected(RejectReason::StaleLease) => {}
+                result => return Ok(result),
+            }
+        }
+    }
+
+    /// Returns the events of the revoked client `predecessor` from `cursor` until now.
+    pub fn read_predecessor_events(
+        &mut self,
+        predecessor: ClientId,
+        cursor: Cursor,
+    ) -> Result<CaughtUpEvents, GatewayError> {
+        // A revoked client can send no marker, so the reply to this client's marker gives the end.
+        self.send_marker()?;
+        let reply_cursor = self.link.get_reply_cursor();
+        self.link.subscribe_to_predecessor(predecessor, cursor);
+        let mut caught_up = CaughtUpEvents::default();
+        let mut stream_cursor = cursor;
+        while stream_cursor < reply_cursor {
+            for event in self.poll_events()? {
+                caught_up.has_gap |= matches!(event, LinkEvent::Gap { .. });
+                if let LinkEvent::Events { events, cursor } = event {
+                    caught_up.events.extend(events);
+                    stream_cursor = cursor;
+                }
+            }
+        }
+
+        self.link.set_subscription(None);
+        let last_sequence = caught_up.events.last().map(|(cursor, _)| cursor.sequence);
+        caught_up.end_cursor =
+            last_sequence.map_or(cursor, |sequence| Cursor::from_sequence(sequence.next()));
+        Ok(caught_up)
     }
 
     /// Returns the events from `cursor` through those of every request that has completed.

@@ -207,6 +207,10 @@ impl GatewayConfig {
         Ok(config)
     }
 
+    pub(crate) fn list_session_ids(&self) -> BTreeSet<SessionId> {
+        self.sessions.iter().map(|session| session.id).collect()
+    }
+
     fn validate(&self) -> Result<(), String> {
         if self.sessions.is_empty() {
             return Err("expected at least one [[session]]".into());

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use kestrel_book::RejectReason;
 use kestrel_client::{ClientId, SessionId, StreamError};
 use kestrel_config::ConfigError;
 use kestrel_protocol::request::SessionError;
@@ -31,6 +32,25 @@ pub enum GatewayError {
         "state_directory is out of date, because another gateway has served client {0} since; replace the key in that gateway, or start this one with client = {0} and let it take over first"
     )]
     OldKeyInUse(ClientId),
+    #[error(
+        "state_directory belongs to client {old_client}, and only a successor can read the last fills of a revoked client; run `kestrel firm revoke {old_client} --successor {new_client}`"
+    )]
+    NotSuccessor {
+        old_client: ClientId,
+        new_client: ClientId,
+    },
+    #[error(
+        "orders of the revoked client {0} still rest, and their fills could not be reported; run `kestrel firm cancel-orders {0}`"
+    )]
+    RevokedOrdersRest(ClientId),
+    #[error(
+        "cannot move an order of session {session} to client {new_client}, which must be of the same firm: {reason}"
+    )]
+    Transfer {
+        session: SessionId,
+        new_client: ClientId,
+        reason: RejectReason,
+    },
     #[error("a sync of state_directory has not returned")]
     DiskStalled,
     #[error(

@@ -5,34 +5,58 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_book::{ExtendedOperation, Operation, OperationResult};
+use kestrel_book::{EventKind, ExtendedOperation, Operation, OperationResult};
 use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
+use kestrel_protocol::request::SessionError;
 
-use crate::blocking::BlockingLink;
+use crate::blocking::{BlockingLink, CaughtUpEvents};
 use crate::link::ClusterLink;
 use crate::store::{Header, Table};
 use crate::trading::{
     OrderIndex, SessionNote, SessionOrders, create_acquisition, create_term_marker,
-    get_event_session, is_own_lease, is_retired_lease,
+    get_event_session, is_marker_of_later_term, is_own_lease, is_retired_lease,
 };
 use crate::{GatewayError, Store};
 
 type Indexes = BTreeMap<SessionId, OrderIndex>;
 
-/// Changes `store` to `new_client`. `old_link` has the key of the client that `store` names.
-pub fn move_to_client(
+pub fn build_indexes(store: &Store) -> Indexes {
+    let sessions = store.iter_sessions();
+    sessions
+        .map(|session| (session.id, OrderIndex::build(session)))
+        .collect()
+}
+
+/// Changes `store` to `new_client`. `connect` returns a link with the key of a client.
+pub fn move_to_client<L: ClusterLink>(
     store: &mut Store,
-    old_link: impl ClusterLink,
+    mut connect: impl FnMut(ClientId) -> Result<L, GatewayError>,
     new_client: ClientId,
 ) -> Result<(), GatewayError> {
-    let mut indexes = Indexes::new();
+    let mut indexes = build_indexes(store);
     for id in store.list_sessions() {
-        indexes.insert(id, OrderIndex::build(store.change_session(id)));
+        store.rewind_to_backlog(id);
     }
 
-    match close_old_orders(store, &mut indexes, old_link, new_client) {
+    let old_client = store.header.client.expect("the state has a client");
+    let old_link = connect(old_client).map_err(|error| GatewayError::OldKey {
+        client: old_client,
+        error: error.into(),
+    });
+    match old_link.and_then(|link| close_old_orders(store, &mut indexes, link, new_client)) {
         Ok(()) => {}
+        Err(GatewayError::Key(SessionError::Revoked)) => {
+            succeed_revoked_key(store, &mut indexes, connect(new_client)?, new_client)?;
+        }
+        // The file of a revoked key is not needed.
+        Err(error @ GatewayError::OldKey { .. }) => {
+            match succeed_revoked_key(store, &mut indexes, connect(new_client)?, new_client) {
+                Err(GatewayError::NotSuccessor { .. }) => return Err(error),
+                result => result?,
+            }
+        }
+        // The cluster has lost the key's registration, and so all of its events.
         Err(GatewayError::Key(error)) => {
             tracing::warn!(%error, "cannot read the last events of the old key");
             for (&id, index) in &indexes {
@@ -53,6 +77,17 @@ pub fn move_to_client(
         Err(error) => return Err(error),
     }
 
+    // The new key's copies continue where those of the old key end.
+    let has_drop_copy = store
+        .iter_sessions()
+        .any(|session| session.counters.is_drop_copy);
+    let cursor = store.header.cursor.filter(|_| has_drop_copy);
+    assign_client(store, new_client, cursor);
+    Ok(())
+}
+
+/// `cursor` is where the events of `new_client` begin to matter, or `None` for their current end.
+pub fn assign_client(store: &mut Store, new_client: ClientId, cursor: Option<Cursor>) {
     for id in store.list_sessions() {
         let session = store.change_session(id);
         session.counters.is_tracked = true;
@@ -64,8 +99,51 @@ pub fn move_to_client(
     store.header = Header {
         client: Some(new_client),
         is_moved: true,
+        cursor,
         ..Header::default()
     };
+}
+
+/// Applies the last events of the revoked key that `store` names. `new_link` has the key of `new_client`.
+fn succeed_revoked_key(
+    store: &mut Store,
+    indexes: &mut Indexes,
+    new_link: impl ClusterLink,
+    new_client: ClientId,
+) -> Result<(), GatewayError> {
+    let Header {
+        client: Some(old_client),
+        cursor: Some(cursor),
+        term,
+        ..
+    } = store.header
+    else {
+        return Ok(());
+    };
+    let caught_up = match BlockingLink::open(new_link)?.read_predecessor_events(old_client, cursor)
+    {
+        Err(GatewayError::Key(_)) => {
+            return Err(GatewayError::NotSuccessor {
+                old_client,
+                new_client,
+            });
+        }
+        result => result?,
+    };
+
+    // The revocation has removed the lease and the notes, so only a marker shows that a standby has taken over.
+    let has_later_term = caught_up.events.iter().any(|(_, event)| matches!(event.kind, EventKind::Marker(value) if is_marker_of_later_term(value, term)));
+    apply_caught_up_events(store, indexes, caught_up);
+    for (&id, index) in indexes.iter() {
+        let session = store.change_session(id);
+        if index.has_open_orders() && !session.counters.needs_listing {
+            return Err(GatewayError::RevokedOrdersRest(old_client));
+        }
+        if has_later_term {
+            session.declare_state_lost();
+            session.counters.has_lost_refusals = true;
+        }
+    }
     Ok(())
 }
 
@@ -130,7 +208,7 @@ fn retire_old_key(
     Ok(())
 }
 
-fn apply_events(
+pub fn apply_events(
     store: &mut Store,
     indexes: &mut Indexes,
     link: &mut BlockingLink<impl ClusterLink>,
@@ -139,10 +217,21 @@ fn apply_events(
     let Some(cursor) = store.header.cursor else {
         return Ok(());
     };
-    let caught_up = link.read_events(cursor)?;
+    apply_caught_up_events(store, indexes, link.read_events(cursor)?);
+    Ok(())
+}
+
+fn apply_caught_up_events(store: &mut Store, indexes: &mut Indexes, caught_up: CaughtUpEvents) {
+    let drop_copies = store
+        .iter_sessions()
+        .filter(|session| session.counters.is_drop_copy);
+    let drop_copy_ids = Vec::from_iter(drop_copies.map(|session| session.id));
     store.header.cursor = Some(caught_up.end_cursor);
 
     for (cursor, event) in caught_up.events {
+        for &id in &drop_copy_ids {
+            store.change_session(id).apply_copy(cursor, &event);
+        }
         if let Some(id) = get_event_session(&event)
             && let Some(index) = indexes.get_mut(&id)
         {
@@ -155,5 +244,4 @@ fn apply_events(
             store.change_session(id).declare_events_missed();
         }
     }
-    Ok(())
 }

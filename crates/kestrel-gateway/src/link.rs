@@ -119,6 +119,9 @@ pub trait ClusterLink {
     /// Replaces the subscription. `Events` follows as soon as its start is known.
     fn set_subscription(&mut self, start: Option<Start>);
 
+    /// Like [`Self::set_subscription`], for the events of a revoked client that this one succeeds.
+    fn subscribe_to_predecessor(&mut self, predecessor: ClientId, cursor: Cursor);
+
     /// Sends what is due, and waits up to `timeout` or for the waker. Without `reads_events` the stream does not advance.
     fn poll_events(
         &mut self,
@@ -135,6 +138,7 @@ pub struct DriverLink {
     start_time: Instant,
     open_sessions: BTreeSet<SessionId>,
     subscriber: Option<Subscriber>,
+    topic: Topic,
     has_reported_start: bool,
     public_subscriber: Option<Subscriber>,
     has_reported_public_start: bool,
@@ -202,6 +206,7 @@ impl DriverLink {
             start_time: Instant::now(),
             open_sessions: BTreeSet::new(),
             subscriber: None,
+            topic: Topic::Private,
             has_reported_start: false,
             public_subscriber: None,
             has_reported_public_start: false,
@@ -296,6 +301,14 @@ impl DriverLink {
         start.map(|start| Subscriber::new(&self.cluster, id, topic, start))
     }
 
+    fn subscribe_to_topic(&mut self, topic: Topic, start: Option<Start>) {
+        let previous = self.subscriber.take();
+        self.subscriber = self.replace_subscriber(previous, topic, start);
+        self.topic = topic;
+        self.has_reported_start = false;
+        self.has_buffered_update = true;
+    }
+
     fn read_public_updates(&mut self) {
         let now = self.get_time();
         while let Some(subscriber) = &mut self.public_subscriber {
@@ -348,7 +361,7 @@ impl DriverLink {
                 });
             }
             Err(StreamError::Expired { resume, .. }) => {
-                self.set_subscription(Some(Start::At(resume)));
+                self.subscribe_to_topic(self.topic, Some(Start::At(resume)));
                 self.events.push(LinkEvent::Gap { resume });
             }
             // The subscriber keeps asking, and those of ended processes expire.
@@ -398,10 +411,11 @@ impl ClusterLink for DriverLink {
     }
 
     fn set_subscription(&mut self, start: Option<Start>) {
-        let previous = self.subscriber.take();
-        self.subscriber = self.replace_subscriber(previous, Topic::Private, start);
-        self.has_reported_start = false;
-        self.has_buffered_update = true;
+        self.subscribe_to_topic(Topic::Private, start);
+    }
+
+    fn subscribe_to_predecessor(&mut self, predecessor: ClientId, cursor: Cursor) {
+        self.subscribe_to_topic(Topic::Predecessor(predecessor), Some(Start::At(cursor)));
     }
 
     fn set_public_subscription(&mut self, is_enabled: bool) {

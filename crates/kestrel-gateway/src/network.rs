@@ -144,7 +144,9 @@ impl Network {
                 let error = result.err().map(tracing::field::display);
                 tracing::info!(connection = id, %address, error, "a connection ended");
             }
-            _ = connection.eviction => {}
+            _ = connection.eviction => {
+                tracing::warn!(connection = id, %address, "closed a connection, because too many have not logged on");
+            }
         }
         self.send_input(id, Input::Disconnected).await;
     }

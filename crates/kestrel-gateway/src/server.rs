@@ -23,6 +23,7 @@ use crate::metrics::{Metrics, Stage};
 use crate::network::{CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, Writer, load_tls};
 use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
+use crate::upgrade::{check_added_sessions, convert_released_states};
 use crate::{
     Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, JournalOptions, Store,
     Trading,
@@ -72,8 +73,10 @@ impl Port {
     fn bind(config: &GatewayConfig, metrics: &Arc<Metrics>) -> Result<Self, GatewayError> {
         raise_descriptor_limit()
             .map_err(GatewayError::from_action("raise the descriptor limit"))?;
-        let limits = ConnectionLimits::detect();
+        let mut limits = ConnectionLimits::detect();
         check_session_count(config, limits)?;
+        // All traders may connect at once, and each is anonymous until its Logon has been handled.
+        limits.anonymous_max += config.sessions.len();
 
         let tls = config.tls.as_ref().map(load_tls).transpose()?;
         let address = config.listen_address;
@@ -146,7 +149,8 @@ impl Server<Trading<DriverLink>> {
         let mut opened = open_state(&disk, cluster_id, JournalOptions::default())?;
 
         let port = Port::bind(&config, &metrics)?;
-        convert_state(&mut opened, &*disk, (cluster_id, config.client), connect)?;
+        convert_released_states(&mut opened, &*disk, cluster_id, &config, connect)?;
+        convert_state(&mut opened, config.client, connect)?;
 
         let trading = Trading::new(&config, link, rand::random());
         Ok(Self {
@@ -173,7 +177,9 @@ impl<A: Application> Server<A> {
         while result.is_ok() {
             match poll_command() {
                 Some(ServerCommand::Stop) => break,
-                Some(ServerCommand::Reload(config)) => match check_session_count(&config, limits) {
+                Some(ServerCommand::Reload(config)) => match check_session_count(&config, limits)
+                    .and_then(|()| check_added_sessions(&config, &initial_config))
+                {
                     Ok(()) => event_loop.reload_sessions(*config, &initial_config),
                     Err(error) => tracing::error!(%error, "cannot reload the sessions"),
                 },

@@ -1,4 +1,4 @@
-//! Opens a state directory, and converts it if it is from the previous release or of another key.
+//! Opens a state directory, and converts it if it is of another key.
 
 use std::sync::Arc;
 
@@ -10,7 +10,6 @@ use crate::GatewayError;
 use crate::handover::move_to_client;
 use crate::link::ClusterLink;
 use crate::store::{Journal, JournalOptions, OpenedJournal};
-use crate::upgrade::{convert_released_state, remove_released_files};
 
 /// Locks `disk` and recovers its state, without the cluster.
 pub fn open_state(
@@ -31,32 +30,19 @@ pub fn open_state(
 /// It blocks until the cluster answers if the state needs a conversion, and otherwise does nothing.
 pub fn convert_state<L: ClusterLink>(
     opened: &mut OpenedJournal,
-    disk: &dyn Disk,
-    (cluster_id, client): (Digest, ClientId),
-    mut connect: impl FnMut(ClientId) -> Result<L, GatewayError>,
+    client: ClientId,
+    connect: impl FnMut(ClientId) -> Result<L, GatewayError>,
 ) -> Result<(), GatewayError> {
     let OpenedJournal { journal, store, .. } = opened;
-    match store.header.client {
-        None if journal.get_record_count() == 0 => {
-            let is_converted =
-                convert_released_state(disk, (cluster_id, client), store, || connect(client))?;
-            if is_converted {
-                journal.append_changes(store);
-                journal.sync_records()?;
-                remove_released_files(disk)?;
-            }
-        }
-        Some(old_client) if old_client != client => {
-            tracing::info!(%old_client, %client, "moving to another key; this cancels the orders of the old one");
-            let old_link = connect(old_client).map_err(|error| GatewayError::OldKey {
-                client: old_client,
-                error: error.into(),
-            })?;
-            move_to_client(store, old_link, client)?;
-            journal.append_changes(store);
-            journal.sync_records()?;
-        }
-        _ => {}
+    if let Some(old_client) = store
+        .header
+        .client
+        .filter(|old_client| *old_client != client)
+    {
+        tracing::info!(%old_client, %client, "moving to another key; this cancels the orders of the old one");
+        move_to_client(store, connect, client)?;
+        journal.append_changes(store);
+        journal.sync_records()?;
     }
     Ok(())
 }

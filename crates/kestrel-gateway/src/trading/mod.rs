@@ -37,7 +37,7 @@ use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
     RESERVED_SESSIONS, create_acquisition, create_term_marker, draw_candidate_session,
-    is_own_lease, is_retired_lease,
+    is_marker_of_later_term, is_own_lease, is_retired_lease,
 };
 pub use self::fix_tag::{FixTag, build_plain_tag};
 use self::leader::Leader;

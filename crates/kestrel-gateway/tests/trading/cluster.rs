@@ -331,6 +331,8 @@ pub struct Link {
     client: ClientId,
     /// The sessions that are open, or for `false`, opening.
     sessions: BTreeMap<SessionId, bool>,
+    /// The client whose events the subscription has.
+    subscribed_client: ClientId,
     next_event_index: Option<usize>,
     next_status_index: Option<usize>,
 }
@@ -343,6 +345,7 @@ impl Link {
             index: cluster.borrow().results.len() - 1,
             client,
             sessions: BTreeMap::new(),
+            subscribed_client: client,
             next_event_index: None,
             next_status_index: None,
         }
@@ -370,7 +373,7 @@ impl Link {
             && cluster.draw_progress(cluster.pace.event_percent)
         {
             let (client, event) = &cluster.events.private_events[*index];
-            if *client == self.client {
+            if *client == self.subscribed_client {
                 events.push((create_cursor(*index), event.clone()));
             }
             *index += 1;
@@ -417,7 +420,13 @@ impl ClusterLink for Link {
         create_cursor(self.cluster.borrow().events.private_events.len())
     }
 
+    fn subscribe_to_predecessor(&mut self, predecessor: ClientId, cursor: Cursor) {
+        self.set_subscription(Some(Start::At(cursor)));
+        self.subscribed_client = predecessor;
+    }
+
     fn set_subscription(&mut self, start: Option<Start>) {
+        self.subscribed_client = self.client;
         self.next_event_index = start.map(|start| match start {
             Start::At(cursor) => (cursor.sequence.0 as usize).saturating_sub(1),
             _ => self.cluster.borrow().events.private_events.len(),

@@ -13,6 +13,7 @@ mod protections;
 mod recovery;
 mod refusals;
 mod resends;
+mod revocation;
 mod simulation;
 mod trader;
 mod venue_reports;

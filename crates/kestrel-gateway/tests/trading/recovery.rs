@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use kestrel_book::{Operation, Side};
+use kestrel_book::Side;
 use kestrel_client::ClientId;
 use kestrel_gateway::message::FixTime;
-use kestrel_protocol::codec;
 use kestrel_protocol::ids::SessionId;
-use kestrel_protocol::state_machine::Authority;
 
 use crate::cluster::Pace;
 use crate::world::{ALPHA, BETA, CLIENT, World, get_session_id};
@@ -528,27 +526,6 @@ fn replacement_key_reports_the_old_orders_and_keeps_the_session() {
     world.run_for(Duration::from_secs(10));
     world.log_on(ALPHA, false);
     world.expect_message("150=4|11=X");
-}
-
-#[test]
-fn replacement_of_a_revoked_key_closes_the_old_orders_with_a_notice() {
-    let mut world = start_with_orders();
-    world.kill_gateway(0);
-    world.get_cluster().revoked_clients.insert(CLIENT);
-    let cancel = codec::encode(&Operation::CancelClientOrders);
-    let authority = Authority::Firm(Default::default());
-    world
-        .get_cluster()
-        .execute_operation((CLIENT, get_session_id(ALPHA)), authority, &cancel);
-
-    world.hosts[0].config.client = NEW_CLIENT;
-    world.start_gateway(0).unwrap();
-    world.log_on(ALPHA, false);
-    world.expect_message("35=B");
-    world.expect_message("150=3|11=rest|151=0");
-    world
-        .send_message(&format!("D 11=X|{BUY}|38=3"))
-        .expect_message("150=0");
 }
 
 #[test]

@@ -84,6 +84,7 @@ fn transfer_needs_the_owners_note_the_same_firm_and_a_client_that_may_trade() {
         transfer_order(&mut books, 2, 1),
         Some(RejectReason::DuplicateClientOrderId)
     );
+    books.execute_operation(2, Operation::CancelClientOrders);
     let kill_switch = MarketOperation::SetKillSwitch {
         session: None,
         is_engaged: true,

@@ -1,10 +1,12 @@
 //! `kestrel gateway` on real processes.
 
+mod logons;
 mod operation;
 mod protections;
 mod quickfix;
 pub mod socket_trader;
 mod upgrade;
+mod upgrade_directories;
 
 use std::fs::{self, Permissions};
 use std::io::{Read, Write};
@@ -114,16 +116,35 @@ fn gateway_moves_to_a_replacement_key() {
         "b"
     );
 
-    // A revoked key ends the gateway, and cannot read the cancellation of its orders.
-    fixture.run("firm revoke 2 --firm 2");
+    // A revoked key ends the gateway, and only a named successor reads its last events.
+    fixture.run("firm revoke 2 --firm 2 --keep-orders");
     trader.expect_message("35=5");
     assert!(!gateway.0.wait().unwrap().success());
-    let port = write_config(&fixture, "client = 1");
+    fixture.run("keys client --id 3000001");
+    fixture.run("firm register 3000001 --firm 2");
+    let port = write_config(&fixture, "client = 3000001");
+    fixture.run("order buy KES 6 --price 5 --client 1");
+    fixture.expect_failure("gateway", "kestrel firm revoke 2 --successor 3000001");
+    fixture.run("firm revoke 2 --firm 2 --keep-orders --successor 3000001");
+    fixture.expect_failure("gateway", "kestrel firm cancel-orders 2");
+    fixture.run("firm cancel-orders 2 --firm 2");
+
     let _gateway = start_gateway(&fixture, "gateway", port);
     let mut trader = SocketTrader::log_on(port, "ALPHA", trader.get_next_number());
     trader.expect_message("35=A");
-    trader.expect_message("35=B");
-    trader.expect_message("150=3|11=b|151=0");
+    trader.expect_message("150=F|11=b|14=6");
+    trader.expect_message("150=4|11=b|14=6|151=0");
+
+    let watch = "watch executions --from-start --count 1";
+    assert_contains(
+        &fixture.run(&format!("{watch} --client 3000001 --predecessor 2")),
+        "KES",
+    );
+    fixture.expect_failure(
+        &format!("{watch} --client 1 --predecessor 2"),
+        "not the successor",
+    );
+    fixture.expect_failure(&format!("{watch} --client 2"), "revoked");
 }
 
 #[test]

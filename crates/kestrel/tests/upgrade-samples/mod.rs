@@ -1,4 +1,4 @@
-//! Directories of seven replicas that release 0.1.0 wrote. `write-samples.sh` shows what they hold. Never change them.
+//! Directories of seven replicas that earlier releases wrote. The scripts beside them show what they hold. Never change them.
 
 use std::fs;
 use std::path::Path;

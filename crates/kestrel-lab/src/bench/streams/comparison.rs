@@ -50,7 +50,7 @@ pub fn compare_events(
     for log in logs {
         counts.gaps += log.gap_count;
         match log.topic {
-            Topic::Private => counts.executions += log.event_count,
+            Topic::Private | Topic::Predecessor(_) => counts.executions += log.event_count,
             Topic::Public => {
                 counts.trades += log.event_count;
                 counts.misses += FillTotals::new(&log.taker_fills).count_mismatches(&takers);

@@ -1,0 +1,84 @@
+//! A gateway that continues under the successor of its revoked key, and a drop copy that changes its key.
+
+use kestrel_book::{MarketOperation, Operation, Side};
+use kestrel_client::{ClientId, SessionId};
+use kestrel_gateway::GatewayError;
+use kestrel_protocol::codec;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::state_machine::Authority;
+
+use crate::drop_copy::{COPY_HOST, enter_untagged_order, start_drop_copy};
+use crate::recovery::BUY;
+use crate::world::{ALPHA, BETA, CLIENT, World};
+
+const SUCCESSOR: ClientId = ClientId(5);
+const FIRM: Authority = Authority::Firm(ReplicaId(0));
+
+/// Returns a world in which 60 of ALPHA's 100 have filled since its gateway stopped.
+fn stop_before_a_fill() -> World {
+    let mut world = World::start();
+    world.send_message(&format!("D 11=a|{BUY}|38=100"));
+    world.expect_message("150=0");
+    world.stop_gateway(0);
+    world.enter_other_order(Side::Sell, 60, 10);
+    world.hosts[0].config.client = SUCCESSOR;
+    world
+}
+
+#[test]
+fn successor_reports_the_last_fills_once_the_old_orders_are_canceled() {
+    let mut world = stop_before_a_fill();
+    world.get_cluster().revoked_clients.insert(CLIENT);
+    assert!(matches!(
+        world.start_gateway(0),
+        Err(GatewayError::RevokedOrdersRest(CLIENT))
+    ));
+
+    world.administer(FIRM, &codec::encode(&Operation::CancelClientOrders));
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.expect_message("150=F|11=a|14=60|97=");
+    world.expect_message("150=4|11=a|14=60|151=0");
+    world.send_message(&format!("D 11=b|{BUY}|38=3"));
+    world.expect_message("150=0|11=b");
+}
+
+#[test]
+fn successor_flags_the_fills_that_a_standby_of_the_revoked_key_has_reported() {
+    let mut world = stop_before_a_fill();
+    world.start_gateway(1).unwrap();
+    assert!(world.try_log_on(ALPHA, 1, true));
+    world.expect_message("150=F|14=60");
+    world.kill_gateway(1);
+    world.get_cluster().revoked_clients.insert(CLIENT);
+    world.administer(FIRM, &codec::encode(&Operation::CancelClientOrders));
+
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, true);
+    world.expect_message("150=F|14=60|97=Y");
+    world.expect_message("150=4|14=60");
+}
+
+#[test]
+fn drop_copy_that_changes_its_key_sends_each_copy_once() {
+    let mut world = World::start();
+    world.hosts[COPY_HOST].config.sessions[BETA].unsent_reports_max = 2.try_into().unwrap();
+    start_drop_copy(&mut world);
+    world.disconnect(BETA);
+    let operation = MarketOperation::SetDropCopy(true).encode();
+    (world.get_cluster()).execute_operation((SUCCESSOR, SessionId(0)), FIRM, &operation);
+    for id in 0..3 {
+        enter_untagged_order(&mut world, id, 1);
+    }
+    world.stop_gateway(COPY_HOST);
+    enter_untagged_order(&mut world, 3, 1);
+    world.hosts[COPY_HOST].config.client = SUCCESSOR;
+    world.start_gateway(COPY_HOST).unwrap();
+    enter_untagged_order(&mut world, 4, 1);
+
+    assert!(world.try_log_on(BETA, COPY_HOST, false));
+    for id in 0..5 {
+        world.expect_message_of(BETA, &format!("150=0|11={id}"));
+    }
+    assert_eq!(world.traders[BETA].inbox.front(), None);
+}

@@ -1,0 +1,128 @@
+//! Upgrades clusters with two gateway directories. The scripts in `upgrade-samples` show what they hold.
+
+use std::fs;
+
+use super::socket_trader::SocketTrader;
+use super::{COMP_IDS, start_gateway, write_private_file, write_sessions};
+use crate::fixture::{Fixture, Process};
+use crate::upgrade_samples::extract_sample;
+
+const ALPHA_DIRECTORY: &str = "state_directory = 'alpha-state'";
+const BETA_DIRECTORY: &str = "state_directory = 'beta-state'";
+
+fn start_sample(name: &str) -> Fixture {
+    let fixture = Fixture::create_empty();
+    extract_sample(name, fixture.get_root());
+    fixture.start()
+}
+
+fn start_sessions(fixture: &Fixture, settings: &str, comp_ids: &[&str]) -> (Process, u16) {
+    let port = write_sessions(fixture, "gateway.toml", settings, comp_ids);
+    (start_gateway(fixture, "gateway", port), port)
+}
+
+/// Expects the sequence numbers, the unreported fills, and the order with its priority of the sample `shared-key`.
+fn assert_session_is_whole(fixture: &Fixture, port: u16, comp_id: &'static str) {
+    let mut trader = SocketTrader::log_on(port, comp_id, 4);
+    trader.expect_message("35=A|34=4");
+    trader.expect_message("150=F|11=rest|14=1");
+    trader.expect_message("150=F|11=rest|14=3");
+    fixture.run(&format!("order buy {comp_id} 4 --price 5 --client 1"));
+    trader.expect_message(&format!("150=F|11=rest|1={comp_id}|14=7|151=3"));
+    trader
+        .send_message(&format!("F 11=end|41=rest|55={comp_id}|54=2"))
+        .expect_message("150=4|14=7|6=5.0000");
+}
+
+#[test]
+fn gateways_that_shared_a_key_are_merged_once_both_directories_are_present() {
+    let fixture = start_sample("shared-key");
+    let [path, hidden_path] =
+        ["beta-state", "clients/beta-state"].map(|name| fixture.get_path(name));
+    fs::rename(&path, &hidden_path).unwrap();
+    write_sessions(&fixture, "gateway.toml", ALPHA_DIRECTORY, &COMP_IDS);
+    fixture.expect_failure("gateway", "session 2 has been used");
+
+    fs::rename(&hidden_path, &path).unwrap();
+    let (_gateway, port) = start_sessions(&fixture, ALPHA_DIRECTORY, &COMP_IDS);
+    for comp_id in COMP_IDS {
+        assert_session_is_whole(&fixture, port, comp_id);
+    }
+}
+
+#[test]
+fn second_gateway_of_a_key_is_refused_and_can_be_merged_later() {
+    let fixture = start_sample("shared-key");
+    let (gateway, port) = start_sessions(&fixture, ALPHA_DIRECTORY, &["ALPHA"]);
+    assert_session_is_whole(&fixture, port, "ALPHA");
+    write_sessions(&fixture, "gateway.toml", BETA_DIRECTORY, &["BETA"]);
+    fixture.expect_failure("gateway", "its own client");
+
+    drop(gateway);
+    let (_gateway, port) = start_sessions(&fixture, ALPHA_DIRECTORY, &COMP_IDS);
+    assert_session_is_whole(&fixture, port, "BETA");
+}
+
+#[test]
+fn second_gateway_of_a_key_takes_its_orders_to_its_own_client() {
+    let fixture = start_sample("shared-key");
+    let (_alpha_gateway, alpha_port) = start_sessions(&fixture, ALPHA_DIRECTORY, &["ALPHA"]);
+    assert_session_is_whole(&fixture, alpha_port, "ALPHA");
+
+    // Client 1 is of another firm.
+    write_sessions(
+        &fixture,
+        "gateway.toml",
+        &format!("client = 1\n{BETA_DIRECTORY}"),
+        &["BETA"],
+    );
+    fixture.expect_failure("gateway", "cannot move an order");
+    let settings = format!("client = 7\n{BETA_DIRECTORY}");
+    let (_beta_gateway, beta_port) = start_sessions(&fixture, &settings, &["BETA"]);
+    assert_session_is_whole(&fixture, beta_port, "BETA");
+
+    let mut trader = SocketTrader::log_on(alpha_port, "ALPHA", 6);
+    trader.expect_message("35=A");
+    trader
+        .send_message("H 11=end|54=2")
+        .expect_message("150=I|39=4");
+}
+
+#[test]
+fn directories_of_state_version_3_open_whole() {
+    let fixture = start_sample("gateway-0.2.0");
+    let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 6);
+    trader.expect_message("35=A|34=6");
+    trader.expect_message("150=F|11=rest|17=21-F1");
+    trader.expect_message("150=F|11=rest|17=21-F3");
+    trader
+        .send_message("2 7=3|16=3")
+        .expect_message("34=3|43=Y|17=22-A|41=first");
+    trader
+        .send_message("H 11=undo|54=1")
+        .expect_message("150=I|37=23|39=4");
+    let cancellation = "150=4|11=end|41=rest|37=21|1=ACCT|14=3|6=7.0000";
+    trader
+        .send_message("F 11=end|41=rest|55=REST|54=2")
+        .expect_message(cancellation);
+
+    let settings = "client = 7\nstate_directory = 'copy-state'";
+    let port = write_sessions(&fixture, "gateway.toml", settings, &["BETA"]);
+    let config = fixture.read_file("gateway.toml") + "drop_copy = true";
+    write_private_file(&fixture, "gateway.toml", &config);
+    let _copy_gateway = start_gateway(&fixture, "gateway", port);
+    let mut reader = SocketTrader::log_on(port, "BETA", 3);
+    for expected in [
+        "35=A|34=3",
+        "150=0|11=first",
+        "150=5|11=rest",
+        "150=0|11=done",
+        "150=4|11=undo",
+        "150=F|11=rest|14=1",
+        "150=F|11=rest|1=ACCT|14=3|6=7.0000",
+        cancellation,
+    ] {
+        reader.expect_message(expected);
+    }
+}
