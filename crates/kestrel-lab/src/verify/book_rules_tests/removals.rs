@@ -42,6 +42,8 @@ fn count_fills_after(end_orders: impl FnOnce(&mut Venue)) -> u64 {
 
     let initial_count = venue.count_orders();
     let budget = compute_removal_budget(BATCH_INTERVAL_US, venue.rules_version);
+    assert!(initial_count > REMOVAL_DEBT_MAX + budget);
+
     let mut fill_count = 0;
     for batch_count in 1..100 {
         if batch_count < 4 {

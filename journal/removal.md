@@ -1,0 +1,76 @@
+# Ending many orders, the share of sweeps, and default quotas
+
+All of it is under rules version 3. Times are single runs on 32 shared cores at a load average of 55 to 85, so they show only orders of
+magnitude. The tests assert on counted work.
+
+## Stopping a client or a firm (D26)
+
+A suspension and `firm revoke` revoked in the engine, and the command then canceled in pages of 1,024. 284,640 of 300,000 orders filled
+between the pages. Both now put the orders into the backlog of the kill switch, in the step that revokes the key.
+
+`RevokeClient` is documented to keep the orders, so the atomic form is a new operation. Two cases still keep them, as documented: the
+suspension of one client for an invalid signature, which a quorum can revert, and the replacement of a member's keys, which stops no client.
+
+## The rate of removals (E1)
+
+Each incoming order removed up to 4,096 ended orders, even one that the closed venue then refused. 3,000 of them a second ask for 12 million
+removals a second. In the test, one batch with six buys removed 10,726 orders.
+
+| Option | Verdict |
+|---|---|
+| Charge the removals to the incoming order's firm | Throttles firms that did not cause the backlog, and their cancels wait behind the throttled order. Not built |
+| Make the order wait until its symbol is clear | The same wait, for up to 4 s per million orders. Not built |
+| Skip ended orders while matching | Finding the first live order of a queue still reads all before it. An index by owner and expiry would cost every order. Not built |
+| A lower limit per request | Bounds no batch, and refuses orders in an idle cluster. Not built |
+| **Requests borrow from the budgets of the next batches** | One rate, 250,000 a second, however many requests arrive. At most 5,120 + 1,024 removals in a batch |
+
+- The last 1,024 of the debt are for requests that need at most 64, so one symbol with a long backlog does not block the others.
+- Live makers no longer count toward the limit. They did, so any backlog refused a sweep of 5,000 orders in an unrelated symbol.
+- A batch after a pause removed 16,384 orders before its own requests. It now removes 1,024, and an idle primary proposes every 10 ms while
+  there is a backlog, which raises the idle rate from 16,384 to about 100,000 a second.
+- **Wrong guess:** that the debt could take a batch's whole budget. A scope without orders then stayed blocked while anyone renewed the debt,
+  which an existing test caught. An eighth of the budget now always goes to the scopes.
+
+| Another client's p99, with 3,000 marketable orders a second | Before the event | After it | After it, as reported for 30394c2 |
+|---|---|---|---|
+| Kill switch on 1 million orders, two rounds | 9.8 and 11.2 ms | 10.1 and 20.6 ms | waits of 1.2 s |
+| Close with 2 million day orders | 22.8 ms | 18.7 ms | waits of 3.2 s |
+
+**The cost:** an order behind a long backlog is refused for longer. In the kill switch runs, about 11,500 of 18,000 marketable orders got
+`RemovalInProgress`, which is 3.8 s of them. Their symbols held only ended orders.
+
+## The share of sweeps (E12, T9)
+
+Each unit beyond 8,192 blocked a firm's next large order for 50 us, with no allowance. That is a share of 20,000 units a second, against the
+1,000,000 of all other work, and one sweep of 14,000 orders caused a refusal.
+
+| Option | Verdict |
+|---|---|
+| Classify exactly, so that a small sweep of a deep queue passes | Reads up to 8,192 orders for each throttled request, and still refuses the second large sweep. Not built |
+| No debt for stalls | A flood under the quotas of `cluster assemble` gets about 12 stalls of 2.5 ms a second: 3% of the time, by calculation. Not built |
+| **1 us per unit, at least 200 ms per stall, with an allowance of 10 s** | A firm within that share in every 10 s is never refused. A lasting flood is paced at five stalls a second: 1.25% of the time |
+
+Without `fills_per_order`, E12 and T9 conflict: a sweep of 500,000 orders is within the share, and stops execution for about 75 ms. A development
+cluster now executes two of those a second, where it allowed one in 25 s. T9 names the quotas of `cluster assemble`, and must be measured under
+them. It has not been measured with this rule.
+
+## Default quotas (E9)
+
+The first batch of version 3 replaces each unlimited quota of a cluster without genesis quotas. One set of defaults does not do: an upgraded development
+cluster must hold 2.5 million orders of one key. The genesis shows the kind, because only `cluster init` lists clients. The log rate and the fills
+per order stay unlimited: they bound no memory, and the state does not record their use, so any value could be below it.
+
+## Cost
+
+Instructions per request of `kestrel-lab bench-engine --resting-orders 100000` under Callgrind, as the difference between 400,000 and 100,000
+requests, with the generator: 4,677 to 4,681 at 30394c2, and 4,680 to 4,690 afterwards, in three runs each. The book's execution has 216.5 million in
+both long runs. The loop over a batch, which is now inlined differently, has 3 more per request.
+
+## Tests
+
+| Row | Tests in `kestrel-lab` |
+|---|---|
+| D26 | `no_order_of_a_suspended_firm_trades`, `orders_of_a_revoked_client_trade_only_if_its_firm_keeps_them` |
+| E1 | `marketable_orders_do_not_raise_the_removal_rate_of_*`, `market::backlog::*`, `idle_cluster_removes_the_orders_of_a_kill_switch_without_further_requests` |
+| E12 | `firm_within_its_share_is_neither_delayed_nor_refused_after_its_sweeps`, `flood_of_sweeps_is_paced_at_its_share_and_refused_far_beyond_it` |
+| E9 | `default_quotas::*` |
