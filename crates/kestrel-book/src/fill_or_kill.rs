@@ -3,11 +3,11 @@
 use kestrel_protocol::quota::UNLIMITED;
 
 use crate::book::Book;
-use crate::matching::{Prevention, Reach, require};
+use crate::matching::{Reach, require};
 use crate::spans::Totals;
 use crate::store::{LEVEL_LIST, Order};
 use crate::work::{Demand, ORDINARY_ORDER_COUNT, compute_sum_work_units};
-use crate::{FOK_SCAN_ORDERS_MAX, RejectReason, SelfTradePrevention};
+use crate::{FOK_SCAN_ORDERS_MAX, RejectReason};
 
 /// The progress of a check through the makers, best first.
 struct Scan {
@@ -26,7 +26,7 @@ impl Book {
         taker: &Order,
         reach: Reach,
     ) -> Result<bool, RejectReason> {
-        let demand = Demand::new(taker, reach);
+        let demand = self.create_demand(taker, reach);
         if !self.is_ordinary(demand) {
             let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];
             self.work_units += compute_sum_work_units(ladder.get_length());
@@ -36,7 +36,7 @@ impl Book {
         }
 
         let fill_limit = self.get_fill_limit(taker.firm, taker.owner.client);
-        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        let has_prevention = demand.prevention.is_enabled();
         let limit = if has_prevention && fill_limit >= FOK_SCAN_ORDERS_MAX as u64 {
             (FOK_SCAN_ORDERS_MAX as u64, RejectReason::FokScanLimit)
         } else if fill_limit < UNLIMITED {
@@ -91,11 +91,12 @@ impl Book {
         reach: Reach,
         scan: &mut Scan,
     ) -> Result<bool, RejectReason> {
-        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        let prevention = self.get_prevention(taker);
         let (order_count_max, reason) = scan.limit;
         let mut spare_quantity = None;
         for (slot, level) in self.iter_levels(reach) {
-            let may_have_own_order = has_prevention && self.store.holds_level(slot, taker.firm);
+            let may_have_own_order =
+                prevention.is_enabled() && self.store.holds_level(slot, taker.firm);
             let order_count = scan.order_count + u64::from(level.order_count);
             if !may_have_own_order && order_count <= order_count_max {
                 scan.work_units += 1;
@@ -113,15 +114,13 @@ impl Book {
                 scan.order_count += 1;
 
                 let quantity = u128::from(maker.open_quantity);
-                let is_prevented = Prevention::from_taker(taker).applies_to(maker);
+                let is_prevented = prevention.applies_to(maker);
                 if is_prevented {
                     scan.own_quantity += quantity;
                 } else {
                     scan.missing_quantity = scan.missing_quantity.saturating_sub(quantity);
                 }
-                if scan.missing_quantity == 0
-                    || (is_prevented && !taker.self_trade_prevention.cancels_resting())
-                {
+                if scan.missing_quantity == 0 || prevention.stops_at(maker) {
                     return Ok(scan.missing_quantity == 0);
                 }
 

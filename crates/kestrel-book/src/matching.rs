@@ -8,7 +8,7 @@ use kestrel_protocol::state_machine::{Audience, EventSink};
 use crate::accounts::Account;
 use crate::book::{Book, Call};
 use crate::firm_counts::FirmIndex;
-use crate::market::Expiry;
+use crate::market::{Expiry, is_significant_fill};
 use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, Level, LevelKey, Order, OrderFlags, Owner, compute_rank};
 use crate::{
@@ -45,28 +45,42 @@ impl Reach {
 /// Selects the resting orders that an incoming order must not trade with.
 #[derive(Clone, Copy)]
 pub(crate) struct Prevention {
-    pub mode: SelfTradePrevention,
+    /// The order's own mode, and its client's rule. The first that covers a maker decides.
+    pub modes: [SelfTradePrevention; 2],
     pub owner: Owner,
     pub firm: FirmIndex,
 }
 
 impl Prevention {
+    pub fn is_enabled(self) -> bool {
+        self.modes != [SelfTradePrevention::Off; 2]
+    }
+
+    pub fn may_cancel_resting(self) -> bool {
+        self.modes.iter().any(|mode| mode.cancels_resting())
+    }
+
+    /// Returns the mode that prevents a trade with `maker`.
     #[inline(always)]
-    pub fn from_taker(taker: &Order) -> Self {
-        Self {
-            mode: taker.self_trade_prevention,
-            owner: taker.owner,
-            firm: taker.firm,
+    fn find_mode(self, maker: &Order) -> Option<SelfTradePrevention> {
+        if maker.firm != self.firm {
+            return None;
         }
+        self.modes.into_iter().find(|&mode| {
+            mode.covers_firm() || (mode != SelfTradePrevention::Off && maker.owner == self.owner)
+        })
     }
 
     #[inline(always)]
     pub fn applies_to(self, maker: &Order) -> bool {
-        match self.mode {
-            SelfTradePrevention::Off => false,
-            mode if mode.covers_firm() => maker.firm == self.firm,
-            _ => maker.owner == self.owner,
-        }
+        self.find_mode(maker).is_some()
+    }
+
+    /// Returns whether the remainder of the incoming order is discarded at `maker`.
+    #[inline(always)]
+    pub fn stops_at(self, maker: &Order) -> bool {
+        self.find_mode(maker)
+            .is_some_and(|mode| !mode.cancels_resting())
     }
 }
 
@@ -120,7 +134,13 @@ impl Book {
             | is_short_sale
             | time_in_force.has_expiry();
         let (limit_price, self_trade_prevention) = if needs_checks {
-            self.check_entry_rules(call, request, listing)?
+            match self.check_entry_rules(call, request, listing) {
+                Ok(entry) => entry,
+                Err(reason) => {
+                    self.record_refusal(reason, listing, side, price);
+                    return Err(reason);
+                }
+            }
         } else {
             (price, request.self_trade_prevention)
         };
@@ -226,7 +246,8 @@ impl Book {
         }
 
         let mut remaining_fill_count = self.get_fill_limit(taker.firm, taker.owner.client);
-        let prevention = Prevention::from_taker(taker);
+        let prevention = self.get_prevention(taker);
+        let follows_every_fill = self.store.rules_version < RulesVersion::V3;
         let mut last_price = None;
         while taker.open_quantity > 0
             && let Some(level) = self.get_best_level(reach)
@@ -240,8 +261,7 @@ impl Book {
                     self.store.prefetch_removal(maker.links[LEVEL_LIST].next);
                 }
                 let is_prevented = prevention.applies_to(maker);
-                if (is_prevented && !prevention.mode.cancels_resting()) || remaining_fill_count == 0
-                {
+                if (is_prevented && prevention.stops_at(maker)) || remaining_fill_count == 0 {
                     taker.open_quantity = 0;
                     break;
                 }
@@ -251,7 +271,13 @@ impl Book {
                 if is_prevented {
                     self.cancel_unsolicited(call, slot, CancelReason::SelfTradePrevention);
                 } else {
-                    last_price = Some(self.store.levels[level].price);
+                    let price = self.store.levels[level].price;
+                    let quantity = Quantity(taker.open_quantity.min(maker.open_quantity));
+                    if self.store.market.needs_checks
+                        && (follows_every_fill || is_significant_fill(price, quantity))
+                    {
+                        last_price = Some(price);
+                    }
                     self.fill_order(call, taker, slot);
                 }
             }
@@ -260,10 +286,9 @@ impl Book {
             }
         }
 
-        if self.store.market.needs_checks
-            && let Some(price) = last_price
-        {
-            self.record_trade_price(self.store.listings[reach.listing].symbol, price);
+        if let Some(price) = last_price {
+            let symbol = self.store.listings[reach.listing].symbol;
+            self.record_trade_price(symbol, reach.maker_side.get_opposite(), price);
         }
     }
 

@@ -78,7 +78,7 @@ impl Book {
 
     #[inline(always)]
     fn check_replacement(
-        &self,
+        &mut self,
         call: &Call<impl EventSink>,
         request: &Replacement,
         original: &Order,
@@ -116,7 +116,11 @@ impl Book {
         )?;
 
         if self.store.market.needs_checks || call.may_reach_backlog {
-            self.check_replace_rules(call, original, request.price, open_quantity)?;
+            let side = self.store.levels[level].side;
+            self.check_replace_rules(call, original, request.price, open_quantity)
+                .inspect_err(|&reason| {
+                    self.record_refusal(reason, Some(listing), side, Some(request.price))
+                })?;
         }
         Ok(())
     }

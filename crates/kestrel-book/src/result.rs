@@ -196,6 +196,9 @@ pub enum RejectReason {
         crate::HOLIDAYS_MAX
     )]
     InvalidRules,
+    /// It is checked after `TickSize`.
+    #[error("the symbol has a band and no reference price yet, so it accepts only limit orders")]
+    NoReferencePrice,
 }
 
 /// An order in the book.

@@ -174,7 +174,7 @@ fn write_extension(store: &Store, slots: &ExtensionSlots, output: &mut Vec<u8>) 
 
     codec::encode_into(&slots.short_sales, output);
     store.write_expiries(&slots.expiring, output);
-    store.market.write_snapshot(output);
+    store.market.write_snapshot(store.rules_version, output);
     if store.rules_version >= RulesVersion::V3 {
         codec::encode_into(&store.removal_debt, output);
     }
@@ -207,7 +207,7 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
         order.flags.set(OrderFlags::SHORT_SALE, true);
     }
     store.read_expiries(input)?;
-    store.market = Market::read_snapshot(input)?;
+    store.market = Market::read_snapshot(store.rules_version, input)?;
     if store.rules_version >= RulesVersion::V3 {
         store.removal_debt = codec::decode_prefix(input)?;
     }

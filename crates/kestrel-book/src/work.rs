@@ -31,18 +31,15 @@ pub(crate) struct Demand {
     pub reach: Reach,
 }
 
-impl Demand {
-    pub fn new(taker: &Order, reach: Reach) -> Self {
-        Self {
-            prevention: Prevention::from_taker(taker),
+impl Book {
+    pub(crate) fn create_demand(&self, taker: &Order, reach: Reach) -> Demand {
+        Demand {
+            prevention: self.get_prevention(taker),
             quantity: taker.open_quantity,
-
             reach,
         }
     }
-}
 
-impl Book {
     pub(crate) fn classify_request(&self, context: &Context, bytes: &[u8]) -> WorkClass {
         let operation = match &Request::decode(bytes, context.rules_version) {
             Some(Request::Extended(extended))
@@ -97,7 +94,7 @@ impl Book {
     /// version 2, the scan of the backlog does.
     fn classify_during_backlog(&self, demand: Demand) -> WorkClass {
         let is_bounded =
-            demand.quantity <= STALL_WORK_UNITS && !demand.prevention.mode.cancels_resting();
+            demand.quantity <= STALL_WORK_UNITS && !demand.prevention.may_cancel_resting();
         if is_bounded || self.store.rules_version < RulesVersion::V3 {
             WorkClass::Costly
         } else {
@@ -152,7 +149,7 @@ impl Book {
             ..Order::UNLINKED
         };
         let reach = Reach::new(listing, order.side, order.price);
-        Some(Demand::new(&taker, reach))
+        Some(self.create_demand(&taker, reach))
     }
 
     fn find_replace_demand(&self, owner: Owner, replacement: &Replacement) -> Option<Demand> {
@@ -163,7 +160,7 @@ impl Book {
 
         let level = &self.store.levels[taker.containers[LEVEL_LIST]];
         let reach = Reach::new(level.listing, level.side, Some(replacement.price));
-        Some(Demand::new(&taker, reach))
+        Some(self.create_demand(&taker, reach))
     }
 
     /// Returns whether `demand` reaches at most [`ORDINARY_ORDER_COUNT`] orders.
@@ -172,7 +169,7 @@ impl Book {
             .flat_map(|(_, level)| self.store.iter_list(LEVEL_LIST, level.queue.first));
         let mut missing_quantity = demand.quantity;
         for maker in makers.by_ref().take(ORDINARY_ORDER_COUNT) {
-            if !demand.prevention.mode.cancels_resting() || !demand.prevention.applies_to(maker) {
+            if !demand.prevention.applies_to(maker) || demand.prevention.stops_at(maker) {
                 missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
             }
             if missing_quantity == 0 {
@@ -184,7 +181,7 @@ impl Book {
 
     /// Returns an upper bound of the number of orders that `demand` reaches.
     fn bound_makers(&self, demand: Demand) -> u64 {
-        let cancels_resting = demand.prevention.mode.cancels_resting();
+        let cancels_resting = demand.prevention.may_cancel_resting();
         let quantity = if cancels_resting {
             u64::MAX
         } else {

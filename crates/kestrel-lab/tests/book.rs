@@ -8,6 +8,8 @@ mod extended;
 mod histories;
 #[path = "book/market.rs"]
 mod market;
+#[path = "book/protections.rs"]
+mod protections;
 #[path = "book/quotas.rs"]
 mod quotas;
 #[path = "book/transfers.rs"]

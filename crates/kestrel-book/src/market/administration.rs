@@ -4,6 +4,7 @@ use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink};
 
 use super::MarketChange;
+use super::bands::BandHistory;
 use super::state::{Control, SymbolState};
 use crate::book::{Book, Call};
 use crate::matching::require;
@@ -88,7 +89,9 @@ impl Book {
             }
             MarketOperation::SetReferencePrice { symbol, price } => {
                 require(price.0 > 0, RejectReason::InvalidPrice)?;
-                return self.update_symbol(symbol, |state| state.reference_price = Some(price));
+                self.update_symbol(symbol, |state| state.reference_price = Some(price))?;
+                self.change_market(MarketChange::BandHistory(symbol, BandHistory::default()));
+                return Ok(());
             }
             _ => return Err(RejectReason::NotAuthorized),
         }
@@ -113,15 +116,6 @@ impl Book {
         update(&mut state);
         self.change_market(MarketChange::Symbol(symbol, state));
         Ok(())
-    }
-
-    /// Returns whether a listing without orders may be removed, and then forgets its reference price.
-    pub(crate) fn release_symbol(&mut self, symbol: Symbol) -> bool {
-        let state = self.store.market.get_symbol(symbol);
-        if state.rules.is_none() && state.reference_price.is_some() {
-            self.change_market(MarketChange::Symbol(symbol, SymbolState::default()));
-        }
-        state.rules.is_none()
     }
 
     fn renew_session_lease(

@@ -1,6 +1,7 @@
-//! The trading day and the protections of rules version 2. `journal/trading-day.md` gives the reasons for the design.
+//! The trading day and the protections. `journal/trading-day.md` gives the reasons for the design.
 
 mod administration;
+mod bands;
 mod batch;
 mod drop_copy;
 mod expiries;
@@ -12,6 +13,11 @@ mod removal;
 mod rules;
 mod state;
 
+pub(crate) use bands::is_significant_fill;
+pub use bands::{
+    BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, REFERENCE_NOTIONAL_MIN,
+    REFERENCE_QUANTITY_MIN,
+};
 pub use batch::{OUTAGE_GAP_US, compute_lease_timeout_min_us};
 pub(crate) use expiries::{Expiries, Expiry};
 pub use operation::{

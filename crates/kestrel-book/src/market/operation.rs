@@ -72,7 +72,7 @@ pub enum MarketOperation {
         symbol: Symbol,
         rules: Option<SymbolRules>,
     },
-    /// Moves the centre of the symbol's band, until its next trade.
+    /// Moves the centre of the symbol's band. Trades move it on from there.
     SetReferencePrice {
         symbol: Symbol,
         price: Price,
@@ -138,7 +138,7 @@ pub struct SymbolInfo {
     /// Its own, or the venue's default.
     pub rules: SymbolRules,
     pub has_own_rules: bool,
-    /// The last trade under a band, or the value that a quorum has set since.
+    /// The centre of its band.
     pub reference_price: Option<Price>,
 }
 

@@ -1,26 +1,26 @@
 //! The checks of a new order or replace against the venue's phase, the client's controls and the symbol's prices.
 
 use kestrel_memory::Slot;
-use kestrel_protocol::ids::ClientId;
+use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::EventSink;
 
-use super::state::{SymbolState, list_scopes};
-use super::{Expiry, MarketChange};
+use super::Expiry;
+use super::state::list_scopes;
 use crate::book::{Book, Call};
-use crate::matching::{Reach, require};
-use crate::store::{LEVEL_LIST, Order, compute_rank};
+use crate::matching::{Prevention, Reach, require};
+use crate::store::{LEVEL_LIST, Order};
 use crate::{
     KillSwitch, NewOrder, Price, Quantity, RejectReason, SelfTradePrevention, Side, Symbol,
 };
 
 /// What the price checks read of an incoming order.
 #[derive(Clone, Copy)]
-struct Terms {
-    symbol: Symbol,
-    listing: Option<Slot>,
-    side: Side,
-    price: Option<Price>,
-    quantity: Quantity,
+pub(super) struct Terms {
+    pub symbol: Symbol,
+    pub listing: Option<Slot>,
+    pub side: Side,
+    pub price: Option<Price>,
+    pub quantity: Quantity,
 }
 
 impl Book {
@@ -81,6 +81,25 @@ impl Book {
         self.check_prices(call.context.client, terms).map(drop)
     }
 
+    /// Returns what `taker` must not trade with. Its client's rule is read now, so it also binds an older order.
+    #[inline(always)]
+    pub(crate) fn get_prevention(&self, taker: &Order) -> Prevention {
+        let market = &self.store.market;
+        let client_mode = if market.needs_checks && self.store.rules_version >= RulesVersion::V3 {
+            market
+                .get_client_rules(taker.owner.client)
+                .self_trade_prevention
+        } else {
+            SelfTradePrevention::Off
+        };
+        Prevention {
+            modes: [taker.self_trade_prevention, client_mode],
+            owner: taker.owner,
+            firm: taker.firm,
+        }
+    }
+
+    /// Returns the mode that is stored with `order`. Under rules version 2, its client's rule replaces `Off`.
     pub(crate) fn resolve_prevention(
         &self,
         client: ClientId,
@@ -88,7 +107,7 @@ impl Book {
     ) -> SelfTradePrevention {
         let market = &self.store.market;
         match order.self_trade_prevention {
-            SelfTradePrevention::Off if market.needs_checks => {
+            SelfTradePrevention::Off if self.store.rules_version < RulesVersion::V3 => {
                 market.get_client_rules(client).self_trade_prevention
             }
             mode => mode,
@@ -117,26 +136,15 @@ impl Book {
     /// Returns the worst price at which the order may trade. The band and the notional limit give a market order one.
     fn check_prices(&self, client: ClientId, terms: Terms) -> Result<Option<Price>, RejectReason> {
         let market = &self.store.market;
-        let state = market.get_symbol(terms.symbol);
-        let rules = state.rules.unwrap_or(market.rules.symbols);
+        let (rules, reference_price) = market.get_band(terms.symbol);
         require(
             (terms.price).is_none_or(|price| price.0.is_multiple_of(rules.tick_size.0)),
             RejectReason::TickSize,
         )?;
 
-        // The first price at which the order would trade. Without a reference price, the band is centred on it.
         let first_price = (terms.listing)
-            .and_then(|listing| self.get_best_level(Reach::new(listing, terms.side, terms.price)))
-            .map(|level| self.store.levels[level].price);
-        let band_limit = (state.reference_price.or(first_price))
-            .and_then(|reference_price| rules.compute_band_limit(reference_price, terms.side));
-        if let Some((limit, price)) = band_limit.zip(terms.price.or(first_price)) {
-            let maker_side = terms.side.get_opposite();
-            require(
-                compute_rank(maker_side, price) <= compute_rank(maker_side, limit),
-                RejectReason::PriceBand,
-            )?;
-        }
+            .and_then(|listing| self.find_first_price(listing, terms.side, terms.price));
+        let band_limit = self.check_band(terms, rules, reference_price, first_price)?;
 
         let limit_price = terms.price.or(band_limit);
         let Some(notional_max) = market.get_client_rules(client).order_notional_max else {
@@ -154,25 +162,14 @@ impl Book {
         Ok(limit_price)
     }
 
-    /// Centres the band of `symbol`, if it has one, on the `price` of its last trade.
-    #[inline(never)]
-    pub(crate) fn record_trade_price(&mut self, symbol: Symbol, price: Price) {
-        let market = &self.store.market;
-        let state = market.get_symbol(symbol);
-        let has_band = state
-            .rules
-            .unwrap_or(market.rules.symbols)
-            .band_basis_points
-            > 0;
-
-        // Without a band the price is not followed, so an earlier one must not centre a later band.
-        let reference_price = has_band.then_some(price);
-        if reference_price != state.reference_price {
-            let state = SymbolState {
-                reference_price,
-                ..state
-            };
-            self.change_market(MarketChange::Symbol(symbol, state));
-        }
+    /// Returns the first price at which an order of `side` with the limit `price` would trade.
+    pub(super) fn find_first_price(
+        &self,
+        listing: Slot,
+        side: Side,
+        price: Option<Price>,
+    ) -> Option<Price> {
+        let level = self.get_best_level(Reach::new(listing, side, price))?;
+        Some(self.store.levels[level].price)
     }
 }

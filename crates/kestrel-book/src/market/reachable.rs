@@ -12,7 +12,7 @@ use crate::book::{Book, Call};
 use crate::matching::Reach;
 use crate::store::LEVEL_LIST;
 use crate::work::Demand;
-use crate::{CancelReason, FOK_SCAN_ORDERS_MAX, Operation, SelfTradePrevention, TimeInForce};
+use crate::{CancelReason, FOK_SCAN_ORDERS_MAX, Operation, TimeInForce};
 
 /// The debt up to which a request may remove any number of orders. Under rules version 2, which has no debt, it is the
 /// number of resting orders that each incoming order examines.
@@ -116,7 +116,7 @@ impl Book {
     fn bound_deciding_makers(&self, operation: &Operation, demand: Demand) -> u64 {
         let fill_limit =
             self.get_fill_limit(demand.prevention.firm, demand.prevention.owner.client);
-        let has_prevention = demand.prevention.mode != SelfTradePrevention::Off;
+        let has_prevention = demand.prevention.is_enabled();
         let is_fok =
             matches!(operation, Operation::New(order) if order.time_in_force == TimeInForce::Fok);
         match operation {
@@ -162,7 +162,7 @@ impl Book {
             let maker = &self.store.orders[slot];
             if !demand.prevention.applies_to(maker) {
                 missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
-            } else if !demand.prevention.mode.cancels_resting() {
+            } else if demand.prevention.stops_at(maker) {
                 break;
             }
         }

@@ -66,20 +66,40 @@ impl SymbolRules {
         Ok(())
     }
 
-    /// Returns the worst price at which `side` may trade, or `None` without a band. A band is at least one tick wide,
-    /// so that a low price can still move.
+    /// Returns the worst price at which `side` may trade, or `None` without a band.
     pub fn compute_band_limit(&self, reference_price: Price, side: Side) -> Option<Price> {
-        if self.band_basis_points == 0 {
-            return None;
-        }
-
-        let width = u128::from(reference_price.0) * u128::from(self.band_basis_points);
-        let width = u64::try_from(width / BASIS_POINTS_PER_UNIT).unwrap_or(u64::MAX);
-        let width = width.max(self.tick_size.0);
+        let width = self.compute_band_width(reference_price)?;
         Some(Price(match side {
             Side::Buy => reference_price.0.saturating_add(width),
             Side::Sell => reference_price.0.saturating_sub(width),
         }))
+    }
+
+    /// Returns whether `price` is at most `band_count` bands worse for `side` than `centre`.
+    pub(crate) fn is_within_bands(
+        &self,
+        centre: Price,
+        band_count: u64,
+        side: Side,
+        price: Price,
+    ) -> bool {
+        let distance = match side {
+            Side::Buy => price.0.saturating_sub(centre.0),
+            Side::Sell => centre.0.saturating_sub(price.0),
+        };
+        (self.compute_band_width(centre))
+            .is_none_or(|width| distance <= width.saturating_mul(band_count))
+    }
+
+    /// A band is at least one tick wide, so that a low price can still move.
+    fn compute_band_width(&self, centre: Price) -> Option<u64> {
+        if self.band_basis_points == 0 {
+            return None;
+        }
+
+        let width = u128::from(centre.0) * u128::from(self.band_basis_points);
+        let width = u64::try_from(width / BASIS_POINTS_PER_UNIT).unwrap_or(u64::MAX);
+        Some(width.max(self.tick_size.0))
     }
 }
 
@@ -89,7 +109,7 @@ impl SymbolRules {
 pub struct ClientRules {
     /// The largest price times quantity of one order. `None` is unlimited.
     pub order_notional_max: Option<Price>,
-    /// The mode of each new order whose own mode is `off`.
+    /// It applies to each resting order that an incoming order's own mode does not cover.
     pub self_trade_prevention: SelfTradePrevention,
 }
 

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashMap;
 use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
 use kestrel_protocol::codec::{self, DecodeError};
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::bands::BandHistory;
 use crate::store::Owner;
 use crate::{
     CancelReason, ClientRules, KillSwitch, MarketRules, MarketStatus, Price, Symbol, SymbolRules,
@@ -64,6 +65,7 @@ pub enum MarketChange {
     Status(MarketStatus),
     Clock(Clock),
     Symbol(Symbol, SymbolState),
+    BandHistory(Symbol, BandHistory),
     ClientRules(ClientId, Option<ClientRules>),
     DropCopy(ReplicaId, ClientId, bool),
     Control(Scope, Control),
@@ -78,6 +80,8 @@ pub struct Market {
     pub status: MarketStatus,
     pub clock: Clock,
     symbols: HashMap<Symbol, SymbolState>,
+    /// Only a symbol with a reference price has an entry.
+    band_histories: HashMap<Symbol, BandHistory>,
     client_rules: HashMap<ClientId, ClientRules>,
     pub drop_copies: BTreeSet<(ReplicaId, ClientId)>,
     pub controls: BTreeMap<Scope, Control>,
@@ -98,6 +102,7 @@ impl Default for Market {
             status: MarketStatus::INITIAL,
             clock: Clock::default(),
             symbols: HashMap::default(),
+            band_histories: HashMap::default(),
             client_rules: HashMap::default(),
             drop_copies: BTreeSet::new(),
             controls: BTreeMap::new(),
@@ -124,6 +129,27 @@ struct Image {
 impl Market {
     pub fn get_symbol(&self, symbol: Symbol) -> SymbolState {
         self.symbols.get(&symbol).copied().unwrap_or_default()
+    }
+
+    /// Returns the number of symbols with their own rules or a reference price.
+    pub fn get_symbol_count(&self) -> usize {
+        self.symbols.len()
+    }
+
+    /// Returns the rules that apply to `symbol`, and its reference price.
+    pub fn get_band(&self, symbol: Symbol) -> (SymbolRules, Option<Price>) {
+        let state = self.get_symbol(symbol);
+        (
+            state.rules.unwrap_or(self.rules.symbols),
+            state.reference_price,
+        )
+    }
+
+    pub fn get_band_history(&self, symbol: Symbol) -> BandHistory {
+        self.band_histories
+            .get(&symbol)
+            .copied()
+            .unwrap_or_default()
     }
 
     pub fn get_client_rules(&self, client: ClientId) -> ClientRules {
@@ -159,6 +185,14 @@ impl Market {
                     self.symbols.insert(symbol, state)
                 };
                 MarketChange::Symbol(symbol, previous.unwrap_or_default())
+            }
+            MarketChange::BandHistory(symbol, history) => {
+                let previous = if history == BandHistory::default() {
+                    self.band_histories.remove(&symbol)
+                } else {
+                    self.band_histories.insert(symbol, history)
+                };
+                MarketChange::BandHistory(symbol, previous.unwrap_or_default())
             }
             MarketChange::ClientRules(client, rules) => {
                 let previous = self.client_rules.remove(&client);
@@ -213,7 +247,7 @@ impl Market {
         previous.unwrap_or_default()
     }
 
-    pub fn write_snapshot(&self, output: &mut Vec<u8>) {
+    pub fn write_snapshot(&self, version: RulesVersion, output: &mut Vec<u8>) {
         // Collecting into ordered maps removes the hash order.
         let image = Image {
             rules: self.rules.clone(),
@@ -225,9 +259,12 @@ impl Market {
             controls: self.controls.clone(),
         };
         codec::encode_into(&image, output);
+        if version >= RulesVersion::V3 {
+            codec::encode_into(&BTreeMap::from_iter(&self.band_histories), output);
+        }
     }
 
-    pub fn read_snapshot(input: &mut &[u8]) -> Result<Self, DecodeError> {
+    pub fn read_snapshot(version: RulesVersion, input: &mut &[u8]) -> Result<Self, DecodeError> {
         let image: Image = codec::decode_prefix(input)?;
         image.rules.validate().map_err(DecodeError::Invalid)?;
         for rules in image.symbols.values().filter_map(|state| state.rules) {
@@ -248,6 +285,10 @@ impl Market {
                 return Err(DecodeError::Invalid("a control's firm is out of range"));
             }
             market.replace_control(scope, control);
+        }
+        if version >= RulesVersion::V3 {
+            let histories: BTreeMap<Symbol, BandHistory> = codec::decode_prefix(input)?;
+            market.band_histories = HashMap::from_iter(histories);
         }
         market.apply_change(MarketChange::Rules(Box::new(image.rules)));
         Ok(market)

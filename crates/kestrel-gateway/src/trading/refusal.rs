@@ -75,6 +75,7 @@ impl From<RejectReason> for Refusal {
             RejectReason::OrderQuantityLimit
             | RejectReason::NotionalLimit
             | RejectReason::PriceBand
+            | RejectReason::NoReferencePrice
             | RejectReason::OpenOrderLimit
             | RejectReason::TaggedOrderLimit
             | RejectReason::ClientOrderQuota

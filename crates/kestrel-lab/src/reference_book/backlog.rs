@@ -2,7 +2,7 @@
 
 use kestrel_book::{
     CancelReason, FOK_SCAN_ORDERS_MAX, Operation, REACHABLE_SCAN_ORDERS_MAX, REMOVAL_DEBT_MAX,
-    SMALL_REMOVAL_ORDERS_MAX, SelfTradePrevention, TimeInForce,
+    SMALL_REMOVAL_ORDERS_MAX, TimeInForce,
 };
 use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Authority, Context};
@@ -86,7 +86,7 @@ impl ReferenceBook {
         let mut count = self.get_fill_limit(context);
         if let Operation::New(new) = operation {
             let is_fok = new.time_in_force == TimeInForce::Fok;
-            if is_fok && taker.self_trade_prevention != SelfTradePrevention::Off {
+            if is_fok && taker.has_prevention() {
                 count = count.min(FOK_SCAN_ORDERS_MAX as u64);
             }
             if new.is_post_only || (is_fok && !self.is_covered(taker)) {

@@ -14,9 +14,10 @@ use super::{
 };
 
 impl Order {
-    /// Returns whether its self-trade prevention applies to `maker`.
-    pub(super) fn avoids(&self, maker: &Self) -> bool {
-        match self.self_trade_prevention {
+    /// Returns its own mode if that covers `maker`, and otherwise its client's if that does.
+    fn find_prevention(&self, maker: &Self) -> Option<SelfTradePrevention> {
+        let modes = [self.self_trade_prevention, self.client_prevention];
+        modes.into_iter().find(|mode| match mode {
             SelfTradePrevention::Off => false,
             SelfTradePrevention::CancelIncoming | SelfTradePrevention::CancelResting => {
                 self.key.has_same_session(&maker.key)
@@ -24,11 +25,24 @@ impl Order {
             SelfTradePrevention::CancelIncomingFirm | SelfTradePrevention::CancelRestingFirm => {
                 self.firm == maker.firm
             }
-        }
+        })
+    }
+
+    pub(super) fn avoids(&self, maker: &Self) -> bool {
+        self.find_prevention(maker).is_some()
     }
 
     pub(super) fn is_stopped_by(&self, maker: &Self) -> bool {
-        self.avoids(maker) && !self.self_trade_prevention.cancels_resting()
+        self.find_prevention(maker)
+            .is_some_and(|mode| !mode.cancels_resting())
+    }
+
+    pub(super) fn has_prevention(&self) -> bool {
+        self.avoids(self)
+    }
+
+    pub(super) fn may_cancel_resting(&self) -> bool {
+        self.self_trade_prevention.cancels_resting() || self.client_prevention.cancels_resting()
     }
 
     pub(super) fn from_new_order(
@@ -53,11 +67,12 @@ impl Order {
             is_short_sale: new.is_short_sale,
             expiry: venue.to_expiry(new.time_in_force),
             self_trade_prevention: match new.self_trade_prevention {
-                SelfTradePrevention::Off => {
+                SelfTradePrevention::Off if context.rules_version < RulesVersion::V3 => {
                     venue.get_client_rules(context.client).self_trade_prevention
                 }
                 mode => mode,
             },
+            client_prevention: venue.get_client_prevention(context),
             entry_number: number,
             priority_number: number,
         }
@@ -150,6 +165,7 @@ impl ReferenceBook {
             price: replacement.price,
             open_quantity,
             is_post_only: tagged_post_only.unwrap_or(original.is_post_only),
+            client_prevention: self.venue.get_client_prevention(context),
             ..original
         };
         if !is_tagged || key != original_key {
@@ -250,7 +266,7 @@ impl ReferenceBook {
             return Ok(false);
         }
 
-        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        let has_prevention = taker.has_prevention();
         let mut unfilled_quantity = taker.open_quantity;
         for (index, key) in self
             .iter_crossed_levels(taker)
@@ -289,7 +305,7 @@ impl ReferenceBook {
         let initial_quantity = taker.open_quantity;
         let mut previous_maker: Option<Order> = None;
         let mut maker_count = 0;
-        let mut fill_count = 0;
+        let mut fills = Vec::new();
         while let Some(mut maker) = self.find_maker(&taker).filter(|_| taker.open_quantity > 0) {
             debug_assert_eq!(self.venue.find_removal_reason(&maker), None);
             maker_count += 1;
@@ -316,19 +332,19 @@ impl ReferenceBook {
                 );
                 continue;
             }
-            fill_count += 1;
+            fills.push((maker.price, maker.open_quantity.min(taker.open_quantity)));
             fill_orders(
                 context,
                 &self.venue,
-                fill_count,
+                fills.len() as u32,
                 [&mut taker, &mut maker],
                 emit,
             );
-            self.venue.record_trade(maker.symbol, maker.price);
             if maker.open_quantity > 0 {
                 self.insert_order(maker);
             }
         }
+        self.record_fills(&taker, &fills);
         if let Some(previous) = previous_maker {
             self.emit_depth(&previous, emit);
         }

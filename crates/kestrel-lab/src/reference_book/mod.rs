@@ -4,6 +4,7 @@
 //! undo log: clone it to keep an earlier state.
 
 mod backlog;
+mod bands;
 mod extended;
 mod matching;
 mod queries;
@@ -72,6 +73,8 @@ struct Order {
     is_short_sale: bool,
     expiry: Option<Expiry>,
     self_trade_prevention: SelfTradePrevention,
+    /// The rule of its client when it last arrived as a taker.
+    client_prevention: SelfTradePrevention,
     /// Orders the session's list. A replace keeps it.
     entry_number: u64,
     /// Orders the queue of a price level.

@@ -208,10 +208,16 @@ impl ReferenceBook {
             if let Some(market) = self.markets.get(&symbol)
                 && !market.is_halted
                 && !self.venue.symbol_rules.contains_key(&symbol)
+                && (self.rules_version < RulesVersion::V3
+                    || self
+                        .venue
+                        .references
+                        .get(&symbol)
+                        .is_none_or(|reference| reference.is_disposable))
                 && market.sides.iter().all(|levels| levels.is_empty())
             {
                 self.markets.remove(&symbol);
-                self.venue.reference_prices.remove(&symbol);
+                self.venue.references.remove(&symbol);
             }
         }
     }

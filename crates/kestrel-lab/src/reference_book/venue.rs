@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashMap;
 use kestrel_book::{
     CancelReason, ClientRules, CopiedChange, Date, DropCopy, EventKind, KillSwitch, MarketRules,
-    MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult, Price, RejectReason, Side,
-    Symbol, SymbolRules, TaggedOperation, TimeInForce, compute_lease_timeout_min_us,
-    compute_removal_budget,
+    MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult, Price, RejectReason,
+    SelfTradePrevention, Side, Symbol, SymbolRules, TaggedOperation, TimeInForce,
+    compute_lease_timeout_min_us, compute_removal_budget,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context};
 
+use super::bands::Reference;
 use super::{EventHandler, Order, OrderKey, ReferenceBook, emit_cancellation, require};
 
 /// One session, or a whole client.
@@ -34,7 +35,7 @@ pub(super) struct Venue {
     pub lease_timeout_min_us: u64,
     grace_end_us: u64,
     pub symbol_rules: HashMap<Symbol, SymbolRules>,
-    pub reference_prices: HashMap<Symbol, Price>,
+    pub references: HashMap<Symbol, Reference>,
     pub client_rules: HashMap<ClientId, ClientRules>,
     pub drop_copies: BTreeSet<(ReplicaId, ClientId)>,
     pub firms: HashMap<ClientId, ReplicaId>,
@@ -58,7 +59,7 @@ impl Venue {
             lease_timeout_min_us: 0,
             grace_end_us: 0,
             symbol_rules: HashMap::default(),
-            reference_prices: HashMap::default(),
+            references: HashMap::default(),
             client_rules: HashMap::default(),
             drop_copies: BTreeSet::new(),
             firms: HashMap::default(),
@@ -144,12 +145,11 @@ impl Venue {
         }
     }
 
-    pub fn record_trade(&mut self, symbol: Symbol, price: Price) {
-        if self.get_symbol_rules(symbol).band_basis_points > 0 {
-            self.reference_prices.insert(symbol, price);
-        } else {
-            self.reference_prices.remove(&symbol);
+    pub fn get_client_prevention(&self, context: &Context) -> SelfTradePrevention {
+        if context.rules_version < RulesVersion::V3 {
+            return SelfTradePrevention::Off;
         }
+        self.get_client_rules(context.client).self_trade_prevention
     }
 
     /// Emits `event`, and the drop copies of an execution or a cancellation.
@@ -354,7 +354,7 @@ impl ReferenceBook {
 
     /// Checks the prices of `order`, and returns the worst one at which it may trade.
     pub(super) fn check_prices(
-        &self,
+        &mut self,
         order: &Order,
         is_market: bool,
     ) -> Result<Price, RejectReason> {
@@ -370,29 +370,7 @@ impl ReferenceBook {
         } else {
             Some(order.price)
         };
-        let mut worst_price = order.price;
-        let centre = self
-            .venue
-            .reference_prices
-            .get(&order.symbol)
-            .copied()
-            .or(first_price);
-        if let Some(centre) = centre.filter(|_| rules.band_basis_points > 0) {
-            let centre = i128::from(centre.0);
-            let width = (centre * i128::from(rules.band_basis_points) / 10_000)
-                .max(rules.tick_size.0.into());
-            let [lowest, highest] = [centre - width, centre + width]
-                .map(|price| Price(price.clamp(0, u64::MAX.into()) as u64));
-            let clamp_price = |price: Price| match order.side {
-                Side::Buy => price.min(highest),
-                Side::Sell => price.max(lowest),
-            };
-            require(
-                checked_price.is_none_or(|price| clamp_price(price) == price),
-                RejectReason::PriceBand,
-            )?;
-            worst_price = clamp_price(worst_price);
-        }
+        let mut worst_price = self.check_band(order, is_market)?;
 
         if let Some(notional_max) = self
             .venue

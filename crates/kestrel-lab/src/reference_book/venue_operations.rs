@@ -219,7 +219,7 @@ impl ReferenceBook {
             MarketOperation::SetReferencePrice { symbol, price } => {
                 require(price.0 > 0, RejectReason::InvalidPrice)?;
                 self.admit_symbol(symbol)?;
-                self.venue.reference_prices.insert(symbol, price);
+                self.venue.references.insert(symbol, price.into());
                 return Ok(());
             }
             _ => return Err(RejectReason::NotAuthorized),
@@ -277,19 +277,19 @@ impl ReferenceBook {
                 .copied()
                 .filter(|symbol| Some(*symbol) >= start),
         );
-        let symbols =
-            Vec::from_iter(
-                names
-                    .iter()
-                    .take(SYMBOL_PAGE_SIZE)
-                    .map(|&symbol| SymbolInfo {
-                        symbol,
-                        is_halted: self.markets[&symbol].is_halted,
-                        rules: self.venue.get_symbol_rules(symbol),
-                        has_own_rules: self.venue.symbol_rules.contains_key(&symbol),
-                        reference_price: self.venue.reference_prices.get(&symbol).copied(),
-                    }),
-            );
+        let symbols = Vec::from_iter(names.iter().take(SYMBOL_PAGE_SIZE).map(|&symbol| {
+            SymbolInfo {
+                symbol,
+                is_halted: self.markets[&symbol].is_halted,
+                rules: self.venue.get_symbol_rules(symbol),
+                has_own_rules: self.venue.symbol_rules.contains_key(&symbol),
+                reference_price: self
+                    .venue
+                    .references
+                    .get(&symbol)
+                    .map(|reference| reference.price),
+            }
+        }));
 
         self.work_units += RESULT_ENTRY_WORK_UNITS * symbols.len() as u64;
         let next = names.into_iter().nth(SYMBOL_PAGE_SIZE);

@@ -1,9 +1,7 @@
 //! The work units of the operations and their classes, as `docs/trading.md` defines them.
 
 use kestrel_book::work::{CLASSIFIED_LEVEL_COUNT, ORDINARY_ORDER_COUNT, compute_sum_work_units};
-use kestrel_book::{
-    ExtendedOperation, FOK_SCAN_ORDERS_MAX, Operation, Request, SelfTradePrevention, Side, Symbol,
-};
+use kestrel_book::{ExtendedOperation, FOK_SCAN_ORDERS_MAX, Operation, Request, Side, Symbol};
 use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Context, STALL_WORK_UNITS, WorkClass};
@@ -36,8 +34,7 @@ impl ReferenceBook {
                     return self.classify_taker(&taker);
                 }
                 let has_maker = self.find_maker(&taker).is_some();
-                let is_large = taker.open_quantity > STALL_WORK_UNITS
-                    || taker.self_trade_prevention.cancels_resting();
+                let is_large = taker.open_quantity > STALL_WORK_UNITS || taker.may_cancel_resting();
                 if has_maker && is_large && self.rules_version >= RulesVersion::V3 {
                     return WorkClass::Stalling;
                 }
@@ -69,6 +66,7 @@ impl ReferenceBook {
                 let included = order.cumulative_quantity * u64::from(replacement.includes_fills);
                 order.open_quantity = replacement.quantity.0.saturating_sub(included);
                 order.price = replacement.price;
+                order.client_prevention = self.venue.get_client_prevention(context);
                 Some(order)
             }
             _ => None,
@@ -99,11 +97,11 @@ impl ReferenceBook {
     }
 
     fn classify_taker(&self, taker: &Order) -> WorkClass {
-        let cancels_resting = taker.self_trade_prevention.cancels_resting();
+        let cancels_resting = taker.may_cancel_resting();
         let makers = (self.iter_crossed_levels(taker)).flat_map(|level| self.iter_queue(level));
         let makers = Vec::from_iter(makers.take(ORDINARY_ORDER_COUNT + 1));
         let tradable = (makers.iter().take(ORDINARY_ORDER_COUNT))
-            .filter(|maker| !cancels_resting || !taker.avoids(maker));
+            .filter(|maker| taker.is_stopped_by(maker) || !taker.avoids(maker));
         let quantity: u128 = tradable.map(|maker| u128::from(maker.open_quantity)).sum();
         if makers.len() <= ORDINARY_ORDER_COUNT || quantity >= taker.open_quantity.into() {
             return WorkClass::Ordinary;
@@ -135,7 +133,7 @@ impl ReferenceBook {
         }
 
         let mut limit = self.get_fill_limit(context);
-        if taker.self_trade_prevention != SelfTradePrevention::Off {
+        if taker.has_prevention() {
             limit = limit.min(FOK_SCAN_ORDERS_MAX as u64);
         }
         if limit < UNLIMITED && self.is_covered(taker) {
@@ -146,7 +144,7 @@ impl ReferenceBook {
 
     /// Each order counts until the result is known. A level without an order of the firm counts once, within `limit`.
     fn count_scan_units(&self, taker: &Order, limit: u64) -> u64 {
-        let has_prevention = taker.self_trade_prevention != SelfTradePrevention::Off;
+        let has_prevention = taker.has_prevention();
         let levels = Vec::from_iter(self.iter_crossed_levels(taker).take(limit as usize + 1));
         let total_count: usize = levels.iter().map(|level| level.queue.len()).sum();
         let mut possible_quantity: u128 = levels.iter().map(|level| level.quantity).sum();

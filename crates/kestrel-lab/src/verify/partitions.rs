@@ -146,9 +146,14 @@ impl PartitionedBook {
     ) -> Self {
         let quotas =
             (cluster.genesis.quotas).unwrap_or(Quotas::get_upgrade_defaults(&cluster.genesis));
-        let symbol_capacity = (configuration.symbols_max as usize)
-            .saturating_sub(configuration.symbols.len())
-            .min(quotas.symbols as usize);
+        // Past half of `symbols_max`, whether a reference price is kept depends on the other symbols.
+        let may_drop_references = configuration.accepts_any_symbol
+            && (configuration.market.as_ref())
+                .is_some_and(|rules| rules.symbols.band_basis_points > 0);
+        let symbol_capacity = (configuration.symbols_max as usize
+            / if may_drop_references { 2 } else { 1 })
+        .saturating_sub(configuration.symbols.len())
+        .min(quotas.symbols as usize);
         Self {
             router: Router {
                 partition_count,

@@ -138,6 +138,8 @@ fn quorum_and_firm_set_protections_and_list_them() {
     fixture.expect_failure("order sell ACME 1 --price 5.01", "tick size");
     fixture.run("order sell ACME 1 --price 5");
     fixture.run("order sell ACME 1 --price 1025000");
+    fixture.expect_failure("order buy ACME 2 --market --client 1", "no reference price");
+    approve_as_quorum(&fixture, "reference-price ACME=5");
     assert_contains(
         &fixture.run("order buy ACME 2 --market --client 1"),
         "filled 1, open 0, canceled 1",
