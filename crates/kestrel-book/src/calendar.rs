@@ -198,6 +198,60 @@ impl Schedule {
     }
 }
 
+/// Common abbreviations, with their offsets east of UTC in minutes.
+const ABBREVIATIONS: [(&[&str], i32); 16] = [
+    (&["PST"], -480),
+    (&["MST", "PDT"], -420),
+    (&["CST", "MDT"], -360),
+    (&["EST", "CDT"], -300),
+    (&["AST", "EDT"], -240),
+    (&["BRT", "ART"], -180),
+    (&["CET", "BST", "WAT"], 60),
+    (&["EET", "CEST", "SAST"], 120),
+    (&["MSK", "EEST", "EAT"], 180),
+    (&["GST"], 240),
+    (&["IST"], 330),
+    (&["ICT", "WIB"], 420),
+    (&["CST", "HKT", "SGT", "AWST"], 480),
+    (&["JST", "KST"], 540),
+    (&["AEST"], 600),
+    (&["NZST"], 720),
+];
+
+/// Refuses a POSIX TZ rule whose author has probably counted its offset eastward, as in `UTC+9` or `EST-5`. It is for
+/// new input only: [`Schedule::validate`] decides replicated results, and accepts such rules.
+pub fn check_offset_sign(rule: &str) -> Result<(), String> {
+    let (name, remainder) = match rule.strip_prefix('<') {
+        Some(quoted) => quoted.split_once('>').unwrap_or_default(),
+        None => rule.split_at(rule.bytes().take_while(u8::is_ascii_alphabetic).count()),
+    };
+    let mut offsets =
+        remainder.split(|character| !matches!(character, '0'..='9' | '+' | '-' | ':'));
+    let standard_rule = format!("STD{}", offsets.next().unwrap_or_default());
+    let zone = TimeZone::posix(&standard_rule).map_err(|error| error.to_string())?;
+    let offset = zone.to_offset(jiff::Timestamp::UNIX_EPOCH);
+
+    let name = name.to_ascii_uppercase();
+    let is_name_of = |seconds: i32| {
+        (ABBREVIATIONS.iter())
+            .any(|(names, minutes)| names.contains(&&*name) && 60 * minutes == seconds)
+    };
+    let is_misleading = if name.contains(['+', '-']) {
+        name.contains('-') != offset.is_negative()
+    } else {
+        ["UTC", "GMT"].contains(&&*name)
+            || is_name_of(-offset.seconds())
+            || (remainder.starts_with('+') && !is_name_of(offset.seconds()))
+    };
+    if is_misleading && offset.seconds() != 0 {
+        return Err(format!(
+            "{rule} means UTC{offset}, because a POSIX TZ rule counts hours west of Greenwich; \
+             for UTC+09 write JST-9 or <+09>-9, and for UTC-05 write EST5 or <-05>5"
+        ));
+    }
+    Ok(())
+}
+
 /// Parses an RFC 3339 time with an offset, such as `2027-01-08T15:00:00Z`.
 pub fn parse_timestamp(text: &str) -> Result<Timestamp, ParseError> {
     let instant = text.parse::<jiff::Timestamp>().ok();
@@ -270,6 +324,19 @@ mod tests {
         let find_day = |now| Schedule::default().find_trading_day(&BTreeSet::new(), Timestamp(now));
         assert_eq!(find_day(0).date, Date(0));
         assert_eq!(find_day(u64::MAX).date.to_string(), "2149-06-06");
+    }
+
+    #[test]
+    fn rule_with_a_misleading_sign_is_refused() {
+        let misleading = "UTC+9 UTC-5 utc9 GMT+1 UTC+05:30 JST9 EST-5 TOKYO+9 <+09>9 <UTC-5>-5 CET+1CEST,M3.5.0,M10.5.0";
+        for rule in misleading.split(' ') {
+            let message = check_offset_sign(rule).unwrap_err();
+            assert!(message.contains("west of Greenwich"), "{message}");
+        }
+        let plain = "UTC0 UTC+0 JST-9 <+09>-9 <-03>+3 IST-5:30 CST6 CST-8 LOCAL3 EST+5EDT,M3.2.0,M11.1.0 GMT0BST,M3.5.0/1,M10.5.0";
+        for rule in plain.split(' ') {
+            assert_eq!(check_offset_sign(rule), Ok(()));
+        }
     }
 
     #[test]

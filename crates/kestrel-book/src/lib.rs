@@ -43,7 +43,7 @@ pub mod work;
 pub use book::Book;
 pub use calendar::{
     Date, HOLIDAYS_MAX, Schedule, TIME_ZONE_BYTES_MAX, TimeOfDay, TradingDay, Weekday,
-    format_timestamp, parse_timestamp,
+    check_offset_sign, format_timestamp, parse_timestamp,
 };
 pub use configuration::{BookConfiguration, ClientLimits};
 pub use csv_field::escape_formula;

@@ -2,6 +2,7 @@
 
 #[macro_use]
 mod output;
+mod time_zones;
 
 mod arguments;
 mod cluster_status;

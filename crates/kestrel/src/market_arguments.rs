@@ -1,48 +1,46 @@
 //! The options that set the venue's rules, in `cluster assemble` and in the firms' commands.
 
-use std::path::PathBuf;
-
 use anyhow::anyhow;
 use kestrel_book::{
     ClientRules, Price, Schedule, SelfTradePrevention, SymbolRules, TimeOfDay, Weekday,
 };
 
 use crate::arguments::parse_list_element;
+use crate::time_zones::parse_time_zone;
 
-const ZONE_DIRECTORY: &str = "/usr/share/zoneinfo";
 const UNLIMITED: &str = "unlimited";
 /// A percentage parses as a [`Price`], whose unit is a hundredth of a basis point.
 const PRICE_UNITS_PER_BASIS_POINT: u64 = Price::SCALE / 100;
 
 #[derive(clap::Args, Default, PartialEq)]
 pub struct ScheduleArguments {
-    /// The local trading hours, such as 09:30-16:00; an opening after the close is on the previous date [default: 00:00-24:00]
+    /// The local trading hours, such as 09:30-16:00; an opening after the close is on the previous date [new cluster: 00:00-24:00]
     #[arg(long, value_name = "OPEN-CLOSE", value_parser = parse_hours)]
     hours: Option<(TimeOfDay, TimeOfDay)>,
-    /// A name such as America/New_York, which is stored as its POSIX TZ rule, or such a rule [default: UTC]
+    /// A name such as America/New_York, which is stored as its POSIX TZ rule, or such a rule [new cluster: UTC]
     #[arg(long, value_name = "ZONE", value_parser = parse_time_zone)]
     time_zone: Option<String>,
-    /// The days on which a trading day closes [default: all]
+    /// The days on which a trading day closes [new cluster: all]
     #[arg(long, value_name = "mon,tue,...", value_delimiter = ',', value_parser = parse_list_element::<Weekday>)]
     weekdays: Vec<Weekday>,
 }
 
 #[derive(clap::Args, Default, PartialEq)]
 pub struct SymbolRuleArguments {
-    /// Limit prices must be multiples of this [default: 0.01]
+    /// Limit prices must be multiples of this [new cluster: 0.01]
     #[arg(long, value_name = "PRICE", value_parser = parse_tick_size)]
     tick_size: Option<Price>,
-    /// How far an order may buy above the last trade, or sell below it; 0 is no band [default: 10]
+    /// How far an order may buy above the reference price, or sell below it; 0 is no band [new cluster: 10]
     #[arg(long = "band-percent", value_name = "PERCENT", value_parser = parse_band)]
     band_basis_points: Option<u32>,
 }
 
 #[derive(clap::Args, Default, PartialEq)]
 pub struct ClientRuleArguments {
-    /// The largest price times quantity of one order, or `unlimited` [standard: 10000000]
+    /// The largest price times quantity of one order, or `unlimited` [new cluster: 10000000]
     #[arg(long, value_name = "AMOUNT", value_parser = parse_notional)]
     order_notional_max: Option<NotionalLimit>,
-    /// The self-trade prevention of an order that has none [standard: cancel-incoming-firm]
+    /// The self-trade prevention that an order's own mode cannot loosen [new cluster: cancel-incoming-firm]
     #[arg(long, value_name = "MODE", visible_alias = "stp")]
     self_trade_prevention: Option<SelfTradePrevention>,
 }
@@ -51,8 +49,8 @@ pub struct ClientRuleArguments {
 struct NotionalLimit(Option<Price>);
 
 impl ScheduleArguments {
-    pub fn to_schedule(&self) -> anyhow::Result<Schedule> {
-        let mut schedule = Schedule::default();
+    /// Returns `schedule` with the values of the options that were given.
+    pub fn apply_to(&self, mut schedule: Schedule) -> anyhow::Result<Schedule> {
         if let Some(hours) = self.hours {
             (schedule.open, schedule.close) = hours;
         }
@@ -71,11 +69,11 @@ impl ScheduleArguments {
 }
 
 impl SymbolRuleArguments {
-    pub fn to_rules(&self) -> SymbolRules {
-        let standard = SymbolRules::STANDARD;
+    /// Returns `base` with the values of the options that were given.
+    pub fn apply_to(&self, base: SymbolRules) -> SymbolRules {
         SymbolRules {
-            tick_size: self.tick_size.unwrap_or(standard.tick_size),
-            band_basis_points: self.band_basis_points.unwrap_or(standard.band_basis_points),
+            tick_size: self.tick_size.unwrap_or(base.tick_size),
+            band_basis_points: self.band_basis_points.unwrap_or(base.band_basis_points),
         }
     }
 }
@@ -96,36 +94,6 @@ fn parse_hours(text: &str) -> anyhow::Result<(TimeOfDay, TimeOfDay)> {
     let (open, close) = (text.split_once('-'))
         .ok_or_else(|| anyhow!("expected OPEN-CLOSE, such as 09:30-16:00"))?;
     Ok((open.trim().parse()?, close.trim().parse()?))
-}
-
-/// Only this command reads the time zone database. Its files end with the POSIX TZ rule for the future.
-fn parse_time_zone(text: &str) -> anyhow::Result<String> {
-    let is_rule = |rule: &str| {
-        let time_zone = rule.to_owned();
-        Schedule {
-            time_zone,
-            ..Schedule::default()
-        }
-        .validate()
-        .is_ok()
-    };
-    if text == "UTC" {
-        return Ok(Schedule::default().time_zone);
-    } else if is_rule(text) {
-        return Ok(text.to_owned());
-    }
-
-    let directory = std::env::var_os("TZDIR").map_or(ZONE_DIRECTORY.into(), PathBuf::from);
-    let path = directory.join(text);
-    let content = path.is_file().then(|| std::fs::read(&path).ok()).flatten();
-    let content = String::from_utf8_lossy(content.as_deref().unwrap_or_default()).into_owned();
-    let rule = content.lines().last().filter(|rule| is_rule(rule));
-    rule.map(str::to_owned).ok_or_else(|| {
-        anyhow!(
-            "expected a zone in {}, or a POSIX TZ rule such as EST5EDT,M3.2.0,M11.1.0",
-            directory.display()
-        )
-    })
 }
 
 fn parse_tick_size(text: &str) -> anyhow::Result<Price> {

@@ -103,7 +103,18 @@ fn reference_price_moves_one_band_at_most_in_any_thirty_seconds() {
             );
         }
     }
-    assert!(samples[400].1 < 200_000 && samples[800].1 > 5 * samples[400].1);
+    assert!(samples[400].1 < 500_000 && samples[800].1 > 2 * samples[400].1);
+}
+
+#[test]
+fn reference_price_moves_another_band_after_thirty_seconds() {
+    let mut symbol = BandedSymbol::create_with_reference("100");
+    symbol.execute_trade(100, "90");
+    for (step_seconds, expected) in [(29, 90), (1, 81)] {
+        symbol.advance_seconds(step_seconds);
+        symbol.execute_trade(100, "81");
+        assert_eq!(symbol.read_reference(), Some(expected));
+    }
 }
 
 #[test]

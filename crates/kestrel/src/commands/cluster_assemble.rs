@@ -3,7 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use kestrel_book::{BookConfiguration, ClientRules, Date, MarketRules, Symbol};
+use kestrel_book::{
+    BookConfiguration, ClientRules, Date, MarketRules, Schedule, Symbol, SymbolRules,
+};
 use kestrel_config::{Address, CLUSTER_FILE_VERSION, ClusterFile};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::ids::ReplicaId;
@@ -86,8 +88,8 @@ pub fn run_command(mut arguments: Arguments) -> anyhow::Result<()> {
             symbols: arguments.symbols,
             market: Some(MarketRules {
                 holidays: arguments.holidays.into_iter().collect(),
-                schedule: arguments.schedule.to_schedule()?,
-                symbols: arguments.symbol_rules.to_rules(),
+                schedule: arguments.schedule.apply_to(Schedule::default())?,
+                symbols: arguments.symbol_rules.apply_to(SymbolRules::STANDARD),
                 clients: arguments.client_rules.apply_to(ClientRules::STANDARD),
             }),
             ..Default::default()

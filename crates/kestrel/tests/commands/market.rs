@@ -338,6 +338,82 @@ async fn listings_continue_over_several_pages() {
 }
 
 #[test]
+fn omitted_options_keep_their_values() {
+    let fixture = Fixture::create_cluster(4).start();
+    for change in [
+        "schedule --hours 09:30-16:00 --time-zone JST-9 --weekdays mon,tue",
+        "schedule --hours 09:30-13:00",
+        "symbol-rules --band-percent 5",
+        "symbol-rules ACME --tick-size 0.05 --band-percent 20",
+        "symbol-rules ACME,GLOBEX --tick-size 0.25",
+        "client-rules --order-notional-max 500",
+        "client-rules --stp cancel-resting",
+    ] {
+        assert_contains(&approve_as_quorum(&fixture, change), "applied");
+    }
+    assert_contains(
+        &fixture.run("firm approve schedule --firm 0"),
+        "already in effect",
+    );
+
+    let expected_rules = json!({
+        "holidays": [],
+        "schedule": {"time_zone": "JST-9", "open": "09:30:00", "close": "13:00:00", "weekdays": ["mon", "tue"]},
+        "symbols": {"tick_size": "0.0001", "band_basis_points": 500},
+        "clients": {"order_notional_max": "500.0000", "self_trade_prevention": "cancel-resting"},
+    });
+    assert_eq!(fixture.read_json("market")["rules"], expected_rules);
+    let symbols = fixture.read_json("symbols");
+    for (index, basis_points) in [2000, 500].into_iter().enumerate() {
+        let expected = json!({"tick_size": "0.2500", "band_basis_points": basis_points});
+        assert_eq!(symbols[index]["rules"], expected);
+    }
+}
+
+/// Writes the TZif file of a zone that changes from UTC to CET at `transition_seconds`, and then follows `rule`.
+fn write_zone_file(fixture: &Fixture, name: &str, transition_seconds: u64, rule: &str) {
+    let mut content = Vec::new();
+    for transition in [
+        &[][..],
+        &[&transition_seconds.to_be_bytes()[..], &[1]].concat(),
+    ] {
+        let counts = [0, 0, 0, u32::from(!transition.is_empty()), 2, 8];
+        content.extend(b"TZif2".iter().chain(&[0; 15]));
+        content.extend(counts.map(u32::to_be_bytes).concat());
+        content.extend(transition);
+        content.extend(b"\0\0\0\0\0\0\0\0\x0e\x10\0\x04UTC\0CET\0");
+    }
+    content.extend(format!("\n{rule}\n").bytes());
+    std::fs::write(fixture.get_path(name), content).unwrap();
+}
+
+#[test]
+fn time_zone_that_would_give_other_hours_is_refused() {
+    let fixture = Fixture::create_empty();
+    write_zone_file(
+        &fixture,
+        "Irregular",
+        get_unix_seconds() + 30 * DAY_SECONDS,
+        "CET-1",
+    );
+    for (zone, expected) in [
+        ("UTC+9", "UTC+9 means UTC-09"),
+        ("Etc/GMT+9", "the reverse of its offset"),
+        (
+            "Irregular",
+            "its offset is UTC+00, which its rule CET-1 does not give",
+        ),
+    ] {
+        let mut command = fixture.create_command(&format!(
+            "firm approve schedule --time-zone {zone} --firm 0"
+        ));
+        let output = command.env("TZDIR", ".").output().unwrap();
+        assert!(!output.status.success());
+        assert_contains(&String::from_utf8_lossy(&output.stderr), expected);
+    }
+}
+
+#[test]
 fn assembled_cluster_has_protections_and_trimmed_symbols() {
     let fixture = Fixture::create_empty();
     for id in 0..4 {
@@ -356,12 +432,7 @@ fn assembled_cluster_has_protections_and_trimmed_symbols() {
         "POSIX TZ rule",
     );
 
-    // The end of a file of the time zone database.
-    std::fs::write(
-        fixture.get_path("Berlin"),
-        b"TZif2\xff\0\nCET-1CEST,M3.5.0,M10.5.0/3\n",
-    )
-    .unwrap();
+    write_zone_file(&fixture, "Berlin", 0, "CET-1CEST,M3.5.0,M10.5.0/3");
     let mut command = fixture.create_command(&format!("{command} --time-zone Berlin"));
     command
         .args(["--symbols", "ACME, GLOBEX"])

@@ -58,7 +58,7 @@ pub enum ChangeKind {
     Member,
     /// Replace limits of the cluster, each given as NAME=VALUE
     Limits,
-    /// Replace the trading hours
+    /// Change the trading hours; an omitted option keeps its value
     Schedule,
     /// Add holidays, each given as YYYY-MM-DD
     Holiday,
@@ -68,13 +68,13 @@ pub enum ChangeKind {
     HaltMarket,
     /// End the halt of all symbols
     ResumeMarket,
-    /// Replace the tick size and the band of symbols, or without a symbol the venue's default
+    /// Change the tick size or the band of symbols, or without a symbol the venue's default; an omitted option keeps its value
     SymbolRules,
     /// Let symbols follow the venue's default again
     NoSymbolRules,
     /// Move the centre of bands, each given as SYMBOL=PRICE
     ReferencePrice,
-    /// Replace the default notional limit and self-trade prevention; an omitted option has its standard value
+    /// Change the default notional limit or self-trade prevention; an omitted option keeps its value
     ClientRules,
 }
 
@@ -256,7 +256,10 @@ impl ChangeArguments {
     ) -> anyhow::Result<()> {
         let changes = self.list_changes()?;
         let connection = self.firm.connect()?;
-        for change in changes {
+        for mut change in changes {
+            if let Change::Market(operation) = &mut change {
+                self.market.fill_omitted_options(&connection, operation)?;
+            }
             let state = process(&connection, &change).with_context(|| change.to_string())?;
             print_line!("{change}: {state}")?;
         }

@@ -1,6 +1,8 @@
 //! The changes of the venue's rules that need a quorum of firms.
 
-use kestrel_book::{ClientRules, MarketInfo, MarketOperation, Symbol, SymbolInfo};
+use kestrel_book::{
+    ClientRules, MarketInfo, MarketOperation, Schedule, Symbol, SymbolInfo, SymbolRules,
+};
 
 use super::approvals::{ChangeKind, exit_with_usage_error, parse_value};
 use crate::commands::market::{read_market, read_symbol_page};
@@ -21,7 +23,8 @@ pub struct MarketChangeArguments {
 }
 
 impl MarketChangeArguments {
-    /// Returns `None` for a `kind` that is not a change of the venue's rules.
+    /// Returns `None` for a `kind` that is not a change of the venue's rules. It needs no connection, so each
+    /// operation must still pass [`Self::fill_omitted_options`].
     pub fn list_operations(
         &self,
         kind: ChangeKind,
@@ -31,11 +34,13 @@ impl MarketChangeArguments {
         let map_values = |create: &dyn Fn(&str) -> MarketOperation| {
             values.iter().map(|text| create(text)).collect()
         };
-        let symbol_rules = self.symbol_rules.to_rules();
+        let symbol_rules = self.symbol_rules.apply_to(SymbolRules::default());
 
         Ok(Some(match kind {
             ChangeKind::Schedule => {
-                vec![MarketOperation::SetSchedule(self.schedule.to_schedule()?)]
+                vec![MarketOperation::SetSchedule(
+                    self.schedule.apply_to(Schedule::default())?,
+                )]
             }
             ChangeKind::Holiday | ChangeKind::NoHoliday => {
                 map_values(&|text| MarketOperation::SetHoliday {
@@ -66,10 +71,41 @@ impl MarketChangeArguments {
                 }
             }),
             ChangeKind::ClientRules => vec![MarketOperation::SetDefaultClientRules(
-                self.client_rules.apply_to(ClientRules::STANDARD),
+                self.client_rules.apply_to(ClientRules::default()),
             )],
             _ => return Ok(None),
         }))
+    }
+
+    /// Gives each value of `operation` whose option was omitted the value that is in effect.
+    pub fn fill_omitted_options(
+        &self,
+        connection: &Connection,
+        operation: &mut MarketOperation,
+    ) -> anyhow::Result<()> {
+        let current = read_market(connection)?.rules;
+        match operation {
+            MarketOperation::SetSchedule(schedule) => {
+                *schedule = self.schedule.apply_to(current.schedule)?
+            }
+            MarketOperation::SetDefaultClientRules(rules) => {
+                *rules = self.client_rules.apply_to(current.clients)
+            }
+            MarketOperation::SetDefaultSymbolRules(rules) => {
+                *rules = self.symbol_rules.apply_to(current.symbols)
+            }
+            MarketOperation::SetSymbolRules {
+                symbol,
+                rules: Some(rules),
+            } => {
+                let info = find_symbol(connection, *symbol)?;
+                *rules = self
+                    .symbol_rules
+                    .apply_to(info.map_or(current.symbols, |info| info.rules));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn check_usage(&self, kind: ChangeKind, values: &[String]) {
