@@ -1,6 +1,7 @@
 //! `gateway.toml`.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
@@ -180,9 +181,26 @@ fn check_permissions(path: &Path, secret: &str, forbidden_bits: u32) -> Result<(
 }
 
 impl GatewayConfig {
-    /// Reads and validates `path`. Relative paths in it start at its directory.
-    pub fn load(path: &Path) -> Result<Self, GatewayError> {
+    /// Reads and validates `path`. Relative paths in it start at its directory. `parse_time_zone` turns the `time_zone` of
+    /// a schedule into a POSIX TZ rule.
+    pub fn load<E: Display>(
+        path: &Path,
+        parse_time_zone: impl Fn(&str) -> Result<String, E>,
+    ) -> Result<Self, GatewayError> {
         let mut config: Self = kestrel_config::read_toml(path)?;
+        for SessionConfig {
+            comp_id, schedule, ..
+        } in &mut config.sessions
+        {
+            if let Some(Schedule { time_zone, .. }) = schedule {
+                *time_zone = parse_time_zone(time_zone).map_err(|error| {
+                    let problem = format!(
+                        "time_zone {time_zone:?} of session {comp_id} is invalid: {error:#}"
+                    );
+                    GatewayError::from_problem(path, problem)
+                })?;
+            }
+        }
         config
             .validate()
             .map_err(|problem| GatewayError::from_problem(path, problem))?;

@@ -66,7 +66,10 @@ pub fn run_relay(arguments: &Arguments) -> anyhow::Result<()> {
 
 pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
     let (directory, config) = prepare_process(arguments)?;
-    let mut gateway_config = GatewayConfig::load(&arguments.directory.join(GATEWAY_CONFIG_NAME))?;
+    let mut gateway_config = GatewayConfig::load(
+        &arguments.directory.join(GATEWAY_CONFIG_NAME),
+        str::parse::<String>,
+    )?;
     gateway_config.listen_address = arguments.listen_address;
     Ok(Server::bind(gateway_config, &directory, &config)?.run(|| None)?)
 }

@@ -9,6 +9,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use crate::arguments::DirectoryArgument;
 use crate::logging::LogArguments;
 use crate::processes::register_signals;
+use crate::time_zones::parse_time_zone;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,7 +33,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         .get_root()
         .join("gateway.toml");
     let path = arguments.config.unwrap_or(default_path);
-    let gateway_config = GatewayConfig::load(&path)?;
+    let gateway_config = GatewayConfig::load(&path, parse_time_zone)?;
     if arguments.echo {
         return run_server(Server::bind_echo(gateway_config)?, &path);
     }
@@ -51,7 +52,7 @@ fn run_server(server: Server<impl Application>, config_path: &Path) -> anyhow::R
         } else if !reload_flag.swap(false, Ordering::Relaxed) {
             return None;
         }
-        GatewayConfig::load(config_path)
+        GatewayConfig::load(config_path, parse_time_zone)
             .inspect_err(|error| tracing::error!(%error, "cannot reload the sessions"))
             .map(|config| ServerCommand::Reload(config.into()))
             .ok()
