@@ -17,14 +17,13 @@ use kestrel_transport::{ConfigurationFollower, ConfigurationSource, Poller, Remo
 use mio::{Events, Token};
 
 use crate::connection::{Connection, Context, TOKENS_PER_CONNECTION};
+use crate::dial_limiter::DialLimiter;
 use crate::endpoints::{Endpoints, ResolvedEndpoints};
+use crate::failover::ROUTE_COUNT_MAX;
 
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 const TIMER_TOKEN: Token = Token(usize::MAX - 2);
-const EVENTS_PER_ROUND_MAX: usize = 1024;
-/// Candidate routes that one round dials. When many keys fail over together, the first handshakes then finish before
-/// the last begin, and no handshake times out because of the others.
-const DIALS_PER_ROUND_MAX: usize = 8;
+const EVENT_CAPACITY_MIN: usize = 1024;
 /// Longest single wait. It keeps deadline arithmetic from overflowing.
 const TIMEOUT_MAX: Duration = Duration::from_secs(3600);
 
@@ -83,7 +82,9 @@ struct Slot {
 pub struct Driver {
     endpoints: ResolvedEndpoints,
     poller: Poller,
+    /// It has room for all links. Otherwise each round would send for all keys, and read for only some of them.
     events: Events,
+    dial_limiter: DialLimiter,
     waker: Waker,
     follower: ConfigurationFollower,
     start_time: Instant,
@@ -116,7 +117,8 @@ impl Driver {
             endpoints,
             waker,
             poller,
-            events: Events::with_capacity(EVENTS_PER_ROUND_MAX),
+            events: Events::with_capacity(EVENT_CAPACITY_MIN),
+            dial_limiter: DialLimiter::default(),
             start_time: Instant::now(),
             slots: Vec::new(),
             ready: Vec::new(),
@@ -149,6 +151,11 @@ impl Driver {
             is_ready: false,
             deadline: None,
         });
+        let link_count =
+            self.slots.len() * (self.endpoints.cluster.get_replica_count() + ROUTE_COUNT_MAX);
+        if link_count > self.events.capacity() {
+            self.events = Events::with_capacity(2 * link_count);
+        }
         self.mark_ready(index);
         index
     }
@@ -238,7 +245,7 @@ impl Driver {
     ) -> io::Result<()> {
         self.traces.clear();
         let mut deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
-        if self.service_ready(&mut handle_event) {
+        if self.service_ready(&mut handle_event) || !self.ready.is_empty() {
             deadline = self.start_time;
         }
         if let Some((client_deadline, _)) = self.get_next_deadline() {
@@ -293,6 +300,12 @@ impl Driver {
         &mut slot.connection
     }
 
+    fn mark_all_ready(&mut self) {
+        for index in 0..self.slots.len() {
+            self.mark_ready(index);
+        }
+    }
+
     fn get_next_deadline(&mut self) -> Option<(Instant, usize)> {
         while let Some(&Reverse((deadline, index))) = self.deadlines.peek() {
             if self.slots[index].deadline == Some(deadline) {
@@ -306,20 +319,18 @@ impl Driver {
     /// Returns whether it delivered an event.
     fn service_ready(&mut self, handle_event: &mut dyn FnMut(usize, Event<'_>)) -> bool {
         if self.follower.take_change().is_some() {
-            for index in 0..self.slots.len() {
-                self.mark_ready(index);
-            }
+            self.mark_all_ready();
         }
 
         let mut has_delivered = false;
-        let mut dial_budget = DIALS_PER_ROUND_MAX;
+        self.dial_limiter.begin_round();
         for index in self.ready.drain(..) {
             let mut context = Context {
                 endpoints: &self.endpoints,
                 registry: self.poller.get_registry(),
                 now: Instant::now(),
                 start_time: self.start_time,
-                dial_budget: &mut dial_budget,
+                dial_limiter: &mut self.dial_limiter,
                 buffer: &mut self.buffer,
                 frame: &mut self.frame,
             };
@@ -339,6 +350,9 @@ impl Driver {
                 self.deadlines
                     .extend(deadline.map(|deadline| Reverse((deadline, index))));
             }
+        }
+        if self.dial_limiter.take_recovery_flag() {
+            self.mark_all_ready();
         }
         // Obsolete entries leave the heap only from its top, so a distant deadline that recurs would accumulate.
         if self.deadlines.len() > 8 * self.slots.len() + 64 {

@@ -117,16 +117,15 @@ impl Failover {
         }
     }
 
-    /// Adds a candidate if one is due and `dial_budget` is above 0, and then decrements `dial_budget`.
+    /// Adds a candidate if one is due.
     pub fn dial_candidate(
         &mut self,
         client: &Client,
         route: &Route,
         endpoints: &ResolvedEndpoints,
-        dial_budget: &mut usize,
         now: Instant,
     ) {
-        if *dial_budget == 0 || self.get_deadline().is_none_or(|deadline| deadline > now) {
+        if self.get_deadline().is_none_or(|deadline| deadline > now) {
             return;
         }
         self.dial_time = now;
@@ -161,7 +160,6 @@ impl Failover {
             first_token,
             now,
         ));
-        *dial_budget -= 1;
     }
 
     /// Returns the `Route::relay` of a route that is not yet a candidate.

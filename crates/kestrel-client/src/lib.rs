@@ -15,6 +15,7 @@ mod background;
 mod client;
 mod connection;
 mod depth;
+mod dial_limiter;
 mod driver;
 mod endpoints;
 mod error;

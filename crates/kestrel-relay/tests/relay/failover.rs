@@ -95,10 +95,11 @@ fn client_without_direct_access_finds_the_only_working_relay_although_it_is_slow
 
 /// A poll that started the handshakes of all keys would serve no key meanwhile, and could outlast their timeout.
 #[test]
-fn driver_with_many_keys_spreads_their_handshakes_over_polls() {
-    const KEY_COUNT: usize = 64;
+fn driver_with_many_keys_spreads_its_handshakes_and_only_probes_hung_relays() {
+    const KEY_COUNT: usize = 640;
+    kestrel_transport::raise_descriptor_limit().unwrap();
     let fixture = Fixture::start(|_| {});
-    let (_relay_listeners, relays) = bind_listeners(1);
+    let (relay_listeners, relays) = bind_listeners(1);
     let (replica_listeners, replicas) = bind_listeners(REPLICA_COUNT.into());
     let mut endpoints = create_endpoints(&fixture, &relays);
     endpoints.replicas = replicas.into_iter().map(Into::into).collect();
@@ -123,8 +124,7 @@ fn driver_with_many_keys_spreads_their_handshakes_over_polls() {
         streams.extend(replica_listeners[0].incoming().map_while(Result::ok));
         counts_per_poll.insert(streams.len() - previous_count);
     }
-    assert!(
-        counts_per_poll.last() <= Some(&(KEY_COUNT / 4)),
-        "{counts_per_poll:?}"
-    );
+    assert!(counts_per_poll.last() <= Some(&512), "{counts_per_poll:?}");
+    let relay_dial_count = relay_listeners[0].incoming().map_while(Result::ok).count();
+    assert!(relay_dial_count < KEY_COUNT / 4, "{relay_dial_count}");
 }
