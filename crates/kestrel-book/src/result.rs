@@ -51,6 +51,8 @@ pub enum OperationResult {
         sessions: Vec<SessionInfo>,
         next: Option<SessionId>,
     },
+    /// `RenewSessionLease` found the lease still armed. Before rules version 3, that result was `Applied` too.
+    SessionLeaseExtended,
 }
 
 impl OperationResult {

@@ -45,6 +45,7 @@ pub(crate) fn visit_result_tags(
         | OperationResult::Orders { .. }
         | OperationResult::Depth(_)
         | OperationResult::Applied
+        | OperationResult::SessionLeaseExtended
         | OperationResult::PageStarts(_)
         | OperationResult::Lease(_)
         | OperationResult::Note(_)

@@ -1,6 +1,6 @@
 //! Executes the [`MarketOperation`]s that change rules and controls.
 
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
 use kestrel_protocol::state_machine::{Audience, Authority, Context, EventSink};
 
 use super::MarketChange;
@@ -39,9 +39,7 @@ impl Book {
             MarketOperation::RenewSessionLease {
                 session,
                 timeout_us,
-            } => {
-                self.renew_session_lease(call, session, timeout_us)?;
-            }
+            } => return self.renew_session_lease(call, session, timeout_us),
             MarketOperation::EndSessionLease {
                 session,
                 cancels_orders,
@@ -123,19 +121,25 @@ impl Book {
         call: &mut Call<impl EventSink>,
         session: SessionId,
         timeout_us: u64,
-    ) -> Result<(), RejectReason> {
+    ) -> Result<OperationResult, RejectReason> {
         let clock = self.store.market.clock;
         let timeout_us = timeout_us
             .min(LEASE_TIMEOUT_MAX_US)
             .max(clock.lease_timeout_min_us);
+        let previous = self
+            .store
+            .market
+            .get_control((call.context.client, Some(session)));
         let control = Control {
             lease_deadline_us: Some(clock.elapsed_us.saturating_add(timeout_us)),
-            ..self
-                .store
-                .market
-                .get_control((call.context.client, Some(session)))
+            ..previous
         };
-        self.store_control(call.context, Some(session), control)
+        self.store_control(call.context, Some(session), control)?;
+
+        if previous.lease_deadline_us.is_some() && call.context.rules_version >= RulesVersion::V3 {
+            return Ok(OperationResult::SessionLeaseExtended);
+        }
+        Ok(OperationResult::Applied)
     }
 
     fn end_session_lease(

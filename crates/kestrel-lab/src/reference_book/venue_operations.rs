@@ -9,7 +9,7 @@ use kestrel_book::{
     OperationResult, RejectReason, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, Symbol,
     SymbolInfo,
 };
-use kestrel_protocol::ids::{ClientId, SessionId};
+use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 use kestrel_protocol::state_machine::{Audience, Authority, Context, WorkClass};
 
 use super::venue::{Scope, Venue};
@@ -90,9 +90,12 @@ impl ReferenceBook {
                         .min(LEASE_TIMEOUT_MAX_US)
                         .max(venue.lease_timeout_min_us),
                 );
-                venue
+                let previous = venue
                     .lease_deadlines
                     .insert((client, Some(session)), deadline_us);
+                if previous.is_some() && context.rules_version >= RulesVersion::V3 {
+                    return Ok(OperationResult::SessionLeaseExtended);
+                }
             }
             (
                 Authority::Client,
