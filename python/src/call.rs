@@ -1,10 +1,14 @@
 //! Runs a future of the Rust client on a Python thread, which blocks or belongs to an event loop.
+//!
+//! A signal handler can raise an exception in any Python code, and after any call of a native method. So a call first
+//! builds its final Python object, then runs the pending handlers, and only then marks the result or event as received.
+//! The package reads that object through a property and returns it at once: the interpreter runs no handler there.
 
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
@@ -63,6 +67,7 @@ impl Timers {
         };
         Call {
             future: Mutex::new(Some(Box::pin(future))),
+            waker: OnceLock::new(),
             timers: self.clone(),
         }
     }
@@ -85,11 +90,12 @@ impl Wake for ThreadWaker {
     }
 }
 
-/// One wait of one caller. It takes a result from the client only in the poll that returns it, so an interrupted or
-/// canceled wait loses none.
+/// One wait of one caller. Deleting it abandons the wait.
 #[pyclass(frozen, generic, module = "kestrel._native")]
 pub struct Call {
     future: Mutex<Option<BoxedFuture>>,
+    /// Set for a call on an event loop.
+    waker: OnceLock<Waker>,
     timers: Arc<Timers>,
 }
 
@@ -114,7 +120,8 @@ impl Call {
 #[pymethods]
 impl Call {
     /// Blocks until the call has finished. Other Python threads run meanwhile.
-    fn wait(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+    #[getter(output)]
+    fn wait_for_output(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         let mut future = self.take_unfinished_future()?;
         let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
         loop {
@@ -126,23 +133,23 @@ impl Call {
         }
     }
 
-    /// Returns `(output,)`, or `None` after arranging that `notifier` reports `token` when the call can progress.
-    fn poll(&self, notifier: &Notifier, token: u64) -> PyResult<Option<(Py<PyAny>,)>> {
-        let mut future = self.take_unfinished_future()?;
+    /// Makes `notifier` report `token` whenever the call can progress.
+    fn set_notifier(&self, notifier: &Notifier, token: u64) {
         let queue = notifier.queue.clone();
-        let waker = Waker::from(Arc::new(TokenWaker { queue, token }));
-        match self.poll_future(&mut future, &waker) {
+        _ = self.waker.set(Arc::new(TokenWaker { queue, token }).into());
+    }
+
+    /// Polls the call. Returns `(output,)`, or `None` if it has not finished.
+    #[getter(ready_output)]
+    fn poll_output(&self) -> PyResult<Option<(Py<PyAny>,)>> {
+        let mut future = self.take_unfinished_future()?;
+        match self.poll_future(&mut future, self.waker.get().unwrap_or(Waker::noop())) {
             Poll::Ready(result) => Ok(Some((result?,))),
             Poll::Pending => {
                 *self.future.lock().expect("no holder of the lock panics") = Some(future);
                 Ok(None)
             }
         }
-    }
-
-    /// Abandons the wait at once, although a traceback may still refer to this object.
-    fn close(&self) {
-        self.take_future();
     }
 }
 

@@ -10,7 +10,8 @@ use pyo3::prelude::*;
 use crate::arguments::{convert_integer, convert_timeout, create_value_error};
 use crate::call::{Call, Timers};
 use crate::errors::{ConfigurationError, convert_error, convert_stream_error};
-use crate::session::Session;
+use crate::leases::Leases;
+use crate::session::{Session, convert_value};
 use crate::stream::Stream;
 
 fn convert_config_error(error: ConfigError) -> PyErr {
@@ -47,6 +48,7 @@ fn parse_start(text: &str) -> PyResult<Start> {
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Client {
     client: kestrel_client::Client,
+    leases: Leases,
     timers: Arc<Timers>,
 }
 
@@ -77,6 +79,7 @@ impl Client {
         let client = py.detach(|| kestrel_client::Client::connect(endpoints, id, key, options));
         Ok(Self {
             client: client.map_err(|error| ConfigurationError::new_err(error.to_string()))?,
+            leases: Leases::default(),
             timers: Timers::start()?,
         })
     }
@@ -90,12 +93,15 @@ impl Client {
         };
         let client = self.client.clone();
         let timers = self.timers.clone();
+        let leases = self.leases.clone();
         let request_timeout = client.get_options().request_timeout;
         Ok(self.timers.create_call(
-            async move { client.open_session(id, acknowledgement).await },
+            async move { client.resume_session(id, acknowledgement).await },
             move |py, result| {
                 let session = result.map_err(|error| convert_error(py, error, None))?;
-                Ok(Session::new(session, timers, request_timeout))
+                py.check_signals()?;
+                session.release_recovered();
+                Ok(Session::new(session, leases, timers, request_timeout))
             },
         ))
     }
@@ -106,9 +112,41 @@ impl Client {
         let client = self.client.clone();
         let timers = self.timers.clone();
         Ok(self.timers.create_call(
-            async move { client.subscribe(topic, start).await },
-            |_, result| Ok(Stream::new(result.map_err(convert_stream_error)?, timers)),
+            Stream::subscribe(client, topic, start, timers),
+            |_, result| result.map_err(convert_stream_error),
         ))
+    }
+
+    fn arm_lease(&self, session_id: &Bound<'_, PyAny>, timeout: f64) -> PyResult<Call> {
+        let id = SessionId(convert_integer("session_id", session_id)?);
+        let timeout = convert_timeout("lease_seconds", timeout)?;
+        if self.leases.check_lease(session_id.py(), id).is_ok() {
+            return Err(create_value_error(format!(
+                "cancel on disconnect is already armed for session {id}"
+            )));
+        }
+
+        let client = self.client.clone();
+        let leases = self.leases.clone();
+        Ok(self.timers.create_call(
+            async move { client.arm_cancel_on_disconnect(id, timeout).await },
+            move |py, result| {
+                leases.insert_lease(id, result.map_err(|error| convert_error(py, error, None))?);
+                Ok(None::<()>)
+            },
+        ))
+    }
+
+    fn check_lease(&self, session_id: &Bound<'_, PyAny>) -> PyResult<()> {
+        let id = SessionId(convert_integer("session_id", session_id)?);
+        self.leases.check_lease(session_id.py(), id)
+    }
+
+    fn end_lease(&self, session_id: &Bound<'_, PyAny>, cancels_orders: bool) -> PyResult<Call> {
+        self.timers.check_process()?;
+        let id = SessionId(convert_integer("session_id", session_id)?);
+        let future = self.leases.take_lease(id)?.end(cancels_orders);
+        Ok(self.timers.create_call(future, convert_value))
     }
 
     fn get_overload(&self) -> Option<String> {

@@ -1,11 +1,12 @@
 //! Converts the client's errors to the exceptions of `kestrel.errors`.
 
-use kestrel_client::{Error, Rejection, Response, StreamError as RustStreamError};
+use kestrel_client::{Error, NotSent, Rejection, Response, StreamError as RustStreamError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use pythonize::pythonize;
 
 pyo3::import_exception!(kestrel.errors, ConfigurationError);
+pyo3::import_exception!(kestrel.errors, LeaseLostError);
 pyo3::import_exception!(kestrel.errors, NotSentError);
 pyo3::import_exception!(kestrel.errors, OutcomeUnknownError);
 pyo3::import_exception!(kestrel.errors, RejectedError);
@@ -19,6 +20,8 @@ pub fn format_reason(py: Python<'_>, rejection: Rejection) -> PyResult<String> {
         Rejection::Voided => "voided",
         Rejection::OverLimit(_) => "over_limit",
         Rejection::Session(_) => "session_refused",
+        Rejection::DuplicateClOrdId => "duplicate_cl_ord_id",
+        Rejection::Labels(_) => "invalid_labels",
     };
     Ok(reason.to_owned())
 }
@@ -27,6 +30,7 @@ pub fn format_reason(py: Python<'_>, rejection: Rejection) -> PyResult<String> {
 pub fn convert_error(py: Python<'_>, error: Error, response: Option<&Response>) -> PyErr {
     let message = error.to_string();
     match error {
+        Error::NotSent(NotSent::LeaseLost(..)) => LeaseLostError::new_err(message),
         Error::NotSent(_) => NotSentError::new_err(message),
         Error::OutcomeUnknown { number, .. } => OutcomeUnknownError::new_err((message, number.0)),
         Error::Rejected(rejection) => {

@@ -10,7 +10,10 @@ mod call;
 mod client;
 mod depth;
 mod errors;
+mod event_labels;
+mod leases;
 mod operations;
+mod pending;
 mod session;
 mod stream;
 
@@ -25,7 +28,9 @@ mod _native {
     #[pymodule_export]
     use crate::operations::parse_labels;
     #[pymodule_export]
-    use crate::session::{Lease, Pending, Session};
+    use crate::pending::Pending;
+    #[pymodule_export]
+    use crate::session::Session;
     #[pymodule_export]
     use crate::stream::Stream;
 }

@@ -122,8 +122,13 @@ fn attach_labels(object: &Bound<'_, PyAny>, operation: Operation) -> PyResult<Re
 /// Returns the `cl_ord_id` and the `account` in an order's tag.
 #[pyfunction]
 pub fn parse_labels(tag: &[u8]) -> PyResult<(Option<String>, Option<String>)> {
-    let tag = ClientTag::new(tag).map_err(create_value_error)?;
-    let labels = OrderLabels::from_tag(&tag);
+    Ok(decode_labels(
+        &ClientTag::new(tag).map_err(create_value_error)?,
+    ))
+}
+
+pub fn decode_labels(tag: &ClientTag) -> (Option<String>, Option<String>) {
+    let labels = OrderLabels::from_tag(tag);
     let decode = |bytes: &[u8]| (!bytes.is_empty()).then(|| String::from_utf8_lossy(bytes).into());
-    Ok((decode(labels.cl_ord_id), decode(labels.account)))
+    (decode(labels.cl_ord_id), decode(labels.account))
 }

@@ -1,55 +1,28 @@
-//! A session, and the result of one of its requests.
+//! A session.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_book::{ClientOrderId, ExtendedOperation, MarketOperation, Operation};
-use kestrel_client::{
-    Error, RawOperation, RequestNumber, RequestOptions, Response, SessionId, SessionLease,
-    UnknownCause,
-};
+use kestrel_book::{ExtendedOperation, MarketOperation, Operation, Request};
+use kestrel_client::{Error, RawOperation, RequestNumber, RequestOptions, Response, SessionId};
 use kestrel_protocol::ids::Timestamp;
+use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::sync::PyOnceLock;
 use pythonize::pythonize;
 use serde::Serialize;
 
-use crate::arguments::{
-    convert_integer, convert_optional, convert_price, convert_timeout, parse_text,
-};
+use crate::arguments::{convert_integer, convert_optional, convert_price, parse_text};
 use crate::call::{Call, Timers};
 use crate::depth::DepthFeed;
 use crate::errors::{convert_error, encode_receipt, format_reason};
+use crate::leases::Leases;
 use crate::operations::convert_operation;
+use crate::pending::Pending;
 
-/// The fields of `kestrel.OrderResult`, in order.
-type OrderFields = (u64, u64, u64, u64, u64, u64, u64, Option<Py<PyBytes>>);
-/// The request's number, its position, the reason if it was rejected, and otherwise the book's result.
-type ResponseFields<'py> = (u64, Option<u64>, Option<String>, Bound<'py, PyAny>);
-
-fn convert_order_result(
-    py: Python<'_>,
-    id: ClientOrderId,
-    result: Result<Response, Error>,
-) -> PyResult<OrderFields> {
-    let response = result.map_err(|error| convert_error(py, error, None))?;
-    let quantities = response
-        .get_order_result()
-        .map_err(|error| convert_error(py, error, Some(&response)))?;
-    Ok((
-        id.0,
-        quantities.filled_quantity.0,
-        quantities.open_quantity.0,
-        quantities.canceled_quantity.0,
-        quantities.cumulative_quantity.0,
-        response.number.0,
-        response.position.unwrap_or_default().0,
-        encode_receipt(py, &response),
-    ))
-}
-
-/// Converts a response whose operation is unknown. The result of any other than an order, cancel or replace is `None`.
-fn convert_response<'py>(py: Python<'py>, response: &Response) -> PyResult<ResponseFields<'py>> {
+/// Returns a `kestrel.Response`. It has no quantities unless it answers an order, cancel or replace.
+fn convert_response(py: Python<'_>, response: &Response) -> PyResult<Py<PyAny>> {
+    static DECODER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
     let result = response.get_order_result();
     let reason = match result {
         Err(Error::Rejected(rejection)) => Some(format_reason(py, rejection)?),
@@ -57,19 +30,27 @@ fn convert_response<'py>(py: Python<'py>, response: &Response) -> PyResult<Respo
     };
     let position = response.position.map(|position| position.0);
     let quantities = pythonize(py, &result.ok())?;
-    Ok((response.number.0, position, reason, quantities))
+    let fields = (
+        response.number.0,
+        position,
+        reason,
+        quantities,
+        encode_receipt(py, response),
+    );
+    let decoder = DECODER.import(py, "kestrel._decoding", "decode_response")?;
+    Ok(decoder.call1(fields)?.unbind())
 }
 
-fn convert_responses<'py>(
-    py: Python<'py>,
-    responses: &[Response],
-) -> PyResult<Vec<ResponseFields<'py>>> {
+fn convert_responses(py: Python<'_>, responses: &[Response]) -> PyResult<Vec<Py<PyAny>>> {
     let convert = |response| convert_response(py, response);
     responses.iter().map(convert).collect()
 }
 
 /// Converts a value to dicts, lists, strings and integers, which `kestrel._decoding` reads.
-fn convert_value<T: Serialize>(py: Python<'_>, result: Result<T, Error>) -> PyResult<Py<PyAny>> {
+pub fn convert_value<T: Serialize>(
+    py: Python<'_>,
+    result: Result<T, Error>,
+) -> PyResult<Py<PyAny>> {
     let value = result.map_err(|error| convert_error(py, error, None))?;
     Ok(pythonize(py, &value)?.unbind())
 }
@@ -77,6 +58,7 @@ fn convert_value<T: Serialize>(py: Python<'_>, result: Result<T, Error>) -> PyRe
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Session {
     session: kestrel_client::Session,
+    _leases: Leases,
     timers: Arc<Timers>,
     request_timeout: Duration,
 }
@@ -84,44 +66,16 @@ pub struct Session {
 impl Session {
     pub fn new(
         session: kestrel_client::Session,
+        leases: Leases,
         timers: Arc<Timers>,
         request_timeout: Duration,
     ) -> Self {
         Self {
             session,
+            _leases: leases,
             timers,
             request_timeout,
         }
-    }
-
-    fn submit_operation(
-        &self,
-        operation: &Bound<'_, PyAny>,
-        expiry_us: Option<u64>,
-        needs_receipt: bool,
-    ) -> PyResult<(kestrel_client::Pending, ClientOrderId)> {
-        self.timers.check_process()?;
-        // The conversion may run Python code, during which another thread can take the number that is the default id.
-        let request = loop {
-            let number = self.session.get_next_number();
-            let request = convert_operation(operation, number.0)?;
-            if number == self.session.get_next_number() {
-                break request;
-            }
-        };
-
-        let options = RequestOptions {
-            expiry: expiry_us.map(Timestamp),
-            needs_receipt,
-            ..RequestOptions::default()
-        };
-        let pending = self
-            .session
-            .submit_with(&RawOperation(&request.encode()), options)
-            .map_err(|error| convert_error(operation.py(), error, None))?;
-        let id = request.get_operation();
-        let id = id.and_then(|operation| operation.get_client_order_id());
-        Ok((pending, id.expect("an order, cancel or replace has an id")))
     }
 
     fn create_query(
@@ -129,7 +83,7 @@ impl Session {
         operation: impl kestrel_client::Operation + Send + Sync + 'static,
     ) -> Call {
         let session = self.session.clone();
-        let future = async move { session.execute(&operation).await?.get_book_result() };
+        let future = async move { session.execute_query(&operation).await?.get_book_result() };
         self.timers.create_call(future, convert_value)
     }
 }
@@ -144,12 +98,22 @@ impl Session {
         self.session.get_next_number().0
     }
 
-    fn get_recovered<'py>(&self, py: Python<'py>) -> PyResult<Vec<ResponseFields<'py>>> {
+    fn get_recovered(&self, py: Python<'_>) -> PyResult<Vec<Py<PyAny>>> {
         convert_responses(py, self.session.get_recovered())
     }
 
-    fn take_unclaimed<'py>(&self, py: Python<'py>) -> PyResult<Vec<ResponseFields<'py>>> {
-        convert_responses(py, &self.session.take_unclaimed())
+    fn take_unclaimed(&self) -> Call {
+        let session = self.session.clone();
+        self.timers
+            .create_call(async move { session.claim_unclaimed() }, |py, claims| {
+                let (responses, requests): (Vec<_>, Vec<_>) = claims.into_iter().unzip();
+                let responses = convert_responses(py, &responses)?;
+                py.check_signals()?;
+                requests
+                    .into_iter()
+                    .for_each(kestrel_client::Pending::discard);
+                Ok(responses)
+            })
     }
 
     fn submit(
@@ -158,28 +122,43 @@ impl Session {
         expiry_us: Option<u64>,
         needs_receipt: bool,
     ) -> PyResult<Pending> {
-        let (pending, client_order_id) =
-            self.submit_operation(operation, expiry_us, needs_receipt)?;
-        Ok(Pending {
-            number: pending.get_number().0,
-            client_order_id: client_order_id.0,
-            request_timeout: self.request_timeout,
-            timers: self.timers.clone(),
-            state: Arc::new(PendingState::Waiting(pending).into()),
-        })
-    }
+        self.timers.check_process()?;
+        // The conversion may run Python code, during which another thread can take the number that is the default id.
+        let (request, keeps_account) = loop {
+            let number = self.session.get_next_number();
+            let request = convert_operation(operation, number.0)?;
+            let keeps_account = operation
+                .getattr(intern!(operation.py(), "account"))?
+                .is_none();
+            if number == self.session.get_next_number() {
+                break (request, keeps_account);
+            }
+        };
 
-    fn execute(
-        &self,
-        operation: &Bound<'_, PyAny>,
-        expiry_us: Option<u64>,
-        needs_receipt: bool,
-    ) -> PyResult<Call> {
-        let (mut pending, id) = self.submit_operation(operation, expiry_us, needs_receipt)?;
-        let timeout = self.request_timeout;
-        Ok(self.timers.create_call(
-            async move { pending.wait(timeout).await },
-            move |py, result| convert_order_result(py, id, result),
+        let options = RequestOptions {
+            expiry: expiry_us.map(Timestamp),
+            needs_receipt,
+            ..RequestOptions::default()
+        };
+        let id = request
+            .get_operation()
+            .and_then(|operation| operation.get_client_order_id());
+        let id = id.expect("an order, cancel or replace has an id");
+        let result = if let Request::Extended(extended) = &request
+            && let ExtendedOperation::Tagged(tagged) = &**extended
+        {
+            self.session
+                .submit_labeled(tagged.clone(), keeps_account, options)
+        } else {
+            self.session
+                .submit_with(&RawOperation(&request.encode()), options)
+        };
+        let pending = result.map_err(|error| convert_error(operation.py(), error, None))?;
+        Ok(Pending::new(
+            pending,
+            id,
+            self.request_timeout,
+            self.timers.clone(),
         ))
     }
 
@@ -234,21 +213,6 @@ impl Session {
         ))
     }
 
-    /// Protects the session `protected_id`, with renewals in this one.
-    fn start_lease(&self, protected_id: &Bound<'_, PyAny>, timeout: f64) -> PyResult<Call> {
-        let protected_id = convert_integer("session_id", protected_id)?;
-        let timeout = convert_timeout("lease_seconds", timeout)?;
-        let timers = self.timers.clone();
-        let future = SessionLease::start(self.session.clone(), SessionId(protected_id), timeout);
-        Ok(self.timers.create_call(future, |py, result| {
-            let lease = result.map_err(|error| convert_error(py, error, None))?;
-            Ok(Lease {
-                lease: Some(lease),
-                timers,
-            })
-        }))
-    }
-
     fn get_market(&self) -> Call {
         self.create_query(ExtendedOperation::Market(MarketOperation::GetMarket))
     }
@@ -264,91 +228,5 @@ impl Session {
         let session = self.session.clone();
         let future = async move { session.close().await };
         self.timers.create_call(future, convert_value)
-    }
-}
-
-#[pyclass(module = "kestrel._native")]
-pub struct Lease {
-    /// `None` once its end has begun.
-    lease: Option<SessionLease>,
-    timers: Arc<Timers>,
-}
-
-#[pymethods]
-impl Lease {
-    fn end(&mut self, cancels_orders: bool) -> Call {
-        let lease = self.lease.take();
-        let future = async move {
-            match lease {
-                Some(lease) => lease.end(cancels_orders).await,
-                None => Ok(()),
-            }
-        };
-        self.timers.create_call(future, convert_value)
-    }
-}
-
-enum PendingState {
-    Waiting(kestrel_client::Pending),
-    Finished(Result<Response, Error>),
-}
-
-impl PendingState {
-    /// Keeps the result, because the Rust client returns it only once.
-    async fn wait(&mut self, timeout: Duration) -> Result<Response, Error> {
-        let pending = match self {
-            Self::Waiting(pending) => pending,
-            Self::Finished(result) => return result.clone(),
-        };
-
-        let result = pending.wait(timeout).await;
-        let has_timed_out = matches!(
-            result,
-            Err(Error::OutcomeUnknown {
-                cause: UnknownCause::Timeout(_) | UnknownCause::Overload { .. },
-                ..
-            })
-        );
-        if !has_timed_out {
-            *self = Self::Finished(result.clone());
-        }
-        result
-    }
-}
-
-#[pyclass(frozen, module = "kestrel._native")]
-pub struct Pending {
-    #[pyo3(get)]
-    number: u64,
-    #[pyo3(get)]
-    client_order_id: u64,
-    request_timeout: Duration,
-    timers: Arc<Timers>,
-    state: Arc<tokio::sync::Mutex<PendingState>>,
-}
-
-#[pymethods]
-impl Pending {
-    fn wait(&self, timeout: Option<f64>) -> PyResult<Call> {
-        let timeout = match timeout {
-            Some(seconds) => convert_timeout("timeout", seconds)?,
-            None => self.request_timeout,
-        };
-        let number = RequestNumber(self.number);
-        let id = ClientOrderId(self.client_order_id);
-        let state = self.state.clone();
-
-        let future = async move {
-            if let Ok(mut state) = state.try_lock() {
-                return state.wait(timeout).await;
-            }
-            // Another thread or task is waiting for the same request.
-            let wait = async { state.lock().await.wait(Duration::MAX).await };
-            let cause = UnknownCause::Timeout(timeout);
-            let result = tokio::time::timeout(timeout, wait).await;
-            result.unwrap_or(Err(Error::OutcomeUnknown { number, cause }))
-        };
-        let convert = move |py: Python<'_>, result| convert_order_result(py, id, result);
-        Ok(self.timers.create_call(future, convert))
     }
 }

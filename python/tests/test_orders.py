@@ -102,7 +102,7 @@ def test_labels_stay_with_the_order(session: Session, symbol: str) -> None:
 
     session.execute(Replace(first.client_order_id, 6, 1, cl_ord_id="a-2", is_post_only=True))
     (order,) = session.list_orders()
-    assert (order.cl_ord_id, order.account, order.open_quantity, order.is_post_only) == ("a-2", None, 6, True)
+    assert (order.cl_ord_id, order.account, order.open_quantity, order.is_post_only) == ("a-2", "Zürich", 6, True)
 
 
 def test_listing_and_mass_cancel_cover_all_pages(client: kestrel.Client, session: Session, symbol: str) -> None:

@@ -69,11 +69,20 @@ def test_event_without_a_class_is_delivered(client: Client, session: Session, sy
     assert (event.kind, event.content["session"]) == ("order_update", session.get_id())
 
 
-def test_read_times_out_without_replicas(cluster: Cluster, client: Client) -> None:
-    stream = client.subscribe("trades")
+def test_read_returns_events_or_times_out(cluster: Cluster, client: Client, session: Session) -> None:
+    stream = client.subscribe("executions")
     with cluster.pause_replicas():
-        assert None in (stream.read_update(0.2) for _ in range(100))
-    assert stream.read_update(TIMEOUT_SECONDS) is not None
+        assert stream.read_update(0.2) is None
+
+    start = stream.get_resume_cursor()
+    session.list_orders()
+    while stream.get_resume_cursor() == start or stream.get_timestamp() is None:
+        assert stream.read_update(0.2) is None
+
+    session.set_kill_switch(True)
+    update = stream.read_update(TIMEOUT_SECONDS)
+    assert update is not None
+    assert [type(event) for event in update.events] == [kestrel.KillSwitch]
 
 
 def test_close_ends_a_waiting_iteration(client: Client) -> None:

@@ -98,6 +98,15 @@ impl Mailbox {
         true
     }
 
+    /// Fails if the unfinished requests and `deferred_count` reach `backlog_max`.
+    pub fn check_backlog(&self, deferred_count: usize) -> Result<(), NotSent> {
+        let backlog = self.backlog.load(Ordering::Relaxed) + deferred_count;
+        if backlog >= self.backlog_max {
+            return Err(SubmitError::BacklogFull(backlog).into());
+        }
+        Ok(())
+    }
+
     pub fn queue_submission(
         &self,
         session: &Arc<SharedSession>,
@@ -105,11 +114,8 @@ impl Mailbox {
         options: RequestOptions,
     ) -> Result<(), NotSent> {
         let mut queue = self.lock_queue();
-        let backlog = self.backlog.load(Ordering::Relaxed);
         if queue.is_closed {
             return Err(NotSent::Closed);
-        } else if backlog >= self.backlog_max {
-            return Err(SubmitError::BacklogFull(backlog).into());
         }
         let start = queue.operations.len();
         operation.encode_into(&mut queue.operations);

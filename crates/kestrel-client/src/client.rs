@@ -10,12 +10,14 @@ use foldhash::HashMap;
 use kestrel_protocol::client::{Acknowledgement, Tuning};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RequestNumber, SessionId};
 use kestrel_transport::RemoteAddress;
 use tokio::sync::{mpsc, watch};
 
 use crate::background::{Mailbox, Task, run_background};
+use crate::lease::LeaseTable;
 use crate::results::{Ending, SharedSession};
+use crate::tasks::TaskThread;
 use crate::{Driver, Endpoints, Error, NotSent, Overload, Session, UnknownCause};
 
 /// Stream frames that wait for one subscriber. Further ones are dropped.
@@ -47,6 +49,8 @@ struct Handle {
     addresses: Vec<RemoteAddress>,
     mailbox: Arc<Mailbox>,
     sessions: Mutex<HashMap<SessionId, Arc<SharedSession>>>,
+    leases: LeaseTable,
+    tasks: TaskThread,
     is_running: watch::Receiver<()>,
 }
 
@@ -93,6 +97,8 @@ impl Client {
             addresses,
             mailbox,
             sessions: Mutex::default(),
+            leases: LeaseTable::default(),
+            tasks: TaskThread::new(is_running.clone()),
             is_running,
         })))
     }
@@ -104,17 +110,20 @@ impl Client {
         id: SessionId,
         acknowledgement: Acknowledgement,
     ) -> Result<Session, Error> {
-        let shared = self.find_or_open(id, acknowledgement);
-        let opened = shared.opened.notified();
+        let session = self.resume_session(id, acknowledgement).await?;
+        session.release_recovered();
+        Ok(session)
+    }
+
+    /// Like [`Self::open_session`], but the recovered results count as received only after [`Session::release_recovered`].
+    pub async fn resume_session(
+        &self,
+        id: SessionId,
+        acknowledgement: Acknowledgement,
+    ) -> Result<Session, Error> {
         let timeout = self.0.options.request_timeout;
-        if shared.recovered.get().is_none() {
-            _ = tokio::time::timeout(timeout, opened).await;
-        }
-        let session = Session {
-            client: self.clone(),
-            shared: shared.clone(),
-        };
-        let recovered = shared.recovered.get().ok_or_else(|| {
+        let result = tokio::time::timeout(timeout, self.wait_until_open(id, acknowledgement)).await;
+        let shared = result.map_err(|_| {
             if let Some(mismatch) = self.describe_mismatch() {
                 return NotSent::Mismatch(mismatch);
             }
@@ -127,13 +136,35 @@ impl Client {
                 attached_count,
                 replica_count: self.0.cluster.get_replica_count(),
             }
-        })?;
-        if let Some(last) = recovered.as_ref().map_err(Error::clone)?.last()
-            && shared.acknowledgement == Acknowledgement::OnDelivery
-        {
-            session.acknowledge(last.number);
+        })??;
+        Ok(Session {
+            client: self.clone(),
+            shared,
+        })
+    }
+
+    async fn wait_until_open(
+        &self,
+        id: SessionId,
+        acknowledgement: Acknowledgement,
+    ) -> Result<Arc<SharedSession>, Error> {
+        loop {
+            let shared = self.find_or_open(id, acknowledgement);
+            let (opened, ended) = (shared.opened.notified(), shared.ended.notified());
+            if shared.recovered.get().is_none() {
+                opened.await;
+            }
+            if let Some(Err(error)) = shared.recovered.get() {
+                return Err(error.clone());
+            }
+            if !shared.lock_results().is_closing {
+                return Ok(shared.clone());
+            }
+            // The id can be opened again once the session has closed.
+            if shared.lock_results().ending.is_none() {
+                ended.await;
+            }
         }
-        Ok(session)
     }
 
     fn lock_sessions(&self) -> MutexGuard<'_, HashMap<SessionId, Arc<SharedSession>>> {
@@ -173,7 +204,15 @@ impl Client {
     /// Ends all sessions and sends the last acknowledgements. Unfinished requests get `Error::OutcomeUnknown`.
     pub async fn close(&self) {
         self.0.mailbox.close();
+        self.wait_until_closed().await;
+    }
+
+    pub(crate) async fn wait_until_closed(&self) {
         _ = self.0.is_running.clone().changed().await;
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.0.is_running.has_changed().is_err()
     }
 
     /// Returns the id with which it was connected.
@@ -191,11 +230,12 @@ impl Client {
         self.0.mailbox.get_overload()
     }
 
-    pub(crate) fn explain_timeout(&self, timeout: Duration) -> UnknownCause {
-        match self.get_overload() {
+    pub(crate) fn explain_timeout(&self, number: RequestNumber, timeout: Duration) -> Error {
+        let cause = match self.get_overload() {
             Some(cause) => UnknownCause::Overload { timeout, cause },
             None => UnknownCause::Timeout(timeout),
-        }
+        };
+        Error::OutcomeUnknown { number, cause }
     }
 
     /// Returns the options with which it was connected.
@@ -235,6 +275,14 @@ impl Client {
             .iter()
             .find_map(describe)
             .filter(|_| attached_count < self.0.cluster.get_quorum_size())
+    }
+
+    pub(crate) fn get_leases(&self) -> &LeaseTable {
+        &self.0.leases
+    }
+
+    pub(crate) fn get_tasks(&self) -> &TaskThread {
+        &self.0.tasks
     }
 
     pub(crate) fn get_mailbox(&self) -> &Mailbox {

@@ -131,7 +131,8 @@ async fn read_pages(
             bids_below: bids.keys().next().copied(),
             asks_above: asks.keys().next_back().copied(),
         };
-        let OperationResult::Depth(page) = session.execute(&operation).await?.get_book_result()?
+        let OperationResult::Depth(page) =
+            session.execute_query(&operation).await?.get_book_result()?
         else {
             return Err(DecodeError::Invalid("not the result of GetDepth").into());
         };
@@ -153,7 +154,7 @@ async fn locate_marker(session: &Session) -> Result<(Position, Cursor), DepthErr
     let value = rand::random();
 
     session
-        .execute(&ExtendedOperation::Mark(value))
+        .execute_query(&ExtendedOperation::Mark(value))
         .await?
         .get_book_result()?;
 

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use kestrel_book::RejectReason;
+use kestrel_book::{LabelError, RejectReason};
 use kestrel_protocol::client::SubmitError;
 use kestrel_protocol::codec::DecodeError;
-use kestrel_protocol::ids::RequestNumber;
+use kestrel_protocol::ids::{RequestNumber, SessionId};
 use kestrel_protocol::message::client::Overload;
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::SessionError;
+
+use crate::LeaseLoss;
 
 /// Why a request has no result. The variant says whether it is safe to submit it again.
 ///
@@ -91,6 +93,11 @@ pub enum NotSent {
     /// The results wait for [`crate::Session::acknowledge`].
     #[error("the session holds session_window ({0}) received results; call Session::acknowledge")]
     UnacknowledgedResults(u32),
+    /// The session refuses new orders and replaces until its [`crate::SessionLease`] is replaced, ended or dropped.
+    #[error(
+        "cancel on disconnect of session {0} is lost: {1}; reconcile its orders, and arm it again"
+    )]
+    LeaseLost(SessionId, LeaseLoss),
     /// The operation would register a key that is not safe.
     #[error("the public key has a small order, so anyone could sign for it")]
     WeakKey,
@@ -117,6 +124,12 @@ pub enum Rejection {
     /// The session could not be opened.
     #[error(transparent)]
     Session(SessionError),
+    /// See [`crate::Session::submit_labeled`].
+    #[error("an order with this cl_ord_id is resting in the session")]
+    DuplicateClOrdId,
+    /// The `cl_ord_id` of a replace does not fit in a tag together with the account of its order.
+    #[error(transparent)]
+    Labels(LabelError),
 }
 
 /// Why the outcome of a request is unknown.

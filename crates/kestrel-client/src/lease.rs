@@ -1,77 +1,272 @@
 //! Cancel on disconnect.
 
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread::JoinHandle;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use kestrel_book::MarketOperation;
+use foldhash::HashMap;
+use kestrel_book::{MarketOperation, OperationResult, Request};
+use kestrel_protocol::ids::RulesVersion;
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep_until};
 
-use crate::{Error, Session, SessionId};
+use crate::{
+    Acknowledgement, Client, Error, NotSent, Operation, Pending, Rejection, Session, SessionError,
+    SessionId, UnknownCause,
+};
 
 /// The book's shortest lease allows for this interval.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The renewals use the protected session's id plus this offset, modulo 2^32. They thus take no request number from the
+/// orders and do not wait behind them, and only processes that protect the same session shut each other out.
+const RENEWAL_SESSION_OFFSET: u32 = 2_100_000_000;
+
+/// Why a [`SessionLease`] has not kept its session's orders, or no longer keeps them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeaseLoss {
+    /// The renewal that found this has armed the lease again, so orders that were in flight are protected.
+    #[error("the lease lapsed, or another process ended it")]
+    Lapsed,
+    /// A later call of this client has armed the same session.
+    #[error("a later lease of this client has replaced it")]
+    Replaced,
+    /// `SessionError::WrongEpoch` means that another process has armed the same session.
+    #[error("the session of its renewals has failed: {0}")]
+    SessionFailed(SessionError),
+    /// The renewals continue.
+    #[error("a renewal was rejected: {0}")]
+    Rejected(Rejection),
+    /// [`Client::close`] has been called.
+    #[error("the client is closed")]
+    Closed,
+}
+
+/// The first loss of one lease. Its address identifies that lease.
+type LossCell = Arc<SetOnce<LeaseLoss>>;
+
+/// The current lease of each protected session of one client.
+#[derive(Default)]
+pub(crate) struct LeaseTable {
+    leases: Mutex<HashMap<SessionId, LossCell>>,
+    /// Until it is set, a submission need not lock `leases`.
+    has_lost_lease: AtomicBool,
+}
+
+impl LeaseTable {
+    fn lock_leases(&self) -> MutexGuard<'_, HashMap<SessionId, LossCell>> {
+        self.leases.lock().expect("no holder of the lock panics")
+    }
+
+    /// Fails if `operation` is a new order or a replace, and the lease of `session` is lost.
+    pub fn check_submission(
+        &self,
+        session: SessionId,
+        operation: &impl Operation,
+    ) -> Result<(), NotSent> {
+        if !self.has_lost_lease.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let loss = self
+            .lock_leases()
+            .get(&session)
+            .and_then(|cell| cell.get().copied());
+        match loss {
+            Some(loss) if is_order_entry(operation) => Err(NotSent::LeaseLost(session, loss)),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn is_order_entry(operation: &impl Operation) -> bool {
+    let mut bytes = Vec::new();
+    operation.encode_into(&mut bytes);
+    matches!(
+        Request::decode(&bytes, RulesVersion::CURRENT).and_then(|request| request.get_operation()),
+        Some(kestrel_book::Operation::New(_) | kestrel_book::Operation::Replace(_))
+    )
+}
+
+/// What a [`SessionLease`] shares with the task that renews it.
+#[derive(Clone)]
+struct Renewer {
+    renewal_session: Session,
+    protected_session: SessionId,
+    timeout_us: u64,
+    loss: LossCell,
+}
+
+impl Renewer {
+    fn get_table(&self) -> &LeaseTable {
+        self.renewal_session.client.get_leases()
+    }
+
+    /// Locks the table if this is the session's current lease. A submission under the lock precedes those of its successor.
+    fn lock_if_current(&self) -> Result<MutexGuard<'_, HashMap<SessionId, LossCell>>, Error> {
+        let leases = self.get_table().lock_leases();
+        match leases.get(&self.protected_session) {
+            Some(current) if Arc::ptr_eq(current, &self.loss) => Ok(leases),
+            _ => Err(NotSent::LeaseLost(self.protected_session, LeaseLoss::Replaced).into()),
+        }
+    }
+
+    fn submit_renewal(&self) -> Result<Pending, Error> {
+        let _leases = self.lock_if_current()?;
+        self.renewal_session
+            .submit_unlimited(&MarketOperation::RenewSessionLease {
+                session: self.protected_session,
+                timeout_us: self.timeout_us,
+            })
+    }
+
+    fn submit_end(&self, cancels_orders: bool) -> Result<Pending, Error> {
+        let mut leases = self.lock_if_current()?;
+        leases.remove(&self.protected_session);
+        let pending = self
+            .renewal_session
+            .submit_unlimited(&MarketOperation::EndSessionLease {
+                session: self.protected_session,
+                cancels_orders,
+            });
+        self.renewal_session.begin_closing();
+        pending
+    }
+
+    async fn run_renewals(self) {
+        let mut submitted_at = Instant::now();
+        loop {
+            sleep_until(submitted_at + RENEWAL_INTERVAL).await;
+            submitted_at = Instant::now();
+            let result = async { self.submit_renewal()?.await?.get_book_result() }.await;
+            match result {
+                Ok(OperationResult::SessionLeaseExtended) => {}
+                Ok(_) => self.report_loss(LeaseLoss::Lapsed),
+                Err(Error::Rejected(rejection)) => self.report_loss(LeaseLoss::Rejected(rejection)),
+                Err(
+                    Error::NotSent(NotSent::SessionFailed(error))
+                    | Error::OutcomeUnknown {
+                        cause: UnknownCause::SessionFailed(error),
+                        ..
+                    },
+                ) => return self.report_loss(LeaseLoss::SessionFailed(error)),
+                // The lease is no longer current, or the client is closed.
+                Err(_) => return,
+            }
+        }
+    }
+
+    fn report_loss(&self, loss: LeaseLoss) {
+        self.get_table()
+            .has_lost_lease
+            .store(true, Ordering::Relaxed);
+        if self.loss.set(loss).is_ok() {
+            tracing::warn!(session = %self.protected_session, %loss, "cancel on disconnect is lost");
+        }
+    }
+}
+
+impl Client {
+    /// Arms the lease of `session`, and returns once it is in effect. The book raises `timeout` to its minimum, 7 s by
+    /// default. It replaces an earlier lease of that session, of this process or another.
+    ///
+    /// If it fails or is dropped after sending its request, the client disarms the lease again.
+    pub async fn arm_cancel_on_disconnect(
+        &self,
+        session: SessionId,
+        timeout: Duration,
+    ) -> Result<SessionLease, Error> {
+        let renewal_id = SessionId(session.0.wrapping_add(RENEWAL_SESSION_OFFSET));
+        let renewer = Renewer {
+            renewal_session: self
+                .open_session(renewal_id, Acknowledgement::OnDelivery)
+                .await?,
+            protected_session: session,
+            timeout_us: timeout.as_micros().try_into().unwrap_or(u64::MAX),
+            loss: LossCell::default(),
+        };
+        let previous = self
+            .get_leases()
+            .lock_leases()
+            .insert(session, renewer.loss.clone());
+        if let Some(previous) = previous {
+            _ = previous.set(LeaseLoss::Replaced);
+        }
+        let mut lease = SessionLease {
+            renewer: renewer.clone(),
+            is_arming: true,
+        };
+
+        let request_timeout = self.get_options().request_timeout;
+        renewer
+            .submit_renewal()?
+            .wait(request_timeout)
+            .await?
+            .get_book_result()?;
+        drop(renewer.lock_if_current()?);
+        self.get_tasks().spawn_task(renewer.run_renewals());
+        lease.is_arming = false;
+        Ok(lease)
+    }
+}
 
 /// Keeps the orders of one session in the book for as long as this process reaches the cluster.
 ///
-/// A thread renews the lease. When the process dies, is cut off or drops this value, the book cancels the session's
-/// orders after the timeout. A renewal after that arms the lease again.
+/// A thread of the client renews the lease. When the process dies, is cut off or drops this value, the book cancels the
+/// session's orders after the timeout. After a [`LeaseLoss`], the session's new orders and replaces fail with
+/// [`NotSent::LeaseLost`] until this value is replaced, ended or dropped.
+#[must_use = "dropping it lets the lease lapse"]
 pub struct SessionLease {
-    renewal_session: Session,
-    protected_session: SessionId,
-    /// Dropping it ends the thread.
-    stop_sender: mpsc::Sender<()>,
-    thread: JoinHandle<()>,
+    renewer: Renewer,
+    /// The application has not received this value.
+    is_arming: bool,
 }
 
 impl SessionLease {
-    /// Arms the lease of `protected_session`, and returns once it is in effect. The book raises `timeout` to its
-    /// minimum, 7 s by default.
-    ///
-    /// The renewals use `renewal_session`, which belongs to the same client and acknowledges on delivery. Give them a
-    /// session of their own, so that they take no request number from the orders and do not wait behind them.
-    ///
-    /// # Panics
-    /// If no thread can be started.
+    /// Calls [`Client::arm_cancel_on_disconnect`] on the client of `any_session`, which it does not use otherwise.
     pub async fn start(
-        renewal_session: Session,
+        any_session: Session,
         protected_session: SessionId,
         timeout: Duration,
     ) -> Result<Self, Error> {
-        let renewal = MarketOperation::RenewSessionLease {
-            session: protected_session,
-            timeout_us: timeout.as_micros().try_into().unwrap_or(u64::MAX),
-        };
-        renewal_session.execute(&renewal).await?.get_book_result()?;
-
-        let (stop_sender, stop_receiver) = mpsc::channel();
-        let session = renewal_session.clone();
-        let thread = std::thread::spawn(move || {
-            while stop_receiver.recv_timeout(RENEWAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                // A full backlog may have room at the next interval. After any lasting error the lease lapses.
-                if let Ok(pending) = session.submit(&renewal) {
-                    pending.discard();
-                }
-            }
-        });
-        Ok(Self {
-            renewal_session,
-            protected_session,
-            stop_sender,
-            thread,
-        })
+        let client = any_session.client;
+        client
+            .arm_cancel_on_disconnect(protected_session, timeout)
+            .await
     }
 
-    /// Disarms the lease. The session's orders stay, unless `cancels_orders` is set.
-    pub async fn end(self, cancels_orders: bool) -> Result<(), Error> {
-        // The thread never blocks elsewhere, so this wait is short. It keeps a renewal from following the end.
-        drop(self.stop_sender);
-        self.thread.join().expect("a submission does not panic");
+    /// Returns why the lease was first lost, if a renewal has found that.
+    pub fn get_loss(&self) -> Option<LeaseLoss> {
+        let is_closed = self.renewer.renewal_session.client.is_closed();
+        self.renewer
+            .loss
+            .get()
+            .copied()
+            .or(is_closed.then_some(LeaseLoss::Closed))
+    }
 
-        let operation = MarketOperation::EndSessionLease {
-            session: self.protected_session,
-            cancels_orders,
-        };
-        let response = self.renewal_session.execute(&operation).await?;
-        response.get_book_result().map(drop)
+    /// Waits until [`Self::get_loss`] has a value. It is cancel-safe.
+    pub async fn wait_for_loss(&self) -> LeaseLoss {
+        tokio::select! {
+            biased;
+            loss = self.renewer.loss.wait() => *loss,
+            () = self.renewer.renewal_session.client.wait_until_closed() => LeaseLoss::Closed,
+        }
+    }
+
+    /// Disarms the lease, even if the future is dropped. The session's orders stay, unless `cancels_orders` is set.
+    pub fn end(self, cancels_orders: bool) -> impl Future<Output = Result<(), Error>> {
+        let pending = self.renewer.submit_end(cancels_orders);
+        let client = &self.renewer.renewal_session.client;
+        let timeout = client.get_options().request_timeout;
+        async move { pending?.wait(timeout).await?.get_book_result().map(drop) }
+    }
+}
+
+impl Drop for SessionLease {
+    fn drop(&mut self) {
+        if self.is_arming {
+            _ = self.renewer.submit_end(false);
+        } else if let Ok(mut leases) = self.renewer.lock_if_current() {
+            leases.remove(&self.renewer.protected_session);
+        }
     }
 }

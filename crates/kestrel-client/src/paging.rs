@@ -1,29 +1,61 @@
 //! Operations of the book that take one request per page.
 
 use kestrel_book::{
-    ListedOrder, Operation, OperationResult, OrderLister, RejectReason, Side, Symbol,
+    ClientOrderId, ListedOrder, Operation, OperationResult, OrderLister, RejectReason, Side, Symbol,
 };
+use tokio::sync::watch;
 
-use crate::{Error, Session, SessionId};
+use crate::{Error, Pending, RequestNumber, Session, SessionId, UnknownCause};
 
 impl Session {
     /// Cancels the session's resting orders that match `symbol` and `side`, and returns their count.
     ///
-    /// Each request cancels up to 1,024 orders, so some may have been canceled after an error. It is safe to repeat.
+    /// Each request cancels up to 1,024 orders, so an order that is submitted meanwhile may be canceled too. Once the
+    /// future has been polled, the client sends all of the requests, also after a timeout or if it is dropped.
     pub async fn cancel_orders(
         &self,
         symbol: Option<Symbol>,
         side: Option<Side>,
     ) -> Result<u64, Error> {
+        let create_operation = move |start| Operation::MassCancel {
+            symbol,
+            side,
+            start,
+        };
+        let first_page = self.submit(&create_operation(None))?;
+        let (progress, mut latest_number) = watch::channel(first_page.get_number());
+        let task = self
+            .clone()
+            .cancel_pages(first_page, create_operation, progress);
+        let task = self.client.get_tasks().spawn_task(task);
+
+        let timeout = self.client.get_options().request_timeout;
+        loop {
+            let number = *latest_number.borrow_and_update();
+            let change = tokio::time::timeout(timeout, latest_number.changed()).await;
+            if change
+                .map_err(|_| self.client.explain_timeout(number, timeout))?
+                .is_err()
+            {
+                let cause = UnknownCause::Closed;
+                return task
+                    .await
+                    .unwrap_or(Err(Error::OutcomeUnknown { number, cause }));
+            }
+        }
+    }
+
+    /// Continues the mass cancel whose first page is `pending`, and sends the number of each later one to `progress`.
+    async fn cancel_pages(
+        self,
+        mut pending: Pending,
+        create_operation: impl Fn(Option<ClientOrderId>) -> Operation,
+        progress: watch::Sender<RequestNumber>,
+    ) -> Result<u64, Error> {
         let mut start = None;
         let mut total_count = 0;
         loop {
-            let operation = Operation::MassCancel {
-                symbol,
-                side,
-                start,
-            };
-            let response = self.execute(&operation).await?;
+            let response = pending.await?;
             match response.decode()? {
                 OperationResult::MassCanceled {
                     canceled_count,
@@ -41,6 +73,8 @@ impl Session {
                 }
                 result => return Err(response.convert_to_error(&result)),
             }
+            pending = self.submit_unlimited(&create_operation(start))?;
+            progress.send_replace(pending.get_number());
         }
     }
 
@@ -52,7 +86,9 @@ impl Session {
         let mut lister = OrderLister::new(session);
         loop {
             let operations = lister.list_operations();
-            let requests = operations.iter().map(|operation| self.submit(operation));
+            let requests = operations
+                .iter()
+                .map(|operation| self.submit(operation).map(Pending::discard_on_drop));
             let mut responses = Vec::new();
             for mut pending in requests.collect::<Result<Vec<_>, _>>()? {
                 responses.push(pending.wait(timeout).await?);

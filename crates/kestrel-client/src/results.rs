@@ -10,6 +10,8 @@ use kestrel_protocol::ids::{RequestNumber, SessionId};
 use kestrel_protocol::request::SessionError;
 use tokio::sync::Notify;
 
+use crate::label_index::LabelIndex;
+use crate::labels::DeferredRequest;
 use crate::{Error, NotSent, Rejection, Response, UnknownCause};
 
 /// Why a session accepts no more requests.
@@ -78,6 +80,10 @@ impl SharedSession {
     pub fn end(&self, ending: Ending) {
         let mut results = self.lock_results();
         results.ending = Some(ending);
+        if let Some(request) = std::mem::take(&mut results.deferred).front() {
+            results.sent_through = results.sent_through.min(request.number.0 - 1);
+        }
+        results.wake_lookup_task();
         results
             .cells
             .iter_mut()
@@ -105,6 +111,8 @@ struct Cell {
     claim: Claim,
     response: Option<Response>,
     waker: Option<Waker>,
+    /// The client's own rejection of the request, which replaces the cluster's.
+    rejection: Option<Rejection>,
 }
 
 #[derive(Default)]
@@ -119,6 +127,10 @@ pub struct Results {
     cells: VecDeque<Cell>,
     pub is_closing: bool,
     pub ending: Option<Ending>,
+    pub labels: LabelIndex,
+    /// The latest requests, if the first of them waits for a lookup. They count toward `Tuning::backlog_max`.
+    pub deferred: VecDeque<DeferredRequest>,
+    lookup_waker: Option<Waker>,
 }
 
 impl Results {
@@ -129,6 +141,9 @@ impl Results {
         self.completed_through = last_number;
         self.sent_through = last_number;
         self.acknowledged_through = last_number - recovered_count as u64;
+        if last_number == 0 {
+            self.labels = LabelIndex::from_orders(Vec::new());
+        }
     }
 
     pub fn record_acknowledgement(&mut self, through: RequestNumber) {
@@ -174,8 +189,37 @@ impl Results {
         Ok(())
     }
 
-    pub fn add_request(&mut self) {
-        self.cells.push_back(Cell::default());
+    pub fn add_request(&mut self, rejection: Option<Rejection>) {
+        self.cells.push_back(Cell {
+            rejection,
+            ..Cell::default()
+        });
+    }
+
+    pub fn get_rejection(&mut self, number: RequestNumber) -> Option<Rejection> {
+        self.get_cell(number)?.rejection
+    }
+
+    pub fn set_rejection(&mut self, number: RequestNumber, rejection: Rejection) {
+        if let Some(cell) = self.get_cell(number) {
+            cell.rejection = Some(rejection);
+        }
+    }
+
+    /// Returns the number of the first deferred request, once all earlier requests have completed.
+    pub fn poll_deferred(&mut self, waker: &Waker) -> Poll<Option<RequestNumber>> {
+        let number = self.deferred.front().map(|request| request.number);
+        if number.is_some_and(|number| number.0 > self.completed_through + 1) {
+            self.lookup_waker = Some(waker.clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(number)
+    }
+
+    fn wake_lookup_task(&mut self) {
+        if let Some(waker) = self.lookup_waker.take() {
+            waker.wake();
+        }
     }
 
     fn get_cell(&mut self, number: RequestNumber) -> Option<&mut Cell> {
@@ -184,18 +228,22 @@ impl Results {
     }
 
     /// Stores the next response, and returns the task that waits for it.
-    pub fn complete(&mut self, response: Response) -> Option<Waker> {
+    pub fn complete(&mut self, mut response: Response) -> Option<Waker> {
         self.completed_through = response.number.0;
+        self.wake_lookup_task();
         let cell = self.get_cell(response.number)?;
+        response.rejection = cell.rejection.or(response.rejection);
         cell.response = Some(response).filter(|_| cell.claim != Claim::Released);
         let waker = cell.waker.take();
         self.remove_released();
         waker
     }
 
+    /// Returns the response, and leaves it with `claim`.
     pub fn poll_response(
         &mut self,
         number: RequestNumber,
+        claim: Claim,
         waker: &Waker,
     ) -> Poll<Result<Response, Error>> {
         let (ending, was_sent) = (self.ending, number.0 <= self.sent_through);
@@ -204,7 +252,8 @@ impl Results {
             .filter(|cell| cell.claim == Claim::Pending);
         let cell = cell.expect("a Pending is not polled after it has returned its response");
         if let Some(response) = cell.response.take() {
-            self.set_claim(number, Claim::Released);
+            cell.response = (claim != Claim::Released).then(|| response.clone());
+            self.set_claim(number, claim);
             return Poll::Ready(
                 response
                     .rejection
@@ -233,19 +282,19 @@ impl Results {
         }
     }
 
-    pub fn take_unclaimed(&mut self) -> Vec<Response> {
+    /// Returns the unclaimed responses, and changes their claim to `Claim::Pending`.
+    pub fn claim_unclaimed(&mut self) -> Vec<Response> {
         let unclaimed = self
             .cells
             .iter_mut()
             .filter(|cell| cell.claim == Claim::Unclaimed);
-        let responses = unclaimed.filter_map(|cell| {
-            cell.response
-                .take()
-                .inspect(|_| cell.claim = Claim::Released)
-        });
-        let responses = responses.collect();
-        self.remove_released();
-        responses
+        unclaimed
+            .filter_map(|cell| {
+                cell.response
+                    .clone()
+                    .inspect(|_| cell.claim = Claim::Pending)
+            })
+            .collect()
     }
 
     fn remove_released(&mut self) {

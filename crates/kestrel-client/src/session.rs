@@ -1,18 +1,19 @@
 //! A session of the async client, and the future of one request.
 
-use std::future::Future;
+use std::future::{Future, poll_fn};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use kestrel_protocol::client::{Acknowledgement, RequestOptions};
 use kestrel_protocol::ids::{RequestNumber, SessionId};
-use kestrel_protocol::request::SessionError;
+use kestrel_protocol::request::{OPERATION_BYTES_MAX, SessionError};
 
 use crate::background::Task;
+use crate::labels::{DeferredOperation, DeferredRequest};
 use crate::results::{Claim, Ending, Results, SharedSession};
-use crate::{Client, Error, Operation, Response};
+use crate::{Client, Error, NotSent, Operation, Rejection, Response, SubmitError};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
 ///
@@ -61,6 +62,15 @@ impl Session {
             .unwrap_or_default()
     }
 
+    /// Counts the recovered results as received, which acknowledges them in an `Acknowledgement::OnDelivery` session.
+    pub fn release_recovered(&self) {
+        if let Some(last) = self.get_recovered().last()
+            && self.shared.acknowledgement == Acknowledgement::OnDelivery
+        {
+            self.acknowledge(last.number);
+        }
+    }
+
     /// Returns the number that the next submitted request gets.
     pub fn get_next_number(&self) -> RequestNumber {
         self.shared.lock_results().get_next_number()
@@ -70,6 +80,14 @@ impl Session {
     /// the result goes to [`Self::take_unclaimed`].
     pub async fn execute(&self, operation: &impl Operation) -> Result<Response, Error> {
         self.submit(operation)?
+            .wait(self.client.get_options().request_timeout)
+            .await
+    }
+
+    /// Like [`Self::execute`], for a read: after a timeout, or if the future is dropped, its result is discarded.
+    pub async fn execute_query(&self, operation: &impl Operation) -> Result<Response, Error> {
+        let mut pending = self.submit(operation)?.discard_on_drop();
+        pending
             .wait(self.client.get_options().request_timeout)
             .await
     }
@@ -85,33 +103,96 @@ impl Session {
         operation: &T,
         mut options: RequestOptions,
     ) -> Result<Pending, Error> {
-        operation.validate()?;
         options.is_administrative |= T::IS_ADMINISTRATIVE;
+        let mut results = self.admit_submission(operation)?;
+        self.queue_request(&mut results, operation, options)
+    }
 
-        // The lock is held until the task is queued, so that the order of the queue is the order of the numbers.
-        let mut results = self.shared.lock_results();
-        let session_window = self
-            .client
-            .get_cluster()
-            .get_latest_membership()
-            .limits
-            .session_window;
-        results.check_submission(session_window, self.shared.acknowledgement)?;
-        let number = results.get_next_number();
+    /// Queues the next request of a lease or a mass cancel, even if the backlog is full. Its result is discarded on drop.
+    pub(crate) fn submit_unlimited(&self, operation: &impl Operation) -> Result<Pending, Error> {
+        let mut results = self.lock_open_results()?;
+        let pending = self.queue_request(&mut results, operation, RequestOptions::default())?;
+        Ok(pending.discard_on_drop())
+    }
+
+    /// Checks `operation` against every limit. The caller holds the lock until it has queued the request, so that the
+    /// order of the queue is the order of the numbers.
+    pub(crate) fn admit_submission(
+        &self,
+        operation: &impl Operation,
+    ) -> Result<MutexGuard<'_, Results>, Error> {
+        operation.validate()?;
+        self.client
+            .get_leases()
+            .check_submission(self.get_id(), operation)?;
+        let results = self.lock_open_results()?;
         self.client
             .get_mailbox()
-            .queue_submission(&self.shared, operation, options)?;
-        results.add_request();
-        Ok(Pending {
+            .check_backlog(results.deferred.len())?;
+        Ok(results)
+    }
+
+    fn lock_open_results(&self) -> Result<MutexGuard<'_, Results>, Error> {
+        let limits = self.client.get_cluster().get_latest_membership().limits;
+        let results = self.shared.lock_results();
+        results.check_submission(limits.session_window, self.shared.acknowledgement)?;
+        Ok(results)
+    }
+
+    fn queue_request(
+        &self,
+        results: &mut Results,
+        operation: &impl Operation,
+        options: RequestOptions,
+    ) -> Result<Pending, Error> {
+        if results.deferred.is_empty() {
+            self.client
+                .get_mailbox()
+                .queue_submission(&self.shared, operation, options)?;
+        } else {
+            let mut bytes = Vec::new();
+            operation.encode_into(&mut bytes);
+            if bytes.len() > OPERATION_BYTES_MAX {
+                return Err(NotSent::from(SubmitError::OperationTooLong(bytes.len())).into());
+            }
+            results.deferred.push_back(DeferredRequest {
+                number: results.get_next_number(),
+                operation: DeferredOperation::Encoded(bytes),
+                options,
+            });
+        }
+        Ok(self.add_pending(results, None))
+    }
+
+    pub(crate) fn add_pending(
+        &self,
+        results: &mut Results,
+        rejection: Option<Rejection>,
+    ) -> Pending {
+        let number = results.get_next_number();
+        results.add_request(rejection);
+        self.create_pending(number)
+    }
+
+    fn create_pending(&self, number: RequestNumber) -> Pending {
+        Pending {
             session: self.clone(),
             number,
-            is_finished: false,
-        })
+            claim_on_drop: Some(Claim::Unclaimed),
+        }
     }
 
     /// Withdraws an unfinished request. It then completes as `Rejection::Voided`, or, if it has executed, with its
     /// result and the receipt that it has asked for.
     pub fn void(&self, number: RequestNumber) {
+        let mut results = self.shared.lock_results();
+        if results
+            .deferred
+            .front()
+            .is_some_and(|request| request.number <= number)
+        {
+            return results.set_rejection(number, Rejection::Voided);
+        }
         self.client
             .get_mailbox()
             .queue_task(Task::Void(self.shared.clone(), number));
@@ -136,15 +217,8 @@ impl Session {
     pub async fn close(&self) -> Result<(), Error> {
         let ended = self.shared.ended.notified();
         let number = self.get_next_number();
-        let ending = {
-            let mut results = self.shared.lock_results();
-            if !std::mem::replace(&mut results.is_closing, true) {
-                self.client
-                    .get_mailbox()
-                    .queue_task(Task::Close(self.shared.clone()));
-            }
-            results.ending
-        };
+        self.begin_closing();
+        let ending = self.shared.lock_results().ending;
         let timeout = self.client.get_options().request_timeout;
         if ending.is_none() {
             _ = tokio::time::timeout(timeout, ended).await;
@@ -157,17 +231,42 @@ impl Session {
                 Ok(())
             }
             Some(ending) => Err(ending.to_open_error()),
-            None => Err(Error::OutcomeUnknown {
-                number,
-                cause: self.client.explain_timeout(timeout),
-            }),
+            None => Err(self.client.explain_timeout(number, timeout)),
+        }
+    }
+
+    /// The session closes after its submitted requests, without any further call.
+    pub(crate) fn begin_closing(&self) {
+        let mut results = self.shared.lock_results();
+        if !std::mem::replace(&mut results.is_closing, true) && results.deferred.is_empty() {
+            self.client
+                .get_mailbox()
+                .queue_task(Task::Close(self.shared.clone()));
         }
     }
 
     /// Returns the results that have arrived for requests whose [`Pending`] was dropped or whose [`Self::execute`]
     /// timed out. They are not acknowledged before this call.
     pub fn take_unclaimed(&self) -> Vec<Response> {
-        self.update_results(Results::take_unclaimed)
+        let release_response = |(response, pending): (Response, Pending)| {
+            pending.discard();
+            response
+        };
+        self.claim_unclaimed()
+            .into_iter()
+            .map(release_response)
+            .collect()
+    }
+
+    /// Like [`Self::take_unclaimed`], but a result counts as received only after [`Pending::discard`]. Dropping its
+    /// `Pending` makes it unclaimed again.
+    pub fn claim_unclaimed(&self) -> Vec<(Response, Pending)> {
+        let responses = self.shared.lock_results().claim_unclaimed();
+        let attach_pending = |response: Response| {
+            let pending = self.create_pending(response.number);
+            (response, pending)
+        };
+        responses.into_iter().map(attach_pending).collect()
     }
 
     /// Applies `update`, and acknowledges the results that it has released.
@@ -189,7 +288,8 @@ impl Session {
 pub struct Pending {
     session: Session,
     number: RequestNumber,
-    is_finished: bool,
+    /// `None` once it has returned the result.
+    claim_on_drop: Option<Claim>,
 }
 
 impl Pending {
@@ -201,12 +301,17 @@ impl Pending {
     /// Waits up to `timeout`. After `UnknownCause::Timeout` or `UnknownCause::Overload` it may be called again.
     pub async fn wait(&mut self, timeout: Duration) -> Result<Response, Error> {
         let result = tokio::time::timeout(timeout, &mut *self).await;
-        result.unwrap_or_else(|_| {
-            Err(Error::OutcomeUnknown {
-                number: self.number,
-                cause: self.session.client.explain_timeout(timeout),
-            })
-        })
+        result.unwrap_or_else(|_| Err(self.session.client.explain_timeout(self.number, timeout)))
+    }
+
+    /// Like [`Self::wait`], but the result counts as received only after [`Self::discard`].
+    pub async fn peek_result(&mut self, timeout: Duration) -> Result<Response, Error> {
+        let result = poll_fn(|context| {
+            let mut results = self.session.shared.lock_results();
+            results.poll_response(self.number, Claim::Pending, context.waker())
+        });
+        let result = tokio::time::timeout(timeout, result).await;
+        result.unwrap_or_else(|_| Err(self.session.client.explain_timeout(self.number, timeout)))
     }
 
     /// See [`Session::void`].
@@ -216,8 +321,12 @@ impl Pending {
 
     /// Gives up the result, so that it is acknowledged when it arrives.
     pub fn discard(self) {
-        self.session
-            .update_results(|results| results.set_claim(self.number, Claim::Released));
+        drop(self.discard_on_drop());
+    }
+
+    pub(crate) fn discard_on_drop(mut self) -> Self {
+        self.claim_on_drop = Some(Claim::Released);
+        self
     }
 }
 
@@ -225,21 +334,21 @@ impl Future for Pending {
     type Output = Result<Response, Error>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let output = self
-            .session
-            .update_results(|results| results.poll_response(self.number, context.waker()));
-        self.is_finished = output.is_ready();
+        let output = self.session.update_results(|results| {
+            results.poll_response(self.number, Claim::Released, context.waker())
+        });
+        if output.is_ready() {
+            self.claim_on_drop = None;
+        }
         output
     }
 }
 
 impl Drop for Pending {
     fn drop(&mut self) {
-        if !self.is_finished {
+        if let Some(claim) = self.claim_on_drop {
             self.session
-                .shared
-                .lock_results()
-                .set_claim(self.number, Claim::Unclaimed);
+                .update_results(|results| results.set_claim(self.number, claim));
         }
     }
 }

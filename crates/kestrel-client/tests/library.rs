@@ -3,6 +3,8 @@
 #[allow(dead_code, reason = "each user of the fixture needs a part of it")]
 #[path = "../../kestrel-replica/tests/server/fixture.rs"]
 mod fixture;
+#[path = "library/leases.rs"]
+mod leases;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -9,7 +9,15 @@ with kestrel.connect("demo", client_id=0) as client:
 
 from . import aio
 from .blocking import Client, DepthFeed, Pending, Session, Stream, connect
-from .errors import ConfigurationError, KestrelError, NotSentError, OutcomeUnknownError, RejectedError, StreamError
+from .errors import (
+    ConfigurationError,
+    KestrelError,
+    LeaseLostError,
+    NotSentError,
+    OutcomeUnknownError,
+    RejectedError,
+    StreamError,
+)
 from .events import (
     Cancellation,
     CopiedRequest,
@@ -43,6 +51,7 @@ __all__ = [
     "Execution",
     "KestrelError",
     "KillSwitch",
+    "LeaseLostError",
     "MarketStatus",
     "MarketUpdate",
     "NewOrder",

@@ -1,15 +1,12 @@
 """The methods that never wait, which the blocking and the asyncio interface share."""
 
 import time
-from collections import deque
 from datetime import datetime, timedelta
-from decimal import Decimal
 from os import PathLike
 from typing import Literal, TypeAlias
 
 from . import _native
-from ._decoding import EPOCH, MICROSECOND, decode_record, decode_response, decode_update
-from .events import Event, Update
+from ._decoding import EPOCH, MICROSECOND, decode_stream_timestamp
 from .operations import Side
 from .results import DepthLevel, Response
 
@@ -42,19 +39,10 @@ def encode_expiry(expiry: Expiry) -> int | None:
 class BaseClient:
     def __init__(self, client: _native.Client) -> None:
         self._client = client
-        # The client holds them, because a lease that is garbage-collected lapses.
-        self._leases: dict[int, _native.Lease] = {}
 
-    def _check_lease(self, session_id: int, renewal_session_id: int) -> None:
-        if session_id == renewal_session_id:
-            raise ValueError(f"renewal_session_id must differ from the session's id, {session_id}")
-        if session_id in self._leases:
-            raise ValueError(f"cancel on disconnect is already armed for session {session_id}")
-
-    def _take_lease(self, session_id: int) -> _native.Lease:
-        if session_id not in self._leases:
-            raise ValueError(f"cancel on disconnect is not armed for session {session_id}")
-        return self._leases.pop(session_id)
+    def check_cancel_on_disconnect(self, session_id: int) -> None:
+        """Raise `LeaseLostError` if a renewal has found the lease of `session_id` lost."""
+        self._client.check_lease(session_id)
 
     def get_overload(self) -> str | None:
         """Return the limit for which the primary has refused this client within two seconds. The client retries."""
@@ -74,11 +62,11 @@ class BaseSession:
 
     def get_recovered(self) -> list[Response]:
         """Return the results that an earlier process had not acknowledged. Its later requests never execute."""
-        return [decode_response(fields) for fields in self._session.get_recovered()]
+        return self._session.get_recovered()
 
     def take_unclaimed(self) -> list[Response]:
         """Return the results that have arrived after `execute` ended, or after their `Pending` was deleted."""
-        return [decode_response(fields) for fields in self._session.take_unclaimed()]
+        return self._session.take_unclaimed().output
 
     def void(self, number: int) -> None:
         """Withdraw request `number`. It is rejected as `voided`, unless it has already executed."""
@@ -113,66 +101,28 @@ class BasePending:
 class BaseStream:
     def __init__(self, stream: _native.Stream) -> None:
         self._stream = stream
-        # The update whose `_unread_events` an iteration has yet to return.
-        self._update = Update([], stream.start_cursor, None)
-        self._unread_events: deque[Event] = deque()
-        self._resume_cursor = stream.start_cursor
 
     def get_resume_cursor(self) -> str:
         """Return the `start` of a subscription that continues after the events which this stream has returned."""
-        return self._resume_cursor
+        return self._stream.get_resume_cursor()
+
+    def get_timestamp(self) -> datetime | None:
+        """Return the batch time up to which all events have been returned. A read of an idle stream advances it."""
+        return decode_stream_timestamp(self._stream.get_timestamp_us())
 
     def close(self) -> None:
         """End the subscription, and an iteration that is waiting for it."""
         self._stream.close()
-        self._unread_events.clear()
-
-    def _store_update(self, fields: "_native._UpdateFields | None") -> bool:
-        """Return whether there was an update."""
-        if fields is None:
-            return False
-        self._update = decode_update(fields)
-        self._unread_events.extend(self._update.events)
-        if not self._unread_events:
-            self._resume_cursor = self._update.resume_cursor
-        return True
-
-    def _take_event(self) -> Event:
-        event = self._unread_events.popleft()
-        self._resume_cursor = event.resume_cursor
-        return event
-
-    def _take_update(self) -> Update:
-        update = Update(list(self._unread_events), self._update.resume_cursor, self._update.timestamp)
-        self._unread_events.clear()
-        self._resume_cursor = update.resume_cursor
-        return update
 
 
 class BaseDepthFeed:
-    def __init__(self, feed: _native.DepthFeed, snapshot: "_native._DepthSnapshot") -> None:
+    def __init__(self, feed: _native.DepthFeed) -> None:
         self._feed = feed
-        self._position, bids, asks = snapshot
-        self._levels: dict[Side, dict[Decimal, DepthLevel]] = {"buy": {}, "sell": {}}
-        updates = [{"side": "buy", "level": level} for level in bids]
-        self._apply_updates((self._position, updates + [{"side": "sell", "level": level} for level in asks]))
 
     def get_position(self) -> int:
         """Return the position at which the levels hold."""
-        return self._position
+        return self._feed.get_position()
 
     def list_levels(self, side: Side) -> list[DepthLevel]:
         """Return all levels of `side`, best first."""
-        return sorted(self._levels[side].values(), key=lambda level: level.price, reverse=side == "buy")
-
-    def _apply_updates(self, fields: "_native._DepthUpdates | None") -> list[tuple[Side, DepthLevel]]:
-        if fields is None:
-            return []
-        self._position, updates = fields
-        changes = [(update["side"], decode_record(DepthLevel, update["level"])) for update in updates]
-        for side, level in changes:
-            if level.order_count:
-                self._levels[side][level.price] = level
-            else:
-                self._levels[side].pop(level.price, None)
-        return changes
+        return self._feed.list_levels(side)

@@ -69,9 +69,19 @@ def decode_record(record_class: type[_T], fields: Mapping[str, Any]) -> _T:
     return record_class(*values)
 
 
-def decode_response(fields: "_native._ResponseFields") -> results.Response:
-    number, position, reject_reason, quantities = fields
-    return results.Response(number, position, reject_reason, results.Quantities(**quantities) if quantities else None)
+def decode_response(
+    number: int,
+    position: int | None,
+    reject_reason: str | None,
+    quantities: Mapping[str, int] | None,
+    receipt: bytes | None,
+) -> results.Response:
+    decoded_quantities = results.Quantities(**quantities) if quantities else None
+    return results.Response(number, position, reject_reason, decoded_quantities, receipt)
+
+
+def decode_level(fields: Mapping[str, Any]) -> results.DepthLevel:
+    return decode_record(results.DepthLevel, fields)
 
 
 def _decode_time_in_force(value: str | Mapping[str, Any]) -> str:
@@ -123,22 +133,27 @@ def _decode_request(position: int, resume_cursor: str, request: Mapping[str, Any
     )
 
 
-def _decode_event(position: int, resume_cursor: str, variant: Mapping[str, Any]) -> Any:
+def decode_event(
+    position: int, resume_cursor: str, variant: Mapping[str, Any], labels: tuple[str | None, str | None]
+) -> Any:
     """Return the `Event` for a variant of the book's `EventKind` or `CopiedChange`."""
     ((kind, content),) = variant.items()
     if event_class := _EVENT_CLASSES.get(kind):
-        return decode_record(event_class, {**content, "position": position, "resume_cursor": resume_cursor})
+        content.update(position=position, resume_cursor=resume_cursor, cl_ord_id=labels[0], account=labels[1])
+        return decode_record(event_class, content)
     if kind == "market_status":
         return events.MarketUpdate(position, resume_cursor, decode_record(results.MarketStatus, content))
     if kind == "drop_copy":
-        change = _decode_event(position, resume_cursor, content["change"])
+        change = decode_event(position, resume_cursor, content["change"], labels)
         return events.DropCopy(position, resume_cursor, content["client"], change)
     if kind == "request":
         return _decode_request(position, resume_cursor, content)
     return events.OtherEvent(position, resume_cursor, kind, content)
 
 
-def decode_update(fields: "_native._UpdateFields") -> events.Update:
-    encoded_events, resume_cursor, timestamp_us = fields
-    decoded_events = [_decode_event(event["position"], cursor, event["kind"]) for cursor, event in encoded_events]
-    return events.Update(decoded_events, resume_cursor, _decode_timestamp(timestamp_us) if timestamp_us else None)
+def decode_stream_timestamp(timestamp_us: int) -> datetime | None:
+    return _decode_timestamp(timestamp_us) if timestamp_us else None
+
+
+def decode_update(decoded_events: list[events.Event], resume_cursor: str, timestamp_us: int) -> events.Update:
+    return events.Update(decoded_events, resume_cursor, decode_stream_timestamp(timestamp_us))

@@ -18,7 +18,15 @@ class _Waiters:
         self.futures: dict[int, asyncio.Future[None]] = {}
 
     def wake_calls(self) -> None:
-        for token in self.notifier.take_tokens():
+        try:
+            self._resolve_futures(self.notifier.take_tokens())
+        except BaseException:
+            # A signal handler has interrupted the loop, and the remaining tokens are lost.
+            self._resolve_futures(list(self.futures))
+            raise
+
+    def _resolve_futures(self, tokens: list[int]) -> None:
+        for token in tokens:
             future = self.futures.get(token)
             if future is not None and not future.done():
                 future.set_result(None)
@@ -38,10 +46,15 @@ async def await_call(call: _native.Call[_T]) -> _T:
 
     token = next(_tokens)
     try:
-        while (output := call.poll(waiters.notifier, token)) is None:
-            waiters.futures[token] = future = loop.create_future()
-            await future
+        call.set_notifier(waiters.notifier, token)
+        while (output := call.ready_output) is None:
+            try:
+                waiters.futures[token] = future = loop.create_future()
+                await future
+            finally:
+                waiters.futures.pop(token, None)
+        # No function may be called from here on: a signal handler could run after it, and `output` would be lost.
         return output[0]
     finally:
-        waiters.futures.pop(token, None)
-        call.close()
+        # Otherwise a traceback would keep the call, and with it a stream's lock or an unclaimed result.
+        del call

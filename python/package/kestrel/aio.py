@@ -38,7 +38,7 @@ class Pending(BasePending):
 
     async def wait(self, timeout: float | None = None) -> OrderResult:  # noqa: ASYNC109
         """Return the result, or raise `OutcomeUnknownError` after `timeout` seconds. It may be called again."""
-        return OrderResult(*await await_call(self._pending.wait(timeout)))
+        return await await_call(self._pending.wait(timeout))
 
     def __await__(self) -> Generator[Any, None, OrderResult]:
         return self.wait().__await__()
@@ -49,7 +49,7 @@ class DepthFeed(BaseDepthFeed):
 
     async def read_updates(self, timeout: float = math.inf) -> list[tuple[Side, DepthLevel]]:  # noqa: ASYNC109
         """Wait for changes, apply them and return them. The list is empty after `timeout` seconds."""
-        return self._apply_updates(await await_call(self._feed.read_updates(timeout)))
+        return await await_call(self._feed.read_updates(timeout))
 
 
 class Session(BaseSession):
@@ -57,7 +57,7 @@ class Session(BaseSession):
 
     async def execute(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> OrderResult:
         """Submit `operation`, and wait up to `request_timeout`. A later result goes to `take_unclaimed`."""
-        return OrderResult(*await await_call(self._session.execute(operation, encode_expiry(expiry), needs_receipt)))
+        return await await_call(self._session.submit(operation, encode_expiry(expiry), needs_receipt).wait(None))
 
     def submit(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> Pending:
         """Queue `operation` without waiting. Requests execute in the order of these calls."""
@@ -80,7 +80,7 @@ class Session(BaseSession):
 
     async def join_depth(self, symbol: str) -> DepthFeed:
         """Return the whole depth at one position, from which it follows the stream."""
-        return DepthFeed(*(await await_call(self._session.join_depth(symbol))))
+        return DepthFeed(await await_call(self._session.join_depth(symbol)))
 
     async def get_market_status(self) -> MarketStatus:
         return decode_market_status(await await_call(self._session.get_market()))
@@ -97,25 +97,25 @@ class Session(BaseSession):
 class Stream(BaseStream):
     """The final events of one topic, in order and without gaps. It has one reader; any task may close it."""
 
-    async def _fetch_update(self, seconds: float) -> bool:
+    async def _yield_to_tasks(self) -> None:
         # A stream that is catching up never waits, and would otherwise keep the other tasks from running.
-        await asyncio.sleep(0)
-        return self._store_update(await await_call(self._stream.read_update(seconds)))
+        if not self._stream.has_unread_events():
+            await asyncio.sleep(0)
 
     async def read_update(self, timeout: float = math.inf) -> Update | None:  # noqa: ASYNC109
         """Return the next events, or `None` after `timeout` seconds or once the stream is closed."""
-        if self._unread_events or await self._fetch_update(timeout):
-            return self._take_update()
-        return None
+        await self._yield_to_tasks()
+        return await await_call(self._stream.read_update(timeout))
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Event:
-        while not self._unread_events:
-            if not await self._fetch_update(math.inf):
-                raise StopAsyncIteration
-        return self._take_event()
+        await self._yield_to_tasks()
+        event = await await_call(self._stream.read_event())
+        if event is None:
+            raise StopAsyncIteration
+        return event
 
     async def __aenter__(self) -> Self:
         return self
@@ -136,23 +136,20 @@ class Client(BaseClient):
         return Stream(await await_call(self._client.subscribe(topic, start)))
 
     async def arm_cancel_on_disconnect(
-        self, session_id: int, renewal_session_id: int, lease_seconds: float = 0
+        self, session_id: int, renewal_session_id: int | None = None, lease_seconds: float = 0
     ) -> None:
         """Have the book cancel the orders of `session_id` once this client has been silent for `lease_seconds`.
 
-        The book raises that to its minimum, 7 s by default. A thread renews the lease in `renewal_session_id`.
+        The book raises that to its minimum, 7 s by default. A thread renews the lease. `renewal_session_id` is ignored.
         """
-        self._check_lease(session_id, renewal_session_id)
-        renewal_session = await await_call(self._client.open_session(renewal_session_id, False))
-        self._leases[session_id] = await await_call(renewal_session.start_lease(session_id, lease_seconds))
+        await await_call(self._client.arm_lease(session_id, lease_seconds))
 
     async def disarm_cancel_on_disconnect(self, session_id: int, *, cancels_orders: bool = False) -> None:
-        """End the lease. After an error it may still be armed, and then lapses."""
-        (await await_call(self._take_lease(session_id).end(cancels_orders)))
+        """End the lease. The client keeps sending that request after a timeout or an interruption."""
+        await await_call(self._client.end_lease(session_id, cancels_orders))
 
     async def close(self) -> None:
         """Disconnect. Unfinished requests raise `OutcomeUnknownError`, and the sessions can be resumed."""
-        self._leases.clear()
         await await_call(self._client.close())
 
     async def __aenter__(self) -> Self:

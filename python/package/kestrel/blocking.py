@@ -33,7 +33,7 @@ class Pending(BasePending):
 
         The default is the client's `request_timeout`.
         """
-        return OrderResult(*self._pending.wait(timeout).wait())
+        return self._pending.wait(timeout).output
 
 
 class DepthFeed(BaseDepthFeed):
@@ -41,7 +41,7 @@ class DepthFeed(BaseDepthFeed):
 
     def read_updates(self, timeout: float = math.inf) -> list[tuple[Side, DepthLevel]]:
         """Wait for changes, apply them and return them. The list is empty after `timeout` seconds."""
-        return self._apply_updates(self._feed.read_updates(timeout).wait())
+        return self._feed.read_updates(timeout).output
 
 
 class Session(BaseSession):
@@ -49,7 +49,7 @@ class Session(BaseSession):
 
     def execute(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> OrderResult:
         """Submit `operation`, and wait up to `request_timeout`. A later result goes to `take_unclaimed`."""
-        return OrderResult(*self._session.execute(operation, encode_expiry(expiry), needs_receipt).wait())
+        return self._session.submit(operation, encode_expiry(expiry), needs_receipt).wait(None).output
 
     def submit(self, operation: Operation, *, expiry: Expiry = None, needs_receipt: bool = False) -> Pending:
         """Queue `operation` without waiting. It is rejected as `expired` unless it is ordered before `expiry`."""
@@ -57,32 +57,32 @@ class Session(BaseSession):
 
     def cancel_orders(self, symbol: str | None = None, side: Side | None = None) -> int:
         """Cancel the session's resting orders that match, and return their count."""
-        return self._session.cancel_orders(symbol, side).wait()
+        return self._session.cancel_orders(symbol, side).output
 
     def list_orders(self, session_id: int | None = None) -> list[Order]:
         """Return the resting orders of this session, or of another of the client's, oldest first."""
-        return [decode_order(order) for order in self._session.list_orders(session_id).wait()]
+        return [decode_order(order) for order in self._session.list_orders(session_id).output]
 
     def get_depth(
         self, symbol: str, *, bids_below: PriceLike | None = None, asks_above: PriceLike | None = None
     ) -> Depth:
         """Return the best price levels, or those beyond the given prices."""
-        return decode_record(Depth, self._session.get_depth(symbol, bids_below, asks_above).wait()["Depth"])
+        return decode_record(Depth, self._session.get_depth(symbol, bids_below, asks_above).output["Depth"])
 
     def join_depth(self, symbol: str) -> DepthFeed:
         """Return the whole depth at one position, from which it follows the stream."""
-        return DepthFeed(*self._session.join_depth(symbol).wait())
+        return DepthFeed(self._session.join_depth(symbol).output)
 
     def get_market_status(self) -> MarketStatus:
-        return decode_market_status(self._session.get_market().wait())
+        return decode_market_status(self._session.get_market().output)
 
     def set_kill_switch(self, is_engaged: bool, *, covers_client: bool = False) -> None:
         """Cancel the orders of this session, or of the whole client, and refuse new ones until it is released."""
-        self._session.set_kill_switch(is_engaged, covers_client).wait()
+        _ = self._session.set_kill_switch(is_engaged, covers_client).output
 
     def close(self) -> None:
         """Wait for the submitted requests, and remove the session from the cluster. Its resting orders stay."""
-        self._session.close().wait()
+        _ = self._session.close().output
 
 
 class Stream(BaseStream):
@@ -90,18 +90,16 @@ class Stream(BaseStream):
 
     def read_update(self, timeout: float = math.inf) -> Update | None:
         """Return the next events, or `None` after `timeout` seconds or once the stream is closed."""
-        if self._unread_events or self._store_update(self._stream.read_update(timeout).wait()):
-            return self._take_update()
-        return None
+        return self._stream.read_update(timeout).output
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Event:
-        while not self._unread_events:
-            if not self._store_update(self._stream.read_update(math.inf).wait()):
-                raise StopIteration
-        return self._take_event()
+        event = self._stream.read_event().output
+        if event is None:
+            raise StopIteration
+        return event
 
     def __enter__(self) -> Self:
         return self
@@ -115,29 +113,28 @@ class Client(BaseClient):
 
     def open_session(self, session_id: int, *, acknowledgement: Acknowledgement = "on-delivery") -> Session:
         """Open a session, or resume it and shut out the process that used it before."""
-        return Session(self._client.open_session(session_id, is_explicit(acknowledgement)).wait())
+        return Session(self._client.open_session(session_id, is_explicit(acknowledgement)).output)
 
     def subscribe(self, topic: Topic, start: str = "latest") -> Stream:
         """Follow `topic` from `latest`, `earliest` or a `resume_cursor`."""
-        return Stream(self._client.subscribe(topic, start).wait())
+        return Stream(self._client.subscribe(topic, start).output)
 
-    def arm_cancel_on_disconnect(self, session_id: int, renewal_session_id: int, lease_seconds: float = 0) -> None:
+    def arm_cancel_on_disconnect(
+        self, session_id: int, renewal_session_id: int | None = None, lease_seconds: float = 0
+    ) -> None:
         """Have the book cancel the orders of `session_id` once this client has been silent for `lease_seconds`.
 
-        The book raises that to its minimum, 7 s by default. A thread renews the lease in `renewal_session_id`.
+        The book raises that to its minimum, 7 s by default. A thread renews the lease. `renewal_session_id` is ignored.
         """
-        self._check_lease(session_id, renewal_session_id)
-        renewal_session = self._client.open_session(renewal_session_id, False).wait()
-        self._leases[session_id] = renewal_session.start_lease(session_id, lease_seconds).wait()
+        _ = self._client.arm_lease(session_id, lease_seconds).output
 
     def disarm_cancel_on_disconnect(self, session_id: int, *, cancels_orders: bool = False) -> None:
-        """End the lease. After an error it may still be armed, and then lapses."""
-        self._take_lease(session_id).end(cancels_orders).wait()
+        """End the lease. The client keeps sending that request after a timeout or an interruption."""
+        _ = self._client.end_lease(session_id, cancels_orders).output
 
     def close(self) -> None:
         """Disconnect. Unfinished requests raise `OutcomeUnknownError`, and the sessions can be resumed."""
-        self._leases.clear()
-        self._client.close().wait()
+        _ = self._client.close().output
 
     def __enter__(self) -> Self:
         return self

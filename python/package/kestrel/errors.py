@@ -16,11 +16,16 @@ class NotSentError(KestrelError):
     """The request never left this process. It is safe to submit it again."""
 
 
+class LeaseLostError(NotSentError):
+    """Cancel on disconnect has lapsed or has been taken over. Reconcile the session's orders, and arm it again."""
+
+
 class RejectedError(KestrelError):
     """The cluster's answer is final, and the request had no effect.
 
-    `reason` is one of the book's reasons, such as `unknown_order`, or `expired`, `voided`, `over_limit` or
-    `session_refused`. `position` and `receipt` exist only for an order, cancel or replace that the book rejected.
+    `reason` is one of the book's reasons, such as `unknown_order`, or `expired`, `voided`, `over_limit`,
+    `session_refused`, `duplicate_cl_ord_id` or `invalid_labels`.
+    `position` and `receipt` exist only for an order, cancel or replace that the book rejected.
     """
 
     def __init__(self, message: str, reason: str, position: int | None = None, receipt: bytes | None = None) -> None:

@@ -37,6 +37,8 @@ class Execution(Event):
     # The same on both sides, in the `Trade` and in the export. A fill from before the upgrade from 0.1.0 has none.
     trade_id: str | None = None
     is_short_sale: bool = False
+    cl_ord_id: str | None = None
+    account: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +55,8 @@ class Cancellation(Event):
     cumulative_quantity: int
     # mass_cancel, self_trade_prevention, firm, expired, disconnect or kill_switch
     reason: str
+    cl_ord_id: str | None = None
+    account: str | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,7 +128,7 @@ class OtherEvent(Event):
 
 @dataclass(frozen=True, slots=True)
 class Update:
-    """The topic's next events. Without any, it reports progress, which an idle stream does once a second."""
+    """The topic's next events. There is at least one."""
 
     events: list[Event]
     resume_cursor: str

@@ -17,6 +17,7 @@ class _Identifiers:
     # Any 64-bit number that is not resting in the session. The default is the request's number, which never repeats.
     client_order_id: int | None = None
     # The firm's own id and account, as in FIX tags 11 and 1. The trade record shows them. `account` needs `cl_ord_id`.
+    # No two resting orders of a session have the same `cl_ord_id`.
     cl_ord_id: str | None = None
     account: str | None = None
 
@@ -52,7 +53,8 @@ class Cancel(_Identifiers):
 class Replace(_Identifiers):
     """Gives a resting order a new id, open quantity and price.
 
-    It has a `cl_ord_id` if and only if the order has one, and then also sets `account` and `is_post_only` anew.
+    It has a `cl_ord_id` if and only if the order has one, and then also sets `is_post_only` anew. The order keeps its
+    account if `account` is `None`, and loses it if that is empty.
     """
 
     _KIND: ClassVar[str] = "replace"

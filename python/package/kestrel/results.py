@@ -45,6 +45,8 @@ class Response:
     reject_reason: str | None
     # `None` unless it was an accepted order, cancel or replace.
     quantities: Quantities | None
+    # That of an unclaimed request with `needs_receipt`.
+    receipt: bytes | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,218 @@
+//! Applies the rules of FIX to the labels of a session's orders: no two resting orders share a `cl_ord_id`, and a
+//! replace keeps the account.
+//!
+//! The book does not interpret tags, so the client decides from a [`LabelIndex`]. Where that is not certain, the request
+//! and its successors are *deferred* while a task reads the book. They have their numbers meanwhile.
+
+use std::future::poll_fn;
+use std::time::Duration;
+
+use kestrel_book::{
+    ClientOrderId, ExtendedOperation, ListedOrder, Operation, OperationResult, RejectReason,
+    TaggedOperation,
+};
+use kestrel_protocol::ids::Timestamp;
+
+use crate::background::Task;
+use crate::label_index::{LabelIndex, Lookup};
+use crate::results::Results;
+use crate::{
+    Acknowledgement, Error, NotSent, Pending, RawOperation, Rejection, RequestNumber,
+    RequestOptions, Session, SessionId,
+};
+
+/// Lookups use the session's id plus this offset, modulo 2^32, so that they take no request number from the orders.
+const LOOKUP_SESSION_OFFSET: u32 = 2_200_000_000;
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub enum DeferredOperation {
+    Encoded(Vec<u8>),
+    Labeled {
+        request: TaggedOperation,
+        keeps_account: bool,
+    },
+}
+
+impl DeferredOperation {
+    fn find_lookup(&self, index: &LabelIndex) -> Option<Lookup> {
+        match self {
+            Self::Encoded(_) => None,
+            Self::Labeled {
+                request,
+                keeps_account,
+            } => index.find_lookup(request, *keeps_account),
+        }
+    }
+}
+
+pub struct DeferredRequest {
+    pub number: RequestNumber,
+    pub operation: DeferredOperation,
+    pub options: RequestOptions,
+}
+
+impl Session {
+    /// Like [`Self::submit_with`], for a request whose tag holds [`kestrel_book::OrderLabels`]. All labeled orders of
+    /// the session must use it.
+    ///
+    /// A new order or a replace completes as [`Rejection::DuplicateClOrdId`] if another order of the session rests
+    /// with its `cl_ord_id`. With `keeps_account`, a replace gets the account of its order.
+    pub fn submit_labeled(
+        &self,
+        request: TaggedOperation,
+        keeps_account: bool,
+        options: RequestOptions,
+    ) -> Result<Pending, Error> {
+        let extended = ExtendedOperation::Tagged(request.clone());
+        if !matches!(request.operation, Operation::New(_) | Operation::Replace(_)) {
+            return self.submit_with(&extended, options);
+        }
+
+        let mut results = self.admit_submission(&extended)?;
+        let request = DeferredRequest {
+            number: results.get_next_number(),
+            operation: DeferredOperation::Labeled {
+                request,
+                keeps_account,
+            },
+            options,
+        };
+        let mut rejection = None;
+        if !results.deferred.is_empty() {
+            results.deferred.push_back(request);
+        } else if let Some(lookup) = request.operation.find_lookup(&results.labels) {
+            results.deferred.push_back(request);
+            self.client
+                .get_tasks()
+                .spawn_task(self.clone().run_lookups(lookup));
+        } else {
+            rejection = self.send_request(&mut results.labels, request, None)?;
+        }
+        Ok(self.add_pending(&mut results, rejection))
+    }
+
+    /// Queues `request`, and returns `rejection` or that of `index`. A rejected request must consume its number and
+    /// have no effect, so it is sent with an expiry in the past.
+    fn send_request(
+        &self,
+        index: &mut LabelIndex,
+        mut request: DeferredRequest,
+        mut rejection: Option<Rejection>,
+    ) -> Result<Option<Rejection>, NotSent> {
+        let bytes = match request.operation {
+            DeferredOperation::Encoded(bytes) => bytes,
+            DeferredOperation::Labeled {
+                mut request,
+                keeps_account,
+            } => {
+                rejection =
+                    rejection.or_else(|| index.admit_request(&mut request, keeps_account).err());
+                ExtendedOperation::Tagged(request).encode()
+            }
+        };
+        if rejection.is_some() {
+            request.options.expiry = Some(Timestamp(0));
+        }
+        self.client.get_mailbox().queue_submission(
+            &self.shared,
+            &RawOperation(&bytes),
+            request.options,
+        )?;
+        Ok(rejection)
+    }
+
+    /// Sends the deferred request `resolved_number`, whose lookup has been applied, and its successors up to the first
+    /// that needs a lookup. Returns that lookup.
+    fn send_deferred(
+        &self,
+        results: &mut Results,
+        resolved_number: RequestNumber,
+    ) -> Option<Lookup> {
+        while let Some(request) = results.deferred.pop_front() {
+            let number = request.number;
+            let rejection = results.get_rejection(number);
+            if number != resolved_number
+                && rejection.is_none()
+                && let Some(lookup) = request.operation.find_lookup(&results.labels)
+            {
+                results.deferred.push_front(request);
+                return Some(lookup);
+            }
+            // It fails only if the client is closed, which resolves every request.
+            if let Ok(Some(rejection)) = self.send_request(&mut results.labels, request, rejection)
+            {
+                results.set_rejection(number, rejection);
+            }
+        }
+        if results.is_closing {
+            self.client
+                .get_mailbox()
+                .queue_task(Task::Close(self.shared.clone()));
+        }
+        None
+    }
+
+    /// Runs until no request is deferred. The first one needs `lookup`.
+    async fn run_lookups(self, mut lookup: Lookup) {
+        while let Some(number) =
+            poll_fn(|context| self.shared.lock_results().poll_deferred(context.waker())).await
+        {
+            match self.read_orders(&lookup).await {
+                Ok(orders) => self
+                    .shared
+                    .lock_results()
+                    .labels
+                    .apply_lookup(lookup, orders),
+                Err(Error::Rejected(rejection)) => {
+                    self.shared.lock_results().set_rejection(number, rejection)
+                }
+                Err(_) => {
+                    tokio::time::sleep(LOOKUP_RETRY_DELAY).await;
+                    continue;
+                }
+            }
+            match self.send_deferred(&mut self.shared.lock_results(), number) {
+                Some(next_lookup) => lookup = next_lookup,
+                None => return,
+            }
+        }
+    }
+
+    async fn read_orders(&self, lookup: &Lookup) -> Result<Vec<ListedOrder>, Error> {
+        let reader_id = SessionId(self.get_id().0.wrapping_add(LOOKUP_SESSION_OFFSET));
+        let reader = self
+            .client
+            .open_session(reader_id, Acknowledgement::OnDelivery)
+            .await?;
+        let orders = match lookup {
+            Lookup::AllOrders => reader.list_orders(self.get_id()).await,
+            Lookup::Orders(ids) => reader.find_orders(self.get_id(), ids).await,
+        };
+        reader.begin_closing();
+        orders
+    }
+
+    /// Returns the orders with `ids` that rest in `session`.
+    async fn find_orders(
+        &self,
+        session: SessionId,
+        ids: &[ClientOrderId],
+    ) -> Result<Vec<ListedOrder>, Error> {
+        let mut found_orders = Vec::new();
+        for &id in ids {
+            let operation = ExtendedOperation::ListPage {
+                session,
+                start: Some(id),
+            };
+            let response = self.execute_query(&operation).await?;
+            match response.decode()? {
+                OperationResult::Page { orders, .. } => {
+                    found_orders.extend(orders.into_iter().next())
+                }
+                OperationResult::Rejected(RejectReason::UnknownOrder) => {}
+                result => return Err(response.convert_to_error(&result)),
+            }
+        }
+        Ok(found_orders)
+    }
+}
