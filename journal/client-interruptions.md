@@ -1,0 +1,45 @@
+# Interrupted calls, lost leases and labels
+
+Only the chosen designs were built; the others were rejected by reasoning.
+
+## D23: a signal lost 4,100 fills
+
+Python decoded an update after the native module had consumed it. Results and depth updates had the same gap.
+Decoding in Rust is not enough, because CPython runs signal handlers after every call of a native method and drops its value. It runs none
+after an attribute load or a return between Python frames. So the native call builds the final object, runs the handlers, commits, and is read
+as a property. Converted events are kept, or a signal every 0.3 ms would restart a long update for ever.
+
+The built-in `next` is such a call in the program's own frame. A signal between the commit and its return is beyond the library's reach.
+
+## D4 and D5: leases
+
+| The renewals' session | Verdict |
+|---|---|
+| The protected one | Takes request numbers from the orders, and waits behind them |
+| A random id per process | Each crash leaves a session in the firm's quota |
+| **The protected id plus a constant** | Chosen. Only two holders of the same lease collide, and the first is told |
+
+A renewal after a lapse armed the lease again silently. The client cannot infer the lapse from its own clock, since outages do not count
+against a lease. A new operation would have changed which bytes count as a cancellation under released rules, so rules version 3 has a new result instead.
+A dropped arming disarms; a dropped ending, close or mass cancel finishes; a dropped read discards its result, which used to block the session's window.
+
+## D24: labels
+
+The book cannot read encrypted labels, and only the session's one process adds orders to it. So the client keeps a superset of the resting labels.
+
+| On a possible duplicate | Verdict |
+|---|---|
+| Send the order under the earlier order's id, which the book refuses while that rests | No wait, but it fails with an explicit `client_order_id` |
+| A new operation that names the ids which must not rest | Every reader of tagged operations changes, and the index still needs loading and pruning |
+| Read the book inside `submit` | Blocks an event loop |
+| **Number the request, and defer it while a task reads the book in another session** | Chosen. The same mechanism loads and prunes the index |
+
+An execution gets its labels from the other events of its batch, so no event format changes.
+
+| Row | Test |
+|---|---|
+| D4 | `dropped_arming_and_dropped_ending_leave_no_lease`, `test_canceled_mass_cancel_finishes_and_canceled_reads_do_not_fill_the_window` |
+| D4, D5 | `test_only_the_lease_of_a_paused_process_lapses_and_that_process_is_told` |
+| D5 | `test_lost_lease_refuses_orders_until_it_is_armed_again`, `lease_that_another_request_ends_is_reported_and_armed_again`, `full_backlog_refuses_no_request_of_a_lease` |
+| D23 | `python/tests/test_interruptions.py` |
+| D24, C | `python/tests/test_labels.py`, `test_read_returns_events_or_times_out` |
