@@ -322,6 +322,10 @@ fn unsafe_configuration_is_refused() {
             format!("takeover_seconds = 1\n{session}"),
             "takeover_seconds is 1",
         ),
+        (
+            format!("{session}password = 'p'\nschedule.time_zone = 'UTC+9'"),
+            "UTC+9 means UTC-09",
+        ),
     ] {
         fs::write(fixture.get_path("gateway.toml"), config).unwrap();
         fixture.expect_failure("gateway", expected);
