@@ -190,11 +190,15 @@ impl<S: StateMachine> TailSelection<'_, S> {
                     .verifier
                     .verify_all(&[envelope.get_signature_check(self.cluster, &key)])
             };
+            // Rule M7: the engine holds a firm's new key from its approval, before that key is in force.
+            let client = envelope.get_client();
+            let number = self.engine.get_configuration().started_number;
+            let keys = [
+                self.cluster.find_firm_key(client, number),
+                self.engine.get_client_key(client),
+            ];
             envelope.get_size() <= ENVELOPE_BYTES_MAX
-                && self
-                    .engine
-                    .get_client_key(envelope.get_client())
-                    .is_some_and(is_signed_by)
+                && keys.into_iter().flatten().any(is_signed_by)
         })
     }
 }
