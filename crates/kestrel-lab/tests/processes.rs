@@ -315,14 +315,16 @@ fn chaos_run_passes() {
 
 #[test]
 fn lying_client_is_refused_while_clocks_and_syncs_fail() {
+    // The first round of this seed has all four faults and two liars, and begins with the hung sync.
     let faults = "quota-flood,reply-amplification,wrong-clock,hung-sync";
     let outcome = run_chaos_with(&format!(
-        "--seed 3 --seconds 15 --resting-orders 2000 --faults {faults}"
+        "--seed 25 --seconds 15 --resting-orders 2000 --faults {faults}"
     ));
     assert!(
         outcome.reports[0].completed > 12_000 && outcome.coverage.refusal_count > 0,
         "{outcome}"
     );
+    assert_eq!(outcome.coverage.fault_counts.len(), 4, "{outcome}");
 }
 
 #[test]

@@ -10,6 +10,7 @@ use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, View};
 use kestrel_protocol::message::client::{Attach, FromReplica, RouteId, ToClient, ToReplica};
+use kestrel_protocol::nonce::NonceGenerator;
 use kestrel_protocol::quota::Resource;
 use kestrel_protocol::request::{Action, Request};
 use kestrel_transport::{BlockingLink, Target};
@@ -89,10 +90,11 @@ impl<'a> RawClient<'a> {
                 end + EXTENSION_MAX
             }
         };
+        let mut nonces = NonceGenerator::default();
         while Instant::now() < get_end(self) && !self.links.is_empty() {
             let header = EnvelopeHeader {
                 client: self.id,
-                nonce: rand::random(),
+                nonce: nonces.generate_nonce(self.view, rand::random()),
                 needs_receipt: false,
             };
             let envelope = Envelope::sign(

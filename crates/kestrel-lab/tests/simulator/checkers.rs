@@ -266,6 +266,31 @@ fn promise_checker_accepts_a_late_vote_for_an_uncertified_history_only_as_the_fi
 }
 
 #[test]
+fn promise_checker_accepts_a_vote_that_follows_a_certificate_below_the_highest() {
+    let mut fixture = Fixture::create_after_vote();
+    let parent = fixture.get_point(1);
+    let [voted_point, certified_point] = [3, 4].map(|timestamp| {
+        let batch = Arc::new(Batch::from(BatchContent {
+            parent,
+            timestamp: Timestamp(timestamp),
+            kind: BatchKind::PROPOSED,
+            envelopes: Vec::new(),
+        }));
+        fixture.tree.record_batch(&batch);
+        batch.get_point()
+    });
+    let vote = PeerMessage::Vote(fixture.sign(Vote::new(View(0), voted_point)));
+    fixture
+        .tree
+        .record_certificate(View(0), certified_point)
+        .unwrap();
+    assert_violation(fixture.send_message(vote.clone()), Property::NoEquivocation);
+
+    fixture.tree.record_certificate(View(0), parent).unwrap();
+    assert_eq!(fixture.send_message(vote), Ok(()));
+}
+
+#[test]
 fn promise_checker_catches_unbounded_speculation_and_reports() {
     let mut fixture = Fixture::create_after_vote();
     let window = fixture.cluster.get_limits().speculation_window as usize;

@@ -18,6 +18,14 @@ use kestrel_protocol::signed::Signed;
 
 use crate::support::*;
 
+/// The scripts count batches, so no client may add one with an acknowledgement meanwhile.
+fn run_without_acknowledgements(scenario: impl Fn(&mut World) -> CheckResult) {
+    run_configured_scenario(
+        |configuration| configuration.tuning.acknowledgement_delay = to_duration(10_000),
+        scenario,
+    );
+}
+
 /// The primary and `f - 1` backups lie. The next `f + 1` primaries get history `a`, and everyone else gets `b`.
 struct Roles {
     view: View,
@@ -257,7 +265,7 @@ fn run_attack(
 
 #[test]
 fn old_certificate_does_not_beat_a_newer_fast_completion() {
-    run_scenario(|world| {
+    run_without_acknowledgements(|world| {
         let (old, reports) = run_attack(world, 1, false)?;
         // In the paper, a fast completion leaves only votes, and no certificate of its view.
         let first_view_reports = reports
@@ -273,7 +281,7 @@ fn old_certificate_does_not_beat_a_newer_fast_completion() {
 
 #[test]
 fn longer_certificate_does_not_beat_a_newer_one() {
-    run_scenario(|world| {
+    run_without_acknowledgements(|world| {
         let (old, reports) = run_attack(world, 7, true)?;
         assert_eq!(select_as_published(reports.iter()), Some(old.body.0.point));
         Ok(())
@@ -338,7 +346,7 @@ fn confirm_two_views(world: &mut World, roles: &Roles) -> Result<HistoryPoint, V
 
 #[test]
 fn fast_completion_survives_uncertified_views_and_a_shortened_report() {
-    run_scenario(|world| -> CheckResult {
+    run_without_acknowledgements(|world| -> CheckResult {
         let roles = assign_roles(world);
         confirm_two_views(world, &roles).map(|_| ())
     });
@@ -346,7 +354,7 @@ fn fast_completion_survives_uncertified_views_and_a_shortened_report() {
 
 #[test]
 fn earlier_confirmed_history_stays_available() {
-    run_scenario(|world| {
+    run_without_acknowledgements(|world| {
         let roles = assign_roles(world);
         let first_confirmed = confirm_two_views(world, &roles)?;
         let (liar, witness) = (roles.liars[0], roles.group_a[0]);
@@ -384,7 +392,7 @@ fn earlier_confirmed_history_stays_available() {
 /// orders a batch after `a` there. No correct replica may join them.
 #[test]
 fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
-    run_scenario(|world| {
+    run_without_acknowledgements(|world| {
         let (primary, view) = (get_backup(world, 1), world.get_view().next());
         let mut liars = list_last_backups(world);
         liars[0] = primary;
@@ -477,7 +485,7 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
 
 #[test]
 fn late_certificate_of_a_prefix_does_not_erase_a_fast_completion() {
-    run_scenario(|world| {
+    run_without_acknowledgements(|world| {
         world.set_interceptor(|packet| {
             if is_vote(packet) {
                 Verdict::Hold
@@ -493,19 +501,15 @@ fn late_certificate_of_a_prefix_does_not_erase_a_fast_completion() {
         for packet in first_votes {
             world.inject_packet(packet);
         }
-        world.wait_until("the first batch is certified everywhere", |world| {
-            (0..world.get_node_count()).all(|node| {
-                world
-                    .get_synced_state(node)
-                    .get_certified()
-                    .point
-                    .sequence
-                    .next()
-                    == completed.sequence
-            })
-        })?;
-        let state = world.get_synced_state(0);
-        assert_eq!(state.tip, completed);
+        world.run_for(to_duration(5))?;
+        for node in 0..world.get_node_count() {
+            let state = world.get_synced_state(node);
+            assert_eq!(
+                state.get_certified().point.sequence.next(),
+                completed.sequence
+            );
+            assert_eq!(state.tip, completed);
+        }
         crash_all_nodes(world)
     });
 }

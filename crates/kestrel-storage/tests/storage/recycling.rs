@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use kestrel_lab::simulator::{Configuration, Counter, Crash, World};
+use kestrel_storage::StorageOptions;
 
+/// The open segment, the retained one, one that awaits the archive, and a spare for each of those two.
+const SEGMENT_COUNT_MAX: usize = 5;
 const REPLICA_COUNT: usize = 4;
 const LOAD_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -17,19 +20,26 @@ fn start_load_without_checkpoints(seed: u64) -> World {
     world
 }
 
-fn measure_log(world: &World) -> usize {
+fn list_segment_sizes(world: &World) -> Vec<usize> {
     let files = world.get_disk(0).read_files();
     let log_files = files.iter().filter(|(path, _)| path.starts_with("log/"));
-    log_files.map(|(_, contents)| contents.len()).sum()
+    log_files.map(|(_, contents)| contents.len()).collect()
 }
 
+/// The load fills about 60 segments per second.
 #[test]
 fn log_stops_growing_without_a_checkpoint() {
+    let segment_bytes = StorageOptions::create_small([0; 32]).segment_bytes_min as usize;
     let mut world = start_load_without_checkpoints(0);
-    world.run_for(Duration::from_secs(2)).unwrap();
-    let early_bytes = measure_log(&world);
-    world.run_for(Duration::from_secs(8)).unwrap();
-    assert!(measure_log(&world) < early_bytes * 5 / 4);
+    for _ in 0..100 {
+        world.run_for(Duration::from_millis(50)).unwrap();
+        let sizes = list_segment_sizes(&world);
+        assert!(sizes.len() <= SEGMENT_COUNT_MAX, "{sizes:?}");
+        assert!(
+            sizes.iter().all(|size| *size < segment_bytes * 5 / 4),
+            "{sizes:?}"
+        );
+    }
     assert_eq!(world.get_count(Counter::CheckpointStable), 0);
 }
 

@@ -3,7 +3,7 @@
 //! A history is binding once it is final anywhere, and already once the correct replicas have sent enough for the
 //! faulty ones to complete it at a client. That catches a lost request even if no client happened to complete it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use kestrel_protocol::batch::{Batch, HistoryPoint};
@@ -34,8 +34,8 @@ pub struct AgreementChecker {
     senders: BTreeMap<(View, HistoryPoint), Senders>,
     /// For each view, the longest history for which each replica has sent a local commit while it was correct.
     committed_points: BTreeMap<View, BTreeMap<ReplicaId, HistoryPoint>>,
-    /// The longest certified history of each view.
-    certified_points: BTreeMap<View, HistoryPoint>,
+    /// The histories of each view that have been certified, or that the liars could certify.
+    certified_points: BTreeMap<View, BTreeSet<HistoryPoint>>,
     manifests: BTreeMap<Sequence, Manifest>,
 }
 
@@ -168,20 +168,26 @@ impl AgreementChecker {
         Ok(())
     }
 
-    /// Returns the longest history of `view` that has been certified, or that the liars could certify.
-    pub fn get_certified_point(&self, view: View) -> Option<HistoryPoint> {
-        self.certified_points.get(&view).copied()
+    /// Returns whether a certificate of `view` conflicts with `point` and agrees with `successor`. It need not be the
+    /// highest, because the primary can equivocate again after it.
+    pub fn is_superseded(&self, view: View, point: HistoryPoint, successor: HistoryPoint) -> bool {
+        let mut certified_points = self.certified_points.get(&view).into_iter().flatten();
+        certified_points.any(|certified| {
+            self.are_on_one_chain(*certified, successor)
+                && !self.are_on_one_chain(*certified, point)
+        })
     }
 
     /// Requires that the certificates of one view lie on one chain.
     pub fn record_certificate(&mut self, view: View, point: HistoryPoint) -> CheckResult {
-        let previous = *self.certified_points.entry(view).or_insert(point);
+        let points = self.certified_points.entry(view).or_default();
+        let previous = points.last().copied().unwrap_or(point);
+        points.insert(point);
         require!(
             self.are_on_one_chain(previous, point),
             Agreement,
             "view {view} certified {previous:?} and {point:?}"
         );
-        self.certified_points.insert(view, previous.max(point));
         Ok(())
     }
 

@@ -279,23 +279,13 @@ impl PromiseChecker {
         // A confirm vote waits for its sync, so the votes on another, certified start history can overtake it.
         let is_overtaken_confirmation = self.confirmed_points.get(&statement.view)
             == Some(&statement.point)
-            && tree
-                .get_certified_point(statement.view)
-                .is_some_and(|certified| {
-                    tree.are_on_one_chain(certified, previous)
-                        && !tree.are_on_one_chain(certified, statement.point)
-                });
+            && tree.is_superseded(statement.view, statement.point, previous);
         if is_overtaken_confirmation {
             return Ok(());
         }
 
         // After an equivocation, the earlier chain can no longer be certified once another one is.
-        let follows_certificate =
-            tree.get_certified_point(statement.view)
-                .is_some_and(|certified| {
-                    tree.are_on_one_chain(certified, statement.point)
-                        && !tree.are_on_one_chain(certified, previous)
-                });
+        let follows_certificate = tree.is_superseded(statement.view, previous, statement.point);
         require!(
             follows_certificate,
             NoEquivocation,
