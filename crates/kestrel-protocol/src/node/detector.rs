@@ -14,6 +14,13 @@ use crate::token_bucket::TokenBucket;
 
 /// The timeouts double at most this often.
 const BACKOFF_MAX: u32 = 8;
+/// Further doublings count only as far as the disks are slow now. Otherwise a long outage would leave the timers at
+/// their maximum, and the first faulty primary after it would stall the service for that long.
+const UNCONDITIONAL_BACKOFF_MAX: u32 = 3;
+/// Syncs in a row from the entry into a view to its first commit proof, each of which can wait for an earlier one.
+const VIEW_CHANGE_SYNC_COUNT: u32 = 8;
+/// The longest sync that counts if a quorum reports shorter ones. Those can be liars that take no part in the view.
+const UNCONFIRMED_SYNC_DURATION_MAX: Duration = Duration::from_millis(250);
 /// A primary that keeps failing is skipped for at most `2^PENALTY_EXPONENT_MAX` cycles.
 const PENALTY_EXPONENT_MAX: u32 = 8;
 /// Extra view changes that a rejoining replica may ask for in a row. A fenced one needs two or three.
@@ -51,6 +58,8 @@ pub(super) struct FailureDetector {
     timing: Timing,
     records: Vec<ReplicaRecord>,
     backoff: u32,
+    /// How long a sync takes at the replicas that a quorum needs, by their heartbeats.
+    quorum_sync_duration: Duration,
     /// Since when there has been work without progress.
     waiting_since: Option<Duration>,
     /// When progress last took over a quarter of the timeout, or the backoff last changed.
@@ -73,6 +82,7 @@ impl FailureDetector {
             cluster,
             timing,
             backoff: 0,
+            quorum_sync_duration: Duration::ZERO,
             waiting_since: None,
             last_stall_at: Duration::ZERO,
             productive_view: start_view,
@@ -84,17 +94,42 @@ impl FailureDetector {
     }
 
     pub fn get_silence_timeout(&self, peers: &Peers) -> Duration {
-        (self.timing.silence_timeout + 4 * peers.get_round_trip()) * (1 << self.backoff)
+        (self.timing.silence_timeout + 4 * peers.get_round_trip())
+            * (1 << self.backoff.min(UNCONDITIONAL_BACKOFF_MAX))
     }
 
     pub fn get_progress_timeout(&self, peers: &Peers) -> Duration {
-        (self.timing.progress_timeout + 8 * peers.get_round_trip()) * (1 << self.backoff)
+        self.compute_progress_timeout(peers, self.backoff)
     }
 
     /// Rule F2. It ignores the first `f` doublings, which lying primaries can cause for their successors.
     pub fn get_censorship_timeout(&self, peers: &Peers) -> Duration {
-        let ignored_backoff = self.backoff.min(self.cluster.get_fault_limit() as u32);
-        2 * self.get_progress_timeout(peers) / (1 << ignored_backoff)
+        let backoff = self
+            .backoff
+            .saturating_sub(self.cluster.get_fault_limit() as u32);
+        self.compute_progress_timeout(peers, backoff + 1)
+    }
+
+    fn compute_progress_timeout(&self, peers: &Peers, backoff: u32) -> Duration {
+        let initial_timeout = self.timing.progress_timeout + 8 * peers.get_round_trip();
+        let timeout_max = initial_timeout * (1 << UNCONDITIONAL_BACKOFF_MAX)
+            + VIEW_CHANGE_SYNC_COUNT * self.quorum_sync_duration;
+        timeout_max.min(initial_timeout * (1 << backoff))
+    }
+
+    pub fn note_sync_durations(&mut self, own_duration: Duration, observation: Observation<'_>) {
+        let Observation { now, peers, .. } = observation;
+        let mut durations: Vec<_> = peers
+            .iter_others()
+            .filter(|(_, peer)| peer.is_reachable(now, self.get_silence_timeout(peers)))
+            .map(|(_, peer)| Duration::from_micros(peer.heartbeat.sync_duration_us.into()))
+            .chain([own_duration])
+            .collect();
+        durations.sort_unstable();
+        let quorum_duration = durations[durations.len().min(self.cluster.get_quorum_size()) - 1];
+        let longest_duration = durations[durations.len() - 1];
+        self.quorum_sync_duration =
+            quorum_duration.max(longest_duration.min(UNCONFIRMED_SYNC_DURATION_MAX));
     }
 
     /// Returns the time after which a forwarded envelope is late (rule F3).
@@ -154,6 +189,8 @@ impl FailureDetector {
     fn find_suspicion(&self, observation: Observation<'_>) -> Option<Suspicion> {
         let consensus = observation.consensus;
         let term = self.timing.rotation_interval;
+        let stall_duration = self.get_stall_duration(observation.now);
+        let progress_timeout = self.get_progress_timeout(observation.peers);
         if consensus.is_primary() {
             let is_term_over =
                 observation.get_view_age() >= term || self.is_rejoin_view_due(observation);
@@ -164,7 +201,8 @@ impl FailureDetector {
             && observation.get_view_age() >= term + term / ROTATION_SLACK_DIVISOR
         {
             return Some(Suspicion::Rotation);
-        } else if self.may_skip_view(consensus.get_view())
+        } else if (self.may_skip_view(consensus.get_view())
+            || stall_duration >= progress_timeout / 4)
             && !self.is_available(consensus.get_primary(), observation)
         {
             // A primary that says that it is starting, fenced or impaired is not at fault, and gets no penalty.
@@ -178,9 +216,7 @@ impl FailureDetector {
             });
         }
 
-        let is_stalled = self.get_stall_duration(observation.now)
-            >= self.get_progress_timeout(observation.peers);
-        is_stalled.then_some(Suspicion::NoProgress)
+        (stall_duration >= progress_timeout).then_some(Suspicion::NoProgress)
     }
 
     pub fn is_available(&self, id: ReplicaId, observation: Observation<'_>) -> bool {
@@ -192,7 +228,7 @@ impl FailureDetector {
     }
 
     /// Replicas can disagree on who is down or slow, and so together skip every view. After a cycle without a commit
-    /// proof only the progress timer ends a view.
+    /// proof, a view ends only once it has stalled.
     fn may_skip_view(&self, view: View) -> bool {
         view.0.saturating_sub(self.productive_view.0) <= self.cluster.get_replica_count() as u64
     }

@@ -13,6 +13,8 @@ use crate::status::{ReplicaState, ReplicaStatus};
 pub(super) struct Schedule {
     pub heartbeat_at: Duration,
     retransmit_at: Duration,
+    /// How long the latest finished sync has taken.
+    pub sync_duration: Duration,
 }
 
 impl Node {
@@ -28,6 +30,9 @@ impl Node {
             consensus: &self.consensus,
             peers: &self.peers,
         };
+        self.headroom.poll_period(observation);
+        self.detector
+            .note_sync_durations(self.get_sync_duration(), observation);
         let is_ledger_full = self.outbox.get_ledger_bytes() >= self.capacity.ledger_bytes_max;
         self.health.poll(
             observation,
@@ -43,6 +48,12 @@ impl Node {
         if now >= self.schedule.retransmit_at {
             self.retransmit_messages();
         }
+    }
+
+    fn get_sync_duration(&self) -> Duration {
+        let now = self.outbox.now.monotonic;
+        let sync_start = self.consensus.get_log().get_sync_start().unwrap_or(now);
+        self.schedule.sync_duration.max(now - sync_start)
     }
 
     fn retransmit_messages(&mut self) {
@@ -84,6 +95,11 @@ impl Node {
             stable_sequence: self.checkpoints.get_stable_sequence(),
             is_voting: self.consensus.is_voting() && self.health.get_impairment().is_none(),
             rejoin_view: self.get_awaited_view(),
+            sync_duration_us: self
+                .get_sync_duration()
+                .as_micros()
+                .try_into()
+                .unwrap_or(u32::MAX),
             wall_time: now.wall,
             sent_us: now.monotonic.as_micros() as u64,
             echo_us: peer.heartbeat_at.map(compute_echo),

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change and the gate |
 //! | `proposer`, `queue`, `quota` | Admits envelopes at the primary, and shares the log fairly |
-//! | `pacing`, `fast_path` | Decide when a batch closes and when the log syncs |
+//! | `pacing`, `fast_path`, `headroom` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
 //! | `fetch`, `transfer`, `startup`, `checkpoint` | Bring the replica up to date |
 //! | `handover` | Moves to the next configuration once the firms' approval of it is final |
@@ -22,6 +22,7 @@ mod fetch;
 mod flood_limit;
 mod forward;
 mod handover;
+mod headroom;
 mod health;
 mod heartbeat;
 mod messages;
@@ -52,6 +53,7 @@ use self::detector::{FailureDetector, Observation};
 use self::fast_path::FastPathMonitor;
 use self::fetch::Fetcher;
 use self::handover::Handover;
+use self::headroom::Headroom;
 use self::health::Health;
 use self::ordered::OrderedEnvelopes;
 use self::outbox::{Outbox, Target};
@@ -127,6 +129,7 @@ pub struct Node {
     consensus: Consensus,
     proposer: Proposer,
     pacer: Pacer,
+    headroom: Headroom,
     fast_path: FastPathMonitor,
     peers: Peers,
     detector: FailureDetector,
@@ -182,6 +185,7 @@ impl Node {
             unindexed_batches: Vec::new(),
             quota_auditor: QuotaAuditor::new(&cluster),
             health: Health::default(),
+            headroom: Headroom::default(),
             fetcher: Fetcher::default(),
             transfer: None,
             startup: Startup::new(
@@ -273,6 +277,7 @@ impl Node {
     pub fn handle_synced(&mut self, synced: SyncedPosition) {
         self.update_deferral();
         let times = self.consensus.handle_synced(synced, &mut self.outbox);
+        self.schedule.sync_duration = times.finished_at - times.requested_at;
         self.pacer.note_sync(times);
     }
 

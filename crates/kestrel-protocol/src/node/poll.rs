@@ -225,7 +225,10 @@ impl Node {
         {
             return None;
         }
-        self.pacer.get_batch_deadline(queued_bytes, self.observe())
+        let deadline = self
+            .pacer
+            .get_batch_deadline(queued_bytes, self.observe())?;
+        Some(deadline.max(self.headroom.get_next_batch_time()))
     }
 
     pub(super) fn poll_proposal(&mut self) {
@@ -240,6 +243,11 @@ impl Node {
                 &self.identity.cluster,
                 &mut self.consensus,
                 &mut self.outbox,
+            );
+            self.headroom.note_batch(
+                self.proposer.get_queued_bytes() > 0,
+                self.detector.get_lateness_limit(&self.peers),
+                self.outbox.now.monotonic,
             );
             self.handle_notices();
         }

@@ -1,0 +1,60 @@
+//! The view timer grows as far as slow disks need, and an outage does not leave it longer than that (rule V1).
+
+use kestrel_lab::simulator::{Endpoint, MessageKind, World};
+
+use crate::support::*;
+
+fn silence_nodes(world: &mut World, nodes: &[usize], keeps_heartbeats: bool) {
+    let sources = Vec::from_iter(nodes.iter().copied().map(Endpoint::Node));
+    drop_packets(world, move |packet| {
+        sources.contains(&packet.source)
+            && !(keeps_heartbeats && packet.payload.get_kind() == MessageKind::Heartbeat)
+    });
+}
+
+#[test]
+fn service_returns_soon_after_a_long_period_with_too_many_faults() {
+    for (keeps_heartbeats, delay_max) in [(false, to_duration(1200)), (true, to_duration(4000))] {
+        run_scenario(|world| {
+            let first_view = world.get_view();
+            world.submit_request(0);
+            drop_packets(world, is_vote);
+            while world.get_view().0 < first_view.0 + 9 {
+                world.run_for(to_duration(100))?;
+            }
+
+            // The primaries of this view and of the next remain faulty.
+            let fault_limit = world.get_cluster().get_fault_limit();
+            let faulty_nodes =
+                Vec::from_iter((0..fault_limit).map(|index| get_backup(world, index)));
+            silence_nodes(world, &faulty_nodes, keeps_heartbeats);
+            let start = world.get_time();
+            complete_requests(world, 1)?;
+            let delay = world.get_time() - start;
+            assert!(delay < delay_max, "{delay:?}");
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn view_change_finishes_although_the_quorum_needs_very_slow_disks() {
+    for is_every_disk_slow in [false, true] {
+        run_scenario(|world| {
+            let fault_limit = world.get_cluster().get_fault_limit();
+            let dead_nodes = Vec::from_iter((0..fault_limit).map(|index| get_backup(world, index)));
+            let slow_node = get_backup(world, fault_limit);
+            for node in
+                (0..world.get_node_count()).filter(|node| is_every_disk_slow || *node == slow_node)
+            {
+                world.set_extra_sync_delay(node, to_duration(900));
+            }
+            silence_nodes(world, &dead_nodes, false);
+            let request = world.submit_request(0);
+            assert!(world.run_until(to_duration(60_000), |world| {
+                world.get_completion(request).is_some()
+            })?);
+            Ok(())
+        });
+    }
+}
