@@ -79,7 +79,7 @@ def test_price_is_exact(session: Session, symbol: str, price: kestrel.PriceLike)
         ({"is_post_only": "no"}, TypeError, "is_post_only must be a bool"),
         ({"account": "A"}, ValueError, "need a cl_ord_id"),
         ({"cl_ord_id": ""}, ValueError, "cl_ord_id is empty"),
-        ({"cl_ord_id": "a" * 200}, ValueError, "the limit is 176"),
+        ({"cl_ord_id": "a" * 200}, ValueError, "the limit is 155"),
     ],
 )
 def test_invalid_field_is_named_and_nothing_is_sent(

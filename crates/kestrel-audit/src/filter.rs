@@ -1,5 +1,7 @@
 //! Selects the rows of the CSV files.
 
+use std::path::PathBuf;
+
 use kestrel_book::{Date, Symbol};
 use kestrel_protocol::ids::{ReplicaId, Timestamp};
 
@@ -29,6 +31,8 @@ pub struct RowFilter {
     pub end_time: Option<Timestamp>,
     /// Only batches of this trading day.
     pub trading_date: Option<Date>,
+    /// Of the encrypted labels, the rows show only those whose keys this cluster directory holds.
+    pub key_directory: Option<PathBuf>,
 }
 
 impl RowFilter {

@@ -10,6 +10,8 @@ use kestrel_book::{
     ExtendedOperation, Liquidity, Operation, OperationResult, OrderChange, OrderResult,
     RejectReason, Request, Side, Symbol, TradeId,
 };
+use kestrel_config::ClusterDirectory;
+use kestrel_labels::{LabelKeyring, find_encrypting_client};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId, Timestamp};
@@ -163,6 +165,7 @@ pub(crate) struct RowDecoder {
     pub has_next_day_expiries: bool,
     /// `Cluster::find_firm` searches these clients linearly.
     genesis_firms: HashMap<ClientId, ReplicaId>,
+    keyring: LabelKeyring,
 }
 
 impl RowDecoder {
@@ -171,6 +174,10 @@ impl RowDecoder {
         Self {
             cluster: cluster.clone(),
             filter: filter.clone(),
+            keyring: LabelKeyring::new(
+                cluster.clone(),
+                filter.key_directory.as_ref().map(ClusterDirectory::new),
+            ),
             has_next_day_expiries: false,
             genesis_firms: clients.map(|entry| (entry.id, entry.firm)).collect(),
         }
@@ -198,13 +205,14 @@ impl RowDecoder {
                     return;
                 }
                 let find_own_target = || find_target(&mut events, request.position);
-                let Some(row) = decode_order(batch, &request, party, find_own_target) else {
+                let Some(mut row) = decode_order(batch, &request, party, find_own_target) else {
                     return;
                 };
 
                 let covers_all =
                     matches!(row.operation, Operation::MassCancel { symbol: None, .. });
                 if covers_all || self.filter.includes_symbol(row.symbol) {
+                    self.decrypt_labels(&mut row.party);
                     visit(row);
                 }
             });
@@ -251,7 +259,22 @@ impl RowDecoder {
             }
         }
         self.apply_filter(&mut rows);
+
+        for trade in &mut rows.trades {
+            self.decrypt_labels(&mut trade.taker.party);
+            self.decrypt_labels(&mut trade.maker.party);
+        }
+        for row in &mut rows.cancellations {
+            self.decrypt_labels(&mut row.party);
+        }
         rows
+    }
+
+    /// A tag that one client has copied from another stays encrypted.
+    fn decrypt_labels(&self, party: &mut Party) {
+        if find_encrypting_client(&party.tag) == Some(party.client) {
+            self.keyring.decrypt_tag(&mut party.tag);
+        }
     }
 
     fn apply_filter(&self, rows: &mut EventRows) {

@@ -14,7 +14,7 @@ pub enum LabelError {
     EmptyClOrdId,
     #[error("{0} contains the FIX delimiter, byte 1")]
     Delimiter(&'static str),
-    #[error("cl_ord_id and account need a tag of {0} bytes, and the limit is {max}", max = ClientTag::BYTES_MAX)]
+    #[error("cl_ord_id and account need a tag of {0} bytes, and the limit is {max}", max = OrderLabels::BYTES_MAX)]
     TooLong(usize),
     #[error("cl_ord_id and account cannot be encrypted, because the client id belongs to no firm")]
     NoFirm,
@@ -70,7 +70,10 @@ impl<'a> OrderLabels<'a> {
                 bytes.extend(prefix.iter().chain(value).chain(&[DELIMITER]));
             }
         }
-        ClientTag::new(&bytes).map_err(|error| LabelError::TooLong(error.0))
+        let tag = ClientTag::new(&bytes)
+            .ok()
+            .filter(|_| bytes.len() <= Self::BYTES_MAX);
+        tag.ok_or(LabelError::TooLong(bytes.len()))
     }
 }
 

@@ -13,8 +13,9 @@ use kestrel_protocol::message::client::Overload;
 use kestrel_protocol::request::OPERATION_BYTES_MAX;
 use tokio::sync::{mpsc, watch};
 
+use crate::decryption::decrypt_response;
 use crate::results::{Ending, SharedSession};
-use crate::{Driver, NotSent, Operation, Response, Waker};
+use crate::{Driver, LabelCipher, NotSent, Operation, Response, Waker};
 
 /// How long a closing client waits for its last acknowledgements. Losing them only repeats results at the next open.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,6 +45,7 @@ struct Queue {
 pub struct Mailbox {
     queue: Mutex<Queue>,
     waker: Waker,
+    pub labels: LabelCipher,
     /// Submitted requests that have not completed.
     backlog: AtomicUsize,
     backlog_max: usize,
@@ -54,8 +56,9 @@ pub struct Mailbox {
 }
 
 impl Mailbox {
-    pub fn new(waker: Waker, backlog_max: usize) -> Self {
+    pub fn new(waker: Waker, backlog_max: usize, labels: LabelCipher) -> Self {
         Self {
+            labels,
             queue: Mutex::default(),
             waker,
             backlog: 0.into(),
@@ -119,6 +122,14 @@ impl Mailbox {
         }
         let start = queue.operations.len();
         operation.encode_into(&mut queue.operations);
+        if let Some(encrypted) = self
+            .labels
+            .encrypt_operation(&queue.operations[start..])
+            .transpose()
+        {
+            queue.operations.truncate(start);
+            queue.operations.extend(encrypted?);
+        }
         let range = start..queue.operations.len();
         if range.len() > OPERATION_BYTES_MAX {
             queue.operations.truncate(start);
@@ -160,7 +171,10 @@ impl Dispatcher {
                 self.recovered
                     .entry(session)
                     .or_default()
-                    .push(Response::from_outcome(number, outcome));
+                    .push(decrypt_response(
+                        &self.mailbox.labels,
+                        Response::from_outcome(number, outcome),
+                    ));
             }
             Event::Opened {
                 session,
@@ -181,6 +195,7 @@ impl Dispatcher {
                     receipt,
                     ..Response::from_outcome(completion.number, completion.outcome)
                 };
+                let response = decrypt_response(&self.mailbox.labels, response);
                 let session = &self.sessions[&completion.session];
                 let mut results = session.lock_results();
                 let waker = results.complete(response);

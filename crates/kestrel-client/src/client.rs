@@ -74,6 +74,7 @@ impl Client {
         options: Options,
     ) -> io::Result<Self> {
         let cluster = endpoints.cluster.clone();
+        let labels = endpoints.create_label_cipher(id, key.clone());
         let mut driver = Driver::new(endpoints)?;
         // The mailbox enforces the backlog limit, because a submission must be refused before it gets a number.
         driver.add_client(
@@ -84,7 +85,11 @@ impl Client {
                 ..options.tuning
             },
         );
-        let mailbox = Arc::new(Mailbox::new(driver.get_waker(), options.tuning.backlog_max));
+        let mailbox = Arc::new(Mailbox::new(
+            driver.get_waker(),
+            options.tuning.backlog_max,
+            labels,
+        ));
         let addresses = driver.list_addresses(0);
         let (sender, is_running) = watch::channel(());
         let thread_mailbox = mailbox.clone();

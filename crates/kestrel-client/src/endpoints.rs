@@ -5,8 +5,9 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use kestrel_config::{Address, ClusterConfig, ConfigurationFiles, is_development_cluster};
+use kestrel_labels::LabelCipher;
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::crypto::PublicKey;
+use kestrel_protocol::crypto::{PublicKey, Signer};
 use kestrel_protocol::ids::ClientId;
 use kestrel_transport::{ConfigurationSource, RemoteAddress, Target, update_replica_addresses};
 
@@ -38,6 +39,15 @@ impl Endpoints {
             firm_relays: config.firm_relay_addresses.clone(),
             configuration_files: config.configuration_files.clone(),
         }
+    }
+
+    /// Returns the cipher for the labels of `client`. It finds other clients' label keys beside `cluster.toml`.
+    pub fn create_label_cipher(&self, client: ClientId, key: Arc<dyn Signer>) -> LabelCipher {
+        let directory = self
+            .configuration_files
+            .as_ref()
+            .map(ConfigurationFiles::get_cluster_directory);
+        LabelCipher::new(self.cluster.clone(), client, key, directory)
     }
 
     /// Fetches and stores the changes of members that `cluster` lacks, and returns whether there were any. It blocks,

@@ -59,6 +59,9 @@ pub enum NotSent {
     /// The backlog is full, or the operation is too long.
     #[error(transparent)]
     Submit(#[from] SubmitError),
+    /// The labels in the operation's tag cannot be encrypted.
+    #[error(transparent)]
+    Labels(#[from] LabelError),
     /// Too few replicas answered. The client keeps trying to open the session.
     #[error(
         "the session did not open within {timeout:?}; {attached_count} of {replica_count} replicas are connected"

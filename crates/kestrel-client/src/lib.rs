@@ -14,6 +14,7 @@ struct ManualPage;
 mod background;
 mod client;
 mod connection;
+mod decryption;
 mod depth;
 mod dial_limiter;
 mod driver;
@@ -39,6 +40,7 @@ pub use depth::{DepthError, DepthFeed};
 pub use driver::{Driver, Waker};
 pub use endpoints::Endpoints;
 pub use error::{Error, NotSent, Rejection, UnknownCause};
+pub use kestrel_labels::LabelCipher;
 pub use kestrel_protocol::client::{
     Acknowledgement, Command, Completion, Event, Path, Receipt, RequestOptions, Statistics,
     SubmitError, Tuning,

@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Client;
 use crate::background::Task;
+use crate::decryption::decrypt_update;
 
 /// The final events of one topic, in order and without gaps. It continues across reconnections and replica restarts.
 ///
@@ -114,7 +115,7 @@ impl EventStream {
         let now = self.start_time.elapsed();
         let update = self.subscriber.poll_update(now)?;
         self.send_requests(now);
-        Ok(update)
+        Ok(update.map(|update| decrypt_update(&self.client.get_mailbox().labels, update)))
     }
 
     fn send_requests(&mut self, now: Duration) {

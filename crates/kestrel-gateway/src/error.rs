@@ -33,6 +33,10 @@ pub enum GatewayError {
     )]
     OldKeyInUse(ClientId),
     #[error(
+        "the last fills of client {0} cannot be read without its label key; copy labels/client-{0}-*.key from the firm's directory"
+    )]
+    MissingLabelKey(ClientId),
+    #[error(
         "state_directory belongs to client {old_client}, and only a successor can read the last fills of a revoked client; run `kestrel firm revoke {old_client} --successor {new_client}`"
     )]
     NotSuccessor {

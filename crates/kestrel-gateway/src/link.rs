@@ -9,6 +9,7 @@ use kestrel_client::{
     Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber,
     RequestOptions, SessionId, Start, StreamError, Topic, Tuning,
 };
+use kestrel_labels::LabelCipher;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
@@ -134,6 +135,7 @@ pub trait ClusterLink {
 
 pub struct DriverLink {
     driver: Driver,
+    labels: LabelCipher,
     cluster: Arc<Cluster>,
     start_time: Instant,
     open_sessions: BTreeSet<SessionId>,
@@ -196,12 +198,14 @@ impl DriverLink {
         metrics: Arc<Metrics>,
     ) -> Result<Self, GatewayError> {
         let cluster = endpoints.cluster.clone();
+        let labels = endpoints.create_label_cipher(client, key.clone());
         let mut driver = Driver::new(endpoints)
             .map_err(GatewayError::from_action("start the cluster client"))?;
         driver.add_client(client, key, Tuning::default());
 
         Ok(Self {
             driver,
+            labels,
             cluster,
             start_time: Instant::now(),
             open_sessions: BTreeSet::new(),
@@ -282,6 +286,35 @@ impl DriverLink {
             self.reply_cursor = Cursor::from_sequence(sequence.next());
         }
         Ok(())
+    }
+
+    fn decrypt_labels(&mut self) -> Result<(), GatewayError> {
+        let keyring = self.labels.get_keyring();
+        for event in &mut self.events {
+            match event {
+                LinkEvent::Completed { answer, .. }
+                | LinkEvent::Recovered {
+                    answer: Some(answer),
+                    ..
+                } => {
+                    keyring.decrypt_result(&mut answer.result);
+                }
+                LinkEvent::Events { events, .. } => {
+                    for (_, event) in events {
+                        keyring.decrypt_event(&mut event.kind);
+                    }
+                }
+                _ => {}
+            }
+        }
+
+        // The handover would take the predecessor's orders for those of another program, and omit their fills.
+        match self.topic {
+            Topic::Predecessor(client) if keyring.is_missing_key(client) => {
+                Err(GatewayError::MissingLabelKey(client))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Ends `previous`, and returns the subscriber that replaces it.
@@ -396,6 +429,16 @@ impl ClusterLink for DriverLink {
     }
 
     fn submit_command(&mut self, session: SessionId, command: Command<'_>) -> bool {
+        // Only a tag from an earlier release can be too long to encrypt, and the log holds that in plain text already.
+        let encrypted = self
+            .labels
+            .encrypt_operation(command.operation)
+            .unwrap_or_default();
+        let command = Command {
+            operation: encrypted.as_deref().unwrap_or(command.operation),
+            ..command
+        };
+
         let client = self.driver.get_client(CLIENT_INDEX);
         let result = client.submit(session, command);
         if let Ok(number) = result
@@ -457,6 +500,7 @@ impl ClusterLink for DriverLink {
             self.read_update()?;
         }
         self.read_public_updates();
+        self.decrypt_labels()?;
         Ok(std::mem::take(&mut self.events))
     }
 

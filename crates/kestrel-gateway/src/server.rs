@@ -126,6 +126,12 @@ impl Server<Trading<DriverLink>> {
         let metrics = Arc::<Metrics>::default();
         let connect = |client: ClientId| {
             let key = Arc::new(directory.load_client_key(cluster_config, client)?);
+            // A successor needs the label key after the client's key file has been deleted.
+            if let Err(error) =
+                kestrel_labels::store_client_keys(directory, &cluster_config.cluster, client)
+            {
+                tracing::debug!(%error, "cannot store the label key");
+            }
             DriverLink::connect(
                 Endpoints::from_config(cluster_config),
                 client,

@@ -149,6 +149,19 @@ pub fn store_registered_key(
     secrets.store_secrets(directory, client).map(drop)
 }
 
+/// Stores the label keys of `client` that the private keys in `directory` derive, and returns the new files.
+pub fn store_client_keys(
+    directory: &ClusterDirectory,
+    cluster: &Cluster,
+    client: ClientId,
+) -> Result<Vec<PathBuf>, ConfigError> {
+    let mut secrets = ClientSecrets::load(directory, cluster, client);
+    match secrets.errors.pop() {
+        Some(error) => Err(error),
+        None => secrets.store_secrets(directory, client),
+    }
+}
+
 /// Returns the id in a file name such as `client-7.pub` or `client-7-0a1b.key`.
 fn parse_client_id(file_name: &str) -> Option<ClientId> {
     let digits = file_name
@@ -180,11 +193,7 @@ pub fn store_derivable_keys(
 
     let mut paths = Vec::new();
     for client in clients {
-        let mut secrets = ClientSecrets::load(directory, cluster, client);
-        if let Some(error) = secrets.errors.pop() {
-            return Err(error);
-        }
-        paths.extend(secrets.store_secrets(directory, client)?);
+        paths.extend(store_client_keys(directory, cluster, client)?);
     }
     Ok(paths)
 }

@@ -71,6 +71,14 @@ impl LabelKeyring {
         has_changed
     }
 
+    /// Returns whether a tag of `client` has stayed encrypted because no key for that client was found.
+    pub fn is_missing_key(&self, client: ClientId) -> bool {
+        let clients = self.clients.read().expect("no holder panics");
+        clients
+            .get(&client)
+            .is_some_and(|entry| entry.keys.is_empty())
+    }
+
     fn find_plain_tag(&self, client: ClientId, tag: &ClientTag) -> Option<ClientTag> {
         if let Some(keys) = self.clients.read().expect("no holder panics").get(&client) {
             let plain = keys.decrypt_tag(tag);

@@ -13,6 +13,6 @@ mod keyring;
 mod traversal;
 
 pub use cipher::LabelCipher;
-pub use files::{store_derivable_keys, store_registered_key};
+pub use files::{store_client_keys, store_derivable_keys, store_registered_key};
 pub use key::{find_encrypting_client, may_hold_encrypted_tag};
 pub use keyring::LabelKeyring;

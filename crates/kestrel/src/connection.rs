@@ -12,7 +12,7 @@ use kestrel_client::{
     Response, Session,
 };
 use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigError};
-use kestrel_protocol::crypto::SecretKey;
+use kestrel_protocol::crypto::{PublicKey, SecretKey};
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_storage::Store;
 
@@ -77,6 +77,24 @@ impl ClientArguments {
 impl FirmArguments {
     pub fn get_directory(&self) -> ClusterDirectory {
         self.common.directory.get_directory()
+    }
+
+    /// Stores the key that decrypts the labels of `client`, which the firm has registered with `client_key`.
+    pub fn store_label_key(
+        &self,
+        config: &ClusterConfig,
+        client: ClientId,
+        client_key: PublicKey,
+    ) -> Result<(), ConfigError> {
+        let directory = self.get_directory();
+        let firm_key = directory.load_firm_key(config, ReplicaId(self.firm))?;
+        kestrel_labels::store_registered_key(
+            &directory,
+            &config.cluster,
+            &firm_key,
+            client,
+            client_key,
+        )
     }
 
     /// Returns the data directory of the firm's replica on this machine.

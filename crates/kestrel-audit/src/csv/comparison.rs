@@ -3,6 +3,8 @@
 //! While the file has the exact bytes of an export, they are compared without parsing. From the first difference on,
 //! it is parsed, because another program may have saved the same rows in another form.
 
+mod account_sums;
+
 use std::io::{self, Chain, Cursor, Read, Take};
 use std::path::{Path, PathBuf};
 
@@ -12,6 +14,7 @@ use kestrel_protocol::ids::Position;
 
 use super::columns::{Column, Content, Table};
 use super::field_comparison::{describe_difference, is_equivalent, quote_text};
+use super::fields::ENCRYPTED_LABEL;
 use crate::error::{AuditError, Result};
 use crate::input_file::InputFile;
 
@@ -44,6 +47,14 @@ pub(crate) struct CsvComparison {
     actual: ByteRecord,
     /// The rows that have matched.
     row_count: u64,
+    /// Those of them with a label that is encrypted either in the file or in the log's row.
+    pub unchecked_label_row_count: u64,
+}
+
+fn create_expected_reader(expected_text: &[u8]) -> Reader<&[u8]> {
+    ReaderBuilder::new()
+        .has_headers(false)
+        .from_reader(expected_text)
 }
 
 /// Replaces the content of `buffer` with the next `length` bytes of `input`, or with fewer if it ends.
@@ -142,6 +153,7 @@ impl CsvComparison {
                 .map(|column| column.name)
                 .collect(),
             row_count: 0,
+            unchecked_label_row_count: 0,
         };
 
         if !is_exact && !comparison.read_row()? {
@@ -163,15 +175,18 @@ impl CsvComparison {
             return Ok(());
         }
 
-        let mut expected_reader = ReaderBuilder::new()
-            .has_headers(false)
-            .from_reader(expected_text);
+        if matches!(self.table, Table::Positions) {
+            return self.compare_positions(expected_text);
+        }
+
+        let mut expected_reader = create_expected_reader(expected_text);
         let mut expected = ByteRecord::new();
         while expected_reader
             .read_byte_record(&mut expected)
             .expect("this program wrote the text")
         {
             let difference = if self.read_row()? {
+                self.skip_encrypted_labels(&mut expected);
                 self.find_difference(&expected)
             } else {
                 Some("is missing".to_owned())
@@ -221,6 +236,24 @@ impl CsvComparison {
                 return Ok(has_row);
             }
         }
+    }
+
+    /// Replaces each label of `expected` by that of `actual`, if exactly one of the two is encrypted.
+    fn skip_encrypted_labels(&mut self, expected: &mut ByteRecord) {
+        let mut is_unchecked = false;
+        for found in &self.columns {
+            let actual = self.actual.get(found.actual_index).unwrap_or_default();
+            let is_encrypted = |field: &[u8]| field == ENCRYPTED_LABEL.as_bytes();
+            if matches!(found.column.content, Content::Label)
+                && is_encrypted(actual) != is_encrypted(&expected[found.expected_index])
+            {
+                let mut fields = Vec::from_iter(&*expected);
+                fields[found.expected_index] = actual;
+                *expected = fields.into();
+                is_unchecked = true;
+            }
+        }
+        self.unchecked_label_row_count += u64::from(is_unchecked);
     }
 
     fn find_difference(&self, expected: &ByteRecord) -> Option<String> {

@@ -3,7 +3,10 @@
 use std::fmt::Display;
 use std::io::Write;
 
-use kestrel_book::{ClientOrderId, Price, Symbol, TimeInForce, escape_formula};
+use kestrel_book::{
+    ClientOrderId, ClientTag, OrderLabels, Price, Symbol, TimeInForce, escape_formula,
+};
+use kestrel_labels::find_encrypting_client;
 use serde::Serialize;
 
 /// A value that appends its CSV field.
@@ -55,16 +58,37 @@ impl Field for Symbol {
     }
 }
 
-/// A ClOrdID or an Account, which may hold any bytes. Different labels have different fields.
-pub(super) struct Label<'a>(pub &'a [u8]);
+/// The field of [`Label::Encrypted`]. No other label has it, because their backslashes are escaped.
+pub(super) const ENCRYPTED_LABEL: &str = "\\encrypted";
 
-impl Field for Label<'_> {
+/// A ClOrdID or an Account, which may hold any bytes. Different labels have different fields.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Label<T> {
+    Plain(T),
+    /// Its key is missing.
+    Encrypted,
+}
+
+/// Returns the ClOrdID and the Account in `tag`.
+pub(super) fn read_labels<'a, T: From<&'a [u8]>>(tag: &'a ClientTag) -> (Label<T>, Label<T>) {
+    if find_encrypting_client(tag).is_some() {
+        return (Label::Encrypted, Label::Encrypted);
+    }
+    let OrderLabels { cl_ord_id, account } = OrderLabels::from_tag(tag);
+    (Label::Plain(cl_ord_id.into()), Label::Plain(account.into()))
+}
+
+impl<T: AsRef<[u8]>> Field for Label<T> {
     fn write_field(&self, output: &mut Vec<u8>) {
+        let Self::Plain(bytes) = self else {
+            return ENCRYPTED_LABEL.write_field(output);
+        };
+
         let mut text = String::new();
         let escape_bytes = |text: &mut String, bytes: &[u8]| {
             text.extend(bytes.iter().map(|byte| format!("\\x{byte:02x}")));
         };
-        for chunk in self.0.utf8_chunks() {
+        for chunk in bytes.as_ref().utf8_chunks() {
             for character in chunk.valid().chars() {
                 if character.is_control() || character == '\\' {
                     escape_bytes(&mut text, character.encode_utf8(&mut [0; 4]).as_bytes());

@@ -1,13 +1,12 @@
 //! The CSV text of orders, trades and cancellations.
 
 use kestrel_book::{
-    ClientOrderId, Operation, OrderLabels, Price, Quantity, Replacement, SelfTradePrevention, Side,
-    TimeInForce,
+    ClientOrderId, Operation, Price, Quantity, Replacement, SelfTradePrevention, Side, TimeInForce,
 };
 use kestrel_protocol::ids::Timestamp;
 
 use super::columns::{TABLE_COUNT, Table};
-use super::fields::{Displayed, Field, IdText, Label, Variant, write_row};
+use super::fields::{Displayed, Field, IdText, Variant, read_labels, write_row};
 use super::positions::Positions;
 use crate::filter::RowFilter;
 use crate::notice::{ClockStep, format_time};
@@ -174,7 +173,7 @@ fn write_order(row: &OrderRow, origin_us: u64, times: &mut TimeCache, output: &m
     let terms = extract_terms(row);
     let id = row.operation.get_client_order_id();
     let quantities = row.result.unwrap_or_default();
-    let labels = OrderLabels::from_tag(&row.party.tag);
+    let (cl_ord_id, account) = read_labels::<&[u8]>(&row.party.tag);
     write_row!(output;
         row.monotonic_us.saturating_sub(origin_us),
         row.session.0,
@@ -198,8 +197,8 @@ fn write_order(row: &OrderRow, origin_us: u64, times: &mut TimeCache, output: &m
         id.map(IdText),
         terms.original_id.map(IdText),
         u32::from(row.party.firm.0),
-        Label(labels.cl_ord_id),
-        Label(labels.account),
+        cl_ord_id,
+        account,
         select_word(terms.is_short_sale, "short"),
     );
 }
@@ -213,8 +212,13 @@ fn write_trade(row: &TradeRow, filter: &RowFilter, times: &mut TimeCache, output
     let ids = sides.map(|side| Some(side?.execution.client_order_id));
     let clients = sides.map(|side| Some(side?.party.client.0));
     let firms = sides.map(|side| Some(u32::from(side?.party.firm.0)));
-    let labels = sides.map(|side| side.map(|side| OrderLabels::from_tag(&side.party.tag)));
-    let labels = labels.map(Option::unwrap_or_default);
+    let [
+        (taker_cl_ord_id, taker_account),
+        (maker_cl_ord_id, maker_account),
+    ] = sides.map(|side| {
+        side.map(|side| read_labels::<&[u8]>(&side.party.tag))
+            .unzip()
+    });
     let is_short_sale = |side: &TradeSide| side.execution.is_short_sale;
 
     write_row!(output;
@@ -237,10 +241,10 @@ fn write_trade(row: &TradeRow, filter: &RowFilter, times: &mut TimeCache, output
         Displayed(row.trading_date),
         firms[0],
         firms[1],
-        Label(labels[0].cl_ord_id),
-        Label(labels[1].cl_ord_id),
-        Label(labels[0].account),
-        Label(labels[1].account),
+        taker_cl_ord_id,
+        maker_cl_ord_id,
+        taker_account,
+        maker_account,
         select_word(sides.into_iter().flatten().any(is_short_sale), "short"),
     );
 }
@@ -248,7 +252,7 @@ fn write_trade(row: &TradeRow, filter: &RowFilter, times: &mut TimeCache, output
 /// The fields follow `CANCELLATION_COLUMNS`.
 fn write_cancellation(row: &CancellationRow, times: &mut TimeCache, output: &mut Vec<u8>) {
     let order = &row.cancellation;
-    let labels = OrderLabels::from_tag(&row.party.tag);
+    let (cl_ord_id, account) = read_labels::<&[u8]>(&row.party.tag);
     write_row!(output;
         row.position.0,
         order.timestamp.0,
@@ -259,8 +263,8 @@ fn write_cancellation(row: &CancellationRow, times: &mut TimeCache, output: &mut
         order.session.0,
         order.client_order_id,
         IdText(order.client_order_id),
-        Label(labels.cl_ord_id),
-        Label(labels.account),
+        cl_ord_id,
+        account,
         order.symbol,
         order.side.as_str(),
         order.price,

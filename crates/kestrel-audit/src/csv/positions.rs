@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_book::{Date, OrderLabels, Price, Side, Symbol};
+use kestrel_book::{Date, Price, Side, Symbol};
 use kestrel_protocol::ids::ReplicaId;
 
-use super::fields::{Displayed, Field, Label, write_row};
+use super::fields::{Displayed, Field, Label, read_labels, write_row};
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
 use crate::rows::TradeRow;
@@ -18,7 +18,7 @@ const POSITION_COUNT_MAX: usize = 8_000_000;
 struct Key {
     trading_date: Date,
     firm: ReplicaId,
-    account: Box<[u8]>,
+    account: Label<Box<[u8]>>,
     symbol: Symbol,
 }
 
@@ -62,10 +62,11 @@ impl Positions {
             }
 
             let fill = &side.execution;
+            let (_, account) = read_labels(&side.party.tag);
             let key = Key {
                 trading_date: trade.trading_date,
                 firm: side.party.firm,
-                account: OrderLabels::from_tag(&side.party.tag).account.into(),
+                account,
                 symbol: fill.symbol,
             };
             let totals = self.0.entry(key).or_default();
@@ -106,7 +107,7 @@ impl Positions {
             write_row!(&mut text;
                 Displayed(key.trading_date),
                 u32::from(key.firm.0),
-                Label(&key.account),
+                key.account,
                 key.symbol,
                 Displayed(bought.quantity),
                 Displayed(sold.quantity),

@@ -1,13 +1,18 @@
 //! Compares the rows of a verification with the CSV files of an export.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 
 use super::LogInputs;
 use crate::csv::{CsvComparison, RowSink, TABLE_COUNT, Table};
 use crate::error::{AuditError, Result};
 
-/// The files of each [`Table`]: none, one for all logs, or one per log.
-pub(super) struct CsvFiles([Vec<CsvComparison>; TABLE_COUNT]);
+pub(super) struct CsvFiles<'a> {
+    /// The files of each [`Table`]: none, one for all logs, or one per log.
+    tables: [Vec<CsvComparison>; TABLE_COUNT],
+    /// Receives the sum over all files at the end.
+    unchecked_label_row_count: &'a Cell<u64>,
+}
 
 fn open_series(paths: &[PathBuf], table: Table, log_count: usize) -> Result<Vec<CsvComparison>> {
     if paths.len() > 1 && paths.len() != log_count {
@@ -21,25 +26,29 @@ fn open_series(paths: &[PathBuf], table: Table, log_count: usize) -> Result<Vec<
     files.collect()
 }
 
-impl CsvFiles {
-    pub fn open(inputs: &LogInputs) -> Result<Self> {
+impl<'a> CsvFiles<'a> {
+    pub fn open(inputs: &LogInputs, unchecked_label_row_count: &'a Cell<u64>) -> Result<Self> {
         let log_count = inputs.logs.len();
-        Ok(Self([
+        let tables = [
             open_series(&inputs.orders, Table::Orders, log_count)?,
             open_series(&inputs.trades, Table::Trades, log_count)?,
             open_series(&inputs.cancellations, Table::Cancellations, log_count)?,
             open_series(inputs.positions.as_slice(), Table::Positions, log_count)?,
-        ]))
+        ];
+        Ok(Self {
+            tables,
+            unchecked_label_row_count,
+        })
     }
 }
 
-impl RowSink for CsvFiles {
+impl RowSink for CsvFiles<'_> {
     fn list_tables(&self) -> [bool; TABLE_COUNT] {
-        self.0.each_ref().map(|files| !files.is_empty())
+        self.tables.each_ref().map(|files| !files.is_empty())
     }
 
     fn has_undated_cancellations(&self) -> bool {
-        let mut files = self.0[Table::Cancellations as usize].iter();
+        let mut files = self.tables[Table::Cancellations as usize].iter();
         files.any(|file| !file.has_column("trading_date"))
     }
 
@@ -50,14 +59,21 @@ impl RowSink for CsvFiles {
         text: &[u8],
         row_count: u64,
     ) -> Result<()> {
-        let files = &mut self.0[table as usize];
+        let files = &mut self.tables[table as usize];
         let index = if files.len() == 1 { 0 } else { file_index };
         let file = files.get_mut(index);
         file.map_or(Ok(()), |file| file.compare_rows(text, row_count))
     }
 
     fn finish_files(mut self) -> Result<()> {
-        let mut files = self.0.iter_mut().flatten();
+        let counts = self
+            .tables
+            .iter()
+            .flatten()
+            .map(|file| file.unchecked_label_row_count);
+        self.unchecked_label_row_count.set(counts.sum());
+
+        let mut files = self.tables.iter_mut().flatten();
         files.try_for_each(CsvComparison::check_end)
     }
 }

@@ -22,6 +22,7 @@ mod results;
 mod series;
 mod state;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -121,6 +122,8 @@ pub struct LogReport {
     pub invalid_envelope_count: u64,
     /// The invalid envelopes that the earlier calls with the state file have reported.
     pub earlier_invalid_envelope_count: u64,
+    /// The rows of the CSV files whose labels were not compared, because their writer or this call lacked a label key.
+    pub unchecked_label_row_count: u64,
 }
 
 /// The output of the parallel stage.
@@ -202,6 +205,7 @@ impl<S: RowSink> RowChecker<S> {
             envelope_count: self.envelope_count,
             proof_count: results.proof_count,
             invalid_envelope_count: self.invalid_envelope_count,
+            unchecked_label_row_count: 0,
             earlier_invalid_envelope_count: earlier
                 .map_or(0, |header| header.invalid_envelope_count),
         })
@@ -239,14 +243,17 @@ pub fn verify_logs(
     receipts: &mut [ReceiptReport],
     observer: impl FnMut(Notice),
 ) -> Result<LogReport> {
-    replay_logs(
+    let unchecked_count = Cell::new(0);
+    let mut report = replay_logs(
         cluster,
         inputs,
-        CsvFiles::open,
+        |inputs| CsvFiles::open(inputs, &unchecked_count),
         |_, _| Ok(()),
         receipts,
         observer,
-    )
+    )?;
+    report.unchecked_label_row_count = unchecked_count.get();
+    Ok(report)
 }
 
 /// Verifies `inputs.logs`, and passes their rows to the result of `open_sink`. `check_coverage` gets the finished

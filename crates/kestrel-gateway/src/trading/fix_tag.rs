@@ -1,6 +1,6 @@
 //! The client tag of the gateway's requests: some of the trader's fields, in FIX's own encoding.
 
-use kestrel_book::{ClientTag, TagTooLong};
+use kestrel_book::{ClientTag, OrderLabels, TagTooLong};
 
 use crate::message::{DELIMITER, Fields, Message, ROUTE_TAGS, parse_number};
 use crate::tag::{self, Tag};
@@ -102,7 +102,7 @@ pub fn build_request_tag(
         fields = fields.add_bytes(*tag, value);
     }
 
-    if fields.0.len() + spare_bytes > ClientTag::BYTES_MAX {
+    if fields.0.len() + spare_bytes > OrderLabels::BYTES_MAX {
         return Err(TagTooLong(fields.0.len() + spare_bytes));
     }
     ClientTag::new(&fields.0)

@@ -1,7 +1,7 @@
 //! Turns a trader's message into a pending request, or answers it at once.
 
 use kestrel_book::{
-    ClientOrderId, ClientTag, NewOrder, Operation, Replacement, SelfTradePrevention,
+    ClientOrderId, ClientTag, NewOrder, Operation, OrderLabels, Replacement, SelfTradePrevention,
 };
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::request::SessionError;
@@ -84,7 +84,7 @@ impl<'a> Request<'a> {
         build_request_tag(self.message, account, spare_bytes).map_err(|_| {
             refuse_unsupported(format!(
                 "tags 11 and 1 and the header's routing fields may have {} bytes together",
-                ClientTag::BYTES_MAX - spare_bytes
+                OrderLabels::BYTES_MAX - spare_bytes
             ))
         })
     }

@@ -7,7 +7,8 @@ use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use kestrel_config::Address;
+use kestrel_config::{Address, ClusterDirectory};
+use kestrel_labels::LabelKeyring;
 
 use super::Arguments;
 use super::fix::{self, Trader};
@@ -28,6 +29,7 @@ pub(super) struct Load<'a> {
     benches: Vec<(BenchArguments, Control)>,
     traders: Vec<Trader>,
     fix_history: PathBuf,
+    directory: ClusterDirectory,
 }
 
 pub(super) type Task<'scope, T> = ScopedJoinHandle<'scope, anyhow::Result<T>>;
@@ -91,6 +93,7 @@ impl<'a> Load<'a> {
             clock,
             benches,
             traders,
+            directory: ClusterDirectory::new(directory),
             fix_history: directory.join("fix.khist"),
         }
     }
@@ -183,14 +186,24 @@ impl<'a> Load<'a> {
         if self.traders.is_empty() {
             return Ok(0);
         }
+        let cluster = self.directory.load_config()?.cluster;
+        let keyring = LabelKeyring::new(cluster, Some(self.directory.clone()));
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         let rows = loop {
             verifier.replay_ahead(|_| Ok(()))?;
-            let log = verifier
+            let mut log = verifier
                 .get_client_log()
-                .expect("the run logs the gateway's client");
+                .expect("the run logs the gateway's client")
+                .clone();
+            for execution in &mut log.executions {
+                keyring.decrypt_result(&mut execution.result);
+            }
+            for event in &mut log.events {
+                keyring.decrypt_event(event);
+            }
+
             let check_trader = |trader: &Trader| {
-                fix::check_record(&trader.record.lock().expect("no thread panics"), log)
+                fix::check_record(&trader.record.lock().expect("no thread panics"), &log)
             };
             let is_stopped = self
                 .traders

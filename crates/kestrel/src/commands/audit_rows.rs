@@ -76,6 +76,10 @@ impl FilterArguments {
             start_time: self.start_time,
             end_time: self.end_time,
             trading_date: self.trading_date,
+            key_directory: config
+                .configuration_files
+                .as_ref()
+                .map(|files| files.get_cluster_directory().get_root().to_owned()),
         })
     }
 }
@@ -94,7 +98,11 @@ pub fn describe_counts(targets: &CsvTargets, counts: RowCounts) -> String {
 }
 
 pub fn warn_if_empty(filter: &RowFilter, counts: RowCounts) {
-    if *filter != RowFilter::default() && counts == RowCounts::default() {
+    let unfiltered = RowFilter {
+        key_directory: filter.key_directory.clone(),
+        ..RowFilter::default()
+    };
+    if *filter != unfiltered && counts == RowCounts::default() {
         print_notice!("warning: the filter selects no row. Letter case is significant in a symbol");
     }
 }

@@ -209,6 +209,12 @@ fn describe_logs(report: &LogReport, arguments: &Arguments) -> Vec<String> {
             _ => lines.push(format!("The {name} files match the logs: {rows}.")),
         }
     }
+    if report.unchecked_label_row_count > 0 {
+        lines.push(format!(
+            "The labels of {} were not compared, because the exporter or this directory lacks their keys.",
+            format_count(report.unchecked_label_row_count, "row")
+        ));
+    }
     if report.row_start != report.start {
         let start = report.row_start;
         lines.push(format!(

@@ -245,10 +245,13 @@ fn register_client(target: &TargetArguments, key_path: Option<PathBuf>) -> anyho
         key_path.unwrap_or_else(|| target.firm.get_directory().get_client_public_path(client));
     let key = kestrel_config::parse_public_key(&kestrel_config::read_text(&path)?);
     let key = key.map_err(|reason| anyhow!("{} is invalid: {reason}", path.display()))?;
-    execute_admin_operation(
-        &target.firm.connect()?,
-        &AdminOperation::RegisterClient { client, key },
-    )?;
+    let connection = target.firm.connect()?;
+    execute_admin_operation(&connection, &AdminOperation::RegisterClient { client, key })?;
+    if let Err(error) = target.firm.store_label_key(&connection.config, client, key) {
+        print_notice!(
+            "warning: {error}; `kestrel keys labels` can write the client's label key later"
+        );
+    }
     print_line!("registered client {client}")
 }
 

@@ -13,6 +13,7 @@ use kestrel_protocol::ids::{ClientId, ReplicaId};
 use serde::{Deserialize, Serialize};
 
 use crate::arguments::DirectoryArgument;
+use crate::output::format_count;
 
 const FIRM_FILE_VERSION: u32 = 1;
 
@@ -39,6 +40,11 @@ pub enum Command {
         /// The client id; firm N registers ids from (N + 1) * 1000000 + 1
         #[arg(long, value_name = "ID")]
         id: u32,
+    },
+    /// Write to labels/ the keys for clients' ClOrdID and Account that the private keys in the directory derive
+    Labels {
+        #[command(flatten)]
+        directory: DirectoryArgument,
     },
     /// Generate the key by which the clients of a firm authenticate its relay; it needs the firm's key
     Relay {
@@ -92,6 +98,14 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let (directory, config) = directory.load()?;
             let firm_key = directory.load_firm_key(&config, ReplicaId(firm))?;
             generate_relay_key(&directory, &firm_key, &address)
+        }
+        Command::Labels { directory } => {
+            let (directory, config) = directory.load()?;
+            let paths = kestrel_labels::store_derivable_keys(&directory, &config.cluster)?;
+            print_line!(
+                "Added {} to labels/",
+                format_count(paths.len() as u64, "label key")
+            )
         }
         Command::Client { directory, id } => {
             let (directory, id) = (directory.get_directory(), ClientId(id));

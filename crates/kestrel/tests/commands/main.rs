@@ -9,6 +9,7 @@ mod fixture;
 mod gateway;
 mod hosts;
 mod impairments;
+mod labels;
 mod market;
 mod members;
 mod monitoring;
