@@ -7,7 +7,7 @@ use std::num::{NonZeroU32, NonZeroUsize};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use kestrel_book::{Schedule, SelfTradePrevention, check_offset_sign};
+use kestrel_book::{Schedule, SelfTradePrevention};
 use kestrel_client::{ClientId, SessionId};
 use serde::Deserialize;
 
@@ -128,12 +128,10 @@ impl SessionConfig {
     fn validate(&self) -> Result<(), String> {
         let comp_id = &self.comp_id;
         check_comp_id(comp_id)?;
-        if let Some(schedule) = &self.schedule {
-            (schedule.validate().map_err(String::from))
-                .and_then(|()| check_offset_sign(&schedule.time_zone))
-                .map_err(|problem| {
-                    format!("the schedule of session {comp_id} is invalid: {problem}")
-                })?;
+        if let Some(Err(problem)) = self.schedule.as_ref().map(Schedule::validate) {
+            return Err(format!(
+                "the schedule of session {comp_id} is invalid: {problem}"
+            ));
         }
         if RESERVED_SESSIONS.contains(&self.id.0) {
             return Err(format!(
