@@ -46,16 +46,16 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         successor: Option<u32>,
     },
-    /// Replace both trading limits of a client
+    /// Change a client's trading limits; an omitted option keeps its value
     SetLimits {
         #[command(flatten)]
         target: TargetArguments,
         /// The largest quantity of one order
         #[arg(long, value_name = "QUANTITY")]
-        order_quantity_max: Quantity,
+        order_quantity_max: Option<Quantity>,
         /// The largest number of resting orders, over all sessions
         #[arg(long, value_name = "COUNT")]
-        open_orders_max: u32,
+        open_orders_max: Option<u32>,
     },
     /// Change a client's notional limit or self-trade prevention; an omitted option keeps its value
     SetRules {
@@ -178,13 +178,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             target,
             order_quantity_max,
             open_orders_max,
-        } => set_limits(
-            &target,
-            ClientLimits {
-                order_quantity_max,
-                open_orders_max,
-            },
-        ),
+        } => set_limits(&target, order_quantity_max, open_orders_max),
         Command::SetRules {
             target,
             rules,
@@ -285,14 +279,20 @@ fn revoke_client(
     Ok(())
 }
 
-fn set_limits(target: &TargetArguments, limits: ClientLimits) -> anyhow::Result<()> {
+fn set_limits(
+    target: &TargetArguments,
+    order_quantity_max: Option<Quantity>,
+    open_orders_max: Option<u32>,
+) -> anyhow::Result<()> {
+    let connection = target.firm.connect()?;
     let client = ClientId(target.client);
+    let current = listings::read_client(&connection, client)?.limits;
+    let limits = ClientLimits {
+        order_quantity_max: order_quantity_max.unwrap_or(current.order_quantity_max),
+        open_orders_max: open_orders_max.unwrap_or(current.open_orders_max),
+    };
     let operation = Operation::SetClientLimits(limits);
-    check_applied(&execute_for_client(
-        &target.firm.connect()?,
-        client,
-        &operation,
-    )?)?;
+    check_applied(&execute_for_client(&connection, client, &operation)?)?;
     print_line!(
         "client {client} has order_quantity_max {}, open_orders_max {}",
         limits.order_quantity_max,

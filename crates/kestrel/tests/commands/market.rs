@@ -368,6 +368,12 @@ fn omitted_options_keep_their_values() {
         let expected = json!({"tick_size": "0.2500", "band_basis_points": basis_points});
         assert_eq!(symbols[index]["rules"], expected);
     }
+
+    fixture.run("firm set-limits 0 --order-quantity-max 70 --firm 0");
+    assert_contains(
+        &fixture.run("firm set-limits 0 --open-orders-max 8 --firm 0"),
+        "order_quantity_max 70, open_orders_max 8",
+    );
 }
 
 /// Writes the TZif file of a zone that changes from UTC to CET at `transition_seconds`, and then follows `rule`.
