@@ -8,6 +8,7 @@ use std::time::Duration;
 use kestrel_book::{ClientTag, ExtendedOperation, Lease, OperationResult};
 use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::Position;
 use rand::Rng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -122,6 +123,8 @@ enum Step {
 /// An acquired lease.
 pub struct Term {
     pub number: u64,
+    /// That of the acquisition. Unlike `number`, it recurs under no other key, so it makes ExecIDs unique.
+    pub position: Position,
     /// The key had been retired, so the state that comes back to it has all its reports.
     pub was_retired: bool,
     pub history_cursor: Option<Cursor>,
@@ -232,6 +235,7 @@ impl Election {
                     (Step::Acquiring { was_retired }, OperationResult::Lease(lease)) => {
                         return Ok(Some(begin_term(
                             &lease,
+                            answer.position,
                             was_retired,
                             &mut store.header,
                             random,
@@ -310,13 +314,20 @@ fn draw_holder(random: &mut StdRng) -> u64 {
 }
 
 /// Changes the holder, so that a copy of the directory from before this term no longer passes as its owner.
-fn begin_term(lease: &Lease, was_retired: bool, header: &mut Header, random: &mut StdRng) -> Term {
+fn begin_term(
+    lease: &Lease,
+    position: Position,
+    was_retired: bool,
+    header: &mut Header,
+    random: &mut StdRng,
+) -> Term {
     tracing::info!(term = lease.term, "acquired the lease");
     header.term = lease.term;
     header.previous_holder = header.lineage.holder;
     header.lineage.holder = draw_holder(random);
     Term {
         number: lease.term,
+        position,
         was_retired,
         history_cursor: LeaseNote::from_lease(lease).history_cursor,
     }

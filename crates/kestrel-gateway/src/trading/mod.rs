@@ -153,7 +153,7 @@ impl<L: ClusterLink> Application for Trading<L> {
         let Role::Leader(leader) = &mut self.role else {
             unreachable!("only a leader makes a session ready");
         };
-        let (term, venue_day) = (leader.term, leader.venue_day);
+        let (term_position, venue_day) = (leader.term_position, leader.venue_day);
         let channel = leader
             .change_channel(session.id)
             .expect("the session is ready");
@@ -162,7 +162,7 @@ impl<L: ClusterLink> Application for Trading<L> {
             message,
             venue_day,
             config: channel.config.as_ref().expect("the trader has logged on"),
-            term,
+            term_position,
             refusal: channel.refusal,
             now,
         };

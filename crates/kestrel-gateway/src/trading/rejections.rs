@@ -2,7 +2,7 @@
 
 use kestrel_book::{ClientOrderId, Operation};
 use kestrel_client::Cursor;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{Position, Timestamp};
 
 use super::FixTag;
 use super::orders::{
@@ -92,7 +92,7 @@ impl SessionOrders<'_> {
     }
 
     /// Answers the pending order or replace `key`, whose expiry has passed.
-    pub fn reject_stale_request(&mut self, key: u64, term: u64, now: Timestamp) {
+    pub fn reject_stale_request(&mut self, key: u64, term_position: Position, now: Timestamp) {
         let Some(request) = self.take_request(key) else {
             return;
         };
@@ -109,7 +109,7 @@ impl SessionOrders<'_> {
             let report = ExecutionReport {
                 execution_type: code::REJECTED,
                 execution_id: ExecutionId::Local {
-                    term,
+                    term_position,
                     session: self.store.id.0,
                     number: key,
                 },

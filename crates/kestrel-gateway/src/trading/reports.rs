@@ -59,7 +59,7 @@ pub enum ExecutionId {
     Disappearance { order_id: u64, position: Position },
     /// A refusal by the gateway itself.
     Local {
-        term: u64,
+        term_position: Position,
         session: u32,
         number: u64,
     },
@@ -87,11 +87,11 @@ impl ExecutionId {
                 &[("", Some(order_id)), ("-D", Some(position.0))]
             }
             Self::Local {
-                term,
+                term_position,
                 session,
                 number,
             } => &[
-                ("G", Some(term)),
+                ("G", Some(term_position.0)),
                 ("-", Some(session.into())),
                 ("-", Some(number)),
             ],

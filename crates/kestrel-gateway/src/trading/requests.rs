@@ -3,7 +3,7 @@
 use kestrel_book::{
     ClientOrderId, ClientTag, NewOrder, Operation, OrderLabels, Replacement, SelfTradePrevention,
 };
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
 
 use super::FixTag;
@@ -42,7 +42,7 @@ const UNKNOWN_ORDER_TEXT: &str =
 pub struct Request<'a> {
     pub message: &'a Message<'a>,
     pub config: &'a SessionConfig,
-    pub term: u64,
+    pub term_position: Position,
     /// Why the cluster refuses the session, if it does.
     pub refusal: Option<SessionError>,
     pub venue_day: VenueDay,
@@ -282,7 +282,7 @@ impl SessionOrders<'_> {
         earlier_use: Option<&NameUse>,
     ) {
         let execution_id = ExecutionId::Local {
-            term: request.term,
+            term_position: request.term_position,
             session: self.store.id.0,
             number: id.0,
         };

@@ -1,8 +1,10 @@
 //! Reports that must agree with the venue: expiries, unknown symbols, trading status and ExecIDs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_book::{MarketOperation, Operation, Side};
+use kestrel_client::ClientId;
 use kestrel_protocol::codec;
 use kestrel_protocol::state_machine::Authority;
 
@@ -122,6 +124,27 @@ fn order_that_left_the_book_during_a_gap_gets_an_unused_execution_id() {
     // Another gateway may have reported the cancellation under this ExecID.
     let cancellation_id = format!("{}-C", entry.get_value(37).unwrap());
     assert_ne!(report.get_value(17).unwrap(), cancellation_id);
+}
+
+#[test]
+fn refusals_get_unused_execution_ids_under_another_key_without_the_state() {
+    let mut world = World::start();
+    let mut execution_ids = BTreeSet::new();
+    for client in [ClientId(1), ClientId(2)] {
+        for index in 0..500 {
+            world.send_message(&format!("D 11={index}|{BUY}|38=5|18=1"));
+        }
+        world.settle();
+        let reports = world.traders[ALPHA].inbox.drain(..);
+        execution_ids.extend(reports.filter_map(|report| report.get_value(17).map(String::from)));
+
+        world.kill_gateway(0);
+        world.hosts[0].disk.wipe();
+        world.hosts[0].config.client = client;
+        world.start_gateway(0).unwrap();
+        world.log_on(ALPHA, true);
+    }
+    assert_eq!(execution_ids.len(), 1000);
 }
 
 #[test]

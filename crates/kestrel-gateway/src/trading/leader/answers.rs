@@ -59,8 +59,9 @@ impl Leader {
                 limit,
             } if token == self.term => self.handle_refusal(session, limit, store, now),
             LinkEvent::Expired { session, token } if token == self.term => {
+                let term_position = self.term_position;
                 if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
-                    orders.reject_stale_request(key, token, link.get_wall_time());
+                    orders.reject_stale_request(key, term_position, link.get_wall_time());
                 }
             }
             LinkEvent::PublicStreamStarted => {

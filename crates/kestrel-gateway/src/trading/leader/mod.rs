@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use kestrel_book::{ExtendedOperation, MarketOperation};
 use kestrel_client::SessionId;
+use kestrel_protocol::ids::Position;
 
 use super::channel::{Channel, RecoveryContext};
 use super::control::ControlSession;
@@ -24,6 +25,8 @@ const IN_FLIGHT_REQUESTS_MAX: usize = 32_768;
 
 pub struct Leader {
     pub term: u64,
+    /// See [`Term::position`].
+    pub term_position: Position,
     pub venue_day: VenueDay,
     control: ControlSession,
     channels: BTreeMap<SessionId, Channel>,
@@ -55,6 +58,7 @@ impl Leader {
     ) -> Self {
         let mut leader = Self {
             term: term.number,
+            term_position: term.position,
             venue_day: VenueDay::default(),
             control: ControlSession::default(),
             channels: BTreeMap::new(),
