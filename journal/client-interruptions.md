@@ -10,6 +10,7 @@ after an attribute load or a return between Python frames. So the native call bu
 as a property. Converted events are kept, or a signal every 0.3 ms would restart a long update for ever.
 
 The built-in `next` is such a call in the program's own frame. A signal between the commit and its return is beyond the library's reach.
+So is an exception inside asyncio's `call_soon`, which left the task unscheduled in 9 of 48 runs of a test that raised there too.
 
 ## D4 and D5: leases
 

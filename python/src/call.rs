@@ -209,9 +209,17 @@ impl Notifier {
         self.queue.receiver.as_raw_fd()
     }
 
-    fn take_tokens(&self) -> Vec<u64> {
-        // The read comes first, so that the byte of a token that is not returned stays in the socket.
-        _ = (&self.queue.receiver).read(&mut [0; 16]);
-        std::mem::take(&mut self.queue.lock_tokens())
+    fn list_tokens(&self) -> Vec<u64> {
+        self.queue.lock_tokens().clone()
+    }
+
+    /// Removes the oldest `count` tokens.
+    fn remove_tokens(&self, count: usize) {
+        let mut tokens = self.queue.lock_tokens();
+        tokens.drain(..count);
+        if tokens.is_empty() {
+            // The lock is held, so that the byte of the next token is written after this read.
+            _ = (&self.queue.receiver).read(&mut [0; 16]);
+        }
     }
 }

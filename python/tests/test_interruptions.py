@@ -17,6 +17,7 @@ ORDER_COUNT = 3000
 SESSION_WINDOW = 4096
 SIGNAL_INTERVAL_SECONDS = 0.0003
 PACKAGE_DIRECTORY = str(Path(kestrel.__file__).parent)
+ASYNCIO_DIRECTORY = str(Path(asyncio.__file__).parent)
 
 # The default method of pytest-timeout needs SIGALRM.
 pytestmark = pytest.mark.timeout(method="thread")
@@ -33,7 +34,8 @@ def interrupt_calls() -> Iterator[None]:
 
     def handle_signal(_: int, frame: FrameType | None) -> None:
         nonlocal interruption_count
-        while frame is not None:
+        # An exception inside asyncio can leave any task unscheduled, which is why asyncio.run cancels on Ctrl-C.
+        while frame is not None and not frame.f_code.co_filename.startswith(ASYNCIO_DIRECTORY):
             if frame.f_code.co_filename.startswith(PACKAGE_DIRECTORY):
                 interruption_count += 1
                 raise Interruption

@@ -18,18 +18,13 @@ class _Waiters:
         self.futures: dict[int, asyncio.Future[None]] = {}
 
     def wake_calls(self) -> None:
-        try:
-            self._resolve_futures(self.notifier.take_tokens())
-        except BaseException:
-            # A signal handler has interrupted the loop, and the remaining tokens are lost.
-            self._resolve_futures(list(self.futures))
-            raise
-
-    def _resolve_futures(self, tokens: list[int]) -> None:
+        # If a signal handler interrupts this, the notifier stays readable, and the event loop calls it again.
+        tokens = self.notifier.list_tokens()
         for token in tokens:
             future = self.futures.get(token)
             if future is not None and not future.done():
                 future.set_result(None)
+        self.notifier.remove_tokens(len(tokens))
 
 
 _waiters_by_loop: WeakKeyDictionary[asyncio.AbstractEventLoop, _Waiters] = WeakKeyDictionary()
