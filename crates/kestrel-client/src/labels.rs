@@ -68,6 +68,7 @@ impl Session {
             return self.submit_with(&extended, options);
         }
 
+        self.check_deferrable(&extended.encode())?;
         let mut results = self.admit_submission(&extended)?;
         let request = DeferredRequest {
             number: results.get_next_number(),

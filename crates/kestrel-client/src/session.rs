@@ -139,6 +139,18 @@ impl Session {
         Ok(results)
     }
 
+    /// Refuses what the mailbox would refuse later, when a deferred request with `operation` already has its number.
+    pub(crate) fn check_deferrable(&self, operation: &[u8]) -> Result<(), NotSent> {
+        if operation.len() > OPERATION_BYTES_MAX {
+            return Err(SubmitError::OperationTooLong(operation.len()).into());
+        }
+        self.client
+            .get_mailbox()
+            .labels
+            .encrypt_operation(operation)?;
+        Ok(())
+    }
+
     fn queue_request(
         &self,
         results: &mut Results,
@@ -152,9 +164,7 @@ impl Session {
         } else {
             let mut bytes = Vec::new();
             operation.encode_into(&mut bytes);
-            if bytes.len() > OPERATION_BYTES_MAX {
-                return Err(NotSent::from(SubmitError::OperationTooLong(bytes.len())).into());
-            }
+            self.check_deferrable(&bytes)?;
             results.deferred.push_back(DeferredRequest {
                 number: results.get_next_number(),
                 operation: DeferredOperation::Encoded(bytes),

@@ -4,10 +4,10 @@ use std::fs;
 use std::path::Path;
 
 use kestrel_book::{
-    ClientOrderId, Event, EventKind, ExtendedOperation, NewOrder, Operation, OperationResult,
-    OrderLabels, Quantity, Side, TaggedOperation,
+    ClientOrderId, ClientTag, Event, EventKind, ExtendedOperation, LabelError, NewOrder, Operation,
+    OperationResult, OrderLabels, Quantity, Side, TaggedOperation,
 };
-use kestrel_client::{Acknowledgement, ClientId, SessionId, Start, Topic};
+use kestrel_client::{Acknowledgement, ClientId, NotSent, SessionId, Start, Topic};
 use kestrel_config::{find_free_ports, load_key_file};
 
 use crate::fixture::{Fixture, Process, assert_contains};
@@ -78,13 +78,7 @@ fn start_trader(
     (process, trader)
 }
 
-/// Sends an order through the client library, and checks that its result and its event have the labels.
-async fn send_order(fixture: &Fixture, id: u64, side: Side, account: &str) {
-    let labels = OrderLabels {
-        cl_ord_id: b"SECRET-P",
-        account: account.as_bytes(),
-    };
-    let tag = labels.to_tag().unwrap();
+fn create_order(id: u64, side: Side, tag: ClientTag) -> TaggedOperation {
     let order = NewOrder::new(
         ClientOrderId(id),
         "KES".parse().unwrap(),
@@ -92,12 +86,22 @@ async fn send_order(fixture: &Fixture, id: u64, side: Side, account: &str) {
         "5".parse().ok(),
         Quantity(4),
     );
-    let operation = ExtendedOperation::Tagged(TaggedOperation {
+    TaggedOperation {
         term: 0,
         operation: Operation::New(order),
         replaces_as_post_only: false,
-        tag: tag.clone(),
-    });
+        tag,
+    }
+}
+
+/// Sends an order through the client library, and checks that its result and its event have the labels.
+async fn send_order(fixture: &Fixture, id: u64, side: Side, account: &str) {
+    let labels = OrderLabels {
+        cl_ord_id: b"SECRET-P",
+        account: account.as_bytes(),
+    };
+    let tag = labels.to_tag().unwrap();
+    let operation = ExtendedOperation::Tagged(create_order(id, side, tag.clone()));
 
     let key = load_key_file(&fixture.get_path(&format!("{PROGRAM}/clients/client-{PROGRAM}.key")));
     let client = fixture.connect_with_key(ClientId(PROGRAM), std::sync::Arc::new(key.unwrap()));
@@ -299,4 +303,34 @@ fn successor_without_the_revoked_clients_label_key_stops_and_loses_no_fill() {
     );
     let (_gateway, mut trader) = start_trader(&fixture, PROGRAM, "", next_number);
     trader.expect_message("150=F|11=a|1=FUND|14=6");
+}
+
+#[tokio::test]
+async fn labels_too_long_to_encrypt_are_refused_before_they_get_a_number() {
+    let fixture = Fixture::create_cluster(4).start();
+    fixture.run("order buy KES 1 --price 1 --session 1");
+    let client = fixture.connect_client(ClientId(0));
+    let session = client.open_session(SessionId(1), Acknowledgement::OnDelivery);
+    let session = session.await.unwrap();
+    let [longest, too_long] = [155, 156].map(|length| {
+        let text = format!("11={}\x01", "a".repeat(length - 4));
+        create_order(
+            length as u64,
+            Side::Buy,
+            ClientTag::new(text.as_bytes()).unwrap(),
+        )
+    });
+
+    // A resumed session defers its requests until it has listed its orders.
+    let pending = session.submit_labeled(longest, false, Default::default());
+    for result in [
+        session.submit_labeled(too_long.clone(), false, Default::default()),
+        session.submit(&ExtendedOperation::Tagged(too_long)),
+    ] {
+        assert_eq!(
+            result.err(),
+            Some(NotSent::Labels(LabelError::TooLong(156)).into())
+        );
+    }
+    pending.unwrap().await.unwrap().get_order_result().unwrap();
 }
