@@ -121,7 +121,7 @@ impl ClusterFile {
         // A file of another version may have other fields, and the version is then the cause to report.
         let version = parsed.as_ref().map(|file| file.version).ok();
         match version.or_else(|| {
-            toml::from_str::<Header>(&text)
+            parse_toml::<Header>(path, &text)
                 .ok()
                 .map(|header| header.version)
         }) {

@@ -11,6 +11,8 @@ use crate::error::ConfigError;
 
 /// Holds a `cluster.toml` with 300,000 clients, and stops a mistaken path from exhausting memory.
 const FILE_BYTES_MAX: u64 = 64 << 20;
+/// The parser needs far more memory for a value or a table than its text has bytes. 300,000 clients cost 7,800,000.
+const TOML_COST_MAX: usize = 8_000_000;
 const PUBLIC_MODE: u32 = 0o644;
 
 /// Returns the UTF-8 content of `path`, without a byte order mark.
@@ -35,8 +37,23 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     parse_toml(path, &read_text(path)?)
 }
 
+/// Returns a number that is roughly proportional to the memory for parsing `text`.
+fn estimate_toml_cost(text: &str) -> usize {
+    let costs = text.bytes().map(|byte| match byte {
+        b',' | b'.' | b'{' => 16,
+        b'[' => 4,
+        _ => usize::from(!byte.is_ascii_alphanumeric()),
+    });
+    costs.sum()
+}
+
 /// Parses `text`, the content of `path`. An error does not quote its line, which may hold a key or a password.
 pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
+    if estimate_toml_cost(text) > TOML_COST_MAX {
+        let reason =
+            "it has too many values; the limit corresponds to 300,000 tables of three values";
+        return Err(ConfigError::from_reason(path, reason));
+    }
     toml::from_str(text).map_err(|error| {
         let line_number = 1 + text
             .bytes()

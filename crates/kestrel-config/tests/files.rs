@@ -218,3 +218,13 @@ fn quotas_are_part_of_the_cluster_id_and_relays_are_not() {
     file.quotas.as_mut().unwrap().sessions += 1;
     assert_ne!(file.to_config().unwrap().cluster.id, created.cluster.id);
 }
+
+#[test]
+fn toml_with_too_many_values_is_refused_before_it_is_parsed() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (element, count) in [("1,", 600_000), ("{a=1},", 300_000), ("\"\" ", 3_000_000)] {
+        std::fs::write(file.path(), format!("a=[{}]", element.repeat(count))).unwrap();
+        let error = kestrel_config::ClusterFile::read(file.path()).unwrap_err();
+        assert!(error.to_string().contains("too many values"), "{error}");
+    }
+}

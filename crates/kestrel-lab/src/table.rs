@@ -1,6 +1,6 @@
 //! Reads CSV files whose columns are found by header name.
 
-use std::io::BufRead;
+use std::io::{BufRead, Take};
 use std::str::FromStr;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -9,9 +9,12 @@ const SEPARATORS: &[u8] = b",;\t|";
 /// Bytes of a field or header that an error message quotes.
 const QUOTED_BYTES_MAX: usize = 200;
 
+/// Bytes that are read for one row, with the empty lines before it.
+const ROW_BYTES_MAX: u64 = 1 << 20;
+
 /// A cursor over the non-blank rows of a CSV file. Columns are addressed by their index in the list of names.
 pub struct TableReader<R> {
-    reader: csv::Reader<R>,
+    reader: csv::Reader<Take<R>>,
     record: csv::ByteRecord,
     names: &'static [&'static str],
     field_indexes: Vec<Option<usize>>,
@@ -35,7 +38,7 @@ impl<R: BufRead> TableReader<R> {
             .has_headers(false)
             .flexible(true)
             .delimiter(separator)
-            .from_reader(input);
+            .from_reader(input.take(0));
         let record = csv::ByteRecord::new();
         let mut table = Self {
             reader,
@@ -68,7 +71,7 @@ impl<R: BufRead> TableReader<R> {
 
     /// Advances to the next row that is not blank. Returns false at the end of the file.
     pub fn read_row(&mut self) -> anyhow::Result<bool> {
-        while self.reader.read_byte_record(&mut self.record)? {
+        while self.read_record()? {
             let is_filled = |field: &[u8]| !field.trim_ascii().is_empty();
             if self.record.len() > self.header_length
                 && self.record.iter().skip(self.header_length).any(is_filled)
@@ -84,6 +87,17 @@ impl<R: BufRead> TableReader<R> {
             }
         }
         Ok(false)
+    }
+
+    fn read_record(&mut self) -> anyhow::Result<bool> {
+        self.reader.get_mut().set_limit(ROW_BYTES_MAX);
+        let has_record = self.reader.read_byte_record(&mut self.record)?;
+        ensure!(
+            self.reader.get_ref().limit() > 0,
+            "line {} is longer than {ROW_BYTES_MAX} bytes",
+            self.get_line()
+        );
+        Ok(has_record)
     }
 
     pub fn get_line(&self) -> u64 {
@@ -161,4 +175,26 @@ fn quote_text(text: &[u8]) -> String {
         "{:?}",
         String::from_utf8_lossy(&text[..text.len().min(QUOTED_BYTES_MAX)])
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn long_row_is_refused_and_many_short_rows_are_not() {
+        let rows = format!("name\n{}", "value\n".repeat(400_000));
+        let input = rows.as_bytes().chain(std::io::repeat(b'x').take(8 << 20));
+        let mut table = TableReader::new(std::io::BufReader::new(input), &["name"], 1).unwrap();
+        assert!((0..400_000).all(|_| table.read_row().unwrap()));
+        assert!(
+            table
+                .read_row()
+                .unwrap_err()
+                .to_string()
+                .contains("line 400002 is longer")
+        );
+    }
 }

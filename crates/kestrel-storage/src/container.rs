@@ -16,6 +16,8 @@ use crate::error::{Result, StorageError};
 pub const FORMAT_VERSION: u16 = 1;
 /// Upper bound of a container of a segment header, an archive block header, or a manifest without its digests.
 pub(crate) const HEADER_BYTES_MAX: u64 = 192;
+/// Upper bound of a file of one container: a proof, a configuration or evidence.
+const FILE_BYTES_MAX: u64 = 1 << 20;
 const PREFIX_BYTES: usize = 8 + 2 + 32 + 4;
 
 /// A BLAKE3 hash, truncated to 128 bits.
@@ -119,7 +121,7 @@ impl DataDirectory {
     /// Reads a file that holds one container.
     pub(crate) fn read_container_file<T: Stored>(&self, path: &str) -> Result<T> {
         Ok(self
-            .read_container(&self.open_file(path, OpenMode::Read)?, 0, u64::MAX)?
+            .read_container(&self.open_file(path, OpenMode::Read)?, 0, FILE_BYTES_MAX)?
             .0)
     }
 }

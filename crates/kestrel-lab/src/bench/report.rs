@@ -189,7 +189,7 @@ impl Report {
     }
 
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        let parse_file = || anyhow::Ok(serde_json::from_str(&kestrel_config::read_text(path)?)?);
         parse_file().with_context(|| format!("cannot read report {}", path.display()))
     }
 

@@ -153,6 +153,10 @@ pub fn read_blocks(
 ) -> anyhow::Result<()> {
     while !input.fill_buf()?.is_empty() {
         let length = u32::from_le_bytes(read_array(input)?);
+        ensure!(
+            length as usize <= 2 * COLUMN_COUNT * COLUMN_BYTES_MAX,
+            "a block has the invalid length {length}"
+        );
         let checksum = read_array(input)?;
         let mut payload = Vec::new();
         input.take(length.into()).read_to_end(&mut payload)?;

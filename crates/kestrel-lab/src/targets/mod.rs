@@ -156,7 +156,7 @@ fn open_for_append(path: &Path) -> anyhow::Result<File> {
 fn read_records(paths: &[PathBuf]) -> anyhow::Result<Vec<Record>> {
     let mut records = Vec::new();
     for path in paths {
-        let read_file = || parse_records(&fs::read_to_string(path)?);
+        let read_file = || parse_records(&kestrel_config::read_text(path)?);
         let found = read_file().with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(
             !found.is_empty(),
