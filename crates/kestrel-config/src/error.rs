@@ -22,7 +22,7 @@ pub enum ConfigError {
     Invalid { path: PathBuf, reason: String },
     #[error("private key {0} has mode {mode:04o}, which lets other users access it; run `chmod 600 {0}`", path.display())]
     KeyPermissions { path: PathBuf, mode: u32 },
-    #[error("private key {} does not match the public key of {identity} in cluster.toml or its latest known configuration", path.display())]
+    #[error("private key {} does not match the public key of {identity} in cluster.toml or its latest known configuration. If a change of members has added this key, copy configurations/ from any member to the directory of cluster.toml", path.display())]
     KeyMismatch { path: PathBuf, identity: String },
     #[error("{} has no relay key for port {port}; generate one with `kestrel keys relay` where the firm's key is, and copy it there or name it with --key", directory.display())]
     MissingRelayKey { directory: PathBuf, port: u16 },

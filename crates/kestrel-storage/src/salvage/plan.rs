@@ -135,6 +135,14 @@ impl Store {
         names.retain(|name| name.ends_with(SALVAGE_SUFFIX));
         self.load_configurations()?;
         extend_chain(&directory, &names, trust)?;
+        if self.cluster.get_replica_key(self.replica) != Some(options.key.get_public_key()) {
+            let detail = format!(
+                "the private key does not match replica {} in configuration {}, the latest that any file holds",
+                self.replica,
+                self.cluster.get_configuration_number()
+            );
+            return Err(self.report_unusable("", detail));
+        }
 
         let own_name = format!("replica-{}.current", self.replica);
         self.export_files(&directory, &own_name, &[], &*options.key, options.now)?;

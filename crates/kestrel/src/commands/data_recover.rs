@@ -8,6 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use kestrel_audit::format_time;
 use kestrel_book::Book;
+use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
 use kestrel_protocol::status::ReplicaState;
 use kestrel_storage::{
@@ -67,11 +68,16 @@ pub fn read_clock() -> Timestamp {
     )
 }
 
+/// A new member that has lost its disk may know no configuration with its key. The recovery learns those from the
+/// salvage files, and then checks the signature of each file.
+fn load_unchecked_key(replica: &LocalReplica) -> anyhow::Result<SecretKey> {
+    let path = replica.directory.get_replica_key_path(replica.id);
+    Ok(kestrel_config::load_key_file(&path)?)
+}
+
 pub fn salvage_data(arguments: SalvageArguments) -> anyhow::Result<()> {
     let replica = arguments.data.load()?;
-    let key = replica
-        .directory
-        .load_replica_key(&replica.config, replica.id)?;
+    let key = load_unchecked_key(&replica)?;
     let open_disk = |path: &PathBuf| Arc::new(RealDisk::create_private(path)) as Arc<dyn Disk>;
     let backups: Vec<_> = arguments.backup.iter().map(open_disk).collect();
 
@@ -129,7 +135,7 @@ fn recover_from_files(
     print_notice!("Reading the salvage files in {}", directory.display());
     let plan = replica.store.plan_recovery::<Book>(RecoveryOptions {
         salvage_directory: Arc::new(RealDisk::create_private(directory)),
-        key: Arc::new(replica.directory.load_replica_key(&replica.config, id)?),
+        key: Arc::new(load_unchecked_key(replica)?),
         now: read_clock(),
         trusted_replica,
         ignores_intact_peers: arguments.ignore_peers,
