@@ -27,13 +27,15 @@ const ENTRY_BYTES_MAX: u32 = 8 << 20;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// A file has the lowest version that can express it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FormatVersion {
     Initial = 1,
     /// A log with an [`Entry::Continuation`].
     Continued = 2,
     /// A file with an [`Entry::Configuration`].
     Reconfigured = 3,
+    /// A log with an [`Entry::Start`].
+    Stateless = 4,
 }
 
 /// The order of the variants is part of the format.
@@ -52,6 +54,8 @@ pub(crate) enum Entry {
     Continuation(HistoryPoint),
     /// One link of the chain of configurations. The whole chain precedes the other entries.
     Configuration(Box<ConfigurationProof>),
+    /// Replaces a checkpoint that was damaged. The state must then come from the earlier logs.
+    Start(HistoryPoint),
 }
 
 /// Returns whether the file at `path` begins like a signed log of `cluster`.
@@ -67,6 +71,7 @@ pub(crate) fn is_signed_log(path: &Path, cluster: &Cluster) -> bool {
     matches!(
         first_entry,
         Ok(Ok(Entry::Checkpoint(..)
+            | Entry::Start(_)
             | Entry::Continuation(_)
             | Entry::Batch(_)))
     )
@@ -81,7 +86,7 @@ impl EntryWriter {
     /// Writes the header and the known configurations. `version` is the one that the other entries need.
     pub fn create(path: &Path, cluster: &Cluster, mut version: FormatVersion) -> Result<Self> {
         if cluster.get_configuration_number() > 0 {
-            version = FormatVersion::Reconfigured;
+            version = version.max(FormatVersion::Reconfigured);
         }
         let mut file = OutputFile::create(path)?;
         file.write_bytes(MAGIC)?;
@@ -197,12 +202,13 @@ impl EntryReader {
             FormatVersion::Initial,
             FormatVersion::Continued,
             FormatVersion::Reconfigured,
+            FormatVersion::Stateless,
         ]
         .into_iter()
         .find(|known| *known as u16 == version)
         .ok_or_else(|| {
             refuse(format!(
-                "it has format version {version}; this program reads 1 to 3"
+                "it has format version {version}; this program reads 1 to 4"
             ))
         })?;
         if cluster_id != cluster.id {

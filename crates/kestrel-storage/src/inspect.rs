@@ -55,6 +55,7 @@ impl Store {
                 ..Inspection::default()
             };
             self.inspect_recovery(&mut inspection)?;
+            inspection.record_damage(self.check_base())?;
             let index = ArchiveIndex::load_all(self)?;
             (inspection.base_sequence, inspection.archived_ranges) =
                 (index.base, index.merge_ranges([]));

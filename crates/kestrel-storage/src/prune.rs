@@ -4,17 +4,20 @@
 //! export first *pins* the stable checkpoint with a link in [`PIN_DIRECTORY`]. A later prune makes that checkpoint the
 //! archive's base. The replica itself never reads a pin.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use kestrel_protocol::ids::Sequence;
 use serde::Serialize;
 
+use crate::archive::file::SequenceRange;
 use crate::checkpoint::file::{PROOF_EXTENSION, format_checkpoint_path, format_proof_path};
 use crate::disk::OpenMode;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::store::{
-    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, Store, TEMPORARY_EXTENSION, retry_after_races,
+    ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION,
+    format_path, retry_after_races,
 };
 
 /// Holds `S.checkpoint` and `S.proof` for each pin.
@@ -55,25 +58,18 @@ impl Store {
     /// Makes the newest stable or pinned checkpoint at or before `through` the archive's base, and removes the archive
     /// files that it covers. It changes nothing and returns `None` if there is no such checkpoint.
     pub fn prune(&self, through: Sequence) -> Result<Option<PruneReport>> {
-        let Some(base_sequence) = retry_after_races(|| self.advance_base(through))? else {
+        let mut file_lengths = BTreeMap::new();
+        let Some(base_sequence) =
+            retry_after_races(|| self.advance_base(through, &mut file_lengths))?
+        else {
             return Ok(None);
         };
-
-        let mut report = PruneReport {
+        let report = PruneReport {
             base_sequence,
-            removed_file_count: 0,
-            removed_bytes: 0,
+            removed_file_count: file_lengths.len(),
+            removed_bytes: file_lengths.values().sum(),
         };
-        let mut paths = Vec::new();
-        for range in self.list_sealed_ranges()? {
-            if range.last <= base_sequence {
-                let path = range.format_sealed_path();
-                report.removed_bytes += self.open_file(&path, OpenMode::Read)?.get_length()?;
-                report.removed_file_count += 1;
-                paths.push(path);
-            }
-        }
-
+        let paths = Vec::from_iter(file_lengths.keys().map(SequenceRange::format_sealed_path));
         self.remove_files(&paths)?;
         self.remove_checkpoints(ARCHIVE_DIRECTORY, |sequence| sequence < base_sequence)?;
         self.sync_directory(ARCHIVE_DIRECTORY)?;
@@ -85,6 +81,43 @@ impl Store {
     /// Returns the checkpoint that the last prune kept.
     pub fn find_base_sequence(&self) -> Result<Option<Sequence>> {
         Ok(self.list_checkpoints(ARCHIVE_DIRECTORY)?.pop())
+    }
+
+    /// Reads the checkpoint that the last prune kept, and its proof. An error of damage names the remedy.
+    pub fn check_base(&self) -> Result<()> {
+        let result = retry_after_races(|| match self.find_base_sequence()? {
+            Some(sequence) => self
+                .read_proven_checkpoint(ARCHIVE_DIRECTORY, sequence)
+                .map(drop),
+            None => Ok(()),
+        });
+        result.map_err(|mut error| {
+            if let StorageError::Damaged { detail, .. } = &mut error {
+                detail.push_str(
+                    ". To replace it, run `kestrel audit export --new --log FILE` without CSV files, and then \
+                     `kestrel audit prune`",
+                );
+            }
+            error
+        })
+    }
+
+    /// Frees space on the full disk of a stopped replica, by removing its incomplete and retired checkpoint files.
+    pub fn remove_unused_checkpoints(&self) -> Result<()> {
+        let _lock = self.lock()?;
+        // A start needs a retired checkpoint if the stable one is damaged.
+        if let Some(sequence) = self.find_stable_sequence()? {
+            self.read_checkpoint(CHECKPOINT_DIRECTORY, sequence)?;
+        }
+        self.remove_temporary_files(CHECKPOINT_DIRECTORY)?;
+        for number in self.list_numbers(CHECKPOINT_DIRECTORY, RETIRED_EXTENSION)? {
+            self.remove_file(&format_path(
+                CHECKPOINT_DIRECTORY,
+                number,
+                RETIRED_EXTENSION,
+            ))?;
+        }
+        self.sync_directory(CHECKPOINT_DIRECTORY)
     }
 
     /// Returns the newest pin from the archive's base to `through` that lies on the stored history. One from before a
@@ -107,7 +140,12 @@ impl Store {
     }
 
     /// Verifies the checkpoint that [`Self::prune`] selects, links it into the archive and returns its sequence.
-    fn advance_base(&self, through: Sequence) -> Result<Option<Sequence>> {
+    /// `file_lengths` receives the archive files that it covers.
+    fn advance_base(
+        &self,
+        through: Sequence,
+        file_lengths: &mut BTreeMap<SequenceRange, u64>,
+    ) -> Result<Option<Sequence>> {
         let (directory, sequence) = match self.find_stable_sequence()? {
             Some(stable) if stable <= through => (CHECKPOINT_DIRECTORY, stable),
             _ => match self.find_pin(through)? {
@@ -116,7 +154,23 @@ impl Store {
             },
         };
         self.read_checkpoint(directory, sequence)?;
-        self.link_checkpoint(directory, ARCHIVE_DIRECTORY, sequence)?;
+        for range in self.list_sealed_ranges()? {
+            if range.last <= sequence {
+                let file = self.open_file(&range.format_sealed_path(), OpenMode::Read)?;
+                file_lengths.insert(range, file.get_length()?);
+            }
+        }
+
+        // On a full disk, the oldest files make room for the base. The checkpoint's own batch stays, because a
+        // repeated prune finds its pin by it.
+        let mut removable_ranges = file_lengths.keys().filter(|range| range.last < sequence);
+        while let Err(error) = self.link_checkpoint(directory, ARCHIVE_DIRECTORY, sequence) {
+            match removable_ranges.next().filter(|_| error.is_out_of_space()) {
+                Some(range) => self.remove_file(&range.format_sealed_path())?,
+                None => return Err(error),
+            }
+            self.sync_directory(ARCHIVE_DIRECTORY)?;
+        }
         Ok(Some(sequence))
     }
 

@@ -152,15 +152,21 @@ impl RunCollector {
 impl Store {
     /// Returns a reader of all final runs. It fails if the archive has a gap that the backfill has not filled yet.
     pub fn read_final_runs(&self) -> Result<FinalReader> {
-        self.open_verifiable_reader(Sequence(0))
+        self.open_verifiable_reader(Some(Sequence(0)))
     }
 
     /// Like [`Self::read_final_runs`], but the reader begins at the newest pinned checkpoint at or before `through`, if
     /// there is one. It evicts the files that it has read from the page cache, which they would otherwise fill.
     pub fn read_from_pin(&self, through: Sequence) -> Result<FinalReader> {
-        let mut reader = self.open_verifiable_reader(through)?;
+        let mut reader = self.open_verifiable_reader(Some(through))?;
         reader.evicts_files = true;
         Ok(reader)
+    }
+
+    /// Like [`Self::read_final_runs`], but it does not read the archive's base, which may be damaged. The reader has
+    /// no `base`, and begins after [`FinalReader::get_point`].
+    pub fn read_runs_without_base(&self) -> Result<FinalReader> {
+        self.open_verifiable_reader(None)
     }
 
     /// Returns the final history that ends at `sequence`, or `None` if that batch is pruned, missing or not final.
@@ -170,8 +176,7 @@ impl Store {
         }
         retry_after_races(|| {
             if self.find_base_sequence()? == Some(sequence) {
-                let (_, manifest) = self.open_checkpoint(ARCHIVE_DIRECTORY, sequence)?;
-                return Ok(Some(manifest.point));
+                return Ok(Some(self.read_base_point()?).filter(|point| point.sequence == sequence));
             }
             let run = self.find_final_run(sequence)?;
             Ok(run.and_then(|run| Some(run.batches.first()?.get_point())))
@@ -212,13 +217,13 @@ impl Store {
     }
 
     /// The configurations are read after the end of the history is known, so that they cover all its proofs.
-    fn open_verifiable_reader(&self, pin_through: Sequence) -> Result<FinalReader> {
+    fn open_verifiable_reader(&self, pin_through: Option<Sequence>) -> Result<FinalReader> {
         let reader = self.open_reader(pin_through)?;
         self.load_configurations()?;
         Ok(reader)
     }
 
-    fn open_reader(&self, pin_through: Sequence) -> Result<FinalReader> {
+    fn open_reader(&self, pin_through: Option<Sequence>) -> Result<FinalReader> {
         if self.list_names(LOG_DIRECTORY)?.is_empty() {
             return Err(self.report_unusable("", "it holds no log"));
         }
@@ -232,11 +237,16 @@ impl Store {
         })
     }
 
-    fn create_reader(&self, pin_through: Sequence) -> Result<FinalReader> {
-        let (base, base_proof) = self.read_start(pin_through)?.unzip();
-        let start = base
-            .as_ref()
-            .map_or(self.cluster.get_genesis_point(), |base| base.manifest.point);
+    /// Without `pin_through`, it reads no checkpoint.
+    fn create_reader(&self, pin_through: Option<Sequence>) -> Result<FinalReader> {
+        let (base, base_proof) = pin_through
+            .map_or(Ok(None), |through| self.read_start(through))?
+            .unzip();
+        let start = match &base {
+            Some(base) => base.manifest.point,
+            None if pin_through.is_some() => self.cluster.get_genesis_point(),
+            None => self.read_base_point()?,
+        };
 
         let index = ArchiveIndex::load_all(self)?;
         let archived_sequence = Sequence(index.find_missing_sequence(start.sequence.next()).0 - 1);
@@ -265,17 +275,30 @@ impl Store {
         })
     }
 
-    /// Reads the newest pinned checkpoint at or before `pin_through`, or else the archive's base.
+    /// Reads the newest pinned checkpoint at or before `pin_through` if it is intact, or else the archive's base.
     fn read_start(&self, pin_through: Sequence) -> Result<Option<(Checkpoint, CheckpointProof)>> {
-        let (directory, sequence) = match (self.find_pin(pin_through)?, self.find_base_sequence()?)
-        {
-            (Some(pinned), _) => (PIN_DIRECTORY, pinned),
-            (None, Some(base)) => (ARCHIVE_DIRECTORY, base),
-            (None, None) => return Ok(None),
+        if let Some(pinned) = self.find_pin(pin_through)? {
+            match self.read_proven_checkpoint(PIN_DIRECTORY, pinned) {
+                Err(error) if error.is_damage() => {}
+                result => return result.map(Some),
+            }
+        }
+        let read_base = |sequence| self.read_proven_checkpoint(ARCHIVE_DIRECTORY, sequence);
+        self.find_base_sequence()?.map(read_base).transpose()
+    }
+
+    /// Returns the history after which the archive begins. A damaged manifest is replaced by the next batch.
+    fn read_base_point(&self) -> Result<HistoryPoint> {
+        let Some(sequence) = self.find_base_sequence()? else {
+            return Ok(self.cluster.get_genesis_point());
         };
-        let checkpoint = self.read_checkpoint(directory, sequence)?;
-        let proof = self.read_proof(directory, &checkpoint.manifest)?;
-        Ok(Some((checkpoint, proof)))
+        match self.open_checkpoint(ARCHIVE_DIRECTORY, sequence) {
+            Err(error) if error.is_damage() => {
+                let run = self.find_final_run(sequence.next())?;
+                run.map(|run| run.batches[0].parent).ok_or(error)
+            }
+            result => Ok(result?.1.point),
+        }
     }
 
     /// Returns the final runs after `sequence` that the log holds.
@@ -336,6 +359,11 @@ impl Store {
 }
 
 impl FinalReader {
+    /// Returns the end of the runs that the iterator has yielded, or the history before the first.
+    pub fn get_point(&self) -> HistoryPoint {
+        self.point
+    }
+
     /// Returns the next run without decoding it. Do not mix it with calls of [`Iterator::next`].
     pub fn read_encoded_run(&mut self) -> Option<Result<EncodedRun>> {
         let first_sequence = self

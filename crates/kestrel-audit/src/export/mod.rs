@@ -5,6 +5,7 @@ mod prune;
 mod targets;
 mod writer;
 
+use std::io::ErrorKind;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use kestrel_config::ClusterDirectory;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_storage::{Disk, FinalReader, RealDisk, StorageOptions, Store};
+use kestrel_storage::{Disk, FinalReader, RealDisk, StorageError, StorageOptions, Store};
 
 use self::marker::{ExportState, ExportedRange};
 pub use self::prune::PruneScope;
@@ -95,6 +96,27 @@ pub struct ReplicaRecord {
     marker_path: PathBuf,
 }
 
+/// Calls `open_reader` until its reader reaches `awaited_sequence`, for at most [`FINALITY_TIMEOUT`].
+fn wait_for_reader(
+    awaited_sequence: Option<Sequence>,
+    open_reader: impl Fn() -> std::result::Result<FinalReader, StorageError>,
+) -> Result<FinalReader> {
+    let deadline = Instant::now() + FINALITY_TIMEOUT;
+    loop {
+        // A replica that has just rejoined may still be filling a gap in its archive, which is an error.
+        let reader = open_reader();
+        let is_complete = |sequence| {
+            reader
+                .as_ref()
+                .is_ok_and(|reader| sequence <= reader.last_sequence)
+        };
+        if awaited_sequence.is_none_or(is_complete) || Instant::now() >= deadline {
+            return Ok(reader?);
+        }
+        thread::sleep(FINALITY_POLL_INTERVAL);
+    }
+}
+
 impl ReplicaRecord {
     /// Names the record of `replica` in `directory`, without accessing it.
     pub fn new(directory: &ClusterDirectory, cluster: Arc<Cluster>, replica: ReplicaId) -> Self {
@@ -161,11 +183,8 @@ impl ReplicaRecord {
 
         let continued = previous.filter(|_| options.is_incremental);
         let continuation = continued.map(|range| range.end);
-        let mut reader = self.open_reader(continuation, options.awaited_sequence)?;
-        let base_sequence = reader
-            .base
-            .as_ref()
-            .map_or(Sequence(0), |base| base.manifest.point.sequence);
+        let mut reader = self.open_reader(continuation, options, report)?;
+        let base_sequence = reader.get_point().sequence;
         report.after_sequence = continuation.map_or(base_sequence, |point| point.sequence);
         report.last_sequence = reader.last_sequence;
         if !(base_sequence..=report.last_sequence).contains(&report.after_sequence) {
@@ -233,22 +252,30 @@ impl ReplicaRecord {
     fn open_reader(
         &self,
         continuation: Option<HistoryPoint>,
-        awaited_sequence: Option<Sequence>,
+        options: &ExportOptions,
+        report: &mut ExportReport,
     ) -> Result<FinalReader> {
         let pin_through = continuation.map_or(Sequence(0), |point| point.sequence);
-        let deadline = Instant::now() + FINALITY_TIMEOUT;
-        loop {
-            // A replica that has just rejoined may still be filling a gap in its archive, which is an error.
-            let reader = self.store.read_from_pin(pin_through);
-            let is_complete = |sequence| {
-                reader
-                    .as_ref()
-                    .is_ok_and(|reader| sequence <= reader.last_sequence)
-            };
-            if awaited_sequence.is_none_or(is_complete) || Instant::now() >= deadline {
-                return Ok(reader?);
+        let result = wait_for_reader(options.awaited_sequence, || {
+            self.store.read_from_pin(pin_through)
+        });
+        let base_error = result
+            .as_ref()
+            .err()
+            .and_then(|_| self.store.check_base().err());
+        match base_error.filter(StorageError::is_damage) {
+            None => result,
+            // The rows need the state, and the signed log does not.
+            Some(error) if options.targets.csv.iter_paths().next().is_some() => Err(error.into()),
+            Some(_) => {
+                report.warnings.push(
+                    "the archive's base is damaged, so this log verifies only together with the earlier ones; \
+                     `kestrel audit prune` replaces the base".to_owned(),
+                );
+                wait_for_reader(options.awaited_sequence, || {
+                    self.store.read_runs_without_base()
+                })
             }
-            thread::sleep(FINALITY_POLL_INTERVAL);
         }
     }
 
@@ -263,6 +290,22 @@ impl ReplicaRecord {
         is_in_memory(path) && !is_in_memory(&self.data_directory)
     }
 
+    /// Writes the marker, also on a full disk, which only a prune can free.
+    fn record_export(&self, range: ExportedRange) -> Result<()> {
+        match self.write_marker(range) {
+            Err(AuditError::Io { cause, .. })
+                if matches!(
+                    cause.kind(),
+                    ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                ) =>
+            {
+                self.store.remove_unused_checkpoints()?;
+                self.write_marker(range)
+            }
+            result => result,
+        }
+    }
+
     /// Completes `log`, and records `range` if the log is as durable as the archive.
     fn finish_log(
         &self,
@@ -275,8 +318,8 @@ impl ReplicaRecord {
 
         let obstacle = if !is_durable {
             "the log is not a file of its own on a disk".to_owned()
-        } else if let Err(error) = self.write_marker(range) {
-            error.to_string()
+        } else if let Err(error) = self.record_export(range) {
+            format!("{error}; pass the log to `kestrel audit prune --log`")
         } else {
             return Ok(());
         };

@@ -42,13 +42,24 @@ impl LogWriter {
         reader: &FinalReader,
         continuation: Option<HistoryPoint>,
     ) -> Result<Self> {
-        let version = continuation.map_or(FormatVersion::Initial, |_| FormatVersion::Continued);
+        let lacks_state =
+            reader.base.is_none() && reader.get_point() != cluster.get_genesis_point();
+        let version = match continuation {
+            _ if lacks_state => FormatVersion::Stateless,
+            Some(_) => FormatVersion::Continued,
+            None => FormatVersion::Initial,
+        };
         let mut writer = Self {
             cluster: cluster.clone(),
             entries: EntryWriter::create(path, cluster, version)?,
         };
         if let Some((checkpoint, proof)) = reader.base.as_ref().zip(reader.base_proof.as_ref()) {
             writer.write_checkpoint(checkpoint, proof)?;
+        }
+        if lacks_state {
+            writer
+                .entries
+                .write_entry(&Entry::Start(reader.get_point()))?;
         }
         if let Some(point) = continuation {
             writer.entries.write_entry(&Entry::Continuation(point))?;
@@ -160,7 +171,7 @@ impl HistoryWriter {
             rows,
             log,
             replayer,
-            point: base.map_or(cluster.get_genesis_point(), |base| base.manifest.point),
+            point: reader.get_point(),
         })
     }
 

@@ -131,8 +131,17 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             Entry::Checkpoint(manifest, proof) if is_at_start && !log.has_checkpoint => {
                 self.read_checkpoint(&mut log, &manifest, proof)?;
             }
+            Entry::Start(point) if is_at_start && !log.has_checkpoint => {
+                if self.covered.is_none() {
+                    return Err(log.report_invalid(format!(
+                        "it begins after batch {} without a checkpoint; add the earlier logs, or --state",
+                        point.sequence
+                    )));
+                }
+                self.set_start(&mut log, point)?;
+            }
             Entry::Configuration(proof)
-                if is_at_start && log.header.version == FormatVersion::Reconfigured =>
+                if is_at_start && log.header.version >= FormatVersion::Reconfigured =>
             {
                 let result = self.cluster.add_configuration(&proof);
                 result.map_err(|error| log.report_invalid(error.to_string()))?;
@@ -191,17 +200,27 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             return Err(log.report_invalid(format!("invalid initial checkpoint: {fault}")));
         }
 
-        log.point = manifest.point;
+        if self.covered.is_none() {
+            self.output.push_back(SeriesItem::Snapshot(snapshot, proof));
+        }
+        self.set_start(log, manifest.point)
+    }
+
+    /// Makes `log` begin after `point`, which must leave no gap after the covered history.
+    fn set_start(
+        &self,
+        log: &mut OpenLog,
+        point: HistoryPoint,
+    ) -> std::result::Result<(), Failure> {
+        log.point = point;
         log.has_checkpoint = true;
         match self.covered {
-            None => self.output.push_back(SeriesItem::Snapshot(snapshot, proof)),
             Some(covered) if covered.sequence < log.point.sequence => {
                 let reason = format!("the file continues only after batch {}", log.point.sequence);
-                return Err(log.report_break(0, reason));
+                Err(log.report_break(0, reason))
             }
-            Some(_) => self.check_overlap(log.point)?,
+            _ => self.check_overlap(log.point),
         }
-        Ok(())
     }
 
     /// Fails if `point` is another history than the covered one of the same length.

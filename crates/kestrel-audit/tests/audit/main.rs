@@ -3,6 +3,7 @@
 mod clock_steps;
 mod coverage;
 mod csv_files;
+mod damaged_checkpoints;
 mod envelopes;
 mod evicted_keys;
 mod fixture;

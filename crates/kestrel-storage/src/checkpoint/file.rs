@@ -101,6 +101,17 @@ impl Store {
         })
     }
 
+    /// Reads and verifies a whole checkpoint and its proof.
+    pub(crate) fn read_proven_checkpoint(
+        &self,
+        directory: &str,
+        sequence: Sequence,
+    ) -> Result<(Checkpoint, CheckpointProof)> {
+        let checkpoint = self.read_checkpoint(directory, sequence)?;
+        let proof = self.read_proof(directory, &checkpoint.manifest)?;
+        Ok((checkpoint, proof))
+    }
+
     /// Like [`Self::read_checkpoint`], for a file with any name.
     pub(crate) fn read_checkpoint_file(
         &self,

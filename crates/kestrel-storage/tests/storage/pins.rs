@@ -106,3 +106,44 @@ fn power_loss_at_every_operation_of_a_pin_and_a_prune_removes_only_exported_batc
         }
     }
 }
+
+#[test]
+fn prune_frees_a_completely_full_disk() {
+    let disk = SimulatedDisk::new(0);
+    let (node, pinned) = create_pinned_node(&disk);
+    node.shut_down();
+    let capacity_bytes = disk.get_used_bytes();
+    disk.set_capacity(capacity_bytes);
+
+    let store = create_store(&disk, 2);
+    store.prune(Sequence(EXPORTED_SEQUENCE)).unwrap().unwrap();
+    assert!(disk.get_used_bytes() < capacity_bytes);
+    assert_eq!(check_final_runs(&store).unwrap(), (pinned.0, LAST_SEQUENCE));
+}
+
+#[test]
+fn inspection_and_repair_report_a_damaged_base() {
+    let disk = SimulatedDisk::new(0);
+    let (node, pinned) = create_pinned_node(&disk);
+    node.store.prune(pinned).unwrap();
+    node.shut_down();
+    disk.flip_bit(&format!("archive/{:012}.checkpoint", pinned.0), 8)
+        .unwrap();
+
+    let store = create_store(&disk, 2);
+    assert!(
+        store
+            .inspect()
+            .unwrap()
+            .problems
+            .concat()
+            .contains("audit prune")
+    );
+    assert!(
+        store
+            .repair_archive()
+            .unwrap_err()
+            .to_string()
+            .contains("audit prune")
+    );
+}

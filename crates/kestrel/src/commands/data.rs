@@ -95,6 +95,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let copy = create_store(replica.config.cluster.clone(), replica.id, &to);
             check_archive(&copy)
                 .context("the backup is written, but a part of its trade record is unreadable")?;
+            if let Err(error) = replica.store.check_base() {
+                print_notice!("warning: {error}");
+            }
             print_line!(
                 "Backed up replica {} to {}. The backup holds no private key.",
                 replica.id,
@@ -170,7 +173,7 @@ fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
     let problems = format_count(inspection.problems.len() as u64, "problem");
     ensure!(
         inspection.problems.is_empty(),
-        "found {problems}; at its next start the replica rebuilds a damaged checkpoint, and is fenced if its log is damaged"
+        "found {problems}; at its next start the replica rebuilds a damaged file of checkpoints/, and is fenced if its log is damaged"
     );
     printed
 }
@@ -178,7 +181,7 @@ fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
 /// Reads all final runs, and fails on a damaged block. A gap is only a warning, because the replica fills it by itself.
 fn check_archive(store: &Store) -> anyhow::Result<()> {
     const REMEDY: &str = "stop the replica, run `kestrel data repair` and start it; it fetches the damaged blocks from its peers";
-    let reader = match store.read_final_runs() {
+    let reader = match store.read_runs_without_base() {
         Err(error @ StorageError::Unusable { .. }) => {
             print_notice!("warning: the archive is not checked: {error}");
             return Ok(());
