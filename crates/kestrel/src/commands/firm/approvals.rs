@@ -26,7 +26,7 @@ use super::members::{
 };
 use super::quotas::{QuotaAssignment, format_quota};
 use super::{check_applied, execute_admin_operation};
-use crate::commands::market::read_pages;
+use crate::commands::market::{read_pages, read_symbol_page};
 use crate::connection::{Connection, FirmArguments};
 use crate::describe::describe_result;
 use crate::output::escape_control_characters;
@@ -342,6 +342,8 @@ pub fn show_approvals(arguments: &ChangeArguments) -> anyhow::Result<()> {
 }
 
 fn list_pending_changes(connection: &Connection) -> anyhow::Result<()> {
+    const UNNAMED_CHANGE: &str =
+        "a change of an unlisted symbol whose name release 0.1.0 did not store";
     let approvals = read_pages(Digest::default(), |start| {
         match execute_admin_operation(connection, &AdminOperation::ListApprovals { start })? {
             AdminResult::Approvals { approvals, next } => Ok((approvals, next)),
@@ -352,9 +354,27 @@ fn list_pending_changes(connection: &Connection) -> anyhow::Result<()> {
         return print_line!("There are no pending approvals.");
     }
 
-    let mut lines = Vec::from_iter(approvals.iter().map(|approval| {
-        let change = decode_change(&approval.withdrawal)
-            .map_or("an unknown change".to_owned(), |change| change.to_string());
+    let unnamed_count = approvals
+        .iter()
+        .filter(|approval| approval.withdrawal.is_empty())
+        .count();
+    let named = Vec::from_iter(
+        approvals
+            .iter()
+            .map(|approval| decode_change(&approval.withdrawal).map(|change| change.to_string())),
+    );
+    let mut found = find_unnamed_changes(connection, &named, unnamed_count)?;
+
+    let mut lines = Vec::from_iter(approvals.iter().zip(named).map(|(approval, name)| {
+        let take_found = || {
+            let index = found
+                .iter()
+                .position(|(_, firms)| *firms == approval.firms)?;
+            Some(found.swap_remove(index).0)
+        };
+        let change = name
+            .or_else(take_found)
+            .unwrap_or(UNNAMED_CHANGE.to_owned());
         escape_control_characters(&format!(
             "{change}: {}",
             describe_approvals(connection, &approval.firms)
@@ -365,6 +385,38 @@ fn list_pending_changes(connection: &Connection) -> anyhow::Result<()> {
 }
 
 /// Another firm can approve any bytes.
+/// Rules version 1 stored only the digest of an approved change. Returns up to `count` pending halts and resumptions
+/// of the venue's symbols that are not among `named`, each with its approving firms.
+fn find_unnamed_changes(
+    connection: &Connection,
+    named: &[Option<String>],
+    count: usize,
+) -> anyhow::Result<Vec<(String, Vec<ReplicaId>)>> {
+    let mut found = Vec::new();
+    if count == 0 {
+        return Ok(found);
+    }
+    let read_page = |start| {
+        read_symbol_page(connection, start).map(|(symbols, next)| (symbols, next.map(Some)))
+    };
+    for info in read_pages(None, read_page)? {
+        let kind = if info.is_halted {
+            ChangeKind::Resume
+        } else {
+            ChangeKind::Halt
+        };
+        let change = Change::Symbol(kind, info.symbol);
+        let (_, firms) = read_approvals(connection, &change)?;
+        if !firms.is_empty() && !named.contains(&Some(change.to_string())) {
+            found.push((change.to_string(), firms));
+        }
+        if found.len() == count {
+            break;
+        }
+    }
+    Ok(found)
+}
+
 fn decode_change(withdrawal: &[u8]) -> Option<Change> {
     let operation = match codec::decode(withdrawal).ok()? {
         AdminOperation::WithdrawChange(change) => return Some(Change::Engine(change)),
