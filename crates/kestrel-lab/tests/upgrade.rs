@@ -1,4 +1,4 @@
-//! `verify` on clusters that release 0.1.0 wrote and that this program continues.
+//! `verify` on clusters that earlier releases wrote and that this program continues.
 
 #[path = "../../kestrel/tests/upgrade-samples/mod.rs"]
 mod upgrade_samples;
@@ -8,7 +8,9 @@ use std::process::{Child, Command, Stdio};
 
 use kestrel_lab::verify::{Verdict, VerifyArguments, Violation, verify_histories};
 use tempfile::TempDir;
-use upgrade_samples::{KILLED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample};
+use upgrade_samples::{
+    KILLED_SAMPLE, RECONFIGURED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample,
+};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kestrel-lab");
 /// Generous, because several clusters share two cores.
@@ -36,8 +38,8 @@ impl SampleCluster {
         command
     }
 
-    fn start_replicas(&mut self) {
-        for id in 0..REPLICA_COUNT {
+    fn start_replicas(&mut self, replica_count: u16) {
+        for id in 0..replica_count {
             let log = File::create(self.root.path().join(format!("replica-{id}.log"))).unwrap();
             let mut command = self.create_command(&format!("replica --dir . --id {id}"));
             let replica = command.stdin(Stdio::piped()).stderr(log).spawn();
@@ -71,10 +73,20 @@ fn completed_requests_of_batches_that_were_not_final_survive_the_upgrade() {
     let verdict = cluster.verify_histories(&["history.csv"], 0);
     assert_eq!(verdict.violations[&Violation::MissingRequest].count, 11);
 
-    cluster.start_replicas();
+    cluster.start_replicas(REPLICA_COUNT);
     let verdict = cluster.verify_histories(&["history.csv"], WAIT_SECONDS);
     assert!(verdict.is_valid(), "{verdict}");
     assert_eq!(verdict.completed_count, 7388);
+}
+
+#[test]
+fn completed_requests_survive_the_upgrade_after_a_change_of_members_and_a_kill() {
+    let mut cluster = SampleCluster::extract(RECONFIGURED_SAMPLE);
+    // The port of the last replica is fixed by its signed configuration, and may be in use.
+    cluster.start_replicas(REPLICA_COUNT - 1);
+    let verdict = cluster.verify_histories(&["history.csv"], WAIT_SECONDS);
+    assert!(verdict.is_valid(), "{verdict}");
+    assert_eq!(verdict.completed_count, 529);
 }
 
 #[test]
@@ -82,7 +94,7 @@ fn completed_requests_of_batches_that_were_not_final_survive_the_upgrade() {
 fn reference_flow_verifies_on_upgraded_clusters() {
     for sample_name in [STOPPED_SAMPLE, KILLED_SAMPLE] {
         let mut cluster = SampleCluster::extract(sample_name);
-        cluster.start_replicas();
+        cluster.start_replicas(REPLICA_COUNT);
         let arguments = format!(
             "bench --dir . --workload reference --rate 10000 --seconds 10 --resting-orders 50000 --seed 3 \
              --timeout {WAIT_SECONDS} --history upgraded.khist --quiet"

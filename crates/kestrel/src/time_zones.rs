@@ -8,6 +8,7 @@ use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use kestrel_book::{Schedule, check_offset_sign};
 
+const ZONE_FILE_BYTES_MAX: u64 = 1 << 20;
 const ZONE_DIRECTORY: &str = "/usr/share/zoneinfo";
 /// A zone's rule must give its offsets for this long.
 const CHECKED_DURATION: SignedDuration = SignedDuration::from_hours(50 * 365 * 24);
@@ -26,7 +27,10 @@ pub fn parse_time_zone(text: &str) -> anyhow::Result<String> {
 
     let directory = std::env::var_os("TZDIR").map_or(ZONE_DIRECTORY.into(), PathBuf::from);
     let path = directory.join(text);
-    let content = path.is_file().then(|| std::fs::read(&path).ok()).flatten();
+    let is_small_file = path
+        .metadata()
+        .is_ok_and(|file| file.is_file() && file.len() <= ZONE_FILE_BYTES_MAX);
+    let content = is_small_file.then(|| std::fs::read(&path).ok()).flatten();
     let (zone, rule) = content
         .and_then(|content| parse_zone_file(&content))
         .with_context(|| {

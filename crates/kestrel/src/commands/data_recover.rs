@@ -121,7 +121,6 @@ fn recover_from_files(
     directory: &Path,
     arguments: &RecoverArguments,
 ) -> anyhow::Result<()> {
-    let id = replica.id;
     ensure!(
         arguments.ignore_peers || !status.has_quorum(),
         "refused (--ignore-peers overrides this): {}; start the replica, and it rejoins safely",

@@ -1,8 +1,9 @@
-//! Starts this program on the directories that release 0.1.0 wrote.
+//! Starts this program on the directories that earlier releases wrote.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use kestrel_book::Book;
 use kestrel_client::Acknowledgement;
@@ -11,13 +12,16 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signature;
 use kestrel_protocol::engine::{AdminOperation, AdminResult, Engine, RequestOutcome};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
-use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId};
+use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
+use kestrel_protocol::record::Record;
 use kestrel_protocol::request::{Action, Outcome, Request};
 use kestrel_protocol::state_machine::{Authority, Mode, NoEvents};
 use kestrel_storage::{RealDisk, StorageOptions, Store};
 
-use crate::fixture::{Fixture, assert_contains};
-use crate::upgrade_samples::{KILLED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample};
+use crate::fixture::{Fixture, TIMEOUT, assert_contains};
+use crate::upgrade_samples::{
+    KILLED_SAMPLE, RECONFIGURED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample,
+};
 
 const STOPPED_CLUSTER_ID: &str = "3c50fad7a0ac86319abbca6bdf07ae8f54ca56dd80e279da23f516044cdfccff";
 
@@ -73,7 +77,7 @@ fn replay_history(
 
 #[test]
 fn released_history_replays_to_the_signed_results_and_checkpoint_bytes() {
-    for sample_name in [STOPPED_SAMPLE, KILLED_SAMPLE] {
+    for sample_name in [STOPPED_SAMPLE, KILLED_SAMPLE, RECONFIGURED_SAMPLE] {
         let fixture = create_fixture(sample_name);
         for replica in (0..REPLICA_COUNT).map(ReplicaId) {
             // The inspection checks the stable checkpoint's file against its quorum's signatures.
@@ -96,12 +100,25 @@ fn released_exports_and_receipt_verify() {
 }
 
 #[test]
-fn upgrade_keeps_orders_clients_limits_and_halts_and_restores_a_released_backup() {
-    let fixture = create_fixture(STOPPED_SAMPLE);
-    fixture.remove_data(6);
-    fixture.run("data restore --replica 6 --from backup-6");
-    let fixture = fixture.start();
+fn released_exports_receipts_and_state_file_verify_across_a_change_of_members() {
+    let fixture = create_fixture(RECONFIGURED_SAMPLE);
+    fs::remove_dir_all(fixture.get_path("configurations")).unwrap();
+    let report =
+        fixture.run("audit verify --receipt receipt reconfigured.receipt --evidence evidence");
+    assert_contains(&report, "buy 40 SAMPLE at 10.0000");
+    assert_contains(&report, "sell 5 SAMPLE at 12.0000");
+    for logs in ["log", "second.log first.log"] {
+        fixture.run(&format!(
+            "audit verify --log {logs} --orders orders.csv --trades trades.csv --cancellations cancellations.csv \
+             --positions positions.csv --receipt receipt reconfigured.receipt"
+        ));
+    }
+    let report = fixture.run("audit verify --state verified.state --log second.log");
+    assert_contains(&report, "The state file covered the batches before 77");
+}
 
+/// Checks the orders, clients, limits and halts that `write-samples.sh` has entered.
+fn check_sample_state(fixture: &Fixture) {
     assert_contains(&fixture.run("order list --client 1000001"), "SAMPLE");
     fixture.expect_failure(
         "order sell SAMPLE 501 --price 20 --client 1000001",
@@ -114,6 +131,54 @@ fn upgrade_keeps_orders_clients_limits_and_halts_and_restores_a_released_backup(
     );
     fixture.expect_failure("firm register 1000001 --firm 0", "already registered");
     fixture.expect_failure("order list --client 1000002", "revoked");
+}
+
+/// Starts all replicas of [`RECONFIGURED_SAMPLE`] but the last, whose port is fixed by its signed configuration.
+fn start_initial_members(fixture: &mut Fixture) {
+    (0..REPLICA_COUNT - 1).for_each(|id| fixture.start_replica(id.into()));
+    fixture.run(&format!("status --wait {}", TIMEOUT.as_secs()));
+}
+
+#[test]
+fn upgrade_after_a_change_of_members_keeps_the_state_the_backup_and_the_series_of_exports() {
+    let mut fixture = create_fixture(RECONFIGURED_SAMPLE);
+    fixture.remove_data(6);
+    fixture.run("data restore --replica 6 --from backup-6");
+    let (engine, checkpoint_count) = replay_history(&fixture, ReplicaId(6), |_| ());
+    assert!(engine.get_configuration().started_number == 1 && checkpoint_count > 0);
+
+    start_initial_members(&mut fixture);
+    check_sample_state(&fixture);
+    assert_contains(&fixture.run("audit prune --replica 0"), "after batch 102");
+    fixture.run("audit export --replica 0 --new --log third.log");
+    fixture.run("audit verify --state verified.state --log second.log third.log");
+}
+
+#[test]
+fn released_salvage_files_restore_a_cluster_that_has_lost_every_disk() {
+    let mut fixture = create_fixture(RECONFIGURED_SAMPLE);
+    fs::remove_dir_all(fixture.get_path("configurations")).unwrap();
+    (0..REPLICA_COUNT).for_each(|id| fixture.remove_data(id.into()));
+    // The new member now knows no configuration that names its key.
+    fixture.run("data salvage --replica 6 --to salvage");
+    // The other files claim intact logs, because they were written before the loss.
+    for id in (0..REPLICA_COUNT).rev() {
+        fixture.run(&format!(
+            "data recover --replica {id} --salvage salvage --accept-data-loss --ignore-peers"
+        ));
+    }
+    start_initial_members(&mut fixture);
+    check_sample_state(&fixture);
+}
+
+#[test]
+fn upgrade_keeps_orders_clients_limits_and_halts_and_restores_a_released_backup() {
+    let fixture = create_fixture(STOPPED_SAMPLE);
+    fixture.remove_data(6);
+    fixture.run("data restore --replica 6 --from backup-6");
+    let fixture = fixture.start();
+
+    check_sample_state(&fixture);
 
     assert_eq!(
         fixture.read_json("firm quotas --firm 0")["sessions"]["quota"],
@@ -165,12 +230,8 @@ async fn upgrade_keeps_unacknowledged_results() {
     }
 }
 
-/// A running cluster cannot show this, because the sample's approvals expired 24 hours after it was written.
-#[test]
-fn released_approvals_count_toward_a_quorum_under_the_current_rules() {
-    let fixture = create_fixture(STOPPED_SAMPLE);
-    let (mut engine, _) = replay_history(&fixture, ReplicaId(0), |_| ());
-
+/// Returns the unsigned envelope in which `firm` opens a session and approves the halt of SAMPLE.
+fn create_halt_approval(firm: ReplicaId) -> Envelope {
     let operation = &codec::encode(&kestrel_book::Operation::HaltSymbol(
         "SAMPLE".parse().unwrap(),
     ));
@@ -188,16 +249,52 @@ fn released_approvals_count_toward_a_quorum_under_the_current_rules() {
             action,
         });
     let header = EnvelopeHeader {
-        client: ClientId::from_firm(ReplicaId(6)),
+        client: ClientId::from_firm(firm),
         nonce: 0,
         needs_receipt: false,
     };
-    let envelope = Envelope::from((header, codec::encode(&requests).into(), Signature([0; 64])));
+    Envelope::from((header, codec::encode(&requests).into(), Signature([0; 64])))
+}
+
+#[test]
+fn approval_under_the_first_rules_is_listed_by_name() {
+    let fixture = Fixture::create_cluster(4);
+    let batch = Arc::new(Batch::from(BatchContent {
+        parent: fixture.load_config().cluster.get_genesis_point(),
+        timestamp: Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64),
+        kind: BatchKind::InitialRequests,
+        envelopes: vec![create_halt_approval(ReplicaId(3))],
+    }));
+    for replica in (0..4).map(ReplicaId) {
+        let mut log = open_store(&fixture, replica)
+            .open::<Book>(&mut NoEvents)
+            .unwrap()
+            .log;
+        let batch_digest = batch.get_digest();
+        log.append(&Record::Batch(batch.clone()));
+        log.append(&Record::Voted { batch_digest });
+        log.sync().unwrap();
+    }
+
+    let fixture = fixture.start();
+    fixture.run("order buy SAMPLE 1 --price 1");
+    assert_contains(
+        &fixture.run("firm approvals --firm 0"),
+        "halt SAMPLE: pending, 1 of 3 approvals, from firms [3]",
+    );
+}
+
+/// A running cluster cannot show this, because the sample's approvals expired 24 hours after it was written.
+#[test]
+fn released_approvals_count_toward_a_quorum_under_the_current_rules() {
+    let fixture = create_fixture(STOPPED_SAMPLE);
+    let (mut engine, _) = replay_history(&fixture, ReplicaId(0), |_| ());
+
     let batch = Batch::from(BatchContent {
         parent: engine.get_point(),
         timestamp: engine.get_timestamp(),
         kind: BatchKind::PROPOSED,
-        envelopes: vec![envelope],
+        envelopes: vec![create_halt_approval(ReplicaId(6))],
     });
 
     let mut results = Vec::new();

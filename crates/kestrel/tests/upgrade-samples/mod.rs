@@ -7,10 +7,12 @@ use std::process::Command;
 use kestrel_config::{Address, ClusterFile, find_free_ports};
 
 pub const REPLICA_COUNT: u16 = 7;
-/// Stopped cleanly, with exports, a receipt and a backup.
+/// Release 0.1.0, stopped cleanly, with exports, a receipt and a backup.
 pub const STOPPED_SAMPLE: &str = "stopped";
-/// Killed under load. `history.csv` has 11 completed requests that are in no final batch.
+/// Release 0.1.0, killed under load. `history.csv` has 11 completed requests that are in no final batch.
 pub const KILLED_SAMPLE: &str = "killed";
+/// Release 0.2.0, killed under load after a change of members. It has exports, receipts, a backup and salvage files.
+pub const RECONFIGURED_SAMPLE: &str = "reconfigured";
 
 /// Extracts the sample `name` into `directory`, and gives its replicas free ports.
 pub fn extract_sample(name: &str, directory: &Path) {

@@ -1,12 +1,14 @@
 #!/usr/bin/env bash
-# Records how stopped.tar.xz and killed.tar.xz were written, with the binaries of release 0.1.0 (commit 0cd7bdb).
-# The samples are never written again: they stand for the data of that release's users. Their keys protect nothing else.
+# Records how release 0.1.0 (commit 0cd7bdb) wrote stopped.tar.xz and killed.tar.xz, and how release 0.2.0 (commit
+# 30394c2) wrote reconfigured.tar.xz.
+# The samples are never written again: they stand for the data of those releases' users. Their keys protect nothing else.
 #
-# Usage: write-samples.sh RELEASED_BINARY_DIRECTORY OUTPUT_DIRECTORY BASE_PORT
+# Usage: write-samples.sh RELEASED_BINARY_DIRECTORY OUTPUT_DIRECTORY BASE_PORT RELEASE
 set -euo pipefail
 PATH=$(realpath "$1"):$PATH
 output_directory=$(realpath "$2")
 base_port=$3
+release=$4
 export KESTREL_DIR=.
 
 replica_ids=(0 1 2 3 4 5 6)
@@ -82,5 +84,51 @@ write_killed_sample() {
   grep --quiet --ignore-case 'missing_\?request' verdict.json && write_archive killed
 }
 
-write_stopped_sample
-until write_killed_sample; do :; done
+# Gives seat 6 new keys at the same address.
+replace_member() {
+  kestrel keys firm --dir new-6 --id 6 --address "127.0.0.1:$((base_port + 6))"
+  for firm in 0 1 2 3 4; do
+    kestrel firm approve member new-6/public/firm-6.toml --firm "$firm"
+  done
+  wait "${process_ids[6]}" || true
+  rm -rf replica-6
+  mv new-6/replica-6 .
+  mv new-6/firms/firm-6.key firms/
+  rm -rf new-6
+  kestrel replica --id 6 2>replica-6/replica.log &
+  process_ids[6]=$!
+  kestrel status --all --wait 60
+}
+
+write_reconfigured_sample() {
+  start_cluster
+  administer_clients
+  kestrel audit export --replica 0 --log first.log
+  kestrel audit verify --log first.log --state verified.state
+  replace_member
+  kestrel order sell SAMPLE 5 --price 12 --client 3 --id 77 --receipt reconfigured.receipt
+  kestrel order buy OTHER 5 --price 1 --client 3 --id 78
+  kestrel order mass-cancel --symbol OTHER --client 3
+  kestrel data backup --replica 6 --to backup-6
+  kestrel audit export --replica 0 --new --log second.log
+  kestrel audit export --replica 1 --log log --orders orders.csv --trades trades.csv \
+    --cancellations cancellations.csv --positions positions.csv --evidence evidence
+
+  kestrel-lab bench --dir . --clients 3 --sessions 30 --rate 300 --seconds 3 --timeout 1 --history history.csv \
+    --report /dev/null &
+  local bench_process_id=$!
+  sleep 1.8
+  stop_replicas KILL
+  wait "$bench_process_id" || true
+  for id in "${replica_ids[@]}"; do
+    kestrel data salvage --replica "$id" --to salvage
+  done
+  write_archive reconfigured
+}
+
+if [[ $release == 0.1.0 ]]; then
+  write_stopped_sample
+  until write_killed_sample; do :; done
+else
+  write_reconfigured_sample
+fi
