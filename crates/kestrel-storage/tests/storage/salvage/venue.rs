@@ -17,6 +17,7 @@ use crate::fixture::create_options;
 
 pub const REPLICA_COUNT: usize = 7;
 const IDLE_DURATION: Duration = Duration::from_millis(100);
+const IDLE_CHECK_COUNT: u32 = 10;
 const LOAD_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Venue {
@@ -68,18 +69,24 @@ impl Venue {
         loop {
             let request = venue.world.submit_request(0);
             venue.world.wait_for_completion(request).unwrap();
-            venue.world.run_for(IDLE_DURATION).unwrap();
 
-            let has_settled = |node| {
+            let has_settled = |venue: &Self, node| {
                 let store = venue.create_store(node);
                 let inspection = store.inspect().unwrap();
                 let archived_sequence = inspection.archived_ranges.last().unwrap().last;
                 store.read_final_runs().unwrap().last_sequence == inspection.voted_sequence
                     && archived_sequence.0 + 3 <= inspection.voted_sequence.0
             };
-            if (0..REPLICA_COUNT).all(has_settled) {
-                venue.cut_power();
-                return venue;
+            // The client's acknowledgement adds a batch near the end of `IDLE_DURATION`.
+            for _ in 0..IDLE_CHECK_COUNT {
+                venue
+                    .world
+                    .run_for(IDLE_DURATION / IDLE_CHECK_COUNT)
+                    .unwrap();
+                if (0..REPLICA_COUNT).all(|node| has_settled(&venue, node)) {
+                    venue.cut_power();
+                    return venue;
+                }
             }
             assert!(venue.world.get_time() < 100 * IDLE_DURATION);
         }
