@@ -110,6 +110,24 @@ impl Mailbox {
         Ok(())
     }
 
+    /// Appends `operation` to `output` as it is sent. If this succeeds, only a closed client refuses to queue it.
+    pub fn encode_operation(
+        &self,
+        operation: &impl Operation,
+        output: &mut Vec<u8>,
+    ) -> Result<(), NotSent> {
+        let start = output.len();
+        operation.encode_into(output);
+        if let Some(encrypted) = self.labels.encrypt_operation(&output[start..])? {
+            output.truncate(start);
+            output.extend(encrypted);
+        }
+        match output.len() - start {
+            ..=OPERATION_BYTES_MAX => Ok(()),
+            length => Err(SubmitError::OperationTooLong(length).into()),
+        }
+    }
+
     pub fn queue_submission(
         &self,
         session: &Arc<SharedSession>,
@@ -121,20 +139,9 @@ impl Mailbox {
             return Err(NotSent::Closed);
         }
         let start = queue.operations.len();
-        operation.encode_into(&mut queue.operations);
-        if let Some(encrypted) = self
-            .labels
-            .encrypt_operation(&queue.operations[start..])
-            .transpose()
-        {
-            queue.operations.truncate(start);
-            queue.operations.extend(encrypted?);
-        }
+        self.encode_operation(operation, &mut queue.operations)
+            .inspect_err(|_| queue.operations.truncate(start))?;
         let range = start..queue.operations.len();
-        if range.len() > OPERATION_BYTES_MAX {
-            queue.operations.truncate(start);
-            return Err(SubmitError::OperationTooLong(range.len()).into());
-        }
         self.backlog.fetch_add(1, Ordering::Relaxed);
         queue
             .tasks

@@ -68,7 +68,6 @@ impl Session {
             return self.submit_with(&extended, options);
         }
 
-        self.check_deferrable(&extended.encode())?;
         let mut results = self.admit_submission(&extended)?;
         let request = DeferredRequest {
             number: results.get_next_number(),
@@ -78,18 +77,25 @@ impl Session {
             },
             options,
         };
-        let mut rejection = None;
-        if !results.deferred.is_empty() {
-            results.deferred.push_back(request);
-        } else if let Some(lookup) = request.operation.find_lookup(&results.labels) {
-            results.deferred.push_back(request);
+        let is_first = results.deferred.is_empty();
+        let lookup = is_first
+            .then(|| request.operation.find_lookup(&results.labels))
+            .flatten();
+        if is_first && lookup.is_none() {
+            let rejection = self.send_request(&mut results.labels, request, None)?;
+            return Ok(self.add_pending(&mut results, rejection));
+        }
+
+        self.client
+            .get_mailbox()
+            .encode_operation(&extended, &mut Vec::new())?;
+        results.deferred.push_back(request);
+        if let Some(lookup) = lookup {
             self.client
                 .get_tasks()
                 .spawn_task(self.clone().run_lookups(lookup));
-        } else {
-            rejection = self.send_request(&mut results.labels, request, None)?;
         }
-        Ok(self.add_pending(&mut results, rejection))
+        Ok(self.add_pending(&mut results, None))
     }
 
     /// Queues `request`, and returns `rejection` or that of `index`. A rejected request must consume its number and

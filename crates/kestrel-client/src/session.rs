@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use kestrel_protocol::client::{Acknowledgement, RequestOptions};
 use kestrel_protocol::ids::{RequestNumber, SessionId};
-use kestrel_protocol::request::{OPERATION_BYTES_MAX, SessionError};
+use kestrel_protocol::request::SessionError;
 
 use crate::background::Task;
 use crate::labels::{DeferredOperation, DeferredRequest};
 use crate::results::{Claim, Ending, Results, SharedSession};
-use crate::{Client, Error, NotSent, Operation, Rejection, Response, SubmitError};
+use crate::{Client, Error, Operation, Rejection, Response};
 
 /// An ordered stream of requests, each of which executes at most once. Clones share the session.
 ///
@@ -139,18 +139,6 @@ impl Session {
         Ok(results)
     }
 
-    /// Refuses what the mailbox would refuse later, when a deferred request with `operation` already has its number.
-    pub(crate) fn check_deferrable(&self, operation: &[u8]) -> Result<(), NotSent> {
-        if operation.len() > OPERATION_BYTES_MAX {
-            return Err(SubmitError::OperationTooLong(operation.len()).into());
-        }
-        self.client
-            .get_mailbox()
-            .labels
-            .encrypt_operation(operation)?;
-        Ok(())
-    }
-
     fn queue_request(
         &self,
         results: &mut Results,
@@ -162,9 +150,11 @@ impl Session {
                 .get_mailbox()
                 .queue_submission(&self.shared, operation, options)?;
         } else {
+            self.client
+                .get_mailbox()
+                .encode_operation(operation, &mut Vec::new())?;
             let mut bytes = Vec::new();
             operation.encode_into(&mut bytes);
-            self.check_deferrable(&bytes)?;
             results.deferred.push_back(DeferredRequest {
                 number: results.get_next_number(),
                 operation: DeferredOperation::Encoded(bytes),

@@ -350,3 +350,25 @@ async fn refusal_by_the_primary_is_named_at_once_and_in_the_timeout() {
     );
     assert!(error.to_string().contains("log_bytes_per_second"));
 }
+
+#[tokio::test]
+async fn request_that_cannot_be_sent_is_refused_before_it_waits_for_a_lookup() {
+    use kestrel_book::{ClientTag, OrderLabels, TaggedOperation};
+
+    let fixture = Fixture::start(|_| {});
+    let (_predecessor, session) = fixture.open_session().await;
+    session.execute(&create_order(1)).await.unwrap();
+    let (_client, session) = fixture.open_session().await;
+    let tag = format!("11={}\x01", "a".repeat(OrderLabels::BYTES_MAX));
+    let request = TaggedOperation {
+        term: 0,
+        operation: create_order(2),
+        replaces_as_post_only: false,
+        tag: ClientTag::new(tag.as_bytes()).unwrap(),
+    };
+
+    let result = session.submit_labeled(request, false, RequestOptions::default());
+    assert!(matches!(result, Err(Error::NotSent(NotSent::Labels(_)))));
+    let response = session.execute(&create_order(2)).await.unwrap();
+    assert_eq!(response.number, RequestNumber(2));
+}
