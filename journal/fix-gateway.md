@@ -35,7 +35,8 @@ No sync precedes an order. A report can be produced again, but its MsgSeqNum mus
 | Skip numbers after every unclean stop | There is no safe distance without a bound on what was sent |
 | **Reserve numbers durably** | A request reserves one on its way in, so the sync overlaps with the cluster's work. A busy session reserves two seconds ahead and waits for no sync. A quiet one has no gap after a kill, but its passive fills wait for a sync |
 
-The gateway's own refusals and session messages are not in the stream, so they wait for their sync.
+The gateway's own refusals and session messages are not in the stream, so they wait for their sync. The reservation has since
+moved into the cluster: see [gateway-failover.md](gateway-failover.md).
 
 The journal is the storage crate's record log. Instead of a snapshot, which needed a second copy of the state, a sweep logs every row
 again in slices. Rows stay encoded in memory. Peak memory grew by 169 bytes for each resting order between one and two million,

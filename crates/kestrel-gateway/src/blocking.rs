@@ -103,6 +103,7 @@ impl<L: ClusterLink> BlockingLink<L> {
                     LinkEvent::Opened {
                         session,
                         next_number,
+                        ..
                     } => {
                         sessions.entry(session).or_default().next_number = next_number;
                         opened_count += 1;

@@ -104,6 +104,11 @@ pub fn assign_client(store: &mut Store, new_client: ClientId, cursor: Option<Cur
     };
 }
 
+/// Returns whether the state has acquired its key's lease, and has not begun to read the key's events.
+fn is_takeover_unfinished(header: &Header) -> bool {
+    header.cursor.is_none() && !header.is_moved
+}
+
 /// Applies the last events of the revoked key that `store` names. `new_link` has the key of `new_client`.
 fn succeed_revoked_key(
     store: &mut Store,
@@ -111,6 +116,13 @@ fn succeed_revoked_key(
     new_link: impl ClusterLink,
     new_client: ClientId,
 ) -> Result<(), GatewayError> {
+    if is_takeover_unfinished(&store.header) {
+        // The notes that give the start of the unconfirmed reports are gone, so all retained events are reported.
+        store.header.cursor = Some(Cursor::GENESIS);
+        for id in store.list_sessions() {
+            store.change_session(id).declare_state_lost();
+        }
+    }
     let Header {
         client: Some(old_client),
         cursor: Some(cursor),
@@ -120,6 +132,7 @@ fn succeed_revoked_key(
     else {
         return Ok(());
     };
+    let now = new_link.get_wall_time();
     let caught_up = match BlockingLink::open(new_link)?.read_predecessor_events(old_client, cursor)
     {
         Err(GatewayError::Key(_)) => {
@@ -141,7 +154,9 @@ fn succeed_revoked_key(
         }
         if has_later_term {
             session.declare_state_lost();
-            session.counters.has_lost_refusals = true;
+        }
+        if has_later_term || session.counters.reserved_outgoing > session.counters.last_outgoing {
+            session.declare_refusals_lost(now);
         }
     }
     Ok(())
@@ -184,7 +199,9 @@ fn retire_old_key(
     // An acquisition of the previous process may still execute, and then this one is refused.
     let term = loop {
         let lease = link.read_lease()?;
-        if !is_own_lease(&lease, &store.header) {
+        if !is_own_lease(&lease, &store.header)
+            || is_takeover_unfinished(&store.header) && lease.term > 1
+        {
             if is_retired_lease(&lease) {
                 return Err(GatewayError::StaleState);
             }

@@ -1,6 +1,6 @@
 //! The gateway's connection to the cluster: its sessions and its private event stream.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use kestrel_labels::LabelCipher;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::ids::{Position, Timestamp};
+use kestrel_protocol::ids::{Epoch, Position, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::stream::{StreamEvent, Subscriber, SubscriptionId};
@@ -45,6 +45,8 @@ pub enum LinkEvent {
     },
     Opened {
         session: SessionId,
+        /// Each opening of the session adds 1, and so does each reinstatement of its client.
+        epoch: Epoch,
         next_number: RequestNumber,
     },
     Completed {
@@ -138,7 +140,7 @@ pub struct DriverLink {
     labels: LabelCipher,
     cluster: Arc<Cluster>,
     start_time: Instant,
-    open_sessions: BTreeSet<SessionId>,
+    open_sessions: BTreeMap<SessionId, Epoch>,
     subscriber: Option<Subscriber>,
     topic: Topic,
     has_reported_start: bool,
@@ -208,7 +210,7 @@ impl DriverLink {
             labels,
             cluster,
             start_time: Instant::now(),
-            open_sessions: BTreeSet::new(),
+            open_sessions: BTreeMap::new(),
             subscriber: None,
             topic: Topic::Private,
             has_reported_start: false,
@@ -247,12 +249,13 @@ impl DriverLink {
             }
             Event::Opened {
                 session,
+                epoch,
                 next_number,
-                ..
             } => {
-                self.open_sessions.insert(session);
+                self.open_sessions.insert(session, epoch);
                 self.events.push(LinkEvent::Opened {
                     session,
+                    epoch,
                     next_number,
                 });
             }
@@ -416,10 +419,11 @@ impl ClusterLink for DriverLink {
     }
 
     fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement) {
-        if self.open_sessions.contains(&session) {
+        if let Some(&epoch) = self.open_sessions.get(&session) {
             let next_number = RequestNumber(u64::MAX);
             self.events.push(LinkEvent::Opened {
                 session,
+                epoch,
                 next_number,
             });
         } else {

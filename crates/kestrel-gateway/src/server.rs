@@ -25,8 +25,8 @@ use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
 use crate::upgrade::{check_added_sessions, convert_released_states};
 use crate::{
-    Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, JournalOptions, Store,
-    Trading,
+    Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, GatewayState,
+    JournalOptions, Store, Trading,
 };
 
 /// The state directory holds the traders' orders.
@@ -253,6 +253,7 @@ impl<A: Application> Server<A> {
             timeout: Duration::ZERO,
             metrics: self.metrics,
             next_status_time: Duration::ZERO,
+            published_state: GatewayState::default(),
         })
     }
 }
@@ -270,6 +271,7 @@ struct EventLoop<A> {
     timeout: Duration,
     metrics: Arc<Metrics>,
     next_status_time: Duration,
+    published_state: GatewayState,
 }
 
 impl<A: Application> EventLoop<A> {
@@ -354,7 +356,10 @@ impl<A: Application> EventLoop<A> {
 
         let duration = self.start_time.elapsed() - now.monotonic;
         self.metrics.record_stage(Stage::Round, duration);
-        if now.monotonic >= self.next_status_time {
+        let state = self.gateway.get_application().get_state();
+        if std::mem::replace(&mut self.published_state, state) != state
+            || now.monotonic >= self.next_status_time
+        {
             self.next_status_time = now.monotonic + STATUS_INTERVAL;
             self.metrics.set_status(self.gateway.get_status());
         }

@@ -21,6 +21,13 @@ pub struct Decisions {
     pub refusal_time: Timestamp,
 }
 
+impl Decisions {
+    pub fn record_refusal(&mut self, time: Timestamp) {
+        self.revision += 1;
+        self.refusal_time = Timestamp(self.refusal_time.max(time).0.saturating_add(1));
+    }
+}
+
 /// What the session's note says, or what it must say before some output may leave.
 #[derive(Clone, Copy, Default)]
 pub struct Coverage {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_book::ExtendedOperation;
 use kestrel_client::{Acknowledgement, SessionId};
+use kestrel_protocol::ids::Epoch;
 use kestrel_protocol::request::SessionError;
 
 use super::election::CONTROL_SESSION;
@@ -76,6 +77,8 @@ impl SessionOpener {
 /// Every operation of this session may be repeated, so after a failure the unanswered ones are sent again.
 pub struct ControlSession {
     pub opener: SessionOpener,
+    /// The epoch of the latest opening.
+    pub epoch: Option<Epoch>,
     /// The unanswered operations, oldest first. Each FIX session adds a bounded number.
     operations: VecDeque<ExtendedOperation>,
     submitted_count: usize,
@@ -89,6 +92,7 @@ impl Default for ControlSession {
     fn default() -> Self {
         Self {
             opener: SessionOpener::new(CONTROL_SESSION),
+            epoch: None,
             operations: VecDeque::new(),
             submitted_count: 0,
             obsolete_count: 0,

@@ -94,7 +94,14 @@ impl<L: ClusterLink> Trading<L> {
         match &mut self.role {
             Role::Candidate(election) => {
                 let now = self.link.get_time();
-                if let Some(term) = election.handle_event(event, now, store, &mut self.random)? {
+                let term = election.handle_event(event, now, store, &mut self.random)?;
+                // A state that may hold the lease names its sessions, so that a change of key finds their reports.
+                if store.header.client.is_some() {
+                    for session in &self.sessions {
+                        store.change_session(session.id);
+                    }
+                }
+                if let Some(term) = term {
                     let marker_seed = self.random.r#gen();
                     let leader = Leader::new(&term, &self.sessions, marker_seed, store, &self.link);
                     self.role = Role::Leader(leader.into());

@@ -24,6 +24,10 @@ pub struct VenueDay {
 }
 
 impl VenueDay {
+    pub fn is_known(&self) -> bool {
+        self.status.is_some()
+    }
+
     pub fn set_market(&mut self, MarketInfo { status, rules }: &MarketInfo) {
         if self.status.replace(*status) == Some(*status) || *status == MarketStatus::INITIAL {
             return;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kestrel_book::{ClientTag, ExtendedOperation};
 use kestrel_client::Cursor;
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::Epoch;
 use serde::{Deserialize, Serialize};
 
 use super::channel::RecoveryContext;
@@ -21,7 +22,7 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 /// Output waits at most this long for the cluster to store [`Decisions`], so that sessions survive an outage.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every note is padded to this length, so that a full tag quota never refuses an update.
-const NOTE_BYTES: usize = 80;
+const NOTE_BYTES: usize = 96;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionNote {
@@ -30,6 +31,8 @@ pub struct SessionNote {
     /// No higher MsgSeqNum has been sent.
     reserved_outgoing: u64,
     decisions: Decisions,
+    /// The epoch of the control session in which the note was queued.
+    control_epoch: Option<Epoch>,
     /// The trader has not confirmed a message that the key's events cannot produce again.
     pub has_irreplaceable_messages: bool,
 }
@@ -43,13 +46,25 @@ impl SessionNote {
         }))
     }
 
-    fn from_store(store: &SessionStore, stream_cursor: Cursor) -> Self {
+    /// Returns whether the key may have been suspended between this note and the control session's `epoch`. A suspended
+    /// gateway refuses requests, and cannot write a note.
+    pub fn may_precede_suspension(&self, epoch: Option<Epoch>) -> bool {
+        self.control_epoch
+            .is_some_and(|note_epoch| Some(note_epoch.next()) < epoch)
+    }
+
+    fn from_store(
+        store: &SessionStore,
+        stream_cursor: Cursor,
+        control_epoch: Option<Epoch>,
+    ) -> Self {
         let counters = &store.counters;
         let unconfirmed_cursor = store.find_unconfirmed_cursor();
         Self {
             cursor: unconfirmed_cursor.unwrap_or(store.get_cursor(stream_cursor)),
             reserved_outgoing: counters.reserved_outgoing,
             decisions: counters.decisions,
+            control_epoch,
             has_irreplaceable_messages: counters.has_missed_events
                 || counters.first_unconfirmed_index < counters.irreplaceable_end_index,
         }
@@ -71,10 +86,7 @@ impl SessionStore {
                 self.reset_sequences();
             }
             if note.decisions.refusal_time != known.refusal_time {
-                self.counters.has_lost_refusals = true;
-                // A retransmission may repeat the refused request.
-                self.counters.sequence_start_time = None;
-                self.declare_history_incomplete(note.decisions.refusal_time);
+                self.declare_refusals_lost(note.decisions.refusal_time);
             }
             self.counters.decisions = note.decisions;
         }
@@ -142,7 +154,7 @@ impl NoteWriter {
             return;
         }
 
-        let note = SessionNote::from_store(store, recovery.cursor);
+        let note = SessionNote::from_store(store, recovery.cursor, recovery.control.epoch);
         recovery
             .control
             .queue_operation(ExtendedOperation::SetNote {

@@ -44,6 +44,15 @@ impl SessionStore {
         self.counters.history_start_time = self.counters.history_start_time.max(time);
     }
 
+    /// Records that requests may have been refused up to `time` without a record. Neither a pending request nor a
+    /// retransmission may execute, because either can be one of them.
+    pub(crate) fn declare_refusals_lost(&mut self, time: Timestamp) {
+        self.counters.has_lost_refusals = true;
+        self.counters.sequence_start_time = None;
+        self.counters.decisions.record_refusal(time);
+        self.declare_history_incomplete(time);
+    }
+
     /// Records that the cluster no longer has some events that have been reported.
     pub(crate) fn declare_history_lost(&mut self) {
         self.declare_events_missed();

@@ -85,10 +85,7 @@ impl SessionOrders<'_> {
     pub(super) fn record_refusal(&mut self, hash: NameHash, subject_id: Option<ClientOrderId>) {
         self.retire_name(hash, Retirement::Refused, subject_id);
         let counters = &mut self.store.counters;
-        let decisions = &mut counters.decisions;
-        decisions.revision += 1;
-        decisions.refusal_time =
-            Timestamp(decisions.refusal_time.max(counters.activity_time).0 + 1);
+        counters.decisions.record_refusal(counters.activity_time);
     }
 
     /// Answers the pending order or replace `key`, whose expiry has passed.

@@ -9,7 +9,7 @@ use kestrel_book::{Book, BookConfiguration, Event, EventKind, OperationResult, R
 use kestrel_client::{Acknowledgement, ClientId, Command, Cursor, RequestNumber, SessionId, Start};
 use kestrel_gateway::{Answer, ClusterLink, GatewayError, LinkEvent};
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{Now, Position, ReplicaId, RulesVersion, Sequence, Timestamp};
+use kestrel_protocol::ids::{Epoch, Now, Position, ReplicaId, RulesVersion, Sequence, Timestamp};
 use kestrel_protocol::quota::{ReachedLimit, Resource};
 use kestrel_protocol::request::SessionError;
 use kestrel_protocol::state_machine::{
@@ -55,6 +55,7 @@ struct Submission {
 #[derive(Default)]
 struct Session {
     link_index: usize,
+    epoch: Epoch,
     request_count: u64,
     /// The length of the history after its latest opening or request.
     history_length: usize,
@@ -241,6 +242,17 @@ impl Cluster {
             .link_index = usize::MAX;
     }
 
+    /// Ends all suspensions. As in the engine, that shuts out the clients' earlier requests.
+    pub fn reinstate_clients(&mut self) {
+        for ((client, _), session) in &mut self.sessions {
+            if self.suspended_clients.contains(client) {
+                session.epoch = session.epoch.next();
+                session.link_index = usize::MAX;
+            }
+        }
+        self.suspended_clients.clear();
+    }
+
     /// Loses the undelivered results of `session`.
     pub fn drop_results(&mut self, session: SessionId) {
         for results in &mut self.results {
@@ -284,8 +296,10 @@ impl Cluster {
                 state.history_length = self.history.len();
                 state.link_index = link_index;
                 let next_number = RequestNumber(state.request_count + 1);
+                state.epoch = state.epoch.next();
                 return LinkEvent::Opened {
                     session,
+                    epoch: state.epoch,
                     next_number,
                 };
             }

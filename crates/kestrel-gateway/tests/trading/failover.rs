@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use kestrel_book::Side;
+use kestrel_book::{Operation, OperationResult, Side};
 use kestrel_client::ClientId;
+use kestrel_protocol::codec;
+use kestrel_protocol::state_machine::Authority;
 
 use crate::cluster::Pace;
-use crate::recovery::{BUY, restart_gateway, start_with_orders};
-use crate::world::{ALPHA, BETA, World, get_session_id};
+use crate::recovery::{BUY, lose_directory, restart_gateway, start_with_orders};
+use crate::world::{ALPHA, BETA, CLIENT, World, get_session_id};
 
 const NEW_CLIENT: ClientId = ClientId(1);
 /// A standby has taken over after this time.
@@ -122,6 +124,20 @@ fn copy_from_before_a_refusal_does_not_enter_its_retransmission() {
 }
 
 #[test]
+fn copy_from_before_a_suspension_does_not_enter_the_retransmission_of_a_refused_order() {
+    let mut world = start_with_orders();
+    restore_copy_after(&mut world, |world| {
+        world.get_cluster().suspended_clients.insert(CLIENT);
+        world.send_message(&format!("D 11=X|{BUY}|38=1"));
+        world.expect_message("35=j|379=X|380=4");
+        world.get_cluster().reinstate_clients();
+    });
+    world.log_on(ALPHA, false);
+    world.expect_message("35=j|379=X");
+    assert_eq!(world.count_entries(), 2);
+}
+
+#[test]
 fn restarted_gateway_answers_no_logon_before_it_has_read_the_cluster() {
     let mut world = start_with_orders();
     restore_copy_after(&mut world, |world| {
@@ -170,6 +186,38 @@ fn key_is_not_replaced_after_its_standby_has_taken_over() {
     assert!(error.contains("replace the key in that gateway"), "{error}");
     world.run_for(TAKEOVER_DURATION);
     assert_eq!(get_states(&world), ["stopped", "active"]);
+}
+
+#[test]
+fn key_change_at_any_step_of_a_takeover_loses_no_fill() {
+    for (step_count, is_revoked) in (0..12).flat_map(|count| [(count, false), (count, true)]) {
+        let mut world = start_with_orders();
+        lose_directory(&mut world);
+        world.enter_other_order(Side::Sell, 1, 10);
+        let is_second_term =
+            |(_, _, result): &_| matches!(result, OperationResult::Lease(lease) if lease.term == 2);
+        while !world.get_cluster().executions.iter().any(is_second_term) {
+            world.run_for(Duration::from_millis(20));
+        }
+        world.run_for(Duration::from_millis(20 * step_count));
+        world.kill_gateway(0);
+        if is_revoked {
+            world.get_cluster().revoked_clients.insert(CLIENT);
+            let cancel = codec::encode(&Operation::CancelClientOrders);
+            world.administer(Authority::Firm(Default::default()), &cancel);
+        }
+
+        world.hosts[0].config.client = NEW_CLIENT;
+        if let Err(error) = world.start_gateway(0) {
+            assert!(!is_revoked && error.to_string().contains("take over first"));
+            assert!(step_count < 11, "the takeover has finished");
+            continue;
+        }
+        world.log_on(ALPHA, true);
+        let reports = &world.traders[ALPHA].inbox;
+        let has_fill = reports.iter().any(|report| report.0.contains("-F5|"));
+        assert!(has_fill, "step_count {step_count}, is_revoked {is_revoked}");
+    }
 }
 
 #[test]

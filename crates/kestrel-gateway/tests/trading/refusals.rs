@@ -29,7 +29,7 @@ fn suspended_key_rejects_orders_for_good_and_still_reports_fills() {
         .expect_notice("35=h|340=1")
         .assert_text_contains("suspended");
 
-    world.get_cluster().suspended_clients.clear();
+    world.get_cluster().reinstate_clients();
     world.run_for(RETRY_DURATION);
     world.expect_notice("35=h|340=2");
     world.expect_silence();
@@ -72,7 +72,7 @@ fn gateway_that_starts_with_a_suspended_key_says_so_at_the_logon() {
     let text = world.traders[ALPHA].logout_text.clone().unwrap();
     assert!(text.contains("suspended"), "{text}");
 
-    world.get_cluster().suspended_clients.clear();
+    world.get_cluster().reinstate_clients();
     world.run_for(RETRY_DURATION);
     world.log_on(ALPHA, false);
     world

@@ -126,6 +126,19 @@ fn used_number_is_too_low_once_the_sequence_has_continued_into_a_new_day() {
 }
 
 #[test]
+fn trading_date_that_lags_midnight_does_not_begin_a_second_day() {
+    let (mut world, _) = start_with_filled_order();
+    world.get_cluster().pace.execution_percent = 0;
+    world.set_wall_time(NEXT_DAY);
+    world.log_on(ALPHA, false);
+    world.get_cluster().pace = Pace::IMMEDIATE;
+    world.run_for(CONFIRMATION_DURATION);
+
+    world.traders[ALPHA].reset_sequences();
+    assert!(!world.try_log_on(ALPHA, 0, false));
+}
+
+#[test]
 fn request_that_was_rejected_for_its_age_does_not_execute_as_a_resend() {
     let reject_requests = |world: &mut World| {
         world.get_cluster().pace.execution_percent = 0;
@@ -164,7 +177,7 @@ fn request_that_was_refused_at_a_limit_or_in_a_suspension_does_not_execute_as_a_
         world.expect_message("35=j|380=4");
         world.get_cluster().suspended_clients.insert(CLIENT);
     }
-    world.get_cluster().suspended_clients.clear();
+    world.get_cluster().reinstate_clients();
     world.run_for(Duration::from_secs(11));
 
     for name in names {

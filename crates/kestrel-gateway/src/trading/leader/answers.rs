@@ -35,11 +35,16 @@ impl Leader {
         match event {
             LinkEvent::Opened {
                 session: CONTROL_SESSION,
+                epoch,
                 ..
-            } => self.control.opener.handle_opened(now),
+            } => {
+                self.control.opener.handle_opened(now);
+                self.control.epoch = Some(epoch);
+            }
             LinkEvent::Opened {
                 session,
                 next_number,
+                ..
             } => {
                 if let Some(channel) = self.change_channel(session) {
                     channel.handle_opened(next_number.0 > 1, now);
@@ -182,7 +187,7 @@ impl Leader {
             }
             (ExtendedOperation::GetNote(id), OperationResult::Note(note)) => {
                 if let Some(note) = SessionNote::from_tag(&note) {
-                    self.handle_note(id, &note, store);
+                    self.handle_note(id, &note, store, link.get_wall_time());
                 }
                 self.unread_note_count -= 1;
             }
@@ -217,14 +222,23 @@ impl Leader {
         }
     }
 
-    fn handle_note(&mut self, id: SessionId, note: &SessionNote, store: &mut Store) {
+    fn handle_note(
+        &mut self,
+        id: SessionId,
+        note: &SessionNote,
+        store: &mut Store,
+        now: Timestamp,
+    ) {
         let is_moved = store.header.is_moved;
         let session = store.change_session(id);
         let config = self.channels[&id].config.as_ref();
         let has_age_limit = config.is_some_and(|config| config.order_age_max_ms.is_some());
-        // In an outage, the rejection of a stale request leaves before the note has it.
-        if session.apply_note(note) && has_age_limit {
-            session.declare_history_incomplete(Timestamp(u64::MAX));
+        let may_lack_records = session.apply_note(note);
+        if may_lack_records && note.may_precede_suspension(self.control.epoch) {
+            session.declare_refusals_lost(now);
+        } else if may_lack_records && has_age_limit {
+            // In an outage, the rejection of a stale request leaves before the note has it.
+            session.declare_history_incomplete(now);
         }
 
         if is_moved || !session.counters.is_tracked {

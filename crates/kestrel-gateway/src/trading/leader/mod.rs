@@ -198,7 +198,9 @@ impl Leader {
                 .subscribe_to_events(store, link, &mut self.control, self.marker_count);
         }
 
+        // A marker's event can overtake the results before it, so no session recovers until the venue's day is known.
         if self.unread_note_count == 0
+            && self.venue_day.is_known()
             && let Some(cursor) = self.stream.get_cursor()
         {
             let mut recovery = RecoveryContext {

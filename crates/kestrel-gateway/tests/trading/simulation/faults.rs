@@ -1,12 +1,15 @@
 //! The faults of the simulation, and the operator who restarts gateways and replaces their key.
 
-use kestrel_client::ClientId;
+use kestrel_book::Operation;
+use kestrel_client::{ClientId, SessionId};
 use kestrel_gateway::GatewayError;
 use kestrel_lab::simulator::disk::DiskImage;
+use kestrel_protocol::codec;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::{COPY, Simulation, TRADING_HOSTS};
+use super::{COPY, FIRM, Simulation, TRADING_HOSTS};
+use crate::cluster::Pace;
 use crate::trader::Trader;
 use crate::world::{ALPHA, get_session_id};
 
@@ -23,6 +26,9 @@ pub enum Fault {
     Pause,
     HungSync,
     KeyChange,
+    /// The key is revoked while its gateways run, and then replaced.
+    Revocation,
+    Suspension,
     Outage,
     Disconnect,
     /// The cluster refuses a trader's next request at a limit.
@@ -32,7 +38,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 15] = [
         Self::Stop,
         Self::Kill,
         Self::PowerLoss,
@@ -42,6 +48,8 @@ impl Fault {
         Self::Pause,
         Self::HungSync,
         Self::KeyChange,
+        Self::Revocation,
+        Self::Suspension,
         Self::Outage,
         Self::Disconnect,
         Self::Refusal,
@@ -97,7 +105,9 @@ impl Simulation {
             // Until the new key has notes, the moved directory is the only record of the sessions.
             Fault::LostDirectory => self.key_change.is_none(),
             Fault::ClonedDirectory => self.key_change.is_none() && index != COPY,
-            Fault::KeyChange => self.key_change.is_none() && active_host == Some(index),
+            Fault::KeyChange | Fault::Revocation => {
+                self.key_change.is_none() && active_host == Some(index)
+            }
             Fault::StaleLogon => self.traders[ALPHA].has_traded_today(&self.world, index),
             _ => true,
         };
@@ -110,6 +120,7 @@ impl Simulation {
     fn inject_fault(&mut self, fault: Fault, index: usize) {
         let end_step = self.draw_end_step();
         let trader_index = self.world.random.gen_range(0..=COPY);
+        let client = self.world.hosts[index].config.client;
         let disk = self.world.hosts[index].disk.clone();
         match fault {
             Fault::Stop => {
@@ -132,16 +143,27 @@ impl Simulation {
                     .disk
                     .restore_image(disk.copy_image());
             }
-            Fault::Pause => self.hosts[index].resume_step = end_step,
+            Fault::Pause => {
+                // The pause begins while a request is in flight.
+                self.traders[ALPHA].send_request(&mut self.world);
+                let result_percent = std::mem::take(&mut self.pace.result_percent);
+                (0..2).for_each(|_| self.run_step(false));
+                self.pace.result_percent = result_percent;
+                self.hosts[index].resume_step = end_step;
+            }
             Fault::HungSync => self.hosts[index].sync_resume_step = end_step,
-            Fault::KeyChange => {
-                self.kill_gateway(index, end_step);
-                let new_client = ClientId(10 + self.fault_log.len() as u32);
-                let client = &mut self.world.hosts[index].config.client;
-                self.key_change = Some(KeyChange {
-                    host_index: index,
-                    old_client: std::mem::replace(client, new_client),
-                });
+            Fault::KeyChange => self.begin_key_change(index, end_step),
+            Fault::Revocation => {
+                let mut cluster = self.world.get_cluster();
+                cluster.revoked_clients.insert(client);
+                let cancel = codec::encode(&Operation::CancelClientOrders);
+                cluster.execute_operation((client, SessionId(0)), FIRM, &cancel);
+                drop(cluster);
+                self.begin_key_change(index, end_step);
+            }
+            Fault::Suspension => {
+                self.world.get_cluster().suspended_clients.insert(client);
+                self.suspension_end_step = end_step;
             }
             Fault::Outage => self.outage_end_step = end_step,
             Fault::Disconnect => self.world.disconnect(trader_index),
@@ -151,6 +173,16 @@ impl Simulation {
             }
             Fault::StaleLogon => self.send_stale_logon(index),
         }
+    }
+
+    fn begin_key_change(&mut self, host_index: usize, restart_step: usize) {
+        self.kill_gateway(host_index, restart_step);
+        let new_client = ClientId(10 + self.fault_log.len() as u32);
+        let client = &mut self.world.hosts[host_index].config.client;
+        self.key_change = Some(KeyChange {
+            host_index,
+            old_client: std::mem::replace(client, new_client),
+        });
     }
 
     fn kill_gateway(&mut self, index: usize, restart_step: usize) {
@@ -177,7 +209,14 @@ impl Simulation {
     /// Advances the clock, ends the faults that are due, and runs one round of each gateway.
     pub(super) fn step_hosts(&mut self) {
         self.step_index += 1;
-        let has_quorum = self.step_index >= self.outage_end_step;
+        if self.step_index == self.suspension_end_step {
+            self.world.get_cluster().reinstate_clients();
+        }
+        // A resumed process reads the buffered results and events before its first new request is answered.
+        let is_resuming =
+            |host: &HostFaults| (host.resume_step..host.resume_step + 5).contains(&self.step_index);
+        let has_quorum =
+            self.step_index >= self.outage_end_step && !self.hosts.iter().any(is_resuming);
         self.world.get_cluster().pace = self.pace;
         self.world.get_cluster().pace.execution_percent *= u32::from(has_quorum);
         self.world.advance_clock();
@@ -201,13 +240,16 @@ impl Simulation {
             } else if !self.world.hosts[index].is_running() {
                 self.start_gateway(index);
             }
-            self.world.step_host(index).unwrap();
+            match self.world.step_host(index) {
+                Err(GatewayError::Key(_)) => self.kill_gateway(index, self.step_index + 100),
+                result => result.unwrap(),
+            }
         }
     }
 
     fn start_gateway(&mut self, index: usize) {
         // A start that moves to another key blocks until the cluster answers, and virtual time cannot pass meanwhile.
-        let pace = std::mem::replace(&mut self.world.get_cluster().pace, self.pace);
+        let pace = std::mem::replace(&mut self.world.get_cluster().pace, Pace::IMMEDIATE);
         let result = self.world.start_gateway(index);
         self.world.get_cluster().pace = pace;
 

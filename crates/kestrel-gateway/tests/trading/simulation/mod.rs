@@ -25,6 +25,7 @@ use crate::world::{ALPHA, BETA, World};
 /// The index of the drop copy's host, and of its reader among the traders.
 const COPY: usize = 2;
 const COPY_CLIENT: ClientId = ClientId(100);
+const FIRM: Authority = Authority::Firm(ReplicaId(0));
 const TRADING_HOSTS: [usize; 2] = [0, 1];
 /// A step lasts 20 ms, and midnight is in the middle of these steps.
 const FAULT_STEP_COUNT: usize = 3000;
@@ -40,6 +41,7 @@ struct Simulation {
     /// The cluster's pace outside an outage.
     pace: Pace,
     outage_end_step: usize,
+    suspension_end_step: usize,
     key_change: Option<KeyChange>,
     /// Each run has a random subset, so that some runs repeat a few kinds often.
     enabled_faults: Vec<Fault>,
@@ -53,7 +55,7 @@ impl Simulation {
         world.get_cluster().now.wall = parse_timestamp("2027-01-15T23:59:30Z").unwrap();
         world.get_cluster().execute_operation(
             (COPY_CLIENT, SessionId(0)),
-            Authority::Firm(ReplicaId(0)),
+            FIRM,
             &MarketOperation::SetDropCopy(true).encode(),
         );
         world.add_host(COPY_CLIENT, "COPY").sessions[0].drop_copy = true;
@@ -83,6 +85,7 @@ impl Simulation {
             hosts: [(); 3].map(|()| HostFaults::new(sync_percent)),
             pace,
             outage_end_step: 0,
+            suspension_end_step: 0,
             key_change: None,
             enabled_faults,
             fault_log: Vec::new(),

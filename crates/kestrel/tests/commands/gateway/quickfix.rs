@@ -221,9 +221,9 @@ fn killed_gateway_neither_loses_nor_doubles_an_order() {
         .expect_message("150=I|39=A");
     drop(gateway);
     let _gateway = start_gateway(&fixture, "gateway", port);
-    trader.wait_for_line("logon");
-    assert_contains(&trader.wait_for_line(""), "|340=1|");
-    assert!(trader.lines.recv_timeout(Duration::from_secs(2)).is_err());
+    // The directory could be an old copy, so even the Logon waits until the cluster has given the next MsgSeqNum.
+    let mut lines = std::iter::from_fn(|| trader.lines.recv_timeout(Duration::from_secs(4)).ok());
+    assert_eq!(lines.find(|line| !is_notice(line)), None);
     (2..4).for_each(|id| fixture.start_replica(id));
     let messages: Vec<_> = (0..ORDER_COUNT + 2)
         .map(|_| trader.expect_message("49=KESTREL"))

@@ -1,0 +1,67 @@
+# The gateway's directory, note and lease
+
+## Problem
+
+The directory, the state in the cluster and the lease could disagree. The worst case was a copy of the directory that was younger than
+the lease's latest revision: it passed as the owner, reused MsgSeqNums, and the trader discarded the fills that had them.
+
+## Where MsgSeqNums are reserved
+
+A power loss and a copy that is one record old leave the same bytes, so the fix cannot be local.
+
+| Option | Verdict |
+|---|---|
+| Recognize a copy by its inode or its creation time | A restored volume snapshot keeps both |
+| Publish the journal's revision before each output | A sync and a cluster round trip in series before every report of a quiet session, and no heartbeat without a quorum |
+| Reserve exactly the needed numbers in the cluster, and send heartbeats unreserved | No gap after a kill, but a round trip before each passive fill, and an outage before the copy's restoration still reuses numbers |
+| **Reserve 20,000 numbers ahead in the session's note** | One write for 10,000 messages. It replaces the reservation on disk with its rate estimate, and no report waits for a sync |
+
+These were judged by reasoning, not built. The price: every crash leaves a gap and flags the recovered reports, and a restarted gateway
+answers no Logon without a quorum. A gateway that sends heartbeats in an outage cannot avoid either. A clean stop gives the numbers back.
+
+The note also holds the decisions that leave no event: resets, the sequence's day, and the time of the latest temporary refusal. Output waits
+for them, but for at most 1 s, unless it is a refusal at a limit. A suspended key refuses requests and can write nothing. A reinstatement adds 1
+to each session's epoch, so the note has the control session's epoch, and a jump of more than 1 after a crash counts as lost refusals.
+
+## Other decisions
+
+- **A paused gateway.** A timeout cannot stop its reports, because a clock may stand still. Each term begins with a marker in the stream, and
+  flags everything before its recovery. The earlier holder stops at that marker, so no event is unflagged in both.
+- **A replaced key.** Its lease names the successor. If the standby has taken over first, the move is refused. Forcing it would lose the
+  standby's unsent reports.
+- **A hung sync.** After 5 s the gateway becomes a silent candidate. The replicas' 1 s would log traders out, and cancel their orders, for
+  a slow disk that delays no report.
+- **A reused ClOrdID.** TransactTime alone cannot date a resend, because some engines renew it. Other terms than the earlier order's prove
+  that it is another order. A state that knows the earlier use has also seen every later event, even after a takeover.
+
+## The simulation
+
+A run is 60 s of 15 kinds of fault around midnight, and 30 s of healing. After the scripted tests had passed, it found:
+
+| Fault | Seeds |
+|---|---|
+| A standby's old directory blocked its restart with the new key | 8 of 100 |
+| The trading date lagged midnight by up to 1 s, which began a second new day | 1 of 900 |
+| A resumed gateway was ready on a buffered result, and answered a Logon of its successor's sequence | 2 of 3,000 |
+| A refusal at a limit left without its note, and a copy of the directory executed the request | 1 of 3,000 |
+| The same for a refusal in a suspension | Most of 46 failures in about 1,700 |
+| A marker's event overtook the result with the venue's day, so yesterday's order answered | 1 of 1,800 |
+| A key change in the first moments of a takeover skipped the old key's events | 1 of 4,800 |
+
+With the old logic restored by `mutants/gateway-*`, it fails in 1, 68, 46, 15, 21 and 92 of 144 seeds for D11 to D16. The first guess for the
+second row was a cached second in the check of the day. That was a fault too, but not this one.
+
+Left open: a request that is refused in an outage because 100,000 are pending can execute as a retransmission after a copy from before
+the refusal is restored. A session whose first note exceeds a quota has only its directory. A gateway with an empty directory and a new key
+cannot know that another key serves its traders.
+
+| Row | Tests, in `kestrel-gateway/tests/trading` |
+|---|---|
+| D11 | `resumed_gateway_reports_nothing_that_follows_the_takeover`, `deposed_gateway_without_a_quorum_answers_no_logon_of_the_standbys_sequence` |
+| D12 | `copy_of_any_age_reuses_no_number_and_flags_the_repeated_fills`, `copy_from_before_*`, `restarted_gateway_answers_no_logon_before_it_has_read_the_cluster` |
+| D13 | `finished_order_of_an_earlier_day_answers_only_by_its_order_id`, `order_of_an_earlier_day_does_not_answer_*`, `takeover_keeps_the_day_of_a_session_with_a_schedule` |
+| D14 | `used_number_is_too_low_once_the_sequence_has_continued_into_a_new_day`, `trading_date_that_lags_midnight_does_not_begin_a_second_day` |
+| D15 | `standby_of_a_replaced_key_does_not_take_over`, `key_is_not_replaced_after_its_standby_has_taken_over`, `key_change_at_any_step_of_a_takeover_loses_no_fill` |
+| D16 | `request_that_was_rejected_for_its_age_does_not_execute_as_a_resend`, `request_that_was_refused_at_a_limit_*` |
+| D20 | `order_that_may_have_executed_is_never_reported_as_rejected` |
+| E3 | `gateway_with_a_hung_sync_logs_out_and_leaves_the_lease_to_its_standby`, `gateway_without_a_standby_continues_when_its_sync_returns` |
