@@ -20,7 +20,7 @@ These were judged by reasoning, not built. The price: every crash leaves a gap a
 answers no Logon without a quorum. A gateway that sends heartbeats in an outage cannot avoid either. A clean stop gives the numbers back.
 
 The note also holds the decisions that leave no event: resets, the sequence's day, and the time of the latest temporary refusal. Output waits
-for them, but for at most 1 s, unless it is a refusal at a limit. A suspended key refuses requests and can write nothing. A reinstatement adds 1
+for them, but for at most 1 s unless it is a refusal. A suspended key refuses requests and can write nothing. A reinstatement adds 1
 to each session's epoch, so the note has the control session's epoch, and a jump of more than 1 after a crash counts as lost refusals.
 
 ## Other decisions
@@ -47,12 +47,14 @@ A run is 60 s of 15 kinds of fault around midnight, and 30 s of healing. After t
 | The same for a refusal in a suspension | Most of 46 failures in about 1,700 |
 | A marker's event overtook the result with the venue's day, so yesterday's order answered | 1 of 1,800 |
 | A key change in the first moments of a takeover skipped the old key's events | 1 of 4,800 |
+| Only refusals at a limit were exempt from the 1 s timeout, so another one left in an outage and executed later | 1 of 10,000 |
+| A copy that had already skipped its numbers passed as cleanly stopped when its key was revoked | 1 of 10,000 |
 
 With the old logic restored by `mutants/gateway-*`, it fails in 1, 68, 46, 15, 21 and 92 of 144 seeds for D11 to D16. The first guess for the
 second row was a cached second in the check of the day. That was a fault too, but not this one.
 
-Left open: a request that is refused in an outage because 100,000 are pending can execute as a retransmission after a copy from before
-the refusal is restored. A session whose first note exceeds a quota has only its directory. A gateway with an empty directory and a new key
+Left open: while the cluster refuses the notes too at a limit, a refusal leaves without one, so that the trader learns the reason. A copy
+from before it can then execute the retransmission. A session whose first note exceeds a quota has only its directory. A gateway with an empty directory and a new key
 cannot know that another key serves its traders.
 
 | Row | Tests, in `kestrel-gateway/tests/trading` |

@@ -31,25 +31,33 @@ pub struct HeldOutput {
 }
 
 #[derive(Default)]
+struct OutputQueue {
+    outputs: VecDeque<HeldOutput>,
+    byte_count: usize,
+}
+
+#[derive(Default)]
 pub struct Gate {
-    held_outputs: BTreeMap<ConnectionId, VecDeque<HeldOutput>>,
+    queues: BTreeMap<ConnectionId, OutputQueue>,
 }
 
 impl Gate {
     pub fn hold_output(&mut self, held: HeldOutput) {
         if held.update.is_closed || !held.update.output.bytes.is_empty() {
-            let outputs = self.held_outputs.entry(held.update.connection);
-            outputs.or_default().push_back(held);
+            let queue = self.queues.entry(held.update.connection).or_default();
+            queue.byte_count += held.update.output.bytes.len();
+            queue.outputs.push_back(held);
         }
     }
 
     pub fn is_holding(&self) -> bool {
-        !self.held_outputs.is_empty()
+        !self.queues.is_empty()
     }
 
     pub fn count_held_bytes(&self, connection: ConnectionId) -> usize {
-        let outputs = self.held_outputs.get(&connection).into_iter().flatten();
-        outputs.map(|held| held.update.output.bytes.len()).sum()
+        self.queues
+            .get(&connection)
+            .map_or(0, |queue| queue.byte_count)
     }
 
     /// Returns each connection's outputs up to the first one that fails `may_leave`.
@@ -59,28 +67,35 @@ impl Gate {
         may_leave: impl Fn(&HeldOutput) -> bool,
     ) -> Vec<Release> {
         let mut releases = Vec::new();
-        self.held_outputs.retain(|&connection, outputs| {
-            while let Some(held) = outputs.pop_front_if(|held| may_leave(held)) {
-                releases.push(Release {
-                    connection,
-                    bytes: held.update.output.bytes,
-                    round_time: held.round_time,
-                    is_last: held.update.is_closed,
-                });
-            }
+        self.queues.retain(
+            |&connection,
+             OutputQueue {
+                 outputs,
+                 byte_count,
+             }| {
+                while let Some(held) = outputs.pop_front_if(|held| may_leave(held)) {
+                    *byte_count -= held.update.output.bytes.len();
+                    releases.push(Release {
+                        connection,
+                        bytes: held.update.output.bytes,
+                        round_time: held.round_time,
+                        is_last: held.update.is_closed,
+                    });
+                }
 
-            let last = outputs.back().filter(|held| held.update.is_closed);
-            if last.is_some_and(|held| now >= held.round_time + CLOSED_HOLD_TIMEOUT) {
-                outputs.clear();
-                releases.push(Release {
-                    connection,
-                    bytes: Vec::new(),
-                    round_time: now,
-                    is_last: true,
-                });
-            }
-            !outputs.is_empty()
-        });
+                let last = outputs.back().filter(|held| held.update.is_closed);
+                if last.is_some_and(|held| now >= held.round_time + CLOSED_HOLD_TIMEOUT) {
+                    outputs.clear();
+                    releases.push(Release {
+                        connection,
+                        bytes: Vec::new(),
+                        round_time: now,
+                        is_last: true,
+                    });
+                }
+                !outputs.is_empty()
+            },
+        );
         releases
     }
 }

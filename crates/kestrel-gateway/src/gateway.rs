@@ -9,6 +9,7 @@ use kestrel_protocol::ids::Now;
 use kestrel_storage::{SyncReceipt, SyncTask};
 
 use crate::gate::{Gate, HeldOutput, Release};
+use crate::session::OUTPUT_BYTES_MAX;
 use crate::store::{Header, Journal, Table};
 use crate::{
     Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, GatewayState, GatewayStatus,
@@ -214,6 +215,14 @@ impl<A: Application> Gateway<A> {
             output.authenticated.extend(session);
             if let Some(id) = update.session {
                 self.record_connection_state(id, update.is_closed);
+            }
+            if self.gate.count_held_bytes(update.connection) > OUTPUT_BYTES_MAX && !update.is_closed
+            {
+                tracing::warn!(
+                    connection = update.connection,
+                    "closing a connection with too much output that waits for the disk or the cluster"
+                );
+                self.acceptor.close_connection(update.connection);
             }
             self.gate.hold_output(HeldOutput {
                 record_number,

@@ -63,7 +63,7 @@ pub fn move_to_client<L: ClusterLink>(
                 let session = store.change_session(id);
                 let may_have_orders = index.has_open_orders()
                     || session.count_rows(Table::Requests) > 0
-                    || session.counters.reserved_outgoing > session.counters.last_outgoing;
+                    || session.may_lack_records();
                 if may_have_orders {
                     session.declare_events_missed();
                 }
@@ -155,7 +155,7 @@ fn succeed_revoked_key(
         if has_later_term {
             session.declare_state_lost();
         }
-        if has_later_term || session.counters.reserved_outgoing > session.counters.last_outgoing {
+        if has_later_term || session.may_lack_records() {
             session.declare_refusals_lost(now);
         }
     }

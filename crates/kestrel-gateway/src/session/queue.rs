@@ -138,6 +138,12 @@ impl SessionStore {
         self.remove_rows_before(Table::SentRuns, first_kept_number);
     }
 
+    /// Returns whether an earlier process may have sent messages of which the state has no record.
+    pub(crate) fn may_lack_records(&self) -> bool {
+        let counters = &self.counters;
+        counters.has_skipped_numbers || counters.reserved_outgoing > counters.last_outgoing
+    }
+
     /// Continues after `reserved_number`. The skipped numbers may have carried any report that is unsent, or that the
     /// recovery finds.
     pub(crate) fn skip_numbers(&mut self, reserved_number: u64) {

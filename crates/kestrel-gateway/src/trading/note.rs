@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_book::{ClientTag, ExtendedOperation};
 use kestrel_client::Cursor;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::Epoch;
+use kestrel_protocol::ids::{Epoch, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::channel::RecoveryContext;
@@ -19,7 +19,8 @@ use crate::store::{Coverage, Decisions, SessionStore, Table};
 const RESERVED_NUMBER_COUNT: u64 = 20_000;
 /// How often the note of a session without new confirmations is advanced, to stay within what the replicas retain.
 const IDLE_INTERVAL: Duration = Duration::from_secs(30);
-/// Output waits at most this long for the cluster to store [`Decisions`], so that sessions survive an outage.
+/// Output waits at most this long for the cluster to store a reset or a new day, so that sessions survive an outage. A
+/// refusal has no timeout, because a state without it could execute the request.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(1);
 /// Every note is padded to this length, so that a full tag quota never refuses an update.
 const NOTE_BYTES: usize = 96;
@@ -103,9 +104,8 @@ pub struct NoteWriter {
     is_in_flight: bool,
     /// The session's `first_unconfirmed_index` at `write_time`.
     first_unconfirmed_index: u64,
-    /// Output waits for this revision without [`DECISION_TIMEOUT`], because it has a refusal at a limit. A state
-    /// without that refusal would submit the request again.
-    pub required_revision: u64,
+    /// The [`Decisions::refusal_time`] of the latest note that the cluster has stored.
+    stored_refusal_time: Timestamp,
     /// The gateway is stopping, and sends no further message.
     is_releasing: bool,
 }
@@ -133,7 +133,7 @@ impl NoteWriter {
         let revision = store.counters.decisions.revision;
         let is_overdue = self.is_in_flight
             && now >= self.write_time + DECISION_TIMEOUT
-            && store.coverage.revision >= self.required_revision;
+            && store.counters.decisions.refusal_time == self.stored_refusal_time;
         // A trader must get the reason for which the cluster refuses the gateway's requests.
         if is_overdue || recovery.control.is_refused {
             store.coverage.revision = revision;
@@ -189,6 +189,7 @@ impl NoteWriter {
     pub fn finish_write(&mut self, store: &mut SessionStore) {
         let note = self.latest_note.expect("a write is in flight");
         self.is_in_flight = false;
+        self.stored_refusal_time = note.decisions.refusal_time;
         store.coverage = Coverage {
             revision: store.coverage.revision.max(note.decisions.revision),
             reset_count: note.decisions.reset_count,

@@ -138,6 +138,56 @@ fn copy_from_before_a_suspension_does_not_enter_the_retransmission_of_a_refused_
 }
 
 #[test]
+fn copy_that_has_run_in_a_suspension_enters_no_refused_order_under_the_next_key() {
+    let mut world = World::start();
+    restore_copy_after(&mut world, |world| {
+        world.get_cluster().suspended_clients.insert(CLIENT);
+        world.send_message(&format!("D 11=X|{BUY}|38=1"));
+        world.expect_message("35=j|379=X|380=4");
+    });
+    world.settle();
+    world.get_cluster().revoked_clients.insert(CLIENT);
+    world.hosts[0].config.client = NEW_CLIENT;
+    restart_gateway(&mut world);
+    world.log_on(ALPHA, false);
+    world.expect_message("35=j|379=X");
+    assert_eq!(world.count_entries(), 0);
+}
+
+#[test]
+fn refusal_in_an_outage_waits_until_the_cluster_has_it() {
+    let mut world = World::start();
+    let session = get_session_id(ALPHA);
+    world.get_cluster().take_session(CLIENT, session);
+    world.get_cluster().refused_sessions.insert(session);
+    world.send_message(&format!("D 11=X|{BUY}|38=1"));
+    world.expect_message("35=j|379=X|380=4");
+
+    world.get_cluster().pace.execution_percent = 0;
+    world.send_message(&format!("D 11=Y|{BUY}|38=1"));
+    world.run_for(TAKEOVER_DURATION);
+    world.expect_silence();
+    world.get_cluster().pace = Pace::IMMEDIATE;
+    world.expect_message("35=j|379=Y|380=4");
+}
+
+#[test]
+fn connection_is_closed_when_its_held_output_exceeds_the_limit() {
+    let mut world = World::start();
+    world.hosts[0].sync_percent = 0;
+    world.send_message("H 11=X|54=1");
+    // The Heartbeats, of 15 kB each, wait behind the status report.
+    let request = format!("1 112={}", "x".repeat(15_000));
+    for _ in 0..100 {
+        (0..100).for_each(|_| _ = world.send_message(&request));
+        world.step_host(0).unwrap();
+    }
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(get_states(&world)[0], "active");
+    assert!(!world.traders[ALPHA].is_connected);
+}
+
+#[test]
 fn restarted_gateway_answers_no_logon_before_it_has_read_the_cluster() {
     let mut world = start_with_orders();
     restore_copy_after(&mut world, |world| {

@@ -135,11 +135,6 @@ impl Leader {
             self.control.handle_refusal(now);
         } else if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
             orders.reject_unexecuted_request(key, BusinessRejection::OverLimit(limit));
-            let revision = orders.store.counters.decisions.revision;
-            let channel = self
-                .change_channel(session)
-                .expect("it has sent the request");
-            channel.note_writer.required_revision = revision;
         }
     }
 
@@ -237,7 +232,7 @@ impl Leader {
         if may_lack_records && note.may_precede_suspension(self.control.epoch) {
             session.declare_refusals_lost(now);
         } else if may_lack_records && has_age_limit {
-            // In an outage, the rejection of a stale request leaves before the note has it.
+            // While the cluster refuses notes at a limit, the rejection of a stale request leaves before the note has it.
             session.declare_history_incomplete(now);
         }
 
