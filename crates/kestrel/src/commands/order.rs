@@ -299,16 +299,20 @@ fn cancel_orders(
     arguments: &SessionArguments,
 ) -> anyhow::Result<()> {
     let connection = resume_session(&arguments.client)?;
+    let mut is_symbol_unknown = false;
     let total = cancel_in_pages(|start| {
-        connection.query_book(&Operation::MassCancel {
+        let result = connection.query_book(&Operation::MassCancel {
             symbol,
             side,
             start,
-        })
-    })?;
-    if let Some(symbol) = symbol.filter(|_| total == 0) {
+        })?;
+        is_symbol_unknown = result == OperationResult::Rejected(RejectReason::UnknownSymbol);
+        Ok(result)
+    });
+    if let Some(symbol) = symbol.filter(|_| is_symbol_unknown || matches!(total, Ok(0))) {
         check_filter(&connection, symbol)?;
     }
+    let total = total?;
 
     if arguments.json {
         return print_line!("{}", json!({ "canceled_count": total }));
