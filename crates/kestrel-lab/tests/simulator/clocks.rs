@@ -136,10 +136,15 @@ fn lying_primary_cannot_order_a_request_under_a_stale_timestamp() {
 #[test]
 fn batch_time_stops_without_a_quorum_even_under_a_long_progress_timeout() {
     run_configured_scenario(
-        |configuration| configuration.timing.progress_timeout = to_duration(7000),
+        |configuration| {
+            configuration.timing.progress_timeout = to_duration(7000);
+            // An acknowledgement would add a batch.
+            configuration.tuning.acknowledgement_delay = to_duration(600_000);
+        },
         |world| {
             complete_requests(world, 1)?;
             let primary = world.get_primary();
+            let initial_sequence = get_running_status(world, primary).executed_sequence;
             for distance in 1..=world.get_cluster().get_fault_limit() + 1 {
                 world.crash_node(get_backup(world, distance), Crash::PowerLoss)?;
             }
@@ -150,6 +155,10 @@ fn batch_time_stops_without_a_quorum_even_under_a_long_progress_timeout() {
             world.run_for(to_duration(3990))?;
             let sequence = get_running_status(world, primary).executed_sequence;
             assert_eq!(sequence, expected_sequence);
+            assert!(
+                sequence.0 - initial_sequence.0 <= 2,
+                "{initial_sequence} to {sequence}"
+            );
             Ok(())
         },
     );

@@ -60,3 +60,21 @@ fn flood_of_sweeps_is_paced_at_its_share_and_refused_far_beyond_it() {
         [Answer::Throttled, Answer::Refused, Answer::Executed]
     );
 }
+
+#[test]
+fn firm_beyond_its_share_keeps_its_small_sweeps_and_cancels() {
+    let mut venue = Venue::new();
+    while sweep_after(&mut venue, 10_000, SWEEP_ORDER_COUNT) == Answer::Executed {}
+    let answer = sweep_after(&mut venue, 70_000, REFUSAL_DELAY_US + 50_000);
+    assert_eq!((answer, venue.count_orders()), (Answer::Executed, 0));
+
+    venue.rest_sells(RIVAL, SWEEP_ORDER_COUNT + 100);
+    let [small_sweep, sweep] = [100, SWEEP_ORDER_COUNT].map(|count| venue.create_buy(count));
+    let answers = venue.execute_contended(COLLEAGUE, &[small_sweep, sweep, create_cancel(1)]);
+    assert_eq!(count_executed(&answers), 1);
+    venue.timestamp.0 += REFUSAL_DELAY_US;
+    assert_eq!(
+        venue.execute_contended(COLLEAGUE, &[sweep, create_cancel(1)]),
+        [Answer::Refused, Answer::Executed]
+    );
+}

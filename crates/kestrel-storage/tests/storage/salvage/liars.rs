@@ -8,7 +8,7 @@ use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::{MessageKind, Packet, Verdict, create_client_key, create_replica_key};
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
-use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp, View};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence, Timestamp, View};
 use kestrel_protocol::message::consensus::{LocalCommit, Statement};
 use kestrel_protocol::record::Record;
 use kestrel_protocol::signed::{Quorum, Signed};
@@ -124,6 +124,39 @@ fn fast_path_request_survives_in_one_log_while_the_liars_withhold_it() {
         [PossibleLoss::UnvouchedBatches { .. }]
     ));
     venue.check_restart();
+}
+
+#[test]
+fn unvouched_batches_of_earlier_releases_are_kept_unless_their_rules_version_decreases() {
+    let [version_2, current] = [RulesVersion::V2, RulesVersion::CURRENT].map(BatchKind::Requests);
+    let mut venue = Venue::start(7);
+    venue.cut_power();
+    for node in CORRECT_NODES {
+        for prefix in ["log/", "archive/", "checkpoints/"] {
+            venue.remove_files(node, prefix);
+        }
+        venue.write_salvage_file(node);
+    }
+
+    let mut points = vec![venue.plan_recovery(0).unwrap().report.tip];
+    let kinds = [
+        BatchKind::InitialRequests,
+        version_2,
+        version_2,
+        current,
+        version_2,
+    ];
+    let records = kinds.map(|kind| {
+        let batch = create_false_batch(&venue, *points.last().unwrap(), Timestamp(1), 1);
+        let batch = Batch::from(BatchContent {
+            kind,
+            ..BatchContent::clone(&batch)
+        });
+        points.push(batch.get_point());
+        Record::Batch(Arc::new(batch))
+    });
+    write_false_files(&mut venue, &records);
+    assert_eq!(venue.plan_recovery(0).unwrap().report.tip, points[4]);
 }
 
 #[test]
