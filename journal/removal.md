@@ -22,9 +22,10 @@ removals a second. In the test, one batch with six buys removed 10,726 orders.
 | Make the order wait until its symbol is clear | The same wait, for up to 4 s per million orders. Not built |
 | Skip ended orders while matching | Finding the first live order of a queue still reads all before it. An index by owner and expiry would cost every order. Not built |
 | A lower limit per request | Bounds no batch, and refuses orders in an idle cluster. Not built |
-| **Requests borrow from the budgets of the next batches** | One rate, 250,000 a second, however many requests arrive. At most 5,120 + 1,024 removals in a batch |
+| **Requests borrow from the budgets of the next batches** | One rate, 250,000 a second, however many requests meet a long backlog. At most 4,096 + 1,024 such removals in a batch |
 
-- The last 1,024 of the debt are for requests that need at most 64, so one symbol with a long backlog does not block the others.
+- A request that needs at most 64 removals always makes them, past the debt's limit as its own firm's work. A shared reserve of 1,024 for such
+  requests failed: 16 of them used it up, and then one ended order got any firm's order refused, in any symbol.
 - Live makers no longer count toward the limit. They did, so any backlog refused a sweep of 5,000 orders in an unrelated symbol.
 - A batch after a pause removed 16,384 orders before its own requests. It now removes 1,024, and an idle primary proposes every 10 ms while
   there is a backlog, which raises the idle rate from 16,384 to about 100,000 a second.
@@ -37,7 +38,8 @@ removals a second. In the test, one batch with six buys removed 10,726 orders.
 | Close with 2 million day orders | 22.8 ms | 18.7 ms | waits of 3.2 s |
 
 **The cost:** an order behind a long backlog is refused for longer. In the kill switch runs, about 11,500 of 18,000 marketable orders got
-`RemovalInProgress`, which is 3.8 s of them. Their symbols held only ended orders.
+`RemovalInProgress`, which is 3.8 s of them. Their symbols held only ended orders. This part of E1 remains: only an index of each level by owner
+and expiry finds the first live order without reading the ended ones.
 
 ## The share of sweeps (E12, T9)
 

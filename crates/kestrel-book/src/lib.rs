@@ -60,9 +60,9 @@ pub use market::{
     BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, CONTROLS_PER_FIRM_MAX,
     ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch, LEASE_TIMEOUT_MAX_US,
     MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
-    REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN, REMOVAL_DEBT_MAX,
-    SESSION_PAGE_SIZE, SMALL_REMOVAL_ORDERS_MAX, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo,
-    SymbolRules, compute_lease_timeout_min_us, compute_removal_budget,
+    REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN, SESSION_PAGE_SIZE,
+    SMALL_REMOVAL_ORDERS_MAX, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules,
+    compute_lease_timeout_min_us, compute_removal_budget,
 };
 pub use operation::{
     DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE,

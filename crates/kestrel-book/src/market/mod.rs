@@ -25,7 +25,7 @@ pub use operation::{
     MarketInfo, MarketOperation, MarketStatus, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo,
     SymbolInfo,
 };
-pub use reachable::{REACHABLE_SCAN_ORDERS_MAX, REMOVAL_DEBT_MAX, SMALL_REMOVAL_ORDERS_MAX};
+pub use reachable::{REACHABLE_SCAN_ORDERS_MAX, SMALL_REMOVAL_ORDERS_MAX};
 pub use removal::compute_removal_budget;
 pub use rules::{ClientRules, MarketRules, SymbolRules};
 pub(crate) use state::{Market, MarketChange, list_scopes};

@@ -1,7 +1,8 @@
 //! Removes the orders of the backlog that an incoming order could reach, so that the matching loop never meets one.
 //!
 //! These removals are taken from the budgets of the next batches, as `Store::removal_debt`. Requests therefore decide
-//! which orders are removed first, and never raise the rate of removals (journal/removal.md).
+//! which orders are removed first. Past the limit of that debt, a request may remove a few as its own work
+//! (journal/removal.md).
 
 use kestrel_memory::{NO_SLOT, Slot};
 use kestrel_protocol::ids::RulesVersion;
@@ -17,9 +18,7 @@ use crate::{CancelReason, FOK_SCAN_ORDERS_MAX, Operation, TimeInForce};
 /// The debt up to which a request may remove any number of orders. Under rules version 2, which has no debt, it is the
 /// number of resting orders that each incoming order examines.
 pub const REACHABLE_SCAN_ORDERS_MAX: usize = 4096;
-/// The debt up to which a request may remove [`SMALL_REMOVAL_ORDERS_MAX`] orders, if it needs no more. The requests for a
-/// symbol with a long backlog therefore cannot use up the budget of the other symbols.
-pub const REMOVAL_DEBT_MAX: usize = REACHABLE_SCAN_ORDERS_MAX + 1024;
+/// A request that needs at most this many removals makes them at any debt, so that no other request can get it refused.
 pub const SMALL_REMOVAL_ORDERS_MAX: usize = 64;
 
 #[derive(Default)]
@@ -73,8 +72,8 @@ impl Book {
         } else {
             self.scan_under_v2_rules(demand)
         };
-        if has_debt_rules && !scan.removals.is_empty() {
-            self.set_removal_debt(self.store.removal_debt + scan.removals.len());
+        if has_debt_rules {
+            self.charge_removals(scan.removals.len());
         }
 
         self.work_units += (scan.examined_count - scan.removals.len()) as u64;
@@ -86,9 +85,21 @@ impl Book {
 
     /// Returns the number of orders that a request may remove if it needs no more.
     fn get_removal_allowance(&self) -> usize {
-        let debt = self.store.removal_debt;
-        let small_allowance = SMALL_REMOVAL_ORDERS_MAX.min(REMOVAL_DEBT_MAX.saturating_sub(debt));
-        small_allowance.max(REACHABLE_SCAN_ORDERS_MAX.saturating_sub(debt))
+        SMALL_REMOVAL_ORDERS_MAX.max(self.get_removal_credit())
+    }
+
+    /// Returns the number of removals that the next batches can still be charged for.
+    fn get_removal_credit(&self) -> usize {
+        REACHABLE_SCAN_ORDERS_MAX.saturating_sub(self.store.removal_debt)
+    }
+
+    /// Charges the next batches for `removal_count` up to the credit, and the request for the rest, like a mass cancel.
+    fn charge_removals(&mut self, removal_count: usize) {
+        let borrowed_count = removal_count.min(self.get_removal_credit());
+        if borrowed_count > 0 {
+            self.set_removal_debt(self.store.removal_debt + borrowed_count);
+        }
+        self.work_units += 2 * (removal_count - borrowed_count) as u64;
     }
 
     /// Completes the removal of the calling session's orders, which would otherwise wait for that of a larger scope.
@@ -100,7 +111,7 @@ impl Book {
             && order_count <= self.get_removal_allowance()
         {
             self.remove_scope_orders(call, scope, order_count);
-            self.set_removal_debt(self.store.removal_debt + order_count);
+            self.charge_removals(order_count);
         }
     }
 
@@ -150,8 +161,7 @@ impl Book {
 
             if let Some(reason) = self.find_removal_reason(slot) {
                 if scan.removals.len() == allowance {
-                    let count = REACHABLE_SCAN_ORDERS_MAX.saturating_sub(self.store.removal_debt);
-                    scan.removals.truncate(count);
+                    scan.removals.truncate(self.get_removal_credit());
                     return scan;
                 }
                 scan.removals.push((slot, reason));

@@ -1,7 +1,7 @@
 //! The orders that await removal, and the requests that meet them, as `docs/trading-day.md` defines them.
 
 use kestrel_book::{
-    CancelReason, FOK_SCAN_ORDERS_MAX, Operation, REACHABLE_SCAN_ORDERS_MAX, REMOVAL_DEBT_MAX,
+    CancelReason, FOK_SCAN_ORDERS_MAX, Operation, REACHABLE_SCAN_ORDERS_MAX,
     SMALL_REMOVAL_ORDERS_MAX, TimeInForce,
 };
 use kestrel_protocol::ids::{ClientId, RulesVersion};
@@ -66,14 +66,21 @@ impl ReferenceBook {
         let session = self.find_session(context.client, context.session);
         let order_count = session.map_or(0, |session| session.orders.len());
         if self.venue.removals.contains_key(&scope) && self.can_remove(order_count) {
-            self.venue.removal_debt += self.remove_scope_orders(scope, order_count, emit);
+            self.remove_scope_orders(scope, order_count, emit);
+            self.add_removal_debt(order_count);
         }
     }
 
     fn can_remove(&self, order_count: usize) -> bool {
         let debt = self.venue.removal_debt + order_count;
-        debt <= REACHABLE_SCAN_ORDERS_MAX
-            || (debt <= REMOVAL_DEBT_MAX && order_count <= SMALL_REMOVAL_ORDERS_MAX)
+        debt <= REACHABLE_SCAN_ORDERS_MAX || order_count <= SMALL_REMOVAL_ORDERS_MAX
+    }
+
+    /// Each removal beyond the limit of the debt costs the request two work units.
+    fn add_removal_debt(&mut self, order_count: usize) {
+        let debt = self.venue.removal_debt + order_count;
+        self.venue.removal_debt = debt.min(REACHABLE_SCAN_ORDERS_MAX);
+        self.work_units += 2 * (debt - self.venue.removal_debt) as u64;
     }
 
     /// Returns the number of makers that `taker` may pass before its result is known.
@@ -141,7 +148,7 @@ impl ReferenceBook {
             removals.truncate(REACHABLE_SCAN_ORDERS_MAX.saturating_sub(self.venue.removal_debt));
         }
         self.work_units += examined_count - removals.len() as u64;
-        self.venue.removal_debt += removals.len();
+        self.add_removal_debt(removals.len());
         for (key, reason) in removals {
             self.remove_unsolicited(context.timestamp, key, reason, emit);
         }

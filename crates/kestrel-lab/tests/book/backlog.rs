@@ -74,6 +74,34 @@ fn long_backlog_of_one_symbol_leaves_budget_for_a_short_one() {
 }
 
 #[test]
+fn order_behind_few_ended_ones_trades_however_many_others_have_removed() {
+    const ROUND_COUNT: u64 = 30;
+    let mut venue = create_backlog(9000);
+    let time_in_force = TimeInForce::Gtt(Timestamp(venue.now.0 + 1));
+    for round in 0..ROUND_COUNT {
+        for index in 0..SMALL_REMOVAL_ORDERS_MAX as u64 {
+            let order = NewOrder {
+                time_in_force,
+                ..create_order_in_b(100 * round + index, Side::Sell, 1)
+            };
+            venue.enter(2, order).unwrap();
+        }
+        let live_order = create_order_in_b(round, Side::Sell, 1);
+        venue.enter(3, live_order).unwrap();
+    }
+    venue.advance_time(1);
+    assert_eq!(
+        venue.enter(4, create_order(1, Side::Buy, 1)),
+        Err(RejectReason::RemovalInProgress)
+    );
+
+    for _ in 0..ROUND_COUNT {
+        assert_eq!(venue.enter(5, create_order_in_b(1, Side::Buy, 1)), Ok(1));
+    }
+    assert!(venue.books.book.get_work_units() >= 2 * SMALL_REMOVAL_ORDERS_MAX as u64);
+}
+
+#[test]
 fn backlog_does_not_refuse_a_large_sweep_of_another_symbol() {
     let mut venue = create_backlog(200);
     for id in 0..5000 {

@@ -1,7 +1,8 @@
 //! Each way to end many orders at once.
 
 use kestrel_book::{
-    ExtendedOperation, MarketOperation, REMOVAL_DEBT_MAX, RejectReason, compute_removal_budget,
+    ExtendedOperation, MarketOperation, REACHABLE_SCAN_ORDERS_MAX, RejectReason,
+    SMALL_REMOVAL_ORDERS_MAX, compute_removal_budget,
 };
 use kestrel_protocol::engine::QuorumChange;
 use kestrel_protocol::ids::ReplicaId;
@@ -11,6 +12,8 @@ use super::*;
 const MAKER: u32 = 0;
 const ORDER_COUNT: u64 = 12_000;
 const OTHER_MAKER: u32 = 2;
+/// The debt, and the last removals of the queue.
+const REQUEST_REMOVALS_MAX: usize = REACHABLE_SCAN_ORDERS_MAX + SMALL_REMOVAL_ORDERS_MAX;
 
 fn encode_market_operation(operation: MarketOperation) -> &'static [u8] {
     let request = kestrel_book::Request::Extended(ExtendedOperation::Market(operation).into());
@@ -42,7 +45,7 @@ fn count_fills_after(end_orders: impl FnOnce(&mut Venue)) -> u64 {
 
     let initial_count = venue.count_orders();
     let budget = compute_removal_budget(BATCH_INTERVAL_US, venue.rules_version);
-    assert!(initial_count > REMOVAL_DEBT_MAX + budget);
+    assert!(initial_count > REQUEST_REMOVALS_MAX + budget);
 
     let mut fill_count = 0;
     for batch_count in 1..100 {
@@ -62,7 +65,7 @@ fn count_fills_after(end_orders: impl FnOnce(&mut Venue)) -> u64 {
 
         let removed_count = initial_count - venue.count_orders() - fill_count as usize;
         assert!(
-            removed_count <= REMOVAL_DEBT_MAX + batch_count * budget,
+            removed_count <= REQUEST_REMOVALS_MAX + batch_count * budget,
             "{removed_count} removals in {batch_count} batches"
         );
     }
