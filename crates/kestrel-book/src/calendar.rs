@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
-use jiff::tz::TimeZone;
+use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, civil};
 use kestrel_protocol::ids::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ pub const HOLIDAYS_MAX: usize = 256;
 pub const TIME_ZONE_BYTES_MAX: usize = 64;
 const DAY_SECONDS: u32 = 24 * 3600;
 const DAY_US: u64 = DAY_SECONDS as u64 * 1_000_000;
+/// The largest difference between the two offsets of a zone in the time zone database.
+const DAYLIGHT_SHIFT_MAX: SignedDuration = SignedDuration::from_hours(2);
 const EPOCH: civil::Date = civil::date(1970, 1, 1);
 
 /// Days since 1970-01-01.
@@ -199,23 +201,33 @@ impl Schedule {
 }
 
 /// Common abbreviations, with their offsets east of UTC in minutes.
-const ABBREVIATIONS: [(&[&str], i32); 16] = [
+const ABBREVIATIONS: [(&[&str], i32); 26] = [
+    (&["HST"], -600),
+    (&["AKST"], -540),
     (&["PST"], -480),
     (&["MST", "PDT"], -420),
     (&["CST", "MDT"], -360),
     (&["EST", "CDT"], -300),
     (&["AST", "EDT"], -240),
+    (&["NST"], -210),
     (&["BRT", "ART"], -180),
     (&["CET", "BST", "WAT"], 60),
-    (&["EET", "CEST", "SAST"], 120),
-    (&["MSK", "EEST", "EAT"], 180),
+    (&["EET", "CEST", "SAST", "CAT", "IST"], 120),
+    (&["MSK", "EEST", "EAT", "AST", "TRT"], 180),
+    (&["IRST"], 210),
     (&["GST"], 240),
+    (&["PKT"], 300),
     (&["IST"], 330),
+    (&["NPT"], 345),
+    (&["BDT"], 360),
     (&["ICT", "WIB"], 420),
-    (&["CST", "HKT", "SGT", "AWST"], 480),
+    (&["CST", "HKT", "SGT", "AWST", "MYT", "PHT"], 480),
     (&["JST", "KST"], 540),
+    (&["ACST"], 570),
     (&["AEST"], 600),
+    (&["AEDT"], 660),
     (&["NZST"], 720),
+    (&["NZDT"], 780),
 ];
 
 /// Refuses a POSIX TZ rule whose author has probably counted its offset eastward, as in `UTC+9` or `EST-5`. It is for
@@ -239,7 +251,8 @@ pub fn check_offset_sign(rule: &str) -> Result<(), String> {
     let is_misleading = if name.contains(['+', '-']) {
         name.contains('-') != offset.is_negative()
     } else {
-        ["UTC", "GMT"].contains(&&*name)
+        name.starts_with("UTC")
+            || name.starts_with("GMT")
             || is_name_of(-offset.seconds())
             || (remainder.starts_with('+') && !is_name_of(offset.seconds()))
     };
@@ -248,6 +261,21 @@ pub fn check_offset_sign(rule: &str) -> Result<(), String> {
             "{rule} means UTC{offset}, because a POSIX TZ rule counts hours west of Greenwich; \
              for UTC+09 write JST-9 or <+09>-9, and for UTC-05 write EST5 or <-05>5"
         ));
+    }
+    check_daylight_offset(rule, offset)
+}
+
+/// Refuses a rule whose daylight saving time has the wrong sign, as in `EST5EDT-4`.
+fn check_daylight_offset(rule: &str, standard_offset: Offset) -> Result<(), String> {
+    let zone = TimeZone::posix(rule).map_err(|error| error.to_string())?;
+    for transition in zone.following(jiff::Timestamp::UNIX_EPOCH).take(2) {
+        let offset = transition.offset();
+        if offset.duration_since(standard_offset).abs() > DAYLIGHT_SHIFT_MAX {
+            return Err(format!(
+                "{rule} changes from UTC{standard_offset} to UTC{offset}, because a POSIX TZ rule counts hours west of \
+                 Greenwich; omit the second offset for a change of one hour"
+            ));
+        }
     }
     Ok(())
 }
@@ -328,12 +356,14 @@ mod tests {
 
     #[test]
     fn rule_with_a_misleading_sign_is_refused() {
-        let misleading = "UTC+9 UTC-5 utc9 GMT+1 UTC+05:30 JST9 EST-5 TOKYO+9 <+09>9 <UTC-5>-5 CET+1CEST,M3.5.0,M10.5.0";
+        let misleading = "UTC+9 UTC-5 utc9 GMT+1 UTC+05:30 JST9 EST-5 TOKYO+9 <+09>9 <UTC-5>-5 CET+1CEST,M3.5.0,M10.5.0 \
+                          CET-1CEST2,M3.5.0,M10.5.0 EST5EDT-4,M3.2.0,M11.1.0 <UTC9>9 AEDT11 PKT5 HST-10";
         for rule in misleading.split(' ') {
             let message = check_offset_sign(rule).unwrap_err();
             assert!(message.contains("west of Greenwich"), "{message}");
         }
-        let plain = "UTC0 UTC+0 JST-9 <+09>-9 <-03>+3 IST-5:30 CST6 CST-8 LOCAL3 EST+5EDT,M3.2.0,M11.1.0 GMT0BST,M3.5.0/1,M10.5.0";
+        let plain = "UTC0 UTC+0 JST-9 <+09>-9 <-03>+3 IST-5:30 CST6 CST-8 LOCAL3 EST+5EDT,M3.2.0,M11.1.0 GMT0BST,M3.5.0/1,M10.5.0 \
+                     IST-1GMT0,M10.5.0,M3.5.0/1 <+00>0<+02>-2,M3.5.0/1,M10.5.0/3 EST5EDT4,M3.2.0,M11.1.0";
         for rule in plain.split(' ') {
             assert_eq!(check_offset_sign(rule), Ok(()));
         }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use kestrel_book::BookConfiguration;
+use kestrel_book::{BookConfiguration, check_offset_sign};
+pub use kestrel_protocol::cluster::DEVELOPMENT_NAME;
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
@@ -18,11 +19,11 @@ use crate::files::{parse_toml, read_text, write_public_file};
 use crate::keys::public_key_text;
 
 /// Version of the format of `cluster.toml`.
-pub const CLUSTER_FILE_VERSION: u32 = 2;
+pub const CLUSTER_FILE_VERSION: u32 = 3;
 /// The version without `[quotas]`.
 const INITIAL_FILE_VERSION: u32 = 1;
-/// The name that `kestrel cluster init` writes.
-pub const DEVELOPMENT_NAME: &str = "development";
+/// The first version whose `time_zone` is refused for a misleading sign. An older file's cluster id depends on its rule.
+const CHECKED_TIME_ZONE_FILE_VERSION: u32 = 3;
 
 const HEADER_COMMENT: &str = "\
 # A Kestrel cluster. This file holds public data only.
@@ -151,7 +152,7 @@ impl ClusterFile {
     pub fn to_config(&self) -> Result<ClusterConfig, String> {
         if self.quotas.is_some() == (self.version == INITIAL_FILE_VERSION) {
             return Err(format!(
-                "a file of version {INITIAL_FILE_VERSION} has no [quotas], and one of version {CLUSTER_FILE_VERSION} needs them; \
+                "a file of version {INITIAL_FILE_VERSION} has no [quotas], and one of a later version needs them; \
                  a running cluster changes its quotas with `kestrel firm approve quotas`"
             ));
         }
@@ -190,6 +191,12 @@ impl ClusterFile {
         };
         BookConfiguration::decode(&genesis.application)
             .map_err(|error| format!("[book]: {error}"))?;
+        if let Some(rules) = &self.book.market
+            && self.version >= CHECKED_TIME_ZONE_FILE_VERSION
+        {
+            check_offset_sign(&rules.schedule.time_zone)
+                .map_err(|reason| format!("time_zone {reason}"))?;
+        }
         let cluster =
             Cluster::new(genesis, Arc::new(Ed25519Verifier)).map_err(|error| error.to_string())?;
         let is_development = is_development_cluster(&cluster);

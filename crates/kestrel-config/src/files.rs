@@ -17,14 +17,18 @@ const PUBLIC_MODE: u32 = 0o644;
 
 /// Returns the UTF-8 content of `path`, without a byte order mark.
 pub fn read_text(path: &Path) -> Result<String, ConfigError> {
+    read_bounded_text(path, FILE_BYTES_MAX)
+}
+
+fn read_bounded_text(path: &Path, bytes_max: u64) -> Result<String, ConfigError> {
     let mut bytes = Vec::new();
     File::open(path)
-        .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes))
+        .and_then(|file| file.take(bytes_max + 1).read_to_end(&mut bytes))
         .map_err(ConfigError::wrap_io("read", path))?;
-    if bytes.len() as u64 > FILE_BYTES_MAX {
+    if bytes.len() as u64 > bytes_max {
         return Err(ConfigError::from_reason(
             path,
-            format!("it is larger than {FILE_BYTES_MAX} bytes"),
+            format!("it is larger than {bytes_max} bytes"),
         ));
     }
     let text = str::from_utf8(&bytes)
@@ -34,7 +38,15 @@ pub fn read_text(path: &Path) -> Result<String, ConfigError> {
 
 /// Parses the TOML file at `path`.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
-    parse_toml(path, &read_text(path)?)
+    read_bounded_toml(path, FILE_BYTES_MAX)
+}
+
+/// Parses the TOML file at `path`, unless it is larger than `bytes_max`.
+pub fn read_bounded_toml<T: DeserializeOwned>(
+    path: &Path,
+    bytes_max: u64,
+) -> Result<T, ConfigError> {
+    parse_toml(path, &read_bounded_text(path, bytes_max)?)
 }
 
 /// Returns a number that is roughly proportional to the memory for parsing `text`.

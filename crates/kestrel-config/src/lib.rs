@@ -23,7 +23,10 @@ pub use configurations::{ConfigurationFiles, FirmAddresses};
 pub use development::{DEFAULT_BASE_PORT, DevelopmentOptions, create_development_cluster};
 pub use directory::ClusterDirectory;
 pub use error::{BoxedError, ConfigError};
-pub use files::{read_text, read_toml, sync_parent_directory, write_durably, write_public_file};
+pub use files::{
+    read_bounded_toml, read_text, read_toml, sync_parent_directory, write_durably,
+    write_public_file,
+};
 pub use keys::{
     format_public_key, generate_key_file, load_key_file, parse_public_key, public_key_text,
     read_secret_file, write_secret_file,

@@ -124,8 +124,8 @@ fn invalid_cluster_file_names_the_cause() {
     let (_root, directory, _) = create_cluster(&DevelopmentOptions::default());
     let text = fs::read_to_string(directory.get_cluster_path()).unwrap();
     for (original, replacement, expected) in [
-        ("version = 2", "version = 3\nadded = 1", "format version 3"),
-        ("version = 2", "version = 1", "version 1 has no [quotas]"),
+        ("version = 3", "version = 4\nadded = 1", "format version 4"),
+        ("version = 3", "version = 1", "version 1 has no [quotas]"),
         (
             "cached_results =",
             "# cached_results =",
@@ -227,4 +227,22 @@ fn toml_with_too_many_values_is_refused_before_it_is_parsed() {
         let error = kestrel_config::ClusterFile::read(file.path()).unwrap_err();
         assert!(error.to_string().contains("too many values"), "{error}");
     }
+}
+
+#[test]
+fn misleading_time_zone_is_refused_unless_an_earlier_release_wrote_the_file() {
+    let (_root, directory, _) = create_cluster(&DevelopmentOptions::default());
+    let path = directory.get_cluster_path();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(
+        &path,
+        text + "[book.market.schedule]\ntime_zone = \"UTC+9\"\n",
+    )
+    .unwrap();
+    let message = get_message(directory.load_config());
+    assert!(message.contains("UTC+9 means UTC-09"), "{message}");
+
+    let mut file = ClusterFile::read(&path).unwrap();
+    file.version = 2;
+    assert!(file.to_config().is_ok());
 }

@@ -14,6 +14,8 @@ use crate::quota::{InvalidQuota, Quotas};
 
 /// Largest supported replica count (`f = 10`).
 pub const REPLICA_COUNT_MAX: usize = 31;
+/// The [`Genesis::name`] that `kestrel cluster init` writes.
+pub const DEVELOPMENT_NAME: &str = "development";
 
 /// Limits that affect which batches are valid and what they execute to. They are part of the cluster id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Genesis;
+use crate::cluster::{DEVELOPMENT_NAME, Genesis};
 use crate::envelope::ENVELOPE_BYTES_MAX;
 use crate::ids::{ClientId, ReplicaId};
 use crate::state_machine::STALL_WORK_UNITS;
@@ -181,10 +181,10 @@ impl Quotas {
     };
 
     /// Returns the least quotas that rules version 3 gives the firms of a `genesis` without quotas: those of a new cluster
-    /// of its kind. Only a development cluster has clients in its genesis. The two quotas that bound no memory stay
+    /// of its kind. A development cluster has its name, or clients in its genesis. The two quotas that bound no memory stay
     /// unlimited, because the state does not record a firm's use of them.
     pub fn get_upgrade_defaults(genesis: &Genesis) -> Self {
-        let quotas = if genesis.clients.is_empty() {
+        let quotas = if genesis.clients.is_empty() && genesis.name != DEVELOPMENT_NAME {
             Self::STANDARD
         } else {
             Self::DEVELOPMENT

@@ -16,6 +16,8 @@ use crate::arguments::DirectoryArgument;
 use crate::output::format_count;
 
 const FIRM_FILE_VERSION: u32 = 1;
+/// The file comes from another firm, and parsing can take over 100 times its size in memory.
+const FIRM_FILE_BYTES_MAX: u64 = 64 << 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,7 +75,8 @@ pub fn read_firm_file(path: &Path) -> anyhow::Result<ReplicaEntry> {
         "{} is a private key, not a public file",
         path.display()
     );
-    let FirmFile { version, replica } = kestrel_config::read_toml(path)?;
+    let FirmFile { version, replica } =
+        kestrel_config::read_bounded_toml(path, FIRM_FILE_BYTES_MAX)?;
     ensure!(
         version == FIRM_FILE_VERSION,
         "{} has format version {version}; expected {FIRM_FILE_VERSION}",

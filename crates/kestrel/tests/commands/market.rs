@@ -420,6 +420,16 @@ fn time_zone_that_would_give_other_hours_is_refused() {
 }
 
 #[test]
+fn oversized_file_of_another_firm_is_refused_before_it_is_parsed() {
+    let fixture = Fixture::create_empty();
+    std::fs::write(fixture.get_path("firm.toml"), "[[a]]\n".repeat(20_000)).unwrap();
+    fixture.expect_failure(
+        "cluster assemble --name venue firm.toml",
+        "larger than 65536 bytes",
+    );
+}
+
+#[test]
 fn assembled_cluster_has_protections_and_trimmed_symbols() {
     let fixture = Fixture::create_empty();
     for id in 0..4 {

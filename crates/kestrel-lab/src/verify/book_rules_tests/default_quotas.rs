@@ -12,8 +12,9 @@ use crate::simulator::create_client_key;
 
 const TRADER: u32 = FIRM_KEY + 1;
 
-fn create_venue(quotas: Option<Quotas>, genesis_client_count: usize) -> Venue {
+fn create_venue(name: &str, quotas: Option<Quotas>, genesis_client_count: usize) -> Venue {
     let mut genesis = create_cluster(Limits::default()).genesis.clone();
+    genesis.name = name.to_owned();
     genesis.quotas = quotas;
     genesis.clients.truncate(genesis_client_count);
     Venue::from_cluster(Arc::new(
@@ -43,7 +44,7 @@ fn enter_new_symbols(venue: &mut Venue, count: u64) -> Option<RejectReason> {
 #[test]
 fn upgraded_venue_gets_quotas_above_each_firms_usage_and_keeps_those_of_a_quorum() {
     for previous_version in [RulesVersion::INITIAL, RulesVersion::V2] {
-        let mut venue = create_venue(None, 0);
+        let mut venue = create_venue("venue", None, 0);
         venue.rules_version = RulesVersion::INITIAL;
         let client = ClientId(TRADER);
         let key = create_client_key(client).get_public_key();
@@ -92,11 +93,12 @@ fn upgraded_venue_gets_quotas_above_each_firms_usage_and_keeps_those_of_a_quorum
 
 #[test]
 fn upgraded_development_cluster_gets_development_quotas_unless_its_genesis_has_quotas() {
-    for (quotas, expected) in [
-        (None, Quotas::DEVELOPMENT),
-        (Some(Quotas::UNLIMITED), Quotas::UNLIMITED),
+    for (name, quotas, client_count, expected) in [
+        ("renamed", None, 1, Quotas::DEVELOPMENT),
+        ("development", None, 0, Quotas::DEVELOPMENT),
+        ("development", Some(Quotas::UNLIMITED), 1, Quotas::UNLIMITED),
     ] {
-        let mut venue = create_venue(quotas, 1);
+        let mut venue = create_venue(name, quotas, client_count);
         venue.execute_batch(&[]);
         assert_eq!(
             get_quotas(&venue, 0),
