@@ -140,7 +140,7 @@ impl<L: ClusterLink> BlockingLink<L> {
             while results.len() < expected_count {
                 for event in self.poll_events()? {
                     if let LinkEvent::Completed { answer, .. } = event {
-                        results.push(answer.result);
+                        results.push(answer.decode_answer().result);
                     }
                 }
             }
@@ -197,7 +197,7 @@ impl<L: ClusterLink> BlockingLink<L> {
             for event in self.poll_events()? {
                 caught_up.has_gap |= matches!(event, LinkEvent::Gap { .. });
                 if let LinkEvent::Events { events, cursor } = event {
-                    caught_up.events.extend(events);
+                    caught_up.events.extend(events.iter_events());
                     stream_cursor = cursor;
                 }
             }
@@ -219,7 +219,7 @@ impl<L: ClusterLink> BlockingLink<L> {
             for event in self.poll_events()? {
                 match event {
                     LinkEvent::Events { events, .. } => {
-                        for (cursor, event) in events {
+                        for (cursor, event) in events.iter_events() {
                             if event.kind == EventKind::Marker(marker) {
                                 self.link.set_subscription(None);
                                 caught_up.end_cursor = cursor;

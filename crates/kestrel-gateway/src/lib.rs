@@ -6,6 +6,7 @@
 //! | [`Trading`] | The [`Application`] that turns messages into the book's operations, and its updates into reports |
 //! | [`Store`], [`Journal`] | The state that both change, and its log |
 //! | [`Gateway`] | One round of all these, and the decision when output may leave |
+//! | [`ThreadedLink`] | The thread of the client library |
 //! | [`Server`] | Sockets, threads and clocks |
 //!
 //! Only [`Server`] and [`DriverLink`] do I/O by themselves, so the tests run the rest on a simulated disk and cluster.
@@ -19,6 +20,7 @@ mod blocking;
 mod config;
 mod dictionary;
 mod disk_threads;
+mod encoded;
 mod error;
 mod gate;
 mod gateway;
@@ -33,6 +35,7 @@ mod session;
 mod startup;
 mod store;
 pub mod tag;
+mod threaded_link;
 mod trading;
 mod upgrade;
 mod validation;
@@ -40,6 +43,7 @@ mod validation;
 pub use acceptor::{Acceptor, ConnectionId};
 pub use application::{Application, Echo, Readiness};
 pub use config::{GatewayConfig, SessionConfig, TlsConfig};
+pub use encoded::{EncodedAnswer, EncodedEvents};
 pub use error::GatewayError;
 pub use gate::Release;
 pub use gateway::{Gateway, RoundOutput};
@@ -49,5 +53,6 @@ pub use notices::Notices;
 pub use server::{Server, ServerCommand};
 pub use startup::{convert_state, open_state};
 pub use store::{Header, Journal, JournalOptions, OpenedJournal, SessionStore, Store};
+pub use threaded_link::ThreadedLink;
 pub use trading::{FixTag, Trading};
 pub use validation::{Violation, validate_message};

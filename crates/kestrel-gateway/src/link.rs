@@ -9,7 +9,7 @@ use kestrel_client::{
     Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber,
     RequestOptions, SessionId, Start, StreamError, Topic, Tuning,
 };
-use kestrel_labels::LabelCipher;
+use kestrel_labels::{LabelCipher, LabelKeyring};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
@@ -18,9 +18,9 @@ use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::stream::{StreamEvent, Subscriber, SubscriptionId};
 
-use crate::GatewayError;
 use crate::metrics::{Metrics, Stage};
 use crate::server::read_wall_clock;
+use crate::{EncodedAnswer, EncodedEvents, GatewayError};
 
 /// The driver has one client.
 const CLIENT_INDEX: usize = 0;
@@ -52,7 +52,7 @@ pub enum LinkEvent {
     Completed {
         session: SessionId,
         token: u64,
-        answer: Answer,
+        answer: EncodedAnswer,
     },
     /// Takes the place of `Completed` for a request that has had no effect. Later requests may still execute.
     Refused {
@@ -72,7 +72,7 @@ pub enum LinkEvent {
     },
     /// All of the client's events before `cursor` have now been delivered.
     Events {
-        events: Vec<(Cursor, kestrel_book::Event)>,
+        events: EncodedEvents,
         cursor: Cursor,
     },
     /// No replica retains the events before `resume`, where the stream continues.
@@ -159,11 +159,12 @@ fn is_sampled(number: RequestNumber) -> bool {
     number.0 % SAMPLE_PERIOD == 1
 }
 
-fn decode_answer(outcome: Outcome<'_>) -> Option<Answer> {
+fn decode_answer(outcome: Outcome<'_>, keyring: &LabelKeyring) -> Option<Answer> {
     let Outcome::Executed { position, result } = outcome else {
         return None;
     };
-    let result = codec::decode(result).expect("a completed result is the book's");
+    let mut result = codec::decode(result).expect("a completed result is the book's");
+    keyring.decrypt_result(&mut result);
     Some(Answer { position, result })
 }
 
@@ -176,7 +177,12 @@ fn decode_symbol_status(event: &StreamEvent) -> Option<LinkEvent> {
     }
 }
 
-fn convert_completion(session: SessionId, token: u64, outcome: Outcome<'_>) -> LinkEvent {
+fn convert_completion(
+    session: SessionId,
+    token: u64,
+    outcome: Outcome<'_>,
+    keyring: &LabelKeyring,
+) -> LinkEvent {
     match outcome {
         Outcome::OverLimit(limit) => LinkEvent::Refused {
             session,
@@ -187,7 +193,9 @@ fn convert_completion(session: SessionId, token: u64, outcome: Outcome<'_>) -> L
         _ => LinkEvent::Completed {
             session,
             token,
-            answer: decode_answer(outcome).expect("the gateway voids no request"),
+            answer: EncodedAnswer::from_answer(
+                &decode_answer(outcome, keyring).expect("the gateway voids no request"),
+            ),
         },
     }
 }
@@ -225,6 +233,7 @@ impl DriverLink {
     }
 
     fn poll_driver(&mut self, timeout: Duration) -> Result<(), GatewayError> {
+        let keyring = self.labels.get_keyring();
         let handle_event = |_, event: Event<'_>| match event {
             Event::Stream { replica, payload } => {
                 for subscriber in self
@@ -240,7 +249,7 @@ impl DriverLink {
                 number,
                 outcome,
             } => {
-                let answer = decode_answer(outcome);
+                let answer = decode_answer(outcome, keyring);
                 self.events.push(LinkEvent::Recovered {
                     session,
                     number,
@@ -270,6 +279,7 @@ impl DriverLink {
                     completion.session,
                     completion.token,
                     completion.outcome,
+                    keyring,
                 ));
             }
             Event::SessionFailed { session, error } => {
@@ -291,27 +301,9 @@ impl DriverLink {
         Ok(())
     }
 
-    fn decrypt_labels(&mut self) -> Result<(), GatewayError> {
+    /// Without the key, the handover would take the predecessor's orders for those of another program, and omit their fills.
+    fn check_predecessor_key(&self) -> Result<(), GatewayError> {
         let keyring = self.labels.get_keyring();
-        for event in &mut self.events {
-            match event {
-                LinkEvent::Completed { answer, .. }
-                | LinkEvent::Recovered {
-                    answer: Some(answer),
-                    ..
-                } => {
-                    keyring.decrypt_result(&mut answer.result);
-                }
-                LinkEvent::Events { events, .. } => {
-                    for (_, event) in events {
-                        keyring.decrypt_event(&mut event.kind);
-                    }
-                }
-                _ => {}
-            }
-        }
-
-        // The handover would take the predecessor's orders for those of another program, and omit their fills.
         match self.topic {
             Topic::Predecessor(client) if keyring.is_missing_key(client) => {
                 Err(GatewayError::MissingLabelKey(client))
@@ -376,7 +368,7 @@ impl DriverLink {
             && let Some(cursor) = subscriber.get_cursor()
         {
             self.has_reported_start = true;
-            let events = Vec::new();
+            let events = EncodedEvents::default();
             self.events.push(LinkEvent::Events { events, cursor });
         }
 
@@ -386,10 +378,10 @@ impl DriverLink {
             Ok(None) => {}
             Ok(Some(update)) => {
                 let events = update.events.iter().map(|event| {
-                    (
-                        event.cursor,
-                        event.decode().expect("f + 1 replicas sent it"),
-                    )
+                    let mut decoded: kestrel_book::Event =
+                        event.decode().expect("f + 1 replicas sent it");
+                    self.labels.get_keyring().decrypt_event(&mut decoded.kind);
+                    (event.cursor, decoded)
                 });
                 self.events.push(LinkEvent::Events {
                     events: events.collect(),
@@ -504,7 +496,7 @@ impl ClusterLink for DriverLink {
             self.read_update()?;
         }
         self.read_public_updates();
-        self.decrypt_labels()?;
+        self.check_predecessor_key()?;
         Ok(std::mem::take(&mut self.events))
     }
 

@@ -26,7 +26,7 @@ use crate::startup::{convert_state, open_state};
 use crate::upgrade::{check_added_sessions, convert_released_states};
 use crate::{
     Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, GatewayState,
-    JournalOptions, Store, Trading,
+    JournalOptions, Store, ThreadedLink, Trading,
 };
 
 /// The state directory holds the traders' orders.
@@ -116,7 +116,7 @@ impl Server<Echo> {
     }
 }
 
-impl Server<Trading<DriverLink>> {
+impl Server<Trading<ThreadedLink>> {
     /// Recovers the state and binds the port. An upgrade or a change of key blocks until the cluster answers.
     pub fn bind(
         config: GatewayConfig,
@@ -158,7 +158,7 @@ impl Server<Trading<DriverLink>> {
         convert_released_states(&mut opened, &*disk, cluster_id, &config, connect)?;
         convert_state(&mut opened, config.client, connect)?;
 
-        let trading = Trading::new(&config, link, rand::random());
+        let trading = Trading::new(&config, ThreadedLink::spawn(link)?, rand::random());
         Ok(Self {
             gateway: Gateway::new(config.clone(), trading, opened.store, Some(opened.journal)),
             config,

@@ -18,14 +18,22 @@ const SHRINK_RATIO: usize = 4;
 const INITIAL_ROW_COUNT: usize = 1 << SLOT_BITS;
 
 /// Rows in the order of their slots, each behind its header. It is never empty.
-struct Page(Vec<u8>);
+struct Page {
+    bytes: Vec<u8>,
+    /// One bit for each slot with a row. An append, and a search for an absent key, then read none of `bytes`.
+    slot_mask: u32,
+}
+
+fn get_slot_bit(key: u64) -> u32 {
+    1 << (key & SLOT_MASK)
+}
 
 impl Page {
     /// Iterates over the slots, each with the range of its header and value.
     fn iter_ranges(&self) -> impl Iterator<Item = (u64, Range<usize>)> {
         let mut end = 0;
         std::iter::from_fn(move || {
-            let header = u32::from_le_bytes(*self.0[end..].first_chunk()?);
+            let header = u32::from_le_bytes(*self.bytes[end..].first_chunk()?);
             let start = end;
             end += HEADER_BYTES + (header >> SLOT_BITS) as usize;
             Some((u64::from(header) & SLOT_MASK, start..end))
@@ -34,32 +42,40 @@ impl Page {
 
     /// Returns the range of the row of `key`, or the empty range where it belongs.
     fn find_range(&self, key: u64) -> Range<usize> {
-        match self
+        if self.slot_mask < get_slot_bit(key) {
+            return self.bytes.len()..self.bytes.len();
+        }
+        let row = self
             .iter_ranges()
-            .find(|(slot, _)| *slot >= key & SLOT_MASK)
-        {
-            Some((slot, range)) if slot == key & SLOT_MASK => range,
-            Some((_, range)) => range.start..range.start,
-            None => self.0.len()..self.0.len(),
+            .find(|(slot, _)| *slot >= key & SLOT_MASK);
+        match row.expect("slot_mask has this slot or a later one") {
+            (slot, range) if slot == key & SLOT_MASK => range,
+            (_, range) => range.start..range.start,
         }
     }
 
     fn get_value(&self, range: Range<usize>) -> &[u8] {
-        &self.0[range.start + HEADER_BYTES..range.end]
+        &self.bytes[range.start + HEADER_BYTES..range.end]
     }
 
     fn replace_range(&mut self, range: Range<usize>, key: u64, value: &[u8]) {
         let header = u32::try_from((value.len() as u64) << SLOT_BITS | key & SLOT_MASK);
         let header = header.expect("a row is no longer than a few FIX messages");
-        let old_length = self.0.len();
+        self.slot_mask |= get_slot_bit(key);
+        let old_length = self.bytes.len();
+        if range.start == old_length {
+            self.bytes.extend_from_slice(&header.to_le_bytes());
+            return self.bytes.extend_from_slice(value);
+        }
+
         let end = range.start + HEADER_BYTES + value.len();
         let new_length = end + (old_length - range.end);
 
-        self.0.resize(old_length.max(new_length), 0);
-        self.0.copy_within(range.end..old_length, end);
-        self.0.truncate(new_length);
-        self.0[range.start..][..HEADER_BYTES].copy_from_slice(&header.to_le_bytes());
-        self.0[range.start + HEADER_BYTES..end].copy_from_slice(value);
+        self.bytes.resize(old_length.max(new_length), 0);
+        self.bytes.copy_within(range.end..old_length, end);
+        self.bytes.truncate(new_length);
+        self.bytes[range.start..][..HEADER_BYTES].copy_from_slice(&header.to_le_bytes());
+        self.bytes[range.start + HEADER_BYTES..end].copy_from_slice(value);
     }
 }
 
@@ -82,9 +98,12 @@ impl Rows {
     }
 
     pub fn find_value(&self, key: u64) -> Option<&[u8]> {
-        let page = self.pages.get(&(key >> SLOT_BITS))?;
-        let range = page.find_range(key);
-        (!range.is_empty()).then(|| page.get_value(range))
+        let page = match self.pages.last_key_value()? {
+            (&page_key, _) if page_key < key >> SLOT_BITS => return None,
+            (&page_key, page) if page_key == key >> SLOT_BITS => page,
+            _ => self.pages.get(&(key >> SLOT_BITS))?,
+        };
+        (page.slot_mask & get_slot_bit(key) != 0).then(|| page.get_value(page.find_range(key)))
     }
 
     /// Iterates over the rows from `first_key` on.
@@ -99,11 +118,17 @@ impl Rows {
 
     pub fn find_first_key(&self) -> Option<u64> {
         let (page_key, page) = self.pages.first_key_value()?;
-        Some(page_key << SLOT_BITS | page.iter_ranges().next()?.0)
+        Some(page_key << SLOT_BITS | u64::from(page.slot_mask.trailing_zeros()))
     }
 
     /// Returns the highest key that is at most `key_max`.
     pub fn find_last_key(&self, key_max: u64) -> Option<u64> {
+        let (page_key, page) = self.pages.last_key_value()?;
+        let last_key = page_key << SLOT_BITS | u64::from(page.slot_mask.ilog2());
+        if last_key <= key_max {
+            return Some(last_key);
+        }
+
         let mut pages = self.pages.range(..=key_max >> SLOT_BITS).rev();
         pages.find_map(|(page_key, page)| {
             let keys = page
@@ -120,9 +145,12 @@ impl Rows {
             Some(entry) if *entry.key() == page_key => entry.into_mut(),
             last_entry => {
                 if let Some(entry) = last_entry.filter(|entry| *entry.key() < page_key) {
-                    entry.into_mut().0.shrink_to_fit();
+                    entry.into_mut().bytes.shrink_to_fit();
                 }
-                let create_page = || Page(Vec::with_capacity(INITIAL_ROW_COUNT * row_bytes));
+                let create_page = || Page {
+                    bytes: Vec::with_capacity(INITIAL_ROW_COUNT * row_bytes),
+                    slot_mask: 0,
+                };
                 self.pages.entry(page_key).or_insert_with(create_page)
             }
         };
@@ -135,8 +163,7 @@ impl Rows {
 
     pub fn remove_row(&mut self, key: u64) {
         self.remove_bytes(key, |page| {
-            let range = page.find_range(key);
-            (usize::from(!range.is_empty()), range)
+            (page.slot_mask & get_slot_bit(key), page.find_range(key))
         });
     }
 
@@ -146,23 +173,24 @@ impl Rows {
                 let rows = page
                     .iter_ranges()
                     .take_while(|(slot, _)| key & !SLOT_MASK | slot < end_key);
-                rows.fold((0, 0..0), |(row_count, _), (_, range)| {
-                    (row_count + 1, 0..range.end)
+                rows.fold((0, 0..0), |(slot_mask, _), (slot, range)| {
+                    (slot_mask | get_slot_bit(slot), 0..range.end)
                 })
             });
         }
     }
 
-    /// Removes from the page of `key` the rows whose count and range `select_rows` returns.
-    fn remove_bytes(&mut self, key: u64, select_rows: impl Fn(&Page) -> (usize, Range<usize>)) {
+    /// Removes from the page of `key` the rows whose slot mask and range `select_rows` returns.
+    fn remove_bytes(&mut self, key: u64, select_rows: impl Fn(&Page) -> (u32, Range<usize>)) {
         let Entry::Occupied(mut entry) = self.pages.entry(key >> SLOT_BITS) else {
             return;
         };
-        let (row_count, range) = select_rows(entry.get());
-        self.row_count -= row_count;
+        let (slot_mask, range) = select_rows(entry.get());
+        self.row_count -= slot_mask.count_ones() as usize;
         self.byte_count -= range.len();
 
-        let bytes = &mut entry.get_mut().0;
+        entry.get_mut().slot_mask &= !slot_mask;
+        let bytes = &mut entry.get_mut().bytes;
         bytes.drain(range);
         if bytes.is_empty() {
             entry.remove();

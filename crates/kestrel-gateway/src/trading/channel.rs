@@ -24,8 +24,9 @@ use crate::application::BusinessRejection;
 use crate::link::ClusterLink;
 use crate::store::{SessionStore, Table};
 
-/// Requests per session that are in the client library at once. The others wait in the store.
-const IN_FLIGHT_REQUESTS_MAX: usize = 4096;
+/// Requests per session that are in the client library at once. The others wait in the store. It covers a latency of
+/// 100 ms at 150,000 requests/s, so that a session catches up after a stall.
+const IN_FLIGHT_REQUESTS_MAX: usize = 16_384;
 
 enum Phase {
     /// Waits until the cluster session is open and has no request in flight.

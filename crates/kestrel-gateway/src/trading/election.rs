@@ -228,6 +228,7 @@ impl Election {
                 session, answer, ..
             } if session == self.session => {
                 let step = std::mem::replace(&mut self.step, Step::Idle { read_time: now });
+                let answer = answer.decode_answer();
                 match (step, answer.result) {
                     (Step::Reading, OperationResult::Lease(lease)) => {
                         self.handle_lease(*lease, now, store, random)?;

@@ -5,16 +5,15 @@
 
 use std::time::Duration;
 
-use kestrel_book::{Event, ExtendedOperation};
+use kestrel_book::ExtendedOperation;
 use kestrel_client::{Cursor, Start};
-use kestrel_protocol::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::control::ControlSession;
 use super::election::CONTROL_SESSION;
-use crate::Store;
 use crate::link::ClusterLink;
 use crate::store::{Anchor, Header};
+use crate::{EncodedEvents, Store};
 
 /// A gateway without state replays one to two times this many events for their ClOrdIDs, which takes a few seconds.
 const HISTORY_EVENT_COUNT: usize = 500_000;
@@ -75,10 +74,10 @@ pub struct EventStream {
     anchor_time: Duration,
 }
 
-fn create_anchor((cursor, event): &(Cursor, Event)) -> Anchor {
+fn create_anchor((cursor, encoded_event): (Cursor, &[u8])) -> Anchor {
     Anchor {
-        cursor: *cursor,
-        hash: xxh3_64(&codec::encode(event)),
+        cursor,
+        hash: xxh3_64(encoded_event),
     }
 }
 
@@ -203,7 +202,7 @@ impl EventStream {
     /// Advances the stream past `events` to `end_cursor`. After an error the events must not be applied.
     pub fn record_events(
         &mut self,
-        events: &[(Cursor, Event)],
+        events: &EncodedEvents,
         end_cursor: Cursor,
         header: &mut Header,
         now: Duration,
@@ -211,7 +210,9 @@ impl EventStream {
         if let State::Checking { anchor, .. } = self.state
             && end_cursor > anchor.cursor
         {
-            let event = events.iter().find(|(cursor, _)| *cursor == anchor.cursor);
+            let event = events
+                .iter_encodings()
+                .find(|(cursor, _)| *cursor == anchor.cursor);
             if event.map(create_anchor) != Some(anchor) {
                 return Err(HistoryLost);
             }
@@ -219,12 +220,13 @@ impl EventStream {
         }
 
         if matches!(self.state, State::Following)
-            && let Some(event) = events.last()
+            && let Some(event) = events.iter_encodings().last()
         {
             header.anchor = Some(create_anchor(event));
             self.anchor_time = now;
         }
-        self.window.record_events(events.len(), end_cursor);
+        self.window
+            .record_events(events.get_event_count(), end_cursor);
         self.cursor = Some(end_cursor);
         header.cursor = Some(end_cursor);
         Ok(())

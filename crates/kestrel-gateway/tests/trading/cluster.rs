@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_book::{Book, BookConfiguration, Event, EventKind, OperationResult, Request};
 use kestrel_client::{Acknowledgement, ClientId, Command, Cursor, RequestNumber, SessionId, Start};
-use kestrel_gateway::{Answer, ClusterLink, GatewayError, LinkEvent};
+use kestrel_gateway::{Answer, ClusterLink, EncodedAnswer, GatewayError, LinkEvent};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Now, Position, ReplicaId, RulesVersion, Sequence, Timestamp};
 use kestrel_protocol::quota::{ReachedLimit, Resource};
@@ -327,7 +327,7 @@ impl Cluster {
                 return LinkEvent::Completed {
                     session,
                     token,
-                    answer,
+                    answer: EncodedAnswer::from_answer(&answer),
                 };
             }
             Action::Execute { .. } => SessionError::WrongEpoch {
@@ -393,6 +393,7 @@ impl Link {
             *index += 1;
         }
         let cursor = create_cursor(*index);
+        let events = events.into_iter().collect();
         Some(LinkEvent::Events { events, cursor })
     }
 }

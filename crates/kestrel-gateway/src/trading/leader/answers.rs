@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_book::{
-    Event, EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason,
-};
+use kestrel_book::{EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason};
 use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
@@ -21,7 +19,7 @@ use crate::trading::orders::SessionOrders;
 use crate::trading::stream::HistoryLost;
 use crate::trading::updates::get_event_session;
 use crate::trading::venue::Venue;
-use crate::{GatewayError, Store};
+use crate::{EncodedEvents, GatewayError, Store};
 
 impl Leader {
     pub fn handle_event(
@@ -56,7 +54,7 @@ impl Leader {
                 token,
                 answer,
             } if token == self.term => {
-                self.handle_answer(session, answer, store, link, venue)?;
+                self.handle_answer(session, answer.decode_answer(), store, link, venue)?;
             }
             LinkEvent::Refused {
                 session,
@@ -83,7 +81,7 @@ impl Leader {
             }
             LinkEvent::Events { events, cursor } => {
                 if self
-                    .handle_stream_events(events, cursor, store, link)
+                    .handle_stream_events(&events, cursor, store, link)
                     .is_err()
                 {
                     self.handle_history_loss(store);
@@ -98,11 +96,9 @@ impl Leader {
         Ok(())
     }
 
-    fn has_later_term(&self, events: &[(Cursor, Event)]) -> bool {
-        events.iter().any(|(_, event)| match event.kind {
-            EventKind::Marker(value) => is_marker_of_later_term(value, self.term),
-            _ => false,
-        })
+    fn has_later_term(&self, events: &EncodedEvents) -> bool {
+        let mut markers = events.get_markers().iter();
+        markers.any(|&value| is_marker_of_later_term(value, self.term))
     }
 
     fn handle_answer(
@@ -316,14 +312,14 @@ impl Leader {
 
     fn handle_stream_events(
         &mut self,
-        events: Vec<(Cursor, Event)>,
+        events: &EncodedEvents,
         end_cursor: Cursor,
         store: &mut Store,
         link: &impl ClusterLink,
     ) -> Result<(), HistoryLost> {
         self.stream
-            .record_events(&events, end_cursor, &mut store.header, link.get_time())?;
-        for (cursor, event) in events {
+            .record_events(events, end_cursor, &mut store.header, link.get_time())?;
+        for (cursor, event) in events.iter_events() {
             match event.kind {
                 EventKind::Marker(value) => {
                     self.handle_marker(value, event.position, store, link)?

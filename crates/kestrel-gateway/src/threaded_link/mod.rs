@@ -1,0 +1,230 @@
+//! Runs a [`ClusterLink`] on its own thread, which takes the sockets, the cryptography and the decoding off the main one.
+//!
+//! The caller sees what a slower network would show it. Commands and events cross in flight, so each side discards what
+//! the other has made obsolete: the commands of a failed session, and the events of a replaced subscription.
+
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use kestrel_client::{
+    Acknowledgement, ClientId, Command, Cursor, RequestOptions, SessionId, Start,
+};
+use kestrel_protocol::ids::Timestamp;
+use smallvec::SmallVec;
+
+use self::worker::Worker;
+use crate::GatewayError;
+use crate::link::{ClusterLink, LinkEvent};
+use crate::server::read_wall_clock;
+
+/// An order with usual labels fits without an allocation.
+const INLINE_OPERATION_BYTES: usize = 96;
+
+enum LinkCommand {
+    Open(SessionId, Acknowledgement),
+    Submit {
+        session: SessionId,
+        operation: SmallVec<[u8; INLINE_OPERATION_BYTES]>,
+        token: u64,
+        options: RequestOptions,
+    },
+    /// The caller has received the session's `Failed` before it has issued any later command.
+    ConfirmFailure(SessionId),
+    Subscribe(Option<Start>),
+    SubscribeToPredecessor(ClientId, Cursor),
+    SubscribeToPublic(bool),
+}
+
+/// What the two threads pass to each other.
+#[derive(Default)]
+struct Mailbox {
+    /// The caller's limits on requests in flight bound it, and `session_events`.
+    commands: VecDeque<LinkCommand>,
+    session_events: Vec<LinkEvent>,
+    /// The highest reply cursor of `session_events`.
+    reply_cursor: Option<Cursor>,
+    /// The events of the latest subscriptions in `commands`, or before it.
+    private_events: VecDeque<LinkEvent>,
+    public_events: Vec<LinkEvent>,
+    /// The subscription commands that the worker has not executed. While there is one, it discards that stream's events.
+    pending_private_count: usize,
+    pending_public_count: usize,
+    /// The worker has reached a limit on the stream events, and must be woken when they are taken.
+    is_full: bool,
+    error: Option<GatewayError>,
+    /// The thread that waits for events.
+    caller: Option<Thread>,
+    is_closed: bool,
+}
+
+impl Mailbox {
+    fn has_events(&self, reads_events: bool) -> bool {
+        !self.session_events.is_empty()
+            || !self.public_events.is_empty()
+            || reads_events && !self.private_events.is_empty()
+            || self.error.is_some()
+    }
+}
+
+fn lock_mailbox(mailbox: &Mutex<Mailbox>) -> MutexGuard<'_, Mailbox> {
+    mailbox.lock().expect("no holder panics")
+}
+
+/// The thread ends when this is dropped.
+pub struct ThreadedLink {
+    mailbox: Arc<Mutex<Mailbox>>,
+    wake_worker: Box<dyn Fn() + Send + Sync>,
+    /// The commands since the latest poll.
+    commands: VecDeque<LinkCommand>,
+    open_sessions: BTreeSet<SessionId>,
+    reply_cursor: Cursor,
+    start_time: Instant,
+}
+
+impl ThreadedLink {
+    pub fn spawn(link: impl ClusterLink + Send + 'static) -> Result<Self, GatewayError> {
+        let (threaded_link, mut worker) = Self::create_pair(link);
+        thread::Builder::new()
+            .name("gateway-cluster".into())
+            .spawn(move || while worker.run_round() {})
+            .map_err(GatewayError::from_action("start the cluster thread"))?;
+        Ok(threaded_link)
+    }
+
+    fn create_pair<L: ClusterLink>(link: L) -> (Self, Worker<L>) {
+        let mailbox = Arc::<Mutex<Mailbox>>::default();
+        let threaded_link = Self {
+            mailbox: mailbox.clone(),
+            wake_worker: link.get_waker(),
+            commands: VecDeque::new(),
+            open_sessions: BTreeSet::new(),
+            reply_cursor: Cursor::GENESIS,
+            start_time: Instant::now(),
+        };
+        (threaded_link, Worker::new(link, mailbox))
+    }
+
+    fn replace_private_subscription(&mut self, command: LinkCommand) {
+        let mut mailbox = lock_mailbox(&self.mailbox);
+        mailbox.private_events.clear();
+        mailbox.pending_private_count += 1;
+        self.commands.push_back(command);
+    }
+
+    fn take_events(&mut self, reads_events: bool) -> Result<Vec<LinkEvent>, GatewayError> {
+        let mut mailbox = lock_mailbox(&self.mailbox);
+        mailbox.caller = None;
+        if let Some(error) = mailbox.error.take() {
+            return Err(error);
+        }
+
+        self.reply_cursor = mailbox.reply_cursor.take().unwrap_or(self.reply_cursor);
+        let mut events = std::mem::take(&mut mailbox.session_events);
+        events.extend(mailbox.private_events.pop_front_if(|_| reads_events));
+        events.append(&mut mailbox.public_events);
+        if !events.is_empty() && std::mem::take(&mut mailbox.is_full) {
+            (self.wake_worker)();
+        }
+        Ok(events)
+    }
+}
+
+impl Drop for ThreadedLink {
+    fn drop(&mut self) {
+        lock_mailbox(&self.mailbox).is_closed = true;
+        (self.wake_worker)();
+    }
+}
+
+impl ClusterLink for ThreadedLink {
+    fn get_time(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        read_wall_clock()
+    }
+
+    fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement) {
+        self.commands
+            .push_back(LinkCommand::Open(session, acknowledgement));
+    }
+
+    fn submit_command(&mut self, session: SessionId, command: Command<'_>) -> bool {
+        let is_open = self.open_sessions.contains(&session);
+        if is_open {
+            self.commands.push_back(LinkCommand::Submit {
+                session,
+                operation: SmallVec::from_slice(command.operation),
+                token: command.token,
+                options: command.options,
+            });
+        }
+        is_open
+    }
+
+    fn set_public_subscription(&mut self, is_enabled: bool) {
+        let mut mailbox = lock_mailbox(&self.mailbox);
+        mailbox.public_events.clear();
+        mailbox.pending_public_count += 1;
+        self.commands
+            .push_back(LinkCommand::SubscribeToPublic(is_enabled));
+    }
+
+    fn get_reply_cursor(&self) -> Cursor {
+        self.reply_cursor
+    }
+
+    fn set_subscription(&mut self, start: Option<Start>) {
+        self.replace_private_subscription(LinkCommand::Subscribe(start));
+    }
+
+    fn subscribe_to_predecessor(&mut self, predecessor: ClientId, cursor: Cursor) {
+        self.replace_private_subscription(LinkCommand::SubscribeToPredecessor(predecessor, cursor));
+    }
+
+    fn poll_events(
+        &mut self,
+        timeout: Duration,
+        reads_events: bool,
+    ) -> Result<Vec<LinkEvent>, GatewayError> {
+        let has_commands = !self.commands.is_empty();
+        let mut mailbox = lock_mailbox(&self.mailbox);
+        mailbox.commands.append(&mut self.commands);
+        let must_wait = !timeout.is_zero() && !mailbox.has_events(reads_events);
+        mailbox.caller = must_wait.then(thread::current);
+        drop(mailbox);
+
+        if has_commands {
+            (self.wake_worker)();
+        }
+        if must_wait {
+            thread::park_timeout(timeout);
+        }
+
+        let events = self.take_events(reads_events)?;
+        for event in &events {
+            match *event {
+                LinkEvent::Opened { session, .. } => _ = self.open_sessions.insert(session),
+                LinkEvent::Failed { session, .. } => {
+                    self.open_sessions.remove(&session);
+                    self.commands
+                        .push_back(LinkCommand::ConfirmFailure(session));
+                }
+                _ => {}
+            }
+        }
+        Ok(events)
+    }
+
+    fn get_waker(&self) -> Box<dyn Fn() + Send + Sync> {
+        let thread = thread::current();
+        Box::new(move || thread.unpark())
+    }
+}
