@@ -17,6 +17,9 @@ pub(crate) const DELIMITER: u8 = 1;
 /// It holds a usual ExecutionReport without growing.
 const FIELDS_CAPACITY: usize = 256;
 const FRAME_START: &[u8] = b"8=FIX";
+const CHECKSUM_START: &[u8] = b"\x0110=";
+/// A message has an index of the tags below it, which include all that a usual order is asked for.
+const INDEXED_TAG_COUNT: usize = 128;
 
 /// The sender's SubID and LocationID, each with the target's.
 const PARTY_TAG_PAIRS: [(Tag, Tag); 2] = [(50, 57), (142, 143)];
@@ -62,8 +65,13 @@ pub fn find_frame(input: &[u8]) -> Frame {
             return Some(Frame::Garbled(1));
         };
         let body_end = body_start + length as usize - 1;
-        find_field_end(body_end + memmem::find(window.get(body_end..)?, b"\x0110=")? + 1)
-            .map(Frame::Complete)
+        let trailer = window.get(body_end..)?;
+        let offset = if trailer.starts_with(CHECKSUM_START) {
+            0
+        } else {
+            memmem::find(trailer, CHECKSUM_START)?
+        };
+        find_field_end(body_end + offset + 1).map(Frame::Complete)
     };
     find_end().unwrap_or(if window.len() == MESSAGE_BYTES_MAX {
         Frame::Garbled(1)
@@ -73,15 +81,32 @@ pub fn find_frame(input: &[u8]) -> Frame {
 }
 
 /// Parses decimal digits, up to a value that leaves room for arithmetic.
+#[inline(always)]
 pub fn parse_number(text: &[u8]) -> Option<u64> {
-    let add_digit = |value: u64, &digit: &u8| {
-        value
-            .checked_mul(10)?
-            .checked_add(char::from(digit).to_digit(10)?.into())
+    let add_digit = |value: u64, byte: &u8| {
+        let digit = byte.wrapping_sub(b'0');
+        (digit < 10 && value <= i64::MAX as u64 / 10).then(|| value * 10 + u64::from(digit))
     };
     text.iter()
         .try_fold(0, add_digit)
         .filter(|&value| !text.is_empty() && value <= i64::MAX as u64)
+}
+
+/// Returns the tag at the front of `bytes`, and what follows its `=`.
+#[inline(always)]
+fn split_tag(bytes: &[u8]) -> Option<(Tag, &[u8])> {
+    if let [tens @ b'0'..=b'9', ones @ b'0'..=b'9', b'=', rest @ ..] = bytes {
+        return Some((Tag::from((tens - b'0') * 10 + (ones - b'0')), rest));
+    }
+
+    let (name, rest) = bytes.split_at(bytes.iter().position(|&byte| byte == b'=')?);
+    let (sign, digits) = name
+        .strip_prefix(b"-")
+        .map_or((1, name), |digits| (-1, digits));
+    Some((
+        sign * Tag::try_from(parse_number(digits)?).ok()?,
+        &rest[1..],
+    ))
 }
 
 fn compute_checksum(bytes: &[u8]) -> u8 {
@@ -93,26 +118,27 @@ pub struct Message<'a> {
     pub bytes: &'a [u8],
     /// In the order of arrival, from BeginString through CheckSum.
     pub fields: Vec<(Tag, &'a [u8])>,
+    /// The index in `fields` of each tag's first value. It is `u16::MAX` for an absent tag.
+    field_indexes: [u16; INDEXED_TAG_COUNT],
 }
 
 impl<'a> Message<'a> {
     /// Returns `None` for a garbled message: wrong syntax, first three fields, length or checksum.
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        if bytes.len() > usize::from(u16::MAX) {
+            return None;
+        }
         let (mut fields, mut rest, mut body_length) =
             (Vec::<(Tag, &[u8])>::with_capacity(24), bytes, 0);
         while !rest.is_empty() {
-            let (name, value) = rest.split_at(rest.iter().position(|&byte| byte == b'=')?);
-            let (sign, digits) = name
-                .strip_prefix(b"-")
-                .map_or((1, name), |digits| (-1, digits));
-            let tag = sign * Tag::try_from(parse_number(digits)?).ok()?;
+            let (tag, value) = split_tag(rest)?;
             let length = match fields.last() {
                 Some(&(length_tag, length)) if is_data_field(length_tag, tag) => {
                     parse_number(length)? as usize
                 }
-                _ => memchr(DELIMITER, &value[1..])?,
+                _ => value.iter().position(|&byte| byte == DELIMITER)?,
             };
-            let (value, remainder) = value[1..].split_at_checked(length)?;
+            let (value, remainder) = value.split_at_checked(length)?;
             rest = remainder.strip_prefix(&[DELIMITER])?;
             fields.push((tag, value));
             if fields.len() == 2 {
@@ -132,7 +158,18 @@ impl<'a> Message<'a> {
         let expected_checksum = compute_checksum(&bytes[..bytes.len() - "10=000\x01".len()]);
         let is_intact = parse_number(length)? == body_length as u64
             && parse_number(checksum)? == expected_checksum.into();
-        (is_intact && checksum.len() == 3).then_some(Self { bytes, fields })
+
+        let mut field_indexes = [u16::MAX; INDEXED_TAG_COUNT];
+        for (index, &(tag, _)) in fields.iter().enumerate().rev() {
+            if let Some(field_index) = field_indexes.get_mut(tag as usize) {
+                *field_index = index as u16;
+            }
+        }
+        (is_intact && checksum.len() == 3).then_some(Self {
+            bytes,
+            fields,
+            field_indexes,
+        })
     }
 
     pub fn get_type(&self) -> &'a [u8] {
@@ -140,11 +177,13 @@ impl<'a> Message<'a> {
     }
 
     /// Returns the first value of `tag`.
+    #[inline]
     pub fn get_value(&self, tag: Tag) -> Option<&'a [u8]> {
-        self.fields
-            .iter()
-            .find(|field| field.0 == tag)
-            .map(|field| field.1)
+        let field = match self.field_indexes.get(tag as usize) {
+            Some(&index) => self.fields.get(usize::from(index)),
+            None => self.fields.iter().find(|field| field.0 == tag),
+        };
+        field.map(|field| field.1)
     }
 
     pub fn get_number(&self, tag: Tag) -> Option<u64> {
@@ -362,10 +401,14 @@ impl Display for FixTime {
 /// Parses `YYYYMMDD-HH:MM:SS` with up to nine fractional digits, of which it keeps six.
 pub fn parse_time(text: &[u8]) -> Option<Timestamp> {
     let (time, fraction) = text.split_at_checked(17)?;
-    let is_fraction = |digits: &[u8]| digits.len() <= 9 && parse_number(digits).is_some();
-    if [time[8], time[11], time[14]] != *b"-::"
-        || !(fraction.is_empty() || is_fraction(fraction.strip_prefix(b".")?))
-    {
+    let nanoseconds = match fraction {
+        [] => 0,
+        [b'.', digits @ ..] if digits.len() <= 9 => {
+            parse_number(digits)? * 10u64.pow(9 - digits.len() as u32)
+        }
+        _ => return None,
+    };
+    if [time[8], time[11], time[14]] != *b"-::" {
         return None;
     }
     let read_pair = |start: usize| parse_number(&time[start..start + 2]).map(|value| value as u8);
@@ -379,11 +422,7 @@ pub fn parse_time(text: &[u8]) -> Option<Timestamp> {
         .ok()?
         .assume_utc()
         .unix_timestamp();
-    let digits = fraction
-        .iter()
-        .skip(1)
-        .chain(std::iter::repeat(&b'0'))
-        .take(6);
-    let microseconds = digits.fold(0, |value, digit| value * 10 + u64::from(digit - b'0'));
-    Some(Timestamp(seconds.max(0) as u64 * 1_000_000 + microseconds))
+    Some(Timestamp(
+        seconds.max(0) as u64 * 1_000_000 + nanoseconds / 1000,
+    ))
 }

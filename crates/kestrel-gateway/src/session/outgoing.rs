@@ -19,6 +19,9 @@ const NOTICE_DELIVERY_TIME: Duration = Duration::from_secs(60);
 /// A connection with more unsent output is closed.
 pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
 
+/// The output reserves this much for each report, so that it is not copied while it grows.
+const USUAL_REPORT_BYTES: usize = 256;
+
 /// The messages of one round.
 #[derive(Default)]
 pub struct Output {
@@ -153,6 +156,8 @@ impl SessionCall<'_> {
         }
 
         let first_number = counters.last_outgoing + 1;
+        let byte_count = (end_index - first_index) as usize * USUAL_REPORT_BYTES;
+        self.session.output.bytes.reserve(byte_count);
         let messages = self
             .store
             .iter_rows::<QueuedMessage>(first_index..end_index);

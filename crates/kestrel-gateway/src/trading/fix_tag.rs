@@ -1,6 +1,7 @@
 //! The client tag of the gateway's requests: some of the trader's fields, in FIX's own encoding.
 
 use kestrel_book::{ClientTag, OrderLabels, TagTooLong};
+use memchr::{memchr, memchr_iter};
 
 use crate::message::{DELIMITER, Fields, Message, ROUTE_TAGS, parse_number};
 use crate::tag::{self, Tag};
@@ -26,7 +27,9 @@ impl<'a> FixTag<'a> {
     }
 
     fn iter_fields(self) -> impl Iterator<Item = (Tag, &'a [u8])> {
-        self.0.split(|&byte| byte == DELIMITER).filter_map(|field| {
+        let mut start = 0;
+        memchr_iter(DELIMITER, self.0).filter_map(move |end| {
+            let field = &self.0[std::mem::replace(&mut start, end + 1)..end];
             let (number, value) = field.split_at(field.iter().position(|&byte| byte == b'=')?);
             Some((Tag::try_from(parse_number(number)?).ok()?, &value[1..]))
         })
@@ -40,7 +43,7 @@ impl<'a> FixTag<'a> {
     /// Returns the ClOrdID.
     pub fn get_name(self) -> &'a [u8] {
         let value = self.0.strip_prefix(b"11=").unwrap_or_default();
-        let length = value.iter().position(|&byte| byte == DELIMITER);
+        let length = memchr(DELIMITER, value);
         &value[..length.unwrap_or(0)]
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashMap;
 use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ const RETIRED_NAMES_MAX: usize = 250_000;
 ///
 /// ClOrdIDs that end in a counter get ascending keys, so their searches stay in cached nodes. Two ClOrdIDs with one key
 /// count as the same, which takes a collision of 128 bits of BLAKE3 between equal suffixes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NameHash {
     /// The last eight bytes, big-endian. It is compared first, because it usually decides.
     suffix: u64,
@@ -45,9 +46,12 @@ impl NameHash {
         let (prefix, suffix) = name.split_at(name.len().saturating_sub(size_of::<u64>()));
         Self {
             prefix_key: compute_prefix_key(prefix, name.len()),
-            suffix: suffix
-                .iter()
-                .fold(0, |word, &byte| word << u8::BITS | u64::from(byte)),
+            suffix: match suffix.try_into() {
+                Ok(bytes) => u64::from_be_bytes(bytes),
+                Err(_) => suffix
+                    .iter()
+                    .fold(0, |word, &byte| word << u8::BITS | u64::from(byte)),
+            },
         }
     }
 
@@ -174,7 +178,8 @@ pub fn get_subject_id(operation: &Operation) -> Option<ClientOrderId> {
 /// The keys of a session's rows by ClOrdID. It is derived from the rows, and is not stored.
 #[derive(Default)]
 pub struct OrderIndex {
-    pending: BTreeMap<NameHash, u64>,
+    /// Nothing iterates over it, so its random hash key cannot influence results.
+    pending: HashMap<NameHash, u64>,
     open: BTreeMap<NameHash, ClientOrderId>,
     retired: BTreeMap<NameHash, u64>,
     /// The closed orders by OrderID.
@@ -243,6 +248,10 @@ impl SessionOrders<'_> {
             return Some(NameUse::Open(id));
         }
 
+        // A new ClOrdID that ends in a counter follows all keys, which is the slowest search in a `BTreeMap`.
+        if hash > *self.index.retired.last_key_value()?.0 {
+            return None;
+        }
         let key = *self.index.retired.get(&hash)?;
         self.store.find_row(key).map(NameUse::Retired)
     }
