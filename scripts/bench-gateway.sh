@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Sends one load with the client library and through the FIX gateway, alternately, to a new local cluster of seven replicas.
 #   scripts/bench-gateway.sh [SECONDS [RATE [RUNS]]]   latency; the defaults (12, 50000, 3) take about 90 s
+#   scripts/bench-gateway.sh 12 150000                 capacity; it fails if a request is refused or unanswered
 #   scripts/bench-gateway.sh memory                    the gateway's memory for a resting order, and `kestrel order list`
 # KESTREL_BASE_PORT names the first of nine free ports, and KESTREL_GATEWAY_SETTINGS adds lines to gateway.toml.
 # KESTREL_PROGRAMS names a directory with `kestrel` and `examples/fix_load`, which are otherwise built.
@@ -43,7 +44,6 @@ get_peak_memory() {
   awk '/VmHWM/ { print $2 }' "/proc/$gateway/status"
 }
 
-# Argument: the count of requests that the gateway has served.
 print_stages() {
   echo "gateway stage    passes   mean us   p99 us below"
   exec 3<>"/dev/tcp/127.0.0.1/$metrics_port"
@@ -55,9 +55,13 @@ print_stages() {
       printf "%-13s %9d %9.0f %14.0f\n", stage, count, sum / count * 1e6, $3 * 1e6
       count = 0
     }' <&3 | sort
+}
+
+# Argument: the count of requests that the gateway has served.
+print_thread_times() {
   for thread in "/proc/$gateway/task/"*; do
     awk -v name="$(<"$thread/comm")" -v count="$1" \
-      '$1 / count > 50 { printf "CPU of thread %s: %.1f us a request\n", name, $1 / count / 1000 }' "$thread/schedstat"
+      '$1 / count > 50 { printf " %s %.1f", name, $1 / count / 1000 }' "$thread/schedstat"
   done
 }
 
@@ -76,15 +80,16 @@ compare_latencies() {
     printf 'gateway  '
     send_fix_load "${load[@]}"
   done | tee "$directory/results"
-  print_stages $((run_count * rate * (seconds + 1)))
+  print_stages
 
-  echo "median of $run_count runs of $seconds s at $rate requests/s, in us:"
+  printf 'median of %s runs at %s requests/s, in us:' "$run_count" "$rate"
   local percentile direct_us gateway_us
   for percentile in p50:3 p99:6; do
     direct_us=$(get_median direct "${percentile#*:}")
     gateway_us=$(get_median gateway "${percentile#*:}")
-    echo "${percentile%:*}: direct $direct_us, gateway $gateway_us, added $((gateway_us - direct_us))"
+    printf ' %s direct %s, gateway %s, added %s;' "${percentile%:*}" "$direct_us" "$gateway_us" $((gateway_us - direct_us))
   done
+  echo " CPU per request:$(print_thread_times $((run_count * rate * (seconds + 1))))"
 }
 
 # The first million orders also fill the bounded resend store, so the second million gives the cost of an order.
