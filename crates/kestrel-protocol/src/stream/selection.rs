@@ -4,6 +4,8 @@
 //! learns of every event. If they do not agree on it in time, it *hedges*: it subscribes to all other replicas too, and
 //! later keeps the `f + 1` that have taken part in the fewest such delays. At most `f` replicas ever send digests, so any
 //! `f + 1` correct ones include one that sends events.
+//!
+//! A private stream with few events has `f` spare sources, so that a fill does not wait for the slowest replica.
 
 use std::time::Duration;
 
@@ -20,6 +22,9 @@ const HEDGE_DECAY_INTERVAL: Duration = Duration::from_secs(4);
 const HEDGE_DURATION: Duration = Duration::from_millis(100);
 /// Time without any progress until the hedge. An idle cluster orders a batch every second.
 const STALL_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_mul(3);
+/// A private stream has spare sources unless the previous interval of this length had more events than this.
+const RATE_INTERVAL: Duration = Duration::from_secs(1);
+const SPARE_EVENT_COUNT_MAX: usize = 16_384;
 
 /// An event that a replica has reported, and that has not been agreed on.
 #[derive(Clone, Copy)]
@@ -45,7 +50,12 @@ pub(super) struct Selection {
     penalties: Vec<u32>,
     /// The replica that is preferred among equal penalties. It is random, which spreads the subscribers.
     first_index: usize,
-    selected_count: usize,
+    fault_limit: usize,
+    is_private: bool,
+    has_spare_sources: bool,
+    /// The events since the start of the interval that ends at `rate_time`.
+    event_count: usize,
+    rate_time: Duration,
     /// The delay that the replicas add to the topic by design.
     pacing_delay: Duration,
     hedge_timeout: Duration,
@@ -64,7 +74,11 @@ impl Selection {
             },
             penalties: vec![0; replica_count],
             first_index: (seed % replica_count as u64) as usize,
-            selected_count: fault_limit + 1,
+            fault_limit,
+            is_private: topic == Topic::Private,
+            has_spare_sources: topic == Topic::Private,
+            event_count: 0,
+            rate_time: Duration::ZERO,
             pacing_delay: if topic == Topic::Private {
                 Duration::ZERO
             } else {
@@ -86,6 +100,19 @@ impl Selection {
         }
     }
 
+    pub fn count_events(&mut self, event_count: usize) {
+        self.event_count = self.event_count.saturating_add(event_count);
+    }
+
+    /// Selects the sources again if the rate of events has crossed its limit.
+    fn update_spare_sources(&mut self, sources: &mut [Source], now: Duration) {
+        self.rate_time = now + RATE_INTERVAL;
+        let is_sparse = std::mem::take(&mut self.event_count) <= SPARE_EVENT_COUNT_MAX;
+        if std::mem::replace(&mut self.has_spare_sources, is_sparse) != is_sparse {
+            self.enable_all_sources(sources, now);
+        }
+    }
+
     /// Sets each source's detail. `cursor` is the end of everything that the sources agree on.
     pub fn update_sources(&mut self, sources: &mut [Source], cursor: Cursor, now: Duration) {
         if std::mem::replace(&mut self.cursor, cursor) != cursor {
@@ -94,6 +121,9 @@ impl Selection {
         if now >= self.decay_time {
             self.hedge_timeout = HEDGE_TIMEOUT_MIN.max(self.hedge_timeout / 2);
             self.decay_time = now + HEDGE_DECAY_INTERVAL;
+        }
+        if self.is_private && now >= self.rate_time {
+            self.update_spare_sources(sources, now);
         }
 
         match self.state {
@@ -149,25 +179,29 @@ impl Selection {
 
     /// A replica that has not reached `disputed_cursor` is late. One that has may have lied, and gets a lower penalty.
     fn start_hedge(&mut self, sources: &mut [Source], disputed_cursor: Cursor, now: Duration) {
-        for (source, penalty) in sources.iter_mut().zip(&mut self.penalties) {
-            match source.get_detail() {
-                Some(_) => {
-                    *penalty =
-                        penalty.saturating_add(1 + u32::from(source.get_end() <= disputed_cursor))
-                }
-                None => source.set_detail(Some(Detail::Events)),
+        for (source, penalty) in sources.iter().zip(&mut self.penalties) {
+            if source.get_detail().is_some() {
+                let is_late = source.get_end() <= disputed_cursor;
+                *penalty = penalty.saturating_add(1 + u32::from(is_late));
             }
         }
 
         self.hedge_timeout = HEDGE_TIMEOUT_MAX.min(2 * self.hedge_timeout);
         self.decay_time = now + HEDGE_DECAY_INTERVAL;
+        self.enable_all_sources(sources, now);
+    }
+
+    fn enable_all_sources(&mut self, sources: &mut [Source], now: Duration) {
+        for source in sources.iter_mut().filter(|it| it.get_detail().is_none()) {
+            source.set_detail(Some(Detail::Events));
+        }
         self.state = State::Hedging {
             cursor: self.cursor,
             deadline: now + HEDGE_DURATION,
         };
     }
 
-    /// Keeps `f + 1` sources that have reached `required_cursor`, and returns whether there are that many.
+    /// Keeps `f + 1` sources that have reached `required_cursor`, and the spare ones. Returns whether there are `f + 1`.
     fn select_sources(&self, sources: &mut [Source], required_cursor: Cursor) -> bool {
         let is_eligible = |source: &Source| {
             source.get_end() >= required_cursor && !source.is_refusing(self.cursor)
@@ -176,19 +210,19 @@ impl Selection {
             .chain(0..self.first_index)
             .filter(|index| is_eligible(&sources[*index]))
             .collect();
-        if indexes.len() < self.selected_count {
+        if indexes.len() <= self.fault_limit {
             return false;
         }
 
         indexes.sort_by_key(|index| self.penalties[*index]);
-        indexes.truncate(self.selected_count);
-        let events_index = indexes
-            .iter()
-            .copied()
-            .find(|index| sources[*index].get_detail() == Some(Detail::Events));
+        let spare_count = usize::from(self.has_spare_sources) * self.fault_limit;
+        indexes.truncate(self.fault_limit + 1 + spare_count);
+        let mut event_indexes = indexes.clone();
+        event_indexes.retain(|index| sources[*index].get_detail() == Some(Detail::Events));
+        event_indexes.truncate(indexes.len() - self.fault_limit);
 
         for (index, source) in sources.iter_mut().enumerate() {
-            let detail = if Some(index) == events_index {
+            let detail = if event_indexes.contains(&index) {
                 Detail::Events
             } else {
                 Detail::Digests

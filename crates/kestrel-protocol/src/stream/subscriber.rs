@@ -196,6 +196,7 @@ impl Subscriber {
         let timestamp = self.find_attested_timestamp();
         self.position = Start::At(cursor);
         self.may_skip_gap &= events.is_empty();
+        self.selection.count_events(events.len());
         if events.len() < UPDATE_EVENTS_MAX {
             self.selection
                 .update_sources(&mut self.sources, cursor, now);

@@ -60,8 +60,8 @@ fn create_selected_subscriber(topic: Topic) -> (Fixture, Subscriber) {
 }
 
 #[test]
-fn one_replica_sends_the_events_and_two_their_digests() {
-    for topic in [Topic::Private, Topic::Public] {
+fn two_replicas_send_digests_and_only_a_private_stream_has_spare_sources() {
+    for (topic, spare) in [(Topic::Private, [40, 0]), (Topic::Public, [0, 0])] {
         let (mut fixture, mut subscriber) = create_selected_subscriber(topic);
         let counts = count_segments(&mut fixture);
         fixture.record_batches(0..7, 2..=41);
@@ -71,10 +71,50 @@ fn one_replica_sends_the_events_and_two_their_digests() {
         assert_eq!(events, fixture.list_expected_events(topic, 2..=41));
         let mut counts = *counts.borrow();
         counts.sort_unstable();
-        assert_eq!(
-            counts,
-            [[0, 0], [0, 0], [0, 0], [0, 0], [0, 40], [0, 40], [40, 0]]
-        );
+        let mut expected = [[0, 0], [0, 0], spare, spare, [0, 40], [0, 40], [40, 0]];
+        expected.sort_unstable();
+        assert_eq!(counts, expected);
+    }
+}
+
+#[test]
+fn two_silent_sources_do_not_delay_a_private_event() {
+    for silent_counts in [[1, 0], [0, 1]] {
+        let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Private);
+        let counts = count_segments(&mut fixture);
+        fixture.record_batches(0..7, 2..=2);
+        fixture.finish_exchange(&mut subscriber);
+        let sources = (0..7).filter(|index| counts.borrow()[*index] == silent_counts);
+        for index in sources.take(2) {
+            fixture.stop_replica(index);
+        }
+
+        fixture.record_batches(0..7, 3..=3);
+
+        assert_eq!(fixture.finish_exchange(&mut subscriber).len(), 1);
+    }
+}
+
+#[test]
+fn private_stream_has_no_spare_sources_while_it_is_busy() {
+    let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Private);
+    fixture.generate_events = |sequence| {
+        vec![(Audience::Client(CLIENT), vec![1]); if sequence == 2 { 17_000 } else { 1 }]
+    };
+    fixture.record_batches(0..7, 2..=2);
+    fixture.read_events(&mut subscriber, 2).unwrap();
+
+    for (sequence, expected_count) in [(3, 3), (4, 5)] {
+        for delay_ms in [1000, 200] {
+            fixture.clock_offset += Duration::from_millis(delay_ms);
+            fixture.finish_exchange(&mut subscriber);
+        }
+        let counts = count_segments(&mut fixture);
+        fixture.record_batches(0..7, sequence..=sequence);
+
+        assert_eq!(fixture.finish_exchange(&mut subscriber).len(), 1);
+        let source_count: usize = counts.borrow().as_flattened().iter().sum();
+        assert_eq!(source_count, expected_count);
     }
 }
 
@@ -82,7 +122,7 @@ fn one_replica_sends_the_events_and_two_their_digests() {
 fn private_events_are_sent_before_their_batch_returns_and_other_batches_send_nothing() {
     let (mut fixture, _subscriber) = create_selected_subscriber(Topic::Private);
     fixture.record_batches(0..7, 2..=2);
-    assert_eq!(fixture.responses.try_iter().count(), 3);
+    assert_eq!(fixture.responses.try_iter().count(), 5);
 
     fixture.generate_events = |_| {
         vec![
@@ -104,15 +144,14 @@ fn silent_sources_delay_one_event_by_the_hedge_timeout_and_are_replaced() {
     let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Private);
     let counts = count_segments(&mut fixture);
     fixture.record_batches(0..7, 2..=2);
-    fixture.read_events(&mut subscriber, 2).unwrap();
-    let find_source = |expected| {
-        counts
-            .borrow()
-            .iter()
-            .position(|counts| *counts == expected)
-            .unwrap()
+    fixture.finish_exchange(&mut subscriber);
+    let list_sources = |expected| {
+        (0..7)
+            .filter(|index| counts.borrow()[*index] == expected)
+            .collect::<Vec<_>>()
     };
-    for index in [find_source([1, 0]), find_source([0, 1])] {
+    let (event_sources, digest_sources) = (list_sources([1, 0]), list_sources([0, 1]));
+    for index in [event_sources[0], event_sources[1], digest_sources[0]] {
         fixture.stop_replica(index);
     }
 
@@ -127,12 +166,12 @@ fn silent_sources_delay_one_event_by_the_hedge_timeout_and_are_replaced() {
     let counts = count_segments(&mut fixture);
     fixture.record_batches(0..7, 4..=4);
     assert_eq!(fixture.read_events(&mut subscriber, 4).unwrap().len(), 1);
-    assert_eq!(counts.borrow().as_flattened().iter().sum::<usize>(), 3);
+    assert_eq!(counts.borrow().as_flattened().iter().sum::<usize>(), 4);
 }
 
 #[test]
 fn stream_continues_when_all_of_its_sources_stop() {
-    let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Private);
+    let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Public);
     let counts = count_segments(&mut fixture);
     fixture.record_batches(0..7, 2..=2);
     fixture.read_events(&mut subscriber, 2).unwrap();
