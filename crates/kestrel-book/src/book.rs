@@ -524,7 +524,17 @@ impl StateMachine for Book {
     }
 
     fn write_snapshot(&self, output: &mut Vec<u8>) {
-        snapshot::write_snapshot(&self.configuration, &self.store, output);
+        let mut scan = snapshot::begin_snapshot(&self.configuration, &self.store, output);
+        self.store.advance_scan(&mut scan, u32::MAX, output);
+    }
+
+    fn begin_snapshot(&mut self, output: &mut Vec<u8>) {
+        let scan = snapshot::begin_snapshot(&self.configuration, &self.store, output);
+        self.store.snapshot_scan = Some(Box::new(scan));
+    }
+
+    fn continue_snapshot(&mut self, record_count_max: u32, output: &mut Vec<u8>) -> bool {
+        self.store.continue_snapshot(record_count_max, output)
     }
 
     fn restore(snapshot: &[u8], mode: Mode, find_firm: &FindFirm<'_>) -> Result<Self, DecodeError> {

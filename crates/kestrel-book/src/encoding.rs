@@ -6,8 +6,9 @@ use kestrel_protocol::varint::{Reader, write_varint};
 
 use crate::operation::{POST_ONLY_BIT, SHORT_SALE_BIT};
 use crate::{
-    ClientOrderId, DepthUpdate, Event, EventKind, NewOrder, Operation, OperationResult,
+    ClientOrderId, DepthUpdate, Event, EventKind, Execution, NewOrder, Operation, OperationResult,
     OrderUpdate, Price, Quantity, Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
+    Trade, TradeId,
 };
 
 /// Indexes of enum variants.
@@ -15,6 +16,8 @@ const NEW_TAG: u8 = 0;
 const CANCEL_TAG: u8 = 1;
 const REPLACE_TAG: u8 = 2;
 const ACCEPTED_TAG: u8 = 0;
+const EXECUTION_TAG: u8 = 0;
+const TRADE_TAG: u8 = 2;
 const DEPTH_TAG: u8 = 3;
 const ORDER_UPDATE_TAG: u8 = 5;
 
@@ -121,6 +124,10 @@ pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
         write_varint(level.price.0, output);
         write_varint(quantity, output);
         write_varint(level.order_count.into(), output);
+    } else if let EventKind::Execution(execution) = &event.kind {
+        encode_execution(event.position, execution, output);
+    } else if let EventKind::Trade(trade) = &event.kind {
+        encode_trade(event.position, trade, output);
     } else if let EventKind::DropCopy(_) | EventKind::CopiedOrder(_) = event.kind {
         codec::encode_into(event, output);
     } else {
@@ -128,6 +135,45 @@ pub fn encode_event(event: &Event, output: &mut Vec<u8>) {
         output.extend_from_slice(
             postcard::to_slice(event, &mut buffer).expect("an event fits in ENCODED_BYTES_MAX"),
         );
+    }
+}
+
+fn encode_execution(position: Position, execution: &Execution, output: &mut Vec<u8>) {
+    write_varint(position.0, output);
+    output.push(EXECUTION_TAG);
+    write_varint(execution.timestamp.0, output);
+    write_varint(execution.session.0.into(), output);
+    write_varint(execution.client_order_id.0, output);
+    output.extend_from_slice(&execution.symbol.to_bytes());
+    output.extend_from_slice(&[execution.side as u8, execution.liquidity as u8]);
+    write_varint(execution.price.0, output);
+    write_varint(execution.quantity.0, output);
+    write_varint(execution.leaves_quantity.0, output);
+    write_varint(execution.cumulative_quantity.0, output);
+    encode_trade_id(execution.trade_id, output);
+    if execution.is_short_sale {
+        output.push(1);
+    }
+}
+
+fn encode_trade(position: Position, trade: &Trade, output: &mut Vec<u8>) {
+    write_varint(position.0, output);
+    output.push(TRADE_TAG);
+    write_varint(trade.timestamp.0, output);
+    output.extend_from_slice(&trade.symbol.to_bytes());
+    output.push(trade.taker_side as u8);
+    write_varint(trade.price.0, output);
+    write_varint(trade.quantity.0, output);
+    encode_trade_id(trade.trade_id, output);
+}
+
+/// `None` takes no byte.
+#[inline(always)]
+fn encode_trade_id(trade_id: Option<TradeId>, output: &mut Vec<u8>) {
+    if let Some(TradeId { position, index }) = trade_id {
+        output.push(1);
+        write_varint(position.0, output);
+        write_varint(index.into(), output);
     }
 }
 

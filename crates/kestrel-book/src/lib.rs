@@ -29,6 +29,7 @@ mod replaces;
 mod request;
 mod result;
 mod snapshot;
+mod snapshot_scan;
 mod spans;
 mod store;
 mod tag;

@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use crate::leases::NoteKey;
 use crate::market::Market;
 use crate::quotas::to_firm_index;
+use crate::snapshot_scan::{EncodedParts, SnapshotScan};
 use crate::store::{
     Ends, LEVEL_LIST, LevelKey, Links, Order, OrderFlags, Owner, SESSION_LIST, Store,
 };
@@ -35,11 +36,9 @@ use crate::{
     SelfTradePrevention, Side, Symbol,
 };
 
-const RECORD_BYTES_MAX: usize = 2 + 2 * 4 + 3 * 8;
-/// Records are assembled in a buffer of this size, which stays in the L1 cache.
-const BUFFER_BYTES: usize = 8192;
+pub const RECORD_BYTES_MAX: usize = 2 + 2 * 4 + 3 * 8;
 /// Independent loads that are kept in flight while reading or writing.
-const PREFETCH_DISTANCE: usize = 32;
+pub const PREFETCH_DISTANCE: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -58,7 +57,12 @@ fn require(condition: bool, problem: &'static str) -> Result<(), DecodeError> {
     }
 }
 
-pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: &mut Vec<u8>) {
+/// Appends the header, and returns the scan that appends the rest.
+pub fn begin_snapshot(
+    configuration: &BookConfiguration,
+    store: &Store,
+    output: &mut Vec<u8>,
+) -> SnapshotScan {
     let mut limits: Vec<_> = store
         .accounts
         .clients
@@ -87,97 +91,28 @@ pub fn write_snapshot(configuration: &BookConfiguration, store: &Store, output: 
     let version = store.rules_version.max(RulesVersion::INITIAL);
     codec::encode_into(&(version, header), output);
 
-    let mut level_heads = Vec::with_capacity(store.levels.get_count());
-    let mut session_heads = Vec::with_capacity(store.sessions.get_count());
-    let mut extension_slots = ExtensionSlots::default();
-    let (mut buffer, mut length) = ([0; BUFFER_BYTES + RECORD_BYTES_MAX], 0);
-    for (slot, order) in (0..).zip(store.orders.iter()) {
-        store.orders.prefetch(slot + PREFETCH_DISTANCE as Slot);
-        length += encode_record(
-            order,
-            buffer[length..]
-                .first_chunk_mut()
-                .expect("the buffer has room for a record"),
-        );
-        if length >= BUFFER_BYTES {
-            output.extend_from_slice(&buffer[..std::mem::take(&mut length)]);
-        }
-        if order.open_quantity > 0 && order.links[LEVEL_LIST].previous == NO_SLOT {
-            level_heads.push((slot, order.containers[LEVEL_LIST]));
-        }
-        if order.open_quantity > 0 && order.links[SESSION_LIST].previous == NO_SLOT {
-            session_heads.push((slot, order.owner.client, order.owner.session));
-        }
-        if order.open_quantity > 0 {
-            extension_slots.add_order(slot, order);
-        }
+    SnapshotScan::new(store.orders.get_length() as u32, encode_parts(store))
+}
+
+fn encode_parts(store: &Store) -> EncodedParts {
+    let mut parts = EncodedParts::default();
+    for slot in store.orders.free_slots.iter() {
+        parts.free_slots.extend_from_slice(&slot.to_le_bytes());
     }
-    output.extend_from_slice(&buffer[..length]);
+    if store.has_initial_rules() {
+        return parts;
+    }
+
+    parts.has_extension = true;
+    parts.leases = codec::encode(&(&store.leases.leases, &store.leases.notes));
+    store.write_expiry_heads(&mut parts.expiry_heads);
     store
-        .orders
-        .free_slots
-        .iter()
-        .for_each(|slot| output.extend_from_slice(&slot.to_le_bytes()));
-    codec::encode_into(&level_heads.len(), output);
-    for (index, &(slot, level)) in level_heads.iter().enumerate() {
-        store.levels.prefetch(
-            level_heads
-                .get(index + PREFETCH_DISTANCE)
-                .map_or(NO_SLOT, |head| head.1),
-        );
-        let LevelKey {
-            symbol,
-            price,
-            side,
-        } = store.levels[level].get_key();
-        codec::encode_into(&(slot, symbol, price, side), output);
-    }
-    codec::encode_into::<[(Slot, ClientId, SessionId)]>(&session_heads, output);
-
-    if !is_basic {
-        write_extension(store, &extension_slots, output);
-    }
-}
-
-/// The orders that have more than their record, in ascending order.
-#[derive(Default)]
-struct ExtensionSlots {
-    tagged: Vec<Slot>,
-    short_sales: Vec<Slot>,
-    expiring: Vec<Slot>,
-}
-
-impl ExtensionSlots {
-    #[inline(always)]
-    fn add_order(&mut self, slot: Slot, order: &Order) {
-        if order.has_tag {
-            self.tagged.push(slot);
-        }
-        if order.flags.contains(OrderFlags::SHORT_SALE) {
-            self.short_sales.push(slot);
-        }
-        if order.flags.contains(OrderFlags::HAS_EXPIRY) {
-            self.expiring.push(slot);
-        }
-    }
-}
-
-fn write_extension(store: &Store, slots: &ExtensionSlots, output: &mut Vec<u8>) {
-    codec::encode_into(&store.leases.leases, output);
-    codec::encode_into(&store.leases.notes, output);
-    codec::encode_into(&slots.tagged.len(), output);
-    for &slot in &slots.tagged {
-        let annotation = store.annotations.find_annotation(slot);
-        let annotation = annotation.expect("an order with has_tag has an annotation");
-        codec::encode_into(&(slot, annotation), output);
-    }
-
-    codec::encode_into(&slots.short_sales, output);
-    store.write_expiries(&slots.expiring, output);
-    store.market.write_snapshot(store.rules_version, output);
+        .market
+        .write_snapshot(store.rules_version, &mut parts.market);
     if store.rules_version >= RulesVersion::V3 {
-        codec::encode_into(&store.removal_debt, output);
+        codec::encode_into(&store.removal_debt, &mut parts.market);
     }
+    parts
 }
 
 fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeError> {
@@ -216,7 +151,7 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
 
 /// Returns the record's length. It writes whole words, so that no branch depends on a value's length.
 #[inline(always)]
-fn encode_record(order: &Order, record: &mut [u8; RECORD_BYTES_MAX]) -> usize {
+pub fn encode_record(order: &Order, record: &mut [u8; RECORD_BYTES_MAX]) -> usize {
     if order.open_quantity == 0 {
         record[..2].fill(0);
         return 2;

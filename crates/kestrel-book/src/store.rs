@@ -13,6 +13,7 @@ use crate::annotations::Annotations;
 use crate::firm_counts::{Container, FirmCounts, FirmIndex, OverflowCounts};
 use crate::leases::Leases;
 use crate::market::{Expiries, Market};
+use crate::snapshot_scan::SnapshotScan;
 use crate::spans::Spans;
 use crate::{
     Annotation, ClientOrderId, DepthLevel, MarketRules, Price, SelfTradePrevention, Side, Symbol,
@@ -251,6 +252,8 @@ pub struct Store {
     pub market: Market,
     /// The orders that requests have removed from the backlog ahead of the batches' budgets.
     pub removal_debt: usize,
+    /// Set while a snapshot is written in steps.
+    pub snapshot_scan: Option<Box<SnapshotScan>>,
 }
 
 impl Store {
@@ -515,6 +518,14 @@ impl Store {
             .unwrap_or_else(|| self.add_session(order.owner));
         order.containers = [level, session];
         order.hash = self.hash_order(order.owner, order.client_order_id);
+        // Only a rollback inserts before the end of a list, and a book that can roll back writes no snapshot.
+        self.save_images(|store| {
+            [
+                store.orders.get_next_slot(),
+                store.levels[level].queue.last,
+                store.sessions[session].orders.last,
+            ]
+        });
         let slot = self.orders.insert(order);
         self.order_index.insert(order.hash, slot);
         link_order(
@@ -541,6 +552,10 @@ impl Store {
     pub fn remove_order(&mut self, slot: Slot) {
         let order = self.orders[slot];
         let [level, session] = order.containers;
+        self.save_images(|_| {
+            let [queue, list] = order.links;
+            [slot, queue.previous, queue.next, list.previous, list.next]
+        });
         self.orders[slot].open_quantity = 0;
         self.orders.release(slot);
         self.order_index.remove(order.hash, slot);
@@ -577,6 +592,7 @@ impl Store {
         open_quantity: u64,
         cumulative_quantity: u64,
     ) {
+        self.save_images(|_| [slot]);
         let previous = self.orders[slot];
         let mut hash = previous.hash;
         if id != previous.client_order_id {
@@ -601,6 +617,7 @@ impl Store {
         slot: Slot,
         annotation: Option<Annotation>,
     ) -> Option<Annotation> {
+        self.save_images(|_| [slot]);
         let previous = self.annotations.remove_annotation(slot);
         let order = &mut self.orders[slot];
         order.has_tag = annotation.is_some();

@@ -254,6 +254,7 @@ impl Book {
     }
 
     pub(crate) fn set_post_only(&mut self, slot: Slot, is_post_only: bool) {
+        self.store.save_images(|_| [slot]);
         let flags = &mut self.store.orders[slot].flags;
         self.undo_log.record(UndoEntry::SetFlags(slot, *flags));
         flags.set(OrderFlags::POST_ONLY, is_post_only);

@@ -12,6 +12,8 @@ mod market;
 mod protections;
 #[path = "book/quotas.rs"]
 mod quotas;
+#[path = "book/snapshot_steps.rs"]
+mod snapshot_steps;
 #[path = "book/transfers.rs"]
 mod transfers;
 #[path = "book/version_1.rs"]

@@ -197,6 +197,13 @@ impl<T> Slab<T> {
         self.elements.get_length() - self.free_slots.get_length()
     }
 
+    /// Returns the slot that the next insertion takes.
+    pub fn get_next_slot(&self) -> Slot {
+        let last_index = (self.free_slots.get_length() as u32).wrapping_sub(1);
+        let free_slot = self.free_slots.get(last_index).copied();
+        free_slot.unwrap_or(self.elements.get_length() as Slot)
+    }
+
     #[inline]
     pub fn insert(&mut self, value: T) -> Slot {
         if let Some(slot) = self.free_slots.pop() {

@@ -52,6 +52,21 @@ pub enum Audience {
     Client(ClientId),
 }
 
+impl Audience {
+    /// Equals [`crate::codec::encode_into`], without its call for each field.
+    #[inline]
+    pub fn encode_into(self, output: &mut Vec<u8>) {
+        match self {
+            Self::Public => output.push(0),
+            Self::PublicState => output.push(1),
+            Self::Client(client) => {
+                output.push(2);
+                crate::varint::write_varint(client.0.into(), output);
+            }
+        }
+    }
+}
+
 /// Receives the events of executed operations.
 pub trait EventSink {
     /// When false, the state machine need not compute events.
@@ -209,6 +224,17 @@ pub trait StateMachine: Sized + Send + 'static {
     /// Appends the state to `output`. Instances in `Mode::Final` that have executed the same history write the same
     /// bytes, whichever snapshot each was restored from.
     fn write_snapshot(&self, output: &mut Vec<u8>);
+
+    /// Begins to append what [`Self::write_snapshot`] would append now. It needs `Mode::Final`.
+    fn begin_snapshot(&mut self, output: &mut Vec<u8>) {
+        self.write_snapshot(output);
+    }
+
+    /// Appends up to `record_count_max` further records of the snapshot that has begun last, whatever has executed
+    /// since. Returns whether it is complete.
+    fn continue_snapshot(&mut self, _record_count_max: u32, _output: &mut Vec<u8>) -> bool {
+        true
+    }
 
     fn restore(snapshot: &[u8], mode: Mode, find_firm: &FindFirm<'_>) -> Result<Self, DecodeError>;
 }

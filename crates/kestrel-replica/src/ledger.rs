@@ -50,7 +50,7 @@ pub fn run<S: StateMachine>(
             LedgerTask::StoreEvidence(_) => _ = shared.metrics.equivocations.inc(),
             _ => {}
         }
-        ledger.run_task(task, &mut events)?;
+        ledger.start_task(task, &mut events)?;
         shared
             .metrics
             .ledger_task_seconds
@@ -59,6 +59,8 @@ pub fn run<S: StateMachine>(
             .ledger
             .finished_bytes
             .fetch_add(size as u64, Ordering::Relaxed);
+
+        while shared.ledger.tasks.is_empty() && ledger.advance_snapshot() {}
     }
     Ok(())
 }

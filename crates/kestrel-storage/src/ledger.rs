@@ -18,6 +18,10 @@ use crate::store::Store;
 
 /// Snapshots in memory at which the ledger reports congestion: one being written and one waiting.
 const SNAPSHOT_COUNT_MAX: usize = 2;
+/// Records of a snapshot that one step writes, in about 0.1 ms. A batch that arrives meanwhile waits for it.
+const STEP_RECORD_COUNT: u32 = 4096;
+/// Each batch advances a partial snapshot by one record for this many of its bytes.
+const BATCH_BYTES_PER_RECORD: u32 = 2;
 
 pub struct Ledger<S: StateMachine> {
     store: Store,
@@ -25,8 +29,10 @@ pub struct Ledger<S: StateMachine> {
     engine: Engine<S>,
     /// The last final batch. The engine can be past it, on batches that will be final.
     final_sequence: Sequence,
-    /// The snapshots of batches that the engine has executed and that are not yet archived.
+    /// The complete snapshots of batches that are not yet archived.
     snapshots: Vec<Snapshot>,
+    /// A later snapshot, which the engine is still writing.
+    partial_snapshot: Option<Snapshot>,
 }
 
 impl<S: StateMachine> Ledger<S> {
@@ -37,6 +43,7 @@ impl<S: StateMachine> Ledger<S> {
             final_sequence: engine.get_point().sequence,
             engine,
             snapshots: Vec::new(),
+            partial_snapshot: None,
         }
     }
 
@@ -51,8 +58,23 @@ impl<S: StateMachine> Ledger<S> {
             || queues.snapshot_count >= SNAPSHOT_COUNT_MAX
     }
 
-    /// Runs `task`. `events` receives the events of the batches that it executes.
+    /// Runs `task`, and completes the snapshot that it begins. `events` receives the events of the batches that it executes.
     pub fn run_task(&mut self, task: LedgerTask, events: &mut impl EventSink) -> Result<()> {
+        self.start_task(task, events)?;
+        self.write_records(u32::MAX);
+        self.queue_final_snapshots();
+        Ok(())
+    }
+
+    /// Does one step of the partial snapshot, and returns whether further steps remain.
+    pub fn advance_snapshot(&mut self) -> bool {
+        self.write_records(STEP_RECORD_COUNT);
+        self.queue_final_snapshots();
+        self.partial_snapshot.is_some()
+    }
+
+    /// Like [`Self::run_task`], but it leaves a snapshot to [`Self::advance_snapshot`], so that later events do not wait.
+    pub fn start_task(&mut self, task: LedgerTask, events: &mut impl EventSink) -> Result<()> {
         match task {
             LedgerTask::Finalize(run) => self.finalize_run(run, events),
             LedgerTask::ApplyUnanimous(batch) => self.execute_batch(&batch, events),
@@ -65,6 +87,7 @@ impl<S: StateMachine> Ledger<S> {
                 if point.sequence > self.final_sequence {
                     self.final_sequence = point.sequence;
                     self.snapshots.clear();
+                    self.partial_snapshot = None;
                     self.engine =
                         Engine::restore(self.store.cluster.clone(), &snapshot, Mode::Final)?;
                     self.push_snapshot(Snapshot {
@@ -99,11 +122,12 @@ impl<S: StateMachine> Ledger<S> {
 
     fn finalize_run(&mut self, run: Arc<FinalRun>, events: &mut impl EventSink) {
         let first_sequence = self.final_sequence.next();
-        let snapshots = self.execute_run(&run, events);
-        self.archive_run(run, first_sequence, !snapshots.is_empty());
-        for snapshot in snapshots {
-            self.push_snapshot(snapshot);
-        }
+        self.execute_run(&run, events);
+        let sequences = first_sequence..=self.final_sequence;
+        let mut snapshots = self.snapshots.iter().chain(&self.partial_snapshot);
+        let has_checkpoint = snapshots.any(|snapshot| sequences.contains(&snapshot.point.sequence));
+        self.archive_run(run, first_sequence, has_checkpoint);
+        self.queue_final_snapshots();
     }
 
     /// Executes a run at the start. Nothing is written meanwhile, so only the newest snapshot is kept.
@@ -114,7 +138,9 @@ impl<S: StateMachine> Ledger<S> {
         events: &mut impl EventSink,
     ) {
         let first_sequence = self.final_sequence.next();
-        let snapshot = self.execute_run(&run, events).pop();
+        self.execute_run(&run, events);
+        self.write_records(u32::MAX);
+        let snapshot = self.take_final_snapshots().pop();
         if origin == Origin::Log {
             self.archive_run(run, first_sequence, snapshot.is_some());
         }
@@ -124,35 +150,59 @@ impl<S: StateMachine> Ledger<S> {
         }
     }
 
-    /// Executes the batches of `run` that are new, and returns the snapshots that are due within it.
-    fn execute_run(&mut self, run: &FinalRun, events: &mut impl EventSink) -> Vec<Snapshot> {
+    /// Executes the batches of `run` that are new.
+    fn execute_run(&mut self, run: &FinalRun, events: &mut impl EventSink) {
         for batch in &run.batches {
             self.execute_batch(batch, events);
         }
 
         self.final_sequence = self.final_sequence.max(run.get_last_sequence());
+    }
+
+    fn queue_final_snapshots(&mut self) {
+        for snapshot in self.take_final_snapshots() {
+            self.push_snapshot(snapshot);
+        }
+    }
+
+    fn take_final_snapshots(&mut self) -> Vec<Snapshot> {
         let is_final = |snapshot: &mut Snapshot| snapshot.point.sequence <= self.final_sequence;
         self.snapshots.extract_if(.., is_final).collect()
     }
 
     /// Executes `batch` unless the engine is past it.
     fn execute_batch(&mut self, batch: &Batch, events: &mut impl EventSink) {
-        if batch.get_sequence() > self.engine.get_point().sequence
-            && self.engine.execute(batch, events).is_checkpoint
-        {
+        if batch.get_sequence() <= self.engine.get_point().sequence {
+            return;
+        }
+        let is_checkpoint = self.engine.execute(batch, events).is_checkpoint;
+        // Batches cost more during a snapshot, so a ledger that is never idle must still complete it soon.
+        self.write_records(batch.get_size() as u32 / BATCH_BYTES_PER_RECORD);
+
+        if is_checkpoint {
+            self.write_records(u32::MAX);
             if let Some(write) = events.take_pending_write() {
                 self.push_write_task(WriteTask::AwaitEvents(write));
             }
 
             let mut bytes = std::mem::take(&mut self.shared.lock().snapshot_buffer);
             bytes.clear();
-            self.engine.write_snapshot(&mut bytes);
-            self.snapshots.push(Snapshot {
+            self.engine.begin_snapshot(&mut bytes);
+            self.partial_snapshot = Some(Snapshot {
                 point: batch.get_point(),
                 bytes,
                 stable: None,
             });
         }
+    }
+
+    /// Continues the partial snapshot, if there is one.
+    fn write_records(&mut self, record_count_max: u32) {
+        let complete = self.partial_snapshot.take_if(|snapshot| {
+            self.engine
+                .continue_snapshot(record_count_max, &mut snapshot.bytes)
+        });
+        self.snapshots.extend(complete);
     }
 
     /// Queues the batches of `run` from `first_sequence` for the archive.

@@ -134,8 +134,20 @@ impl Store {
         has_expiry.then(|| self.expiries.entries.get_entry(slot).expiry)
     }
 
+    pub fn find_expiry_links(&self, slot: Slot) -> Option<Links> {
+        let has_expiry = self.orders[slot].flags.contains(OrderFlags::HAS_EXPIRY);
+        has_expiry.then(|| self.expiries.entries.get_entry(slot).links)
+    }
+
     /// Adds the order at `slot` to the list of `expiry`, before `next`, or at the end if that is [`NO_SLOT`].
     pub fn link_expiry(&mut self, slot: Slot, expiry: Expiry, next: Slot) {
+        self.save_images(|store| {
+            let Expiries { entries, lists } = &store.expiries;
+            match next {
+                NO_SLOT => [slot, lists.get(&expiry).map_or(NO_SLOT, |ends| ends.last)],
+                _ => [slot, entries.get_entry(next).links.previous],
+            }
+        });
         self.orders[slot].flags.set(OrderFlags::HAS_EXPIRY, true);
         let Expiries { entries, lists } = &mut self.expiries;
         let ends = lists.entry(expiry).or_insert(Ends {
@@ -154,6 +166,7 @@ impl Store {
 
     /// Returns the arguments with which [`Self::link_expiry`] reverts it.
     pub fn unlink_expiry(&mut self, slot: Slot) -> (Expiry, Slot) {
+        self.save_images(|store| [slot, store.expiries.entries.get_entry(slot).links.previous]);
         self.orders[slot].flags.set(OrderFlags::HAS_EXPIRY, false);
         let Expiries { entries, lists } = &mut self.expiries;
         let Entry { expiry, links } = entries.get_entry(slot);
@@ -169,15 +182,11 @@ impl Store {
         (expiry, next)
     }
 
-    /// Writes the first order of each list, and the successor of each of `slots`, which ascend. Reading the lists in
-    /// their own order would miss the cache for each order.
-    pub fn write_expiries(&self, slots: &[Slot], output: &mut Vec<u8>) {
-        let Expiries { entries, lists } = &self.expiries;
-        let heads = lists.iter().map(|(expiry, ends)| (*expiry, ends.first));
-        let successors = slots
-            .iter()
-            .map(|&slot| (slot, entries.get_entry(slot).links.next));
-        codec::encode_into(&(Vec::from_iter(heads), Vec::from_iter(successors)), output);
+    /// Writes the first order of each list. The successor of each expiring order follows them, by ascending slot.
+    pub fn write_expiry_heads(&self, output: &mut Vec<u8>) {
+        let lists = self.expiries.lists.iter();
+        let heads = Vec::from_iter(lists.map(|(expiry, ends)| (*expiry, ends.first)));
+        codec::encode_into(&heads, output);
     }
 
     pub fn read_expiries(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {

@@ -166,6 +166,12 @@ impl OutcomePool {
         bytes[..length].split_at(outcome_length)
     }
 
+    pub fn prefetch_entry(&self, entry: CachedOutcome) {
+        if entry.is_in_block() {
+            self.blocks.prefetch(entry.slot);
+        }
+    }
+
     /// Starts loading the blocks that the next `count` outcomes will be stored in.
     #[inline(always)]
     pub fn prefetch_free_blocks(&self, count: usize) {

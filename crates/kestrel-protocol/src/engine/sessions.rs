@@ -205,6 +205,15 @@ impl SessionTable {
         }
     }
 
+    /// Prefetches the oldest cached outcome of the session at `index` of [`Self::iter_sessions`], if there is one.
+    pub fn prefetch_outcomes(&self, index: usize) {
+        if let Some(session) = self.sessions.get(index as Slot)
+            && session.cached_count > 0
+        {
+            self.outcomes.prefetch_entry(session.get_cached(0));
+        }
+    }
+
     /// Adds a session that does not exist.
     pub fn push_session(&mut self, session: Session) -> SessionIndex {
         let slot = self.get_count() as Slot;

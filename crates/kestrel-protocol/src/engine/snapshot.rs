@@ -26,6 +26,8 @@ use crate::varint::write_varint;
 
 /// No session reaches this request number. Refusing larger ones keeps the session arithmetic from overflowing.
 const REQUEST_NUMBER_MAX: u64 = 1 << 62;
+/// Sessions whose cached outcomes are loaded ahead of the one being written.
+const PREFETCH_DISTANCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -38,7 +40,7 @@ struct Header {
 
 /// Each of the `cached_count` entries after it is a [`RequestIdentity`] and an encoded [`Outcome`]. The identity is a
 /// little-endian fingerprint in version 1, and a byte string in version 2.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct SessionHeader {
     client: ClientIndex,
     id: SessionId,
@@ -52,6 +54,33 @@ impl<S: StateMachine> Engine<S> {
     /// Appends the state to `output`. Engines in [`Mode::Final`] that have executed the same history write the same
     /// bytes.
     pub fn write_snapshot(&self, output: &mut Vec<u8>) {
+        self.write_own_state(output);
+        self.state.state_machine.write_snapshot(output);
+    }
+
+    /// Begins to append what [`Self::write_snapshot`] would append now. Batches may execute before
+    /// [`Self::continue_snapshot`] has completed it.
+    ///
+    /// # Panics
+    /// Unless the engine is in [`Mode::Final`].
+    pub fn begin_snapshot(&mut self, output: &mut Vec<u8>) {
+        assert_eq!(
+            self.mode,
+            Mode::Final,
+            "a snapshot in steps needs Mode::Final"
+        );
+        self.write_own_state(output);
+        self.state.state_machine.begin_snapshot(output);
+    }
+
+    /// See [`StateMachine::continue_snapshot`].
+    pub fn continue_snapshot(&mut self, record_count_max: u32, output: &mut Vec<u8>) -> bool {
+        self.state
+            .state_machine
+            .continue_snapshot(record_count_max, output)
+    }
+
+    fn write_own_state(&self, output: &mut Vec<u8>) {
         let state = &self.state;
         let header = Header {
             cluster_id: self.cluster.id,
@@ -78,16 +107,19 @@ impl<S: StateMachine> Engine<S> {
             }
         }
 
-        for session in state.sessions.iter_sessions() {
-            let header = SessionHeader {
-                client: session.client,
-                id: session.id,
-                epoch: session.epoch,
-                nonce: session.nonce,
-                acknowledged_through: session.get_acknowledged_through(),
-                cached_count: session.get_cached_count() as u32,
-            };
-            codec::encode_into(&header, output);
+        for (index, session) in state.sessions.iter_sessions().enumerate() {
+            state.sessions.prefetch_outcomes(index + PREFETCH_DISTANCE);
+            // The fields of a `SessionHeader`. The events wait for this loop, so it avoids the derived encoding.
+            for field in [
+                session.client.0.into(),
+                session.id.0.into(),
+                session.epoch.0.into(),
+                session.nonce,
+                session.get_acknowledged_through().0,
+                session.get_cached_count() as u64,
+            ] {
+                write_varint(field, output);
+            }
             for offset in 0..session.get_cached_count() {
                 let (outcome, identity) = state
                     .sessions
@@ -106,7 +138,6 @@ impl<S: StateMachine> Engine<S> {
                 output.extend_from_slice(outcome);
             }
         }
-        state.state_machine.write_snapshot(output);
     }
 
     /// Returns the engine whose state [`Self::write_snapshot`] wrote to `snapshot`.
