@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use super::ordered::OrderedEnvelopes;
 use crate::admission::{AdmittedSubmission, LogAccount};
@@ -217,16 +217,17 @@ impl FairQueue {
 
         let get_nonce =
             |admitted: &AdmittedSubmission| admitted.submission.envelope.get_header().nonce;
-        let mut promoted_nonces: HashSet<u64> = (self.promoted.iter())
+        let mut promoted_nonces: BTreeSet<u64> = (self.promoted.iter())
             .filter(|(_, submission)| submission.get_client() == client)
             .map(|(_, submission)| get_nonce(submission))
             .collect();
         let (mut promoted_bytes, mut removed_bytes) = (0, 0);
         for forwarded_index in (0..=last_index).rev() {
-            let is_reordered = is_successor(
-                get_nonce(&queue.submissions[0]),
-                forwarded.get_header().nonce,
-            );
+            // A full `ReplayFilter` takes a nonce for a replay once one of its successors has been ordered.
+            let nonce = get_nonce(&queue.submissions[0]);
+            let is_reordered = is_successor(nonce, forwarded.get_header().nonce)
+                || (promoted_nonces.range(nonce..).next())
+                    .is_some_and(|next| is_successor(*next, nonce));
             let index = if is_reordered { forwarded_index } else { 0 };
             let submission = queue
                 .submissions
@@ -262,7 +263,13 @@ impl FairQueue {
         };
         if self.promoted_batch_count == PROMOTED_BATCH_COUNT_MAX {
             self.promoted_batch_count = 0;
+            // A client's later envelopes must not overtake its promoted ones, which they could turn into replays.
+            for index in 0..self.promoted.len() {
+                let client = self.promoted[index].1.get_client();
+                self.pause_client(client, Duration::ZERO, Duration::ZERO);
+            }
             self.take_fair_shares(&mut draft);
+            self.resume_clients(Duration::ZERO);
         }
 
         while let Some((sender, submission)) = self

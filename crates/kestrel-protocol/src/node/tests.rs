@@ -411,6 +411,40 @@ fn promotion_answers_a_forward_whatever_nonces_the_client_has_queued() {
 }
 
 #[test]
+fn promotion_answers_a_forward_behind_decreasing_nonces_after_many_gaps() {
+    let forwarded = create_submission(0, 2000, 1 << 10);
+    let mut queue = FairQueue::new(&create_cluster("first"));
+    queue.pause_client(ClientId(0), Duration::from_secs(1), Duration::ZERO);
+    for nonce in (1000..1064).rev() {
+        queue.push(create_submission(0, nonce, 8 << 10));
+    }
+    queue.push(forwarded.clone());
+    let envelope = &forwarded.submission.envelope;
+    queue.promote(ReplicaId(1), envelope, &OrderedEnvelopes::default());
+
+    let mut ordered = Vec::from_iter((0..128).map(|index| create_submission(0, 2 * index, 128)));
+    ordered.extend(queue.take_batch(BATCH_BYTES_TARGET));
+    assert!(is_forward_answered(&forwarded, ordered));
+}
+
+#[test]
+fn repeated_nonces_do_not_overtake_the_answer_to_a_forward() {
+    let forwarded = create_submission(0, 100, 1 << 10);
+    let mut queue = FairQueue::new(&create_cluster("first"));
+    for index in 0..24 {
+        queue.push_promoted(ReplicaId(2), create_submission(1, index, 8 << 10));
+    }
+    (0..4).for_each(|nonce| queue.push(create_submission(0, nonce, 8 << 10)));
+    (0..512).for_each(|index| queue.push(create_submission(0, index % 4, 1 << 10)));
+    queue.push(forwarded.clone());
+    let envelope = &forwarded.submission.envelope;
+    queue.promote(ReplicaId(1), envelope, &OrderedEnvelopes::default());
+
+    let ordered = (0..5).flat_map(|_| queue.take_batch(BATCH_BYTES_TARGET));
+    assert!(is_forward_answered(&forwarded, ordered.collect()));
+}
+
+#[test]
 fn primary_that_keeps_a_backup_lagging_cannot_hide_censorship() {
     let timeout = Duration::from_millis(400);
     for excuse in [Excuse::FullWindow, Excuse::BehindQuorum] {
