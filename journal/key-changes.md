@@ -28,5 +28,6 @@ Rules version 3 also drops the evidence and the pending suspension of a replaced
 | Stored configurations | Writable under systemd, and otherwise kept in the user's state directory | D10: `every_systemd_unit_can_store_a_change_of_members`, `client_that_cannot_write_beside_its_cluster_file_remembers_an_eviction` |
 | Replies at clients and relays, peer links, attached firm keys | None: they already discarded the key | |
 
-Left open, by reading: the audit can accept a firm's later key for an earlier batch. If it starts from a checkpoint between an approval and
-the start of its configuration, it does not know the old key.
+An audit that started from a checkpoint between an approval and the start of its configuration reported the old key's envelopes as invalid. It now
+takes that key from the chain (`firm_key_stays_valid_in_a_log_that_begins_between...`). Left open, by reading: the audit accepts a firm's later key for
+an earlier batch of the same run, which only that firm can have signed.

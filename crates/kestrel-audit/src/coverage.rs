@@ -63,6 +63,9 @@ impl Coverage<'_> {
             |date| date < start.trading_date || (date == start.trading_date && start.is_open);
         let lacks_rows =
             |date| lacks_trades(date) || (has_closed_rows && date == start.trading_date);
+        // Without a later trade, the positions of the selected day have no row at all.
+        let first_position_date =
+            first_position_date.or(filter.trading_date.filter(|_| targets.positions.is_some()));
         let is_incomplete = match filter.start_time {
             Some(start_time) if start_time > start.timestamp => false,
             _ if first_position_date.is_some_and(lacks_trades) => true,

@@ -81,7 +81,14 @@ impl ResultChecker {
         self.start = self.get_next_start();
         self.row_start = self.start;
         self.registry = Arc::default();
-        let profiles = self.replayer.engine.iter_clients().collect();
+        let engine = &self.replayer.engine;
+        let number = engine.get_configuration().started_number;
+        // Rule M7: the state holds a firm's new key from its approval, while the previous one is still in force.
+        let started_profiles = engine.iter_clients().filter_map(|profile| {
+            let key = self.cluster.find_firm_key(profile.id, number)?;
+            Some(ClientProfile { key, ..profile })
+        });
+        let profiles = started_profiles.chain(engine.iter_clients()).collect();
         self.register_clients(profiles, Sequence(0));
     }
 

@@ -75,6 +75,16 @@ fn export_of_a_partly_pruned_period_is_refused_and_writes_no_file() {
 }
 
 #[test]
+fn positions_of_a_day_are_refused_if_all_its_trades_precede_an_incremental_export() {
+    let venue = create_pruned_venue();
+    let mut options = venue.create_options("third", true);
+    options.targets.csv.positions = Some(venue.get_path("positions"));
+    options.filter = select_date(FIRST_DATE);
+    let result = venue.get_record().export_history(&options, |_| {});
+    assert_error(result, "would lack rows");
+}
+
+#[test]
 fn extract_needs_every_log_of_the_day() {
     let mut venue = create_pruned_venue();
     let extract = |venue: &Venue, logs, date| extract_positions(venue, logs, select_date(date));

@@ -3,9 +3,13 @@
 use kestrel_audit::{OperationEvidence, read_receipt, verify_receipt};
 use kestrel_book::Side;
 use kestrel_protocol::batch::BatchKind;
-use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::codec;
+use kestrel_protocol::crypto::{Digest, SecretKey, Signer};
+use kestrel_protocol::engine::{AdminOperation, QuorumChange};
+use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::request::Action;
 
-use crate::fixture::{Venue, assert_error};
+use crate::fixture::{FIRM_CLIENT, Venue, assert_error, encode_request};
 
 fn evict_two_members(venue: &mut Venue) {
     venue.evict_member();
@@ -93,4 +97,35 @@ fn receipt_of_evicted_keys_is_valid_only_if_the_logs_confirm_it() {
         venue.verify_with_logs("day.log", &mut receipts),
         "other results",
     );
+}
+
+#[test]
+fn firm_key_stays_valid_in_a_log_that_begins_between_its_replacement_and_the_next_configuration() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    let mut seat = venue.config.cluster.get_latest_membership().seats[0];
+    seat.member.firm_key = SecretKey::from_seed(&[9; 32]).get_public_key();
+    let approval = codec::encode(&AdminOperation::ApproveChange {
+        round: 0,
+        change: QuorumChange::SetMember {
+            firm: ReplicaId(0),
+            seat,
+        },
+        evidence: None,
+    });
+    let body = [
+        encode_request(0, Action::Open { nonce: 1 }),
+        encode_request(1, Action::Administer(&approval)),
+    ]
+    .concat();
+    let sign_approval =
+        |firm| venue.sign_envelope(ClientId::from_firm(ReplicaId(firm)), &body, false);
+    venue.append_batch((1..4).map(sign_approval).collect());
+    venue.trade_past_checkpoints(1);
+    venue.export_history("first", true);
+
+    venue.append_batch(vec![venue.sign_envelope(FIRM_CLIENT, &body, false)]);
+    venue.export_history("second", true);
+    let report = venue.verify_with_logs("second.log", &mut []).unwrap();
+    assert!(!report.start.is_genesis());
+    assert_eq!(report.invalid_envelope_count, 0);
 }

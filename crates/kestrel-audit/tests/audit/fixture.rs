@@ -199,9 +199,10 @@ impl Venue {
     }
 
     pub fn sign_envelope(&self, client: ClientId, body: &[u8], needs_receipt: bool) -> Envelope {
-        let key_path = match client {
-            FIRM_CLIENT => self.get_directory().get_firm_key_path(ReplicaId(0)),
-            _ => self.get_directory().get_client_key_path(client),
+        let mut firms = self.config.cluster.iter_replicas();
+        let key_path = match firms.find(|firm| ClientId::from_firm(*firm) == client) {
+            Some(firm) => self.get_directory().get_firm_key_path(firm),
+            None => self.get_directory().get_client_key_path(client),
         };
         let header = EnvelopeHeader {
             client,
