@@ -44,3 +44,11 @@ An execution gets its labels from the other events of its batch, so no event for
 | D5 | `test_lost_lease_refuses_orders_until_it_is_armed_again`, `lease_that_another_request_ends_is_reported_and_armed_again`, `full_backlog_refuses_no_request_of_a_lease` |
 | D23 | `python/tests/test_interruptions.py` |
 | D24, C | `python/tests/test_labels.py`, `test_read_returns_events_or_times_out` |
+
+## Two wrong choices that an independent check found
+
+- **Round offsets.** They were 2,100,000,000 for renewals and 2,200,000,000 for lookups. A duplicate label in session 100,000,000 then
+  closed the renewals of session 200,000,000, whose orders were canceled. No mapping of 32-bit ids is free of collisions, so the offsets
+  are now multiples of 2^32 divided by the golden ratio. Test: `label_lookups_end_no_lease_among_sessions_with_round_ids`.
+- **An arming replaced the earlier lease when it began.** If it was then canceled, a session with a lost lease accepted orders again,
+  without protection. It now replaces that lease when it has succeeded. Test: `dropped_arming_keeps_the_earlier_lease_and_its_loss`.

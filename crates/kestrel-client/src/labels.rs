@@ -15,6 +15,7 @@ use kestrel_protocol::ids::Timestamp;
 
 use crate::background::Task;
 use crate::label_index::{LabelIndex, Lookup};
+use crate::lease::RENEWAL_SESSION_OFFSET;
 use crate::results::Results;
 use crate::{
     Acknowledgement, Error, NotSent, Pending, RawOperation, Rejection, RequestNumber,
@@ -22,7 +23,7 @@ use crate::{
 };
 
 /// Lookups use the session's id plus this offset, modulo 2^32, so that they take no request number from the orders.
-const LOOKUP_SESSION_OFFSET: u32 = 2_200_000_000;
+const LOOKUP_SESSION_OFFSET: u32 = RENEWAL_SESSION_OFFSET.wrapping_mul(2);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub enum DeferredOperation {

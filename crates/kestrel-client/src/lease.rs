@@ -19,7 +19,8 @@ use crate::{
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The renewals use the protected session's id plus this offset, modulo 2^32. They thus take no request number from the
 /// orders and do not wait behind them, and only processes that protect the same session shut each other out.
-const RENEWAL_SESSION_OFFSET: u32 = 2_100_000_000;
+/// It is 2^32 divided by the golden ratio, because the ids that applications choose often differ by round numbers.
+pub(crate) const RENEWAL_SESSION_OFFSET: u32 = 2_654_435_769;
 
 /// Why a [`SessionLease`] has not kept its session's orders, or no longer keeps them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,16 +45,19 @@ pub enum LeaseLoss {
 /// The first loss of one lease. Its address identifies that lease.
 type LossCell = Arc<SetOnce<LeaseLoss>>;
 
-/// The current lease of each protected session of one client.
+/// For each protected session, the lease that the application holds, if any, followed by the unfinished armings.
+type SessionLeases = HashMap<SessionId, Vec<LossCell>>;
+
+/// The leases of one client that have not been replaced.
 #[derive(Default)]
 pub(crate) struct LeaseTable {
-    leases: Mutex<HashMap<SessionId, LossCell>>,
+    leases: Mutex<SessionLeases>,
     /// Until it is set, a submission need not lock `leases`.
     has_lost_lease: AtomicBool,
 }
 
 impl LeaseTable {
-    fn lock_leases(&self) -> MutexGuard<'_, HashMap<SessionId, LossCell>> {
+    fn lock_leases(&self) -> MutexGuard<'_, SessionLeases> {
         self.leases.lock().expect("no holder of the lock panics")
     }
 
@@ -69,7 +73,7 @@ impl LeaseTable {
         let loss = self
             .lock_leases()
             .get(&session)
-            .and_then(|cell| cell.get().copied());
+            .and_then(|cells| cells.first()?.get().copied());
         match loss {
             Some(loss) if is_order_entry(operation) => Err(NotSent::LeaseLost(session, loss)),
             _ => Ok(()),
@@ -100,27 +104,46 @@ impl Renewer {
         self.renewal_session.client.get_leases()
     }
 
-    /// Locks the table if this is the session's current lease. A submission under the lock precedes those of its successor.
-    fn lock_if_current(&self) -> Result<MutexGuard<'_, HashMap<SessionId, LossCell>>, Error> {
-        let leases = self.get_table().lock_leases();
-        match leases.get(&self.protected_session) {
-            Some(current) if Arc::ptr_eq(current, &self.loss) => Ok(leases),
-            _ => Err(NotSent::LeaseLost(self.protected_session, LeaseLoss::Replaced).into()),
+    fn create_replaced_error(&self) -> Error {
+        NotSent::LeaseLost(self.protected_session, LeaseLoss::Replaced).into()
+    }
+
+    /// Calls `update` with the session's leases and the index of this one, unless it has been replaced. The table is
+    /// locked meanwhile, so a submission in `update` precedes those of a later arming.
+    fn update_leases<T>(
+        &self,
+        update: impl FnOnce(&mut Vec<LossCell>, usize) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut leases = self.get_table().lock_leases();
+        let cells = leases.entry(self.protected_session).or_default();
+        let result = match cells.iter().position(|cell| Arc::ptr_eq(cell, &self.loss)) {
+            Some(index) => update(cells, index),
+            None => Err(self.create_replaced_error()),
+        };
+        if cells.is_empty() {
+            leases.remove(&self.protected_session);
         }
+        result
     }
 
     fn submit_renewal(&self) -> Result<Pending, Error> {
-        let _leases = self.lock_if_current()?;
-        self.renewal_session
-            .submit_unlimited(&MarketOperation::RenewSessionLease {
-                session: self.protected_session,
-                timeout_us: self.timeout_us,
-            })
+        let operation = MarketOperation::RenewSessionLease {
+            session: self.protected_session,
+            timeout_us: self.timeout_us,
+        };
+        self.update_leases(|_, _| self.renewal_session.submit_unlimited(&operation))
+    }
+
+    fn replace_earlier_leases(&self) -> Result<(), Error> {
+        self.update_leases(|cells, index| {
+            for cell in cells.drain(..index) {
+                _ = cell.set(LeaseLoss::Replaced);
+            }
+            Ok(())
+        })
     }
 
     fn submit_end(&self, cancels_orders: bool) -> Result<Pending, Error> {
-        let mut leases = self.lock_if_current()?;
-        leases.remove(&self.protected_session);
         let pending = self
             .renewal_session
             .submit_unlimited(&MarketOperation::EndSessionLease {
@@ -168,7 +191,8 @@ impl Client {
     /// Arms the lease of `session`, and returns once it is in effect. The book raises `timeout` to its minimum, 7 s by
     /// default. It replaces an earlier lease of that session, of this process or another.
     ///
-    /// If it fails or is dropped after sending its request, the client disarms the lease again.
+    /// If it fails or is dropped, this client's earlier [`SessionLease`] stays as it is, with its loss. The client
+    /// disarms the lease again unless that one still renews it.
     pub async fn arm_cancel_on_disconnect(
         &self,
         session: SessionId,
@@ -183,13 +207,11 @@ impl Client {
             timeout_us: timeout.as_micros().try_into().unwrap_or(u64::MAX),
             loss: LossCell::default(),
         };
-        let previous = self
-            .get_leases()
+        self.get_leases()
             .lock_leases()
-            .insert(session, renewer.loss.clone());
-        if let Some(previous) = previous {
-            _ = previous.set(LeaseLoss::Replaced);
-        }
+            .entry(session)
+            .or_default()
+            .push(renewer.loss.clone());
         let mut lease = SessionLease {
             renewer: renewer.clone(),
             is_arming: true,
@@ -201,7 +223,7 @@ impl Client {
             .wait(request_timeout)
             .await?
             .get_book_result()?;
-        drop(renewer.lock_if_current()?);
+        renewer.replace_earlier_leases()?;
         self.get_tasks().spawn_task(renewer.run_renewals());
         lease.is_arming = false;
         Ok(lease)
@@ -254,7 +276,13 @@ impl SessionLease {
 
     /// Disarms the lease, even if the future is dropped. The session's orders stay, unless `cancels_orders` is set.
     pub fn end(self, cancels_orders: bool) -> impl Future<Output = Result<(), Error>> {
-        let pending = self.renewer.submit_end(cancels_orders);
+        let pending = self.renewer.update_leases(|cells, index| {
+            cells.remove(index);
+            if !cells.is_empty() {
+                return Err(self.renewer.create_replaced_error());
+            }
+            self.renewer.submit_end(cancels_orders)
+        });
         let client = &self.renewer.renewal_session.client;
         let timeout = client.get_options().request_timeout;
         async move { pending?.wait(timeout).await?.get_book_result().map(drop) }
@@ -263,10 +291,13 @@ impl SessionLease {
 
 impl Drop for SessionLease {
     fn drop(&mut self) {
-        if self.is_arming {
-            _ = self.renewer.submit_end(false);
-        } else if let Ok(mut leases) = self.renewer.lock_if_current() {
-            leases.remove(&self.renewer.protected_session);
-        }
+        let is_renewed = |cell: &LossCell| !matches!(cell.get(), Some(LeaseLoss::SessionFailed(_)));
+        _ = self.renewer.update_leases(|cells, index| {
+            cells.remove(index);
+            if self.is_arming && !cells.iter().any(is_renewed) {
+                self.renewer.submit_end(false)?.discard();
+            }
+            Ok(())
+        });
     }
 }

@@ -1,6 +1,6 @@
 //! Cancel on disconnect, with dropped futures and lost leases.
 
-use kestrel_book::{MarketOperation, OperationResult};
+use kestrel_book::{ClientTag, MarketOperation, OperationResult, TaggedOperation};
 use kestrel_client::{LeaseLoss, Session, SessionLease};
 
 use super::*;
@@ -93,4 +93,67 @@ async fn full_backlog_refuses_no_request_of_a_lease() {
     let lease = arm_lease(&client, &session).await;
     wait_for_lease_state(&session, true).await;
     lease.end(false).await.unwrap();
+}
+
+/// Drops an arming after it has sent its request. The renewals' session must be open.
+fn drop_sent_arming(client: &Client, session: &Session) {
+    let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+    let mut arming = Box::pin(arm_lease(client, session));
+    assert!(arming.as_mut().poll(&mut context).is_pending());
+}
+
+#[tokio::test]
+async fn dropped_arming_keeps_the_earlier_lease_and_its_loss() {
+    let mut fixture = Fixture::start(|_| {});
+    let (client, session) = fixture.open_session().await;
+    let other_session = client.open_session(SessionId(1234), Acknowledgement::OnDelivery);
+    let other_session = other_session.await.unwrap();
+    let renewed_lease = arm_lease(&client, &other_session).await;
+    let lost_lease = arm_lease(&client, &session).await;
+    let ending = MarketOperation::EndSessionLease {
+        session: session.get_id(),
+        cancels_orders: false,
+    };
+    session.execute(&ending).await.unwrap();
+    let loss = tokio::time::timeout(TIMEOUT, lost_lease.wait_for_loss()).await;
+    assert_eq!(loss, Ok(LeaseLoss::Lapsed));
+
+    // Without replicas, no arming completes within its first poll.
+    fixture.servers.clear();
+    drop_sent_arming(&client, &session);
+    drop_sent_arming(&client, &other_session);
+    assert_eq!(
+        session.submit(&create_order(1)).err(),
+        Some(NotSent::LeaseLost(session.get_id(), LeaseLoss::Lapsed).into())
+    );
+    assert_eq!(renewed_lease.get_loss(), None);
+
+    drop(lost_lease);
+    assert!(session.submit(&create_order(1)).is_ok());
+}
+
+#[tokio::test]
+async fn label_lookups_end_no_lease_among_sessions_with_round_ids() {
+    let fixture = Fixture::start(|_| {});
+    let (client, _) = fixture.open_session().await;
+    let mut protected_sessions = Vec::new();
+    for id in [100_000_000, 200_000_000, 2_200_000_000, 2_300_000_000] {
+        let session = client.open_session(SessionId(id), Acknowledgement::OnDelivery);
+        let session = session.await.unwrap();
+        protected_sessions.push((arm_lease(&client, &session).await, session));
+    }
+
+    for (lease, session) in protected_sessions {
+        for (id, expected) in [(1, None), (2, Some(Rejection::DuplicateClOrdId.into()))] {
+            let request = TaggedOperation {
+                term: 0,
+                operation: create_order(id),
+                replaces_as_post_only: false,
+                tag: ClientTag::new(b"11=a\x01").unwrap(),
+            };
+            let pending = session.submit_labeled(request, false, RequestOptions::default());
+            assert_eq!(pending.unwrap().wait(TIMEOUT).await.err(), expected);
+        }
+        lease.end(false).await.unwrap();
+    }
 }
