@@ -84,9 +84,7 @@ impl SessionOrders<'_> {
         let counters = &self.store.counters;
         let is_first_delivery = self.is_first_delivery(request.message);
         match self.find_name(request.get_value(tag::CL_ORD_ID)) {
-            Some(NameUse::Retired(name)) if name.retirement == Retirement::Refused => {
-                is_first_delivery
-            }
+            Some(NameUse::Retired(name)) if name.retirement == Retirement::Refused => false,
             // A retransmission cannot repeat a use that precedes the sequence of its original.
             Some(NameUse::Retired(name)) => {
                 is_first_delivery && name.reset_count != counters.decisions.reset_count

@@ -170,6 +170,7 @@ fn request_that_was_rejected_for_its_age_does_not_execute_as_a_resend() {
 fn request_that_was_refused_at_a_limit_or_in_a_suspension_does_not_execute_as_a_resend() {
     let mut world = World::start();
     let names = ["limit", "pending", "suspended"];
+    let original_time = FixTime(world.get_cluster().now.wall);
     let session = get_session_id(ALPHA);
     world.get_cluster().refusal_counts.insert(session, 1);
     for name in names {
@@ -181,7 +182,9 @@ fn request_that_was_refused_at_a_limit_or_in_a_suspension_does_not_execute_as_a_
     world.run_for(Duration::from_secs(11));
 
     for name in names {
-        expect_unknown_outcome(&mut world, &format!("D 97=Y|11={name}|{BUY}|38=1"));
+        for flags in ["97=Y".to_owned(), format!("43=Y|122={original_time}")] {
+            expect_unknown_outcome(&mut world, &format!("D {flags}|11={name}|{BUY}|38=1"));
+        }
     }
     assert_eq!(world.count_entries(), 0);
 }
