@@ -97,7 +97,12 @@ fn contradictory_or_past_expiry_is_rejected_and_a_replace_keeps_it() {
 
 #[test]
 fn next_day_starts_the_sequences_and_names_again_and_brings_the_unreported_fills() {
-    for restarts in [false, true] {
+    let cases = [
+        (None, "97="),
+        (Some(World::stop_gateway as fn(&mut World, usize)), "97="),
+        (Some(World::kill_gateway), "97=Y"),
+    ];
+    for (end_gateway, expected_flag) in cases {
         let mut world = start_with_orders();
         world
             .send_message("D 11=open|55=Y|54=1|40=2|44=1|38=1|59=1")
@@ -105,13 +110,13 @@ fn next_day_starts_the_sequences_and_names_again_and_brings_the_unreported_fills
         log_out(&mut world);
         world.enter_other_order(Side::Sell, 1, 10);
         world.set_wall_time(NEXT_DAY);
-        if restarts {
-            world.stop_gateway(0);
+        if let Some(end_gateway) = end_gateway {
+            end_gateway(&mut world, 0);
             world.start_gateway(0).unwrap();
         }
 
         assert!(try_first_logon(&mut world));
-        world.expect_message("150=F|11=rest|14=5|34=2|97=");
+        world.expect_message(&format!("150=F|11=rest|14=5|34=2|{expected_flag}"));
         world.expect_message("150=C|11=rest|14=5");
         world
             .send_message(&format!("D 97=Y|11=done|{BUY}|38=3"))

@@ -51,18 +51,21 @@ fn expect_reset_demand(world: &mut World, host_index: usize) {
 
 #[test]
 fn order_waits_for_no_sync_on_its_way_in() {
-    let mut world = World::new(0);
-    world.hosts[0].config.sync_journal = true;
-    world.start_gateway(0).unwrap();
-    world.log_on(ALPHA, false);
-    world.hosts[0].sync_percent = 0;
-    world
-        .send_message(&format!("D 11=X|{BUY}|38=1"))
-        .expect_silence();
-    assert_eq!(world.count_entries(), 1);
+    for sync_journal in [false, true] {
+        let mut world = World::new(0);
+        world.hosts[0].config.sync_journal = sync_journal;
+        world.start_gateway(0).unwrap();
+        world.log_on(ALPHA, false);
+        world.hosts[0].sync_percent = 0;
+        world.send_message(&format!("D 11=X|{BUY}|38=1")).settle();
+        assert_eq!(world.count_entries(), 1);
 
-    world.hosts[0].sync_percent = 100;
-    world.expect_message("150=0");
+        if sync_journal {
+            world.expect_silence();
+            world.hosts[0].sync_percent = 100;
+        }
+        world.expect_message("150=0");
+    }
 }
 
 #[test]
@@ -469,6 +472,17 @@ fn step_back_of_all_clocks_changes_no_sequence_number_and_loses_no_report() {
     world
         .send_message(&format!("D 11=Y|{BUY}|38=10"))
         .expect_message("150=0|34=5|97=");
+
+    world.get_cluster().now.wall.0 -= DAY_MICROSECONDS;
+    world.kill_gateway(0);
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.expect_message("150=F|11=X|14=2|97=Y");
+    world
+        .send_message(&format!("D 11=Z|{BUY}|38=10"))
+        .expect_message("150=0|97=");
+    assert_eq!(world.traders[ALPHA].gap_count, 1);
 }
 
 #[test]

@@ -208,8 +208,10 @@ impl World {
         let Some(process) = self.hosts[host_index].process.take_if(is_done) else {
             return false;
         };
-        let result = process.gateway.finish_stop();
-        assert!(matches!(result, Ok(()) | Err(GatewayError::DiskStalled)));
+        match process.gateway.finish_stop() {
+            Err(GatewayError::DiskStalled) if self.hosts[host_index].sync_percent < 100 => {}
+            result => result.unwrap(),
+        }
         true
     }
 
