@@ -254,8 +254,12 @@ fn revoke_client(
     keeps_orders: bool,
     successor: Option<ClientId>,
 ) -> anyhow::Result<()> {
-    let connection = target.firm.connect()?;
     let client = ClientId(target.client);
+    anyhow::ensure!(
+        successor != Some(client),
+        "--successor must be another client than {client}, because a revoked key reads nothing"
+    );
+    let connection = target.firm.connect()?;
     let operation = if keeps_orders {
         AdminOperation::RevokeClient { client }
     } else {

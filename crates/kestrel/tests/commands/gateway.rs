@@ -125,6 +125,7 @@ fn gateway_moves_to_a_replacement_key() {
     let port = write_config(&fixture, "client = 3000001");
     fixture.run("order buy KES 6 --price 5 --client 1");
     fixture.expect_failure("gateway", "kestrel firm revoke 2 --successor 3000001");
+    fixture.expect_failure("firm revoke 2 --firm 2 --successor 2", "another client");
     fixture.run("firm revoke 2 --firm 2 --keep-orders --successor 3000001");
     fixture.expect_failure("gateway", "kestrel firm cancel-orders 2");
     fixture.run("firm cancel-orders 2 --firm 2");
