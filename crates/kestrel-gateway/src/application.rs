@@ -59,7 +59,7 @@ pub trait Application {
     /// While the disk is stalled, the application serves no session, and lets another gateway take over.
     fn set_disk_stalled(&mut self, _is_stalled: bool) {}
 
-    /// Gives up the reserved MsgSeqNums after the last connection. Returns false while that needs a further poll.
+    /// Gives up the reserved MsgSeqNums and the lease after the last connection. Returns false while that needs a further poll.
     fn release_numbers(&mut self, _store: &Store) -> bool {
         true
     }

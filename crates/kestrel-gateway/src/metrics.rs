@@ -23,6 +23,8 @@ pub enum GatewayState {
     #[default]
     Starting,
     Standby,
+    /// The active gateway has stopped. This standby takes over at the first Logon, so it is ready.
+    LeaseReleased,
     Active,
     NoQuorum,
     /// The cluster refuses the key, or the gateway's own cluster session.
@@ -132,8 +134,12 @@ impl Monitored for Metrics {
     fn check_readiness(&self) -> Result<(), String> {
         let (state, time) = *self.latest_state.lock().expect("no holder panics");
         match state {
-            GatewayState::Active if time.elapsed() < STATUS_TIMEOUT => Ok(()),
-            GatewayState::Active => Err("stalled".into()),
+            GatewayState::Active | GatewayState::LeaseReleased
+                if time.elapsed() < STATUS_TIMEOUT =>
+            {
+                Ok(())
+            }
+            GatewayState::Active | GatewayState::LeaseReleased => Err("stalled".into()),
             _ => Err(<&str>::from(state).into()),
         }
     }

@@ -33,6 +33,8 @@ pub struct LeaseNote {
     pub history_cursor: Option<Cursor>,
     /// The client to which the sessions have moved. No gateway takes over under this key any more.
     pub successor: Option<ClientId>,
+    /// The holder has stopped, so a standby need not wait for its silence.
+    pub is_released: bool,
 }
 
 impl LeaseNote {
@@ -45,8 +47,9 @@ impl LeaseNote {
         Self {
             lineage,
             history_cursor,
-            // A note of release 0.2.0 ends before it.
-            successor: codec::decode(bytes).unwrap_or_default(),
+            // A note of release 0.2.0 ends before these.
+            successor: codec::decode_prefix(&mut bytes).unwrap_or_default(),
+            is_released: codec::decode(bytes).unwrap_or_default(),
         }
     }
 
@@ -81,6 +84,7 @@ pub fn create_acquisition(
     let note = LeaseNote {
         lineage,
         successor,
+        is_released: false,
         ..LeaseNote::from_lease(lease)
     };
     ExtendedOperation::AcquireLease {
@@ -140,6 +144,8 @@ pub struct Election {
     /// Counted in reads, so that an outage of the cluster does not count as the holder's silence.
     silent_time: Duration,
     has_seen_renewal: bool,
+    /// A trader has sent a Logon since `observed_lease` was released.
+    has_waiting_logon: bool,
     /// The client that has replaced the key, as of the latest read.
     successor: Option<ClientId>,
 }
@@ -156,6 +162,7 @@ impl Election {
             observed_lease: None,
             silent_time: Duration::ZERO,
             has_seen_renewal: false,
+            has_waiting_logon: false,
             successor: None,
         }
     }
@@ -163,7 +170,25 @@ impl Election {
     /// Returns whether another gateway is known to be running.
     pub fn is_standby(&self) -> bool {
         self.is_key_replaced()
-            || self.has_seen_renewal && self.silent_time < self.takeover_timeout / 2
+            || self.has_seen_renewal
+                && self.silent_time < self.takeover_timeout / 2
+                && !self.is_lease_released()
+    }
+
+    pub fn is_lease_released(&self) -> bool {
+        let lease = self.observed_lease.as_ref();
+        lease.is_some_and(|lease| LeaseNote::from_lease(lease).is_released)
+    }
+
+    /// Takes a released lease at once. Without a Logon the timeout still applies, so that a restart of the holder keeps
+    /// its sequences.
+    pub fn handle_logon(&mut self) {
+        self.has_waiting_logon = self.is_lease_released();
+        if self.has_waiting_logon
+            && let Step::Idle { read_time } = &mut self.step
+        {
+            *read_time = Duration::ZERO;
+        }
     }
 
     pub fn is_key_replaced(&self) -> bool {
@@ -276,13 +301,14 @@ impl Election {
             if store.header.client.is_some() && (!store.header.is_moved || self.has_seen_renewal) {
                 return Err(GatewayError::StaleState);
             }
-            if self.silent_time < self.takeover_timeout {
+            if self.silent_time < self.takeover_timeout && !self.has_waiting_logon {
                 let read_time = now + READ_INTERVAL;
                 self.step = Step::Idle { read_time };
                 return Ok(());
             }
             tracing::warn!(
                 term = lease.term,
+                is_released = self.is_lease_released(),
                 "the holder of the lease is silent; taking over"
             );
         }
@@ -305,6 +331,7 @@ impl Election {
             Some(_) => {
                 self.silent_time = Duration::ZERO;
                 self.has_seen_renewal = true;
+                self.has_waiting_logon = false;
             }
         }
     }

@@ -243,6 +243,9 @@ impl<L: ClusterLink> Application for Trading<L> {
             (Role::Candidate(election), _) if election.is_key_replaced() => {
                 GatewayState::KeyReplaced
             }
+            (Role::Candidate(election), _) if election.is_lease_released() => {
+                GatewayState::LeaseReleased
+            }
             (Role::Candidate(election), _) if election.is_standby() => GatewayState::Standby,
             // A standby may have taken over.
             (Role::Leader(leader), _)
@@ -274,8 +277,10 @@ impl<L: ClusterLink> Application for Trading<L> {
     }
 
     fn handle_connection_change(&mut self, id: SessionId) {
-        if let Role::Leader(leader) = &mut self.role {
-            leader.change_channel(id);
+        match &mut self.role {
+            Role::Candidate(election) => election.handle_logon(),
+            Role::Leader(leader) => _ = leader.change_channel(id),
+            Role::Stalled => {}
         }
     }
 
@@ -290,7 +295,7 @@ impl<L: ClusterLink> Application for Trading<L> {
     fn release_numbers(&mut self, store: &Store) -> bool {
         match &mut self.role {
             Role::Leader(leader) if self.venue.get_access() == Access::Available => {
-                leader.release_numbers(store)
+                leader.release_numbers(store) && leader.release_lease()
             }
             _ => true,
         }

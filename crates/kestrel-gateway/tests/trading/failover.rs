@@ -324,3 +324,38 @@ fn gateway_without_a_standby_continues_when_its_sync_returns() {
     world.send_message(&format!("D 11=X|{BUY}|38=1"));
     world.expect_message("150=0|97=");
 }
+
+/// Returns a world whose active gateway has stopped cleanly, one read of the standby ago.
+fn stop_with_standby() -> World {
+    let mut world = start_with_orders();
+    world.start_gateway(1).unwrap();
+    world.run_for(Duration::from_secs(3));
+    world.stop_gateway(0);
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.run_for(Duration::from_millis(600));
+    world
+}
+
+#[test]
+fn standby_takes_over_at_the_first_logon_after_a_clean_stop() {
+    let mut world = stop_with_standby();
+    world.connect(ALPHA, 1, true);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(get_states(&world), ["stopped", "active"]);
+    world.expect_message("150=F|14=5");
+
+    world.start_gateway(0).unwrap();
+    assert!(!world.try_log_on(BETA, 0, true));
+    assert_eq!(get_states(&world), ["standby", "active"]);
+}
+
+#[test]
+fn restart_keeps_its_sequences_if_no_trader_has_gone_to_the_standby() {
+    let mut world = stop_with_standby();
+    assert_eq!(get_states(&world), ["stopped", "lease_released"]);
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    world.expect_message("150=F|14=5");
+    assert!(!world.try_log_on(BETA, 1, true));
+    assert_eq!(get_states(&world), ["active", "standby"]);
+}

@@ -23,6 +23,14 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Orders of all sessions that are in the client library at once. Their results fit the replicas' cache of one client.
 const IN_FLIGHT_REQUESTS_MAX: usize = 32_768;
 
+/// The progress of the renewal that tells a standby of this gateway's stop.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LeaseRelease {
+    NotRequested,
+    Due,
+    Sent,
+}
+
 pub struct Leader {
     pub term: u64,
     /// See [`Term::position`].
@@ -43,6 +51,7 @@ pub struct Leader {
     /// `None` while a renewal is unanswered.
     renewal_time: Option<Duration>,
     renewal_send_time: Duration,
+    release: LeaseRelease,
     /// When the latest accepted renewal was sent. Its result may have waited through a pause of the process.
     pub confirmed_time: Duration,
 }
@@ -71,6 +80,7 @@ impl Leader {
             in_flight_count: 0,
             renewal_time: Some(Duration::ZERO),
             renewal_send_time: link.get_time(),
+            release: LeaseRelease::NotRequested,
             confirmed_time: link.get_time(),
         };
         store.header.is_moved &= !term.was_retired;
@@ -128,6 +138,14 @@ impl Leader {
         is_released
     }
 
+    /// Marks the lease as released. Returns whether the cluster has that mark.
+    pub fn release_lease(&mut self) -> bool {
+        if self.release == LeaseRelease::NotRequested {
+            self.release = LeaseRelease::Due;
+        }
+        self.release == LeaseRelease::Sent && self.renewal_time.is_some()
+    }
+
     fn queue_market_operation(&mut self, operation: MarketOperation) {
         self.control
             .queue_operation(ExtendedOperation::Market(operation));
@@ -183,7 +201,9 @@ impl Leader {
         }
 
         let now = link.get_time();
-        let is_renewal_due = self.renewal_time.is_some_and(|time| now >= time);
+        let is_renewal_due = self
+            .renewal_time
+            .is_some_and(|time| now >= time || self.release == LeaseRelease::Due);
         if is_renewal_due {
             self.renewal_send_time = now;
             self.renew_lease(&mut store.header, durable_header);
@@ -240,10 +260,14 @@ impl Leader {
 
     /// Publishes only a durable lineage, so that the note is never ahead of what a power loss leaves.
     fn renew_lease(&mut self, header: &mut Header, durable_header: &Header) {
+        if self.release == LeaseRelease::Due {
+            self.release = LeaseRelease::Sent;
+        }
         let note = LeaseNote {
             lineage: durable_header.lineage,
             history_cursor: self.stream.get_history_cursor(),
             successor: None,
+            is_released: self.release == LeaseRelease::Sent,
         };
         self.control.queue_operation(ExtendedOperation::RenewLease {
             term: self.term,
