@@ -12,6 +12,7 @@ mod calendar;
 mod cancels;
 mod configuration;
 mod csv_field;
+mod depth_lister;
 mod encoding;
 mod event;
 mod fill_or_kill;
@@ -48,6 +49,7 @@ pub use calendar::{
 };
 pub use configuration::{BookConfiguration, ClientLimits};
 pub use csv_field::escape_formula;
+pub use depth_lister::DepthLister;
 pub use event::{
     CancelReason, Cancellation, CopiedChange, CopiedOrder, DepthUpdate, DropCopy, Event, EventKind,
     Execution, Liquidity, Trade, TradeId,

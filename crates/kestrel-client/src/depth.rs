@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use kestrel_book::{
-    DepthLevel, DepthUpdate, Event, EventKind, ExtendedOperation, Operation, OperationResult,
-    Price, Side, Symbol,
+    DepthLevel, DepthLister, DepthUpdate, Event, EventKind, ExtendedOperation, Price, Side, Symbol,
 };
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::ids::Position;
 
-use crate::{Cursor, Error, EventStream, Session, Start, StreamError, StreamEvent, Topic};
+use crate::{
+    Cursor, Error, EventStream, Response, Session, Start, StreamError, StreamEvent, Topic,
+};
 
 /// Why a [`DepthFeed`] has failed.
 #[derive(Debug, thiserror::Error)]
@@ -124,23 +125,16 @@ async fn read_pages(
     session: &Session,
     symbol: Symbol,
 ) -> Result<[BTreeMap<Price, DepthLevel>; 2], DepthError> {
-    let [mut bids, mut asks] = [BTreeMap::new(), BTreeMap::new()];
+    let mut lister = DepthLister::new(symbol, usize::MAX);
     loop {
-        let operation = Operation::GetDepth {
-            symbol,
-            bids_below: bids.keys().next().copied(),
-            asks_above: asks.keys().next_back().copied(),
-        };
-        let OperationResult::Depth(page) =
-            session.execute_query(&operation).await?.get_book_result()?
-        else {
-            return Err(DecodeError::Invalid("not the result of GetDepth").into());
-        };
-
-        bids.extend(page.bids.iter().map(|level| (level.price, *level)));
-        asks.extend(page.asks.iter().map(|level| (level.price, *level)));
-        if !page.has_more_bids && !page.has_more_asks {
-            return Ok([bids, asks]);
+        let responses = session.execute_queries(&lister.list_operations()).await?;
+        let results = responses.iter().map(Response::get_book_result);
+        let depth = lister
+            .handle_results(results.collect::<Result<_, _>>()?)
+            .map_err(|_| DecodeError::Invalid("not the result of GetDepth"))?;
+        if let Some(depth) = depth {
+            return Ok([depth.bids, depth.asks]
+                .map(|levels| levels.iter().map(|level| (level.price, *level)).collect()));
         }
     }
 }

@@ -5,7 +5,7 @@ use kestrel_book::{
 };
 use tokio::sync::watch;
 
-use crate::{Error, Pending, RequestNumber, Session, SessionId, UnknownCause};
+use crate::{Error, Pending, RequestNumber, Response, Session, SessionId, UnknownCause};
 
 impl Session {
     /// Cancels the session's resting orders that match `symbol` and `side`, and returns their count.
@@ -78,22 +78,29 @@ impl Session {
         }
     }
 
+    /// Like [`Self::execute_query`], for `operations` that are sent together. It returns their responses in order.
+    pub async fn execute_queries(
+        &self,
+        operations: &[impl crate::Operation],
+    ) -> Result<Vec<Response>, Error> {
+        let options = self.client.get_options();
+        let requests = operations
+            .iter()
+            .map(|operation| self.submit(operation).map(Pending::discard_on_drop));
+        let mut responses = Vec::new();
+        for mut pending in requests.collect::<Result<Vec<_>, _>>()? {
+            responses.push(pending.wait(options.request_timeout).await?);
+        }
+        Ok(responses)
+    }
+
     /// Returns the resting orders of `session`, oldest first. It may be any session of this client, and is not opened.
     ///
     /// An order that rests throughout the call is listed once.
     pub async fn list_orders(&self, session: SessionId) -> Result<Vec<ListedOrder>, Error> {
-        let timeout = self.client.get_options().request_timeout;
         let mut lister = OrderLister::new(session);
         loop {
-            let operations = lister.list_operations();
-            let requests = operations
-                .iter()
-                .map(|operation| self.submit(operation).map(Pending::discard_on_drop));
-            let mut responses = Vec::new();
-            for mut pending in requests.collect::<Result<Vec<_>, _>>()? {
-                responses.push(pending.wait(timeout).await?);
-            }
-
+            let responses = self.execute_queries(&lister.list_operations()).await?;
             let results = responses.iter().map(|response| response.decode());
             match lister.handle_results(results.collect::<Result<_, _>>()?) {
                 Ok(Some(orders)) => return Ok(orders),

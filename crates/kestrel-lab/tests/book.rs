@@ -1,5 +1,7 @@
 //! The matching engine against the reference book, on seeded random operations and on named cases.
 
+#[path = "book/depth_lister.rs"]
+mod depth_lister;
 #[path = "book/determinism.rs"]
 mod determinism;
 #[path = "book/extended.rs"]

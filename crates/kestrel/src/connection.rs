@@ -15,6 +15,7 @@ use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigError};
 use kestrel_protocol::crypto::{PublicKey, SecretKey};
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_storage::Store;
+use serde::de::DeserializeOwned;
 
 use crate::arguments::{DirectoryArgument, create_store, parse_seconds};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
@@ -201,6 +202,20 @@ impl Connection {
                 .context("do not resend the request before `kestrel order resume` or the session's next command has shown whether it executed"),
             _ => error.into(),
         })
+    }
+
+    /// Sends the reads `operations` together, and returns their decoded results in order.
+    pub fn execute_queries<R: DeserializeOwned>(
+        &self,
+        operations: &[impl Operation],
+    ) -> anyhow::Result<Vec<R>> {
+        let responses = self
+            .runtime
+            .block_on(self.session.execute_queries(operations))?;
+        responses
+            .iter()
+            .map(|response| Ok(response.decode()?))
+            .collect()
     }
 
     pub fn join_depth(&self, symbol: Symbol) -> anyhow::Result<DepthFeed> {

@@ -1,7 +1,7 @@
 //! `kestrel book`: the price levels of one symbol.
 
 use anyhow::bail;
-use kestrel_book::{Depth, DepthLevel, Operation, OperationResult, Side, Symbol};
+use kestrel_book::{Depth, DepthLevel, DepthLister, Side, Symbol, UnexpectedResult};
 
 use super::order_list::connect_reader;
 use crate::connection::{ClientArguments, Connection};
@@ -130,30 +130,14 @@ fn read_depth(
     symbol: Symbol,
     level_count: usize,
 ) -> anyhow::Result<Depth> {
-    let read_page = |bids: &[DepthLevel], asks: &[DepthLevel]| {
-        let [bids_below, asks_above] =
-            [bids, asks].map(|levels| levels.last().map(|level| level.price));
-        match connection.query_book(&Operation::GetDepth {
-            symbol,
-            bids_below,
-            asks_above,
-        })? {
-            OperationResult::Depth(depth) => Ok(*depth),
-            result => bail!("the read of {symbol} was {}", describe_result(&result)),
+    let mut lister = DepthLister::new(symbol, level_count);
+    loop {
+        match lister.handle_results(connection.execute_queries(&lister.list_operations())?) {
+            Ok(Some(depth)) => return Ok(depth),
+            Ok(None) => {}
+            Err(UnexpectedResult(result)) => {
+                bail!("the read of {symbol} was {}", describe_result(&result))
+            }
         }
-    };
-    let mut depth = read_page(&[], &[])?;
-    while (depth.has_more_bids && depth.bids.len() < level_count)
-        || (depth.has_more_asks && depth.asks.len() < level_count)
-    {
-        let page = read_page(&depth.bids, &depth.asks)?;
-        depth.bids.extend(page.bids);
-        depth.asks.extend(page.asks);
-        (depth.has_more_bids, depth.has_more_asks) = (page.has_more_bids, page.has_more_asks);
     }
-    depth.has_more_bids |= depth.bids.len() > level_count;
-    depth.has_more_asks |= depth.asks.len() > level_count;
-    depth.bids.truncate(level_count);
-    depth.asks.truncate(level_count);
-    Ok(depth)
 }

@@ -393,10 +393,15 @@ fn execute_admin_operation(
     connection: &Connection,
     operation: &AdminOperation<'_>,
 ) -> anyhow::Result<AdminResult> {
-    match connection
-        .execute(operation, RequestOptions::default())?
-        .decode()?
-    {
+    check_refusal(
+        connection
+            .execute(operation, RequestOptions::default())?
+            .decode()?,
+    )
+}
+
+fn check_refusal(result: AdminResult) -> anyhow::Result<AdminResult> {
+    match result {
         AdminResult::Refused(error) => Err(anyhow::Error::new(error).context("refused")),
         result => Ok(result),
     }
@@ -407,16 +412,48 @@ fn execute_for_client(
     client: ClientId,
     operation: &impl kestrel_client::Operation,
 ) -> anyhow::Result<OperationResult> {
+    let encoded = encode_operation(operation);
+    decode_delegated_result(execute_admin_operation(
+        connection,
+        &delegate_operation(client, &encoded),
+    )?)
+}
+
+/// Sends `queries` together, each for its client, and returns their results in order.
+fn query_for_clients(
+    connection: &Connection,
+    queries: &[(ClientId, impl kestrel_client::Operation)],
+) -> anyhow::Result<Vec<OperationResult>> {
+    let encoded_queries = Vec::from_iter(
+        queries
+            .iter()
+            .map(|(client, query)| (*client, encode_operation(query))),
+    );
+    let operations = Vec::from_iter(
+        encoded_queries
+            .iter()
+            .map(|(client, query)| delegate_operation(*client, query)),
+    );
+    let results = connection.execute_queries(&operations)?;
+    results.into_iter().map(decode_delegated_result).collect()
+}
+
+fn encode_operation(operation: &impl kestrel_client::Operation) -> Vec<u8> {
     let mut encoded = Vec::new();
     operation.encode_into(&mut encoded);
-    match execute_admin_operation(
-        connection,
-        &AdminOperation::ExecuteForClient {
-            client,
-            session: SessionId(0),
-            operation: &encoded,
-        },
-    )? {
+    encoded
+}
+
+fn delegate_operation(client: ClientId, operation: &[u8]) -> AdminOperation<'_> {
+    AdminOperation::ExecuteForClient {
+        client,
+        session: SessionId(0),
+        operation,
+    }
+}
+
+fn decode_delegated_result(result: AdminResult) -> anyhow::Result<OperationResult> {
+    match check_refusal(result)? {
         AdminResult::Executed { result } => Ok(codec::decode(&result)?),
         result => bail!("unexpected result {result:?}"),
     }

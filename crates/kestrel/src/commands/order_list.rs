@@ -23,41 +23,14 @@ pub fn connect_reader(mut arguments: ClientArguments) -> anyhow::Result<(Connect
     Ok((connection, session))
 }
 
-/// Sends `operations` together, and returns their results in order.
-fn execute_reads(
-    connection: &Connection,
-    operations: &[ExtendedOperation],
-) -> anyhow::Result<Vec<OperationResult>> {
-    let (last, earlier) = operations.split_last().expect("there is an operation");
-    for operation in earlier {
-        // Its result waits among the unclaimed ones. A session's requests complete in order.
-        drop(connection.session.submit(operation)?);
-    }
-
-    let last_response = connection.execute(last, Default::default())?;
-    let mut responses = connection.session.take_unclaimed();
-    responses.push(last_response);
-    Ok(responses
-        .iter()
-        .map(|response| response.decode())
-        .collect::<Result<_, _>>()?)
-}
-
 /// Returns the resting orders of `session`, oldest first.
 pub fn read_orders(
     connection: &Connection,
     session: SessionId,
 ) -> anyhow::Result<Vec<ListedOrder>> {
-    collect_orders(session, |operations| execute_reads(connection, operations))
-}
-
-pub fn collect_orders(
-    session: SessionId,
-    execute_operations: impl Fn(&[ExtendedOperation]) -> anyhow::Result<Vec<OperationResult>>,
-) -> anyhow::Result<Vec<ListedOrder>> {
     let mut lister = OrderLister::new(session);
     loop {
-        let results = execute_operations(&lister.list_operations())?;
+        let results = connection.execute_queries(&lister.list_operations())?;
         if let Some(orders) = lister.handle_results(results)? {
             return Ok(orders);
         }
@@ -211,10 +184,8 @@ pub fn print_order(
 ) -> anyhow::Result<()> {
     let (connection, session) = connect_reader(arguments)?;
     let start = Some(id);
-    let results = execute_reads(
-        &connection,
-        &[ExtendedOperation::ListPage { session, start }],
-    )?;
+    let results = connection
+        .execute_queries::<OperationResult>(&[ExtendedOperation::ListPage { session, start }])?;
     let OperationResult::Page { orders, .. } = &results[0] else {
         bail!(
             "the read of order {id} was {}",

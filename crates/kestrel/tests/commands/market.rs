@@ -466,3 +466,30 @@ fn assembled_cluster_has_protections_and_trimmed_symbols() {
     assert_eq!(rules.symbols, kestrel_book::SymbolRules::STANDARD);
     assert_eq!(rules.clients, kestrel_book::ClientRules::STANDARD);
 }
+
+#[tokio::test]
+async fn firm_lists_large_and_small_sessions_in_order() {
+    let fixture = Fixture::create_cluster(4).start();
+    let client = fixture.connect_client(ClientId(0));
+    let mut expected = Vec::new();
+    for (session_id, order_count) in [(0, 2500), (1, 1), (2, 2500), (3, 40)] {
+        let session = client.open_session(SessionId(session_id), Acknowledgement::OnDelivery);
+        let orders = Vec::from_iter((0..order_count).map(|id| create_bid(id, id + 1)));
+        session
+            .await
+            .unwrap()
+            .execute_queries(&orders)
+            .await
+            .unwrap();
+        expected.extend((0..order_count).map(|id| json!([session_id, id])));
+    }
+
+    let orders = fixture.read_json("firm orders --firm 0");
+    let orders = orders.as_array().unwrap().iter();
+    let listed =
+        Vec::from_iter(orders.map(|order| json!([order["session"], order["client_order_id"]])));
+    assert!(listed == expected, "the first order is {}", listed[0]);
+    let depth = fixture.read_json("book ACME --levels 2000 --client 1");
+    assert_eq!(depth["bids"].as_array().unwrap().len(), 2000);
+    assert_eq!(depth["has_more_bids"], true);
+}

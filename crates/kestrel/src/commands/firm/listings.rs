@@ -1,16 +1,19 @@
 //! `kestrel firm clients`, `sessions` and `orders`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::bail;
-use kestrel_book::{ClientInfo, KillSwitch, MarketOperation, OperationResult, SessionInfo};
+use kestrel_book::{
+    ClientInfo, KillSwitch, MarketOperation, OperationResult, OrderLister, PAGE_STARTS_MAX,
+    SessionInfo,
+};
 use kestrel_protocol::engine::{AdminOperation, AdminResult, ClientStatus, ListedClient};
 use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use serde::Serialize;
 
-use super::{execute_admin_operation, execute_for_client};
+use super::{execute_admin_operation, execute_for_client, query_for_clients};
 use crate::commands::market::read_pages;
-use crate::commands::order_list::{OrderRow, collect_orders, print_table};
+use crate::commands::order_list::{OrderRow, print_table};
 use crate::connection::Connection;
 use crate::market_arguments::format_notional;
 use crate::output::Alignment::{self, Left, Right};
@@ -192,6 +195,47 @@ pub fn print_sessions(
     )
 }
 
+/// Returns the orders of `owners`, by client and session. The listings of small sessions share their round trips.
+fn read_order_rows(
+    connection: &Connection,
+    owners: &[(ClientId, SessionId)],
+) -> anyhow::Result<Vec<OrderRow>> {
+    let mut listers = VecDeque::from_iter(
+        owners
+            .iter()
+            .map(|&owner| (owner, OrderLister::new(owner.1))),
+    );
+    let mut listings = BTreeMap::new();
+    while !listers.is_empty() {
+        let mut queries = Vec::new();
+        let mut running_listers = Vec::new();
+        while queries.len() < PAGE_STARTS_MAX
+            && let Some((owner, lister)) = listers.pop_front()
+        {
+            let operations = lister.list_operations();
+            running_listers.push((owner, lister, operations.len()));
+            queries.extend(operations.into_iter().map(|operation| (owner.0, operation)));
+        }
+
+        let mut results = query_for_clients(connection, &queries)?.into_iter();
+        for (owner, mut lister, result_count) in running_listers {
+            match lister.handle_results(results.by_ref().take(result_count).collect())? {
+                Some(orders) => _ = listings.insert(owner, orders),
+                None => listers.push_front((owner, lister)),
+            }
+        }
+    }
+
+    let rows = listings
+        .into_iter()
+        .flat_map(|((client, session), orders)| {
+            orders
+                .into_iter()
+                .map(move |order| OrderRow::from_order(&order).with_owner(client, session))
+        });
+    Ok(rows.collect())
+}
+
 /// Prints the resting orders of `client`, or of all clients of the firm.
 pub fn print_orders(
     connection: &Connection,
@@ -203,23 +247,17 @@ pub fn print_orders(
         None => Vec::from_iter(read_clients(connection)?.iter().map(|listed| listed.client)),
     };
 
-    let mut rows = Vec::new();
+    let mut owners = Vec::new();
     for client in clients {
-        let sessions = read_book_sessions(connection, client)?;
-        for SessionInfo { session, .. } in sessions.into_iter().filter(|info| info.order_count > 0)
-        {
-            let orders = collect_orders(session, |operations| {
-                let execute_read = |operation| execute_for_client(connection, client, operation);
-                operations.iter().map(execute_read).collect()
-            })?;
-            rows.extend(
-                orders
-                    .iter()
-                    .map(|order| OrderRow::from_order(order).with_owner(client, session)),
-            );
-        }
+        let sessions = read_book_sessions(connection, client)?.into_iter();
+        owners.extend(
+            sessions
+                .filter(|info| info.order_count > 0)
+                .map(|info| (client, info.session)),
+        );
     }
 
+    let rows = read_order_rows(connection, &owners)?;
     if is_json {
         print_line!("{}", serde_json::to_string(&rows)?)
     } else if rows.is_empty() {
