@@ -31,3 +31,21 @@ then stopped them for the whole term. Only a quorum's evidence that the backup i
 
 Evidence expires after 600 ms, so that rare accidents never add up. A client with fewer than about two envelopes per second
 can therefore be delayed until the primary's term ends. So can one whose old envelopes the primary replays.
+
+## Withheld envelopes and chosen nonces (D1)
+
+Rule F7 stopped replays, but an envelope that the primary has withheld is no replay. A client whose first request is censored retransmits
+its whole window, which supplies the answers to the next forwards.
+
+| Option | The simulated liar is replaced after |
+|---|---|
+| 32 KiB of backlog end the watch | 9 s, by rotation |
+| The primary must order the envelope itself after 200 ms | Not built: it reorders correct clients at saturation |
+| **The backup forwards the same envelope again, whose backlog is finite** | 1.05 s |
+| Also charge a forward's bytes once instead of twice | Under 1 s, but a primary that ignores a paused client's forwards was then not replaced within 1 s. Not kept |
+
+By calculation, a liar still gains up to 4 s against a key whose other processes send over 1 MiB/s. The added forwards stay within their budget of
+1 MiB/s per backup, and their cost at saturation has not been measured.
+
+A client could also make the backups take a correct answer for replays: with decreasing nonces after 128 gaps, or with repeated ones that overtook the
+promoted envelopes in the batch for the fair queue. `FairQueue` now prevents both.

@@ -191,6 +191,66 @@ fn primary_that_exhausts_its_victims_quota_with_replays_is_replaced() {
     });
 }
 
+/// The primary censors one request, and collects the envelopes that the client sends behind it.
+#[test]
+fn primary_that_answers_forwards_with_withheld_envelopes_is_replaced() {
+    const CENSORED_OPERATION: [u8; 16] = [0xee; 16];
+    let is_censored = |envelope: &Envelope| {
+        let mut windows = envelope.get_body().windows(CENSORED_OPERATION.len());
+        windows.any(|window| window == CENSORED_OPERATION)
+    };
+    run_with_quota(8 << 20, |world| {
+        record_submissions(world, 1)?;
+        let mut primary = ScriptedPrimary::replace_primary(world);
+        let mut withheld = VecDeque::new();
+        for index in 0..1200 {
+            let is_target = index == 400;
+            let operation = if is_target {
+                &CENSORED_OPERATION[..]
+            } else {
+                &[0xff; 200]
+            };
+            world.submit_operation(0, operation.to_vec());
+        }
+
+        // Before the censorship timeout starts, the forwards must use up about 512 KiB of withheld envelopes.
+        let deadline = world.get_time() + to_duration(500) + REPLACEMENT_TIME_MAX;
+        while world.get_view() == primary.view {
+            assert!(world.get_time() < deadline, "{:?}", list_suspicions(world));
+            let mut envelopes = Vec::new();
+            let mut answer_bytes = 0;
+            for packet in world.take_held_packets() {
+                match &packet.payload {
+                    Payload::Peer(PeerMessage::Forward { submission, .. }) => {
+                        if is_censored(&submission.envelope) {
+                            answer_bytes = ENVELOPE_BYTES_MAX;
+                        } else if !envelopes.contains(&submission.envelope) {
+                            withheld.retain(|envelope| *envelope != submission.envelope);
+                            envelopes.push(submission.envelope.clone());
+                        }
+                    }
+                    _ => withheld.extend(
+                        get_envelope(&packet)
+                            .filter(|envelope| !is_censored(envelope))
+                            .cloned(),
+                    ),
+                }
+            }
+            while answer_bytes > 0
+                && let Some(envelope) = withheld.pop_front()
+            {
+                answer_bytes = answer_bytes.saturating_sub(envelope.get_size());
+                envelopes.push(envelope);
+            }
+            primary.propose_batch(world, world.get_wall_time(), envelopes);
+            world.run_for(to_duration(4))?;
+        }
+        let count = world.get_count(Counter::Suspected(Suspicion::Censorship));
+        assert!(count > 0, "{:?}", list_suspicions(world));
+        Ok(())
+    });
+}
+
 /// Sends every replica `copy_count` replays of `packet` per 2 ms. Client 0's requests must not be refused or delayed.
 fn check_service_beside_replays(
     world: &mut World,

@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use super::ordered::OrderedEnvelope;
 use super::pacing::BATCH_BYTES_TARGET;
-use super::queue::PROMOTED_BYTES;
-use crate::envelope::{ENVELOPE_BYTES_MAX, Submission};
+use super::queue::{CLIENT_BYTES_MAX, PROMOTED_BYTES};
+use crate::admission::AdmittedSubmission;
+use crate::envelope::ENVELOPE_BYTES_MAX;
 use crate::nonce::is_successor;
 
 /// After a stall, the primary can close one batch before it reads the forward.
 const OVERTAKING_COUNT_MIN: u32 = 2;
 /// An ordinary stall is shorter than this many lateness limits.
 const STALL_LIMIT_FACTOR: u32 = 8;
+/// This many forwards of one envelope promote all that a correct primary can have queued before it.
+const BACKLOG_ANSWER_COUNT_MAX: usize = CLIENT_BYTES_MAX / PROMOTED_BYTES + 1;
 
 /// Why the time since the previous poll may not be the primary's fault.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,7 +38,9 @@ pub(super) enum Lateness {
 }
 
 pub(super) struct ForwardedEnvelope {
-    pub submission: Submission,
+    pub admitted: AdmittedSubmission,
+    /// How many earlier forwards of this envelope its client's backlog has answered.
+    pub backlog_answer_count: usize,
     pub sent_at: Duration,
     pub is_repeated: bool,
     /// Set once it has been entered as evidence.
@@ -43,6 +48,7 @@ pub(super) struct ForwardedEnvelope {
     /// The size of the envelopes that have been ordered since the forward and count toward its answer.
     pub client_bytes: usize,
     pub is_answered: bool,
+    pub is_ordered: bool,
     observed_wait: Duration,
     /// The part of `observed_wait` with [`Excuse::Execution`].
     execution_wait: Duration,
@@ -55,14 +61,16 @@ pub(super) struct ForwardedEnvelope {
 }
 
 impl ForwardedEnvelope {
-    pub fn new(submission: Submission, now: Duration) -> Self {
+    pub fn new(admitted: AdmittedSubmission, backlog_answer_count: usize, now: Duration) -> Self {
         Self {
-            submission,
+            admitted,
+            backlog_answer_count,
             sent_at: now,
             is_repeated: false,
             lateness: None,
             client_bytes: 0,
             is_answered: false,
+            is_ordered: false,
             observed_wait: Duration::ZERO,
             execution_wait: Duration::ZERO,
             lagging_wait: Duration::ZERO,
@@ -90,7 +98,7 @@ impl ForwardedEnvelope {
         lateness_limit: Duration,
         promoted_bytes_max: usize,
     ) {
-        let forwarded = &self.submission.envelope;
+        let forwarded = &self.admitted.submission.envelope;
         for &OrderedEnvelope {
             envelope,
             is_replay,
@@ -101,6 +109,7 @@ impl ForwardedEnvelope {
             }
             let is_forwarded = envelope.get_digest() == forwarded.get_digest();
             let is_backlog = !is_replay
+                && self.backlog_answer_count < BACKLOG_ANSWER_COUNT_MAX
                 && !is_successor(envelope.get_header().nonce, forwarded.get_header().nonce);
             if is_forwarded || is_backlog {
                 self.client_bytes += envelope.get_size();

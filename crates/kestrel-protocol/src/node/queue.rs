@@ -16,7 +16,7 @@ use crate::nonce::is_successor;
 /// Bytes that a firm or a client may take per turn.
 const QUANTUM_BYTES: isize = 4096;
 /// Bytes that one client may have queued: 25 ms of the highest rate.
-const CLIENT_BYTES_MAX: usize = 2 << 20;
+pub(super) const CLIENT_BYTES_MAX: usize = 2 << 20;
 /// Bytes that one firm may have queued. Up to twice this, a client with nothing queued is still admitted.
 const FIRM_BYTES_MAX: usize = 4 << 20;
 /// A forward moves at least this much of its client's queue ahead, or everything up to the forwarded envelope.

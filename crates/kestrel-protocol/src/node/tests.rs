@@ -366,7 +366,7 @@ fn is_forward_answered(
         ),
     });
     let envelopes = OrderedEnvelopes::default().insert_batch(&batch);
-    let mut watch = ForwardedEnvelope::new(forwarded.submission.clone(), Duration::ZERO);
+    let mut watch = ForwardedEnvelope::new(forwarded.clone(), 0, Duration::ZERO);
     watch.note_batch(&envelopes, batch.get_size(), Duration::MAX, 0);
     watch.is_answered
 }
@@ -448,8 +448,8 @@ fn repeated_nonces_do_not_overtake_the_answer_to_a_forward() {
 fn primary_that_keeps_a_backup_lagging_cannot_hide_censorship() {
     let timeout = Duration::from_millis(400);
     for excuse in [Excuse::FullWindow, Excuse::BehindQuorum] {
-        let submission = create_submission(0, 0, 1 << 10).submission;
-        let mut watch = ForwardedEnvelope::new(submission, Duration::ZERO);
+        let submission = create_submission(0, 0, 1 << 10);
+        let mut watch = ForwardedEnvelope::new(submission, 0, Duration::ZERO);
         watch.add_wait(timeout, Some(excuse));
         assert!(watch.find_lateness(timeout / 50).is_none());
         assert!(watch.is_censored(timeout, Some(Excuse::FullWindow)));

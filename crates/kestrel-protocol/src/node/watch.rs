@@ -3,7 +3,7 @@
 //! A client sends some envelopes to the backups too. A backup forwards one that it does not see ordered, and times
 //! the primary from then on, so that a client that withholds an envelope cannot make a correct primary look slow.
 //! However loaded it is, a correct primary then puts that envelope, or `PROMOTED_BYTES` of its client's earlier ones,
-//! ahead of its queue. Replays do not count (rule F7).
+//! ahead of its queue. Replays do not count (rule F7). The backup forwards the envelope again until it is ordered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -56,6 +56,7 @@ pub(super) struct WatchConditions<'a> {
 struct Waiting {
     admitted: AdmittedSubmission,
     received_at: Duration,
+    backlog_answer_count: usize,
 }
 
 pub(super) struct Watcher {
@@ -132,6 +133,7 @@ impl Watcher {
         waiting.push_back(Waiting {
             admitted,
             received_at: now,
+            backlog_answer_count: 0,
         });
         self.poll_at = Some(
             self.poll_at
@@ -156,6 +158,11 @@ impl Watcher {
                     .find_sequence(&watch.admitted.submission.envelope.get_digest())
                     .is_none()
             });
+        }
+
+        for watch in &mut self.forwarded {
+            let digest = watch.admitted.submission.envelope.get_digest();
+            watch.is_ordered |= ordered.find_sequence(&digest).is_some();
         }
 
         // One batch in three can be reserved for the fair queue.
@@ -219,7 +226,11 @@ impl Watcher {
                 .range(..due_count)
                 .position(has_evidence)
                 .or((due_count > 0).then_some(0));
-            let Some(Waiting { admitted, .. }) = index.and_then(|index| waiting.remove(index))
+            let Some(Waiting {
+                admitted,
+                backlog_answer_count,
+                ..
+            }) = index.and_then(|index| waiting.remove(index))
             else {
                 continue;
             };
@@ -231,9 +242,9 @@ impl Watcher {
                 continue;
             }
 
-            let submission = admitted.submission;
-            self.send_forward(&submission, conditions, outbox);
-            self.forwarded.push(ForwardedEnvelope::new(submission, now));
+            self.send_forward(&admitted.submission, conditions, outbox);
+            self.forwarded
+                .push(ForwardedEnvelope::new(admitted, backlog_answer_count, now));
         }
     }
 
@@ -267,12 +278,12 @@ impl Watcher {
         outbox: &mut Outbox,
     ) -> bool {
         let now = outbox.now.monotonic;
-        let client = watch.submission.envelope.get_client();
+        let client = watch.admitted.submission.envelope.get_client();
         if watch.lateness.is_none()
             && let Some(lateness) = watch.find_lateness(conditions.lateness_limit)
         {
             // Only an envelope that the primary had to order is evidence. Most never get here, and need no verification.
-            if !self.verify_submission(&mut watch.submission, conditions.view) {
+            if !self.verify_submission(&mut watch.admitted.submission, conditions.view) {
                 return false;
             }
             watch.lateness = Some(lateness);
@@ -293,11 +304,18 @@ impl Watcher {
             {
                 evidence.note_answer(watch.lateness.is_some(), now);
             }
+            if !watch.is_ordered {
+                self.waiting[watch.admitted.account.firm.to_index()].push_back(Waiting {
+                    admitted: watch.admitted.clone(),
+                    received_at: now,
+                    backlog_answer_count: watch.backlog_answer_count + 1,
+                });
+            }
             return false;
         }
 
         if watch.is_censored(conditions.censorship_timeout, conditions.excuse) {
-            if self.verify_submission(&mut watch.submission, conditions.view) {
+            if self.verify_submission(&mut watch.admitted.submission, conditions.view) {
                 *suspicion = Some(Suspicion::Censorship);
             }
             return false;
@@ -306,7 +324,7 @@ impl Watcher {
         if now - watch.sent_at >= conditions.censorship_timeout / 2
             && !std::mem::replace(&mut watch.is_repeated, true)
         {
-            self.send_forward(&watch.submission, conditions, outbox);
+            self.send_forward(&watch.admitted.submission, conditions, outbox);
         }
         true
     }
@@ -326,7 +344,7 @@ impl Watcher {
 
         let evidence = self
             .evidence
-            .entry(watch.submission.envelope.get_client())
+            .entry(watch.admitted.submission.envelope.get_client())
             .or_default();
         evidence.note_late(watch.sent_at, now);
         evidence.is_conclusive(now, evidence_duration)
