@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use kestrel_protocol::client::{Client, ClientOptions, Event, ReplicaSet, RequestTrace, Tuning};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
@@ -16,10 +17,11 @@ use kestrel_protocol::message::client::{Overload, ToReplica};
 use kestrel_transport::{ConfigurationFollower, ConfigurationSource, Poller, RemoteAddress};
 use mio::{Events, Token};
 
-use crate::connection::{Connection, Context, TOKENS_PER_CONNECTION};
+use crate::connection::{Connection, Context, FRAMES_PER_ROUND_MAX, TOKENS_PER_CONNECTION};
 use crate::dial_limiter::DialLimiter;
 use crate::endpoints::{Endpoints, ResolvedEndpoints};
 use crate::failover::ROUTE_COUNT_MAX;
+use crate::shared_links::SharedLinks;
 
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
 const TIMER_TOKEN: Token = Token(usize::MAX - 2);
@@ -41,12 +43,14 @@ impl Waker {
 struct Slot {
     connection: Connection,
     is_ready: bool,
+    /// The slot is in `Driver::sharing_slots`.
+    is_sharing: bool,
     /// The slot's entry in `Driver::deadlines`. Its other entries there are obsolete.
     deadline: Option<Instant>,
 }
 
-/// Runs any number of clients on the caller's thread, each with its own links. A round costs time only for the clients
-/// that have input or a deadline.
+/// Runs any number of clients on the caller's thread, each with its own links, except that those whose relays fail share
+/// their direct links. A round costs time only for the clients that have input or a deadline.
 ///
 /// ```no_run
 /// use std::time::Duration;
@@ -85,6 +89,10 @@ pub struct Driver {
     /// It has room for all links. Otherwise each round would send for all keys, and read for only some of them.
     events: Events,
     dial_limiter: DialLimiter,
+    /// They exist while `sharing_slots` is not empty.
+    shared_links: Option<SharedLinks>,
+    /// The indexes of the slots that have a route on `shared_links`.
+    sharing_slots: HashMap<ClientId, Vec<usize>>,
     waker: Waker,
     follower: ConfigurationFollower,
     start_time: Instant,
@@ -119,6 +127,8 @@ impl Driver {
             poller,
             events: Events::with_capacity(EVENT_CAPACITY_MIN),
             dial_limiter: DialLimiter::default(),
+            shared_links: None,
+            sharing_slots: HashMap::default(),
             start_time: Instant::now(),
             slots: Vec::new(),
             ready: Vec::new(),
@@ -149,6 +159,7 @@ impl Driver {
         self.slots.push(Slot {
             connection,
             is_ready: false,
+            is_sharing: false,
             deadline: None,
         });
         let link_count =
@@ -251,6 +262,9 @@ impl Driver {
         if let Some((client_deadline, _)) = self.get_next_deadline() {
             deadline = deadline.min(client_deadline);
         }
+        if let Some(links) = &mut self.shared_links {
+            deadline = deadline.min(links.get_deadline(Instant::now()).unwrap_or(deadline));
+        }
         self.poller.wait(&mut self.events, deadline)?;
         for event in &self.events {
             let index = event.token().0 / TOKENS_PER_CONNECTION;
@@ -259,6 +273,8 @@ impl Driver {
                 if !std::mem::replace(&mut slot.is_ready, true) {
                     self.ready.push(index);
                 }
+            } else if let Some(links) = &mut self.shared_links {
+                links.handle_event(event);
             }
         }
         let now = Instant::now();
@@ -316,6 +332,70 @@ impl Driver {
         None
     }
 
+    /// Moves the input of the shared links to the inboxes of their clients, and marks those ready.
+    fn read_shared_links(&mut self) {
+        let Some(links) = &mut self.shared_links else {
+            return;
+        };
+        let (now, cluster) = (Instant::now(), &self.endpoints.cluster);
+        links.connect_links(cluster, self.poller.get_registry(), now);
+        if std::mem::take(&mut links.may_be_outdated)
+            && let Some(&client) = self.sharing_slots.keys().next()
+        {
+            self.follower
+                .request_update(self.endpoints.get_relays(client), now);
+        }
+
+        for replica in (0..cluster.get_replica_count() as u16).map(ReplicaId) {
+            links.receive_frames(replica, now, |client, header, frame| {
+                let mut has_capacity = true;
+                for &index in self.sharing_slots.get(&client).into_iter().flatten() {
+                    let slot = &mut self.slots[index];
+                    let route = slot.connection.find_shared_route();
+                    if let Some(queues) = route.and_then(|route| route.shared_queues.as_mut()) {
+                        let inbox = &mut queues.inboxes[replica.to_index()];
+                        inbox.push_back((header, frame.to_vec()));
+                        has_capacity &= inbox.len() < FRAMES_PER_ROUND_MAX;
+                    }
+                    if !std::mem::replace(&mut slot.is_ready, true) {
+                        self.ready.push(index);
+                    }
+                }
+                has_capacity
+            });
+        }
+        if std::mem::take(&mut links.has_changed) {
+            self.mark_all_ready();
+        }
+    }
+
+    /// Queues the output of slot `index` on the shared links. Returns whether the slot has just begun to share them.
+    fn write_shared_links(&mut self, index: usize) -> bool {
+        let slot = &mut self.slots[index];
+        let client = slot.connection.client.get_id();
+        let route = slot.connection.find_shared_route();
+        let queues = route.and_then(|route| route.shared_queues.as_mut());
+        let was_sharing = std::mem::replace(&mut slot.is_sharing, queues.is_some());
+        if let Some(queues) = queues {
+            let links = self
+                .shared_links
+                .get_or_insert_with(|| SharedLinks::new(&self.endpoints));
+            for (recipients, frame) in queues.outbox.drain(..) {
+                links.send_frame(recipients, &frame);
+            }
+        }
+
+        if slot.is_sharing != was_sharing {
+            let indexes = self.sharing_slots.entry(client).or_default();
+            indexes.retain(|other_index| *other_index != index);
+            indexes.extend(slot.is_sharing.then_some(index));
+            if indexes.is_empty() {
+                self.sharing_slots.remove(&client);
+            }
+        }
+        slot.is_sharing && !was_sharing
+    }
+
     /// Returns whether it delivered an event.
     fn service_ready(&mut self, handle_event: &mut dyn FnMut(usize, Event<'_>)) -> bool {
         if self.follower.take_change().is_some() {
@@ -324,11 +404,14 @@ impl Driver {
 
         let mut has_delivered = false;
         self.dial_limiter.begin_round();
-        for index in self.ready.drain(..) {
+        self.read_shared_links();
+        let mut ready = std::mem::take(&mut self.ready);
+        for index in ready.drain(..) {
+            let now = Instant::now();
             let mut context = Context {
                 endpoints: &self.endpoints,
                 registry: self.poller.get_registry(),
-                now: Instant::now(),
+                now,
                 start_time: self.start_time,
                 dial_limiter: &mut self.dial_limiter,
                 buffer: &mut self.buffer,
@@ -336,7 +419,12 @@ impl Driver {
             };
             let slot = &mut self.slots[index];
             slot.is_ready = false;
-            let deadline = slot.connection.service(&mut context, &mut |event| {
+            if let Some(links) = &self.shared_links
+                && let Some(route) = slot.connection.find_shared_route()
+            {
+                route.update_link_ids(&links.link_ids, now);
+            }
+            let mut deadline = slot.connection.service(&mut context, &mut |event| {
                 has_delivered = true;
                 handle_event(index, event);
             });
@@ -345,11 +433,19 @@ impl Driver {
                 self.follower.request_update(relays, context.now);
             }
             self.traces.extend(slot.connection.client.drain_traces());
-            if deadline != slot.deadline {
-                slot.deadline = deadline;
+            if self.write_shared_links(index) {
+                deadline = Some(now);
+            }
+            if std::mem::replace(&mut self.slots[index].deadline, deadline) != deadline {
                 self.deadlines
                     .extend(deadline.map(|deadline| Reverse((deadline, index))));
             }
+        }
+        self.ready = ready;
+
+        self.shared_links.take_if(|_| self.sharing_slots.is_empty());
+        if let Some(links) = &mut self.shared_links {
+            links.flush_links(Instant::now());
         }
         if self.dial_limiter.take_recovery_flag() {
             self.mark_all_ready();

@@ -50,7 +50,7 @@ pub struct Failover {
     earlier_probe_count: u32,
     route_start_time: Instant,
     /// The active route counts as stalled until then.
-    stream_stall_end: Instant,
+    stall_end: Instant,
     /// From then on, the home relay is a candidate also while the active route works. It is `None` at home.
     return_time: Option<Instant>,
     return_delay: Duration,
@@ -67,7 +67,7 @@ impl Failover {
             has_dialed_all: false,
             earlier_probe_count: 0,
             route_start_time: now,
-            stream_stall_end: now,
+            stall_end: now,
             return_time: None,
             return_delay: RETURN_DELAY_MIN,
         }
@@ -75,7 +75,16 @@ impl Failover {
 
     pub fn note_stream_stall(&mut self, now: Instant) {
         if now >= self.route_start_time + STREAM_STALL_DURATION {
-            self.stream_stall_end = now + STREAM_STALL_DURATION;
+            self.stall_end = now + STREAM_STALL_DURATION;
+        }
+    }
+
+    /// Call it after the client has handled the candidates' input. A view that they announce resets its probe count,
+    /// which is no evidence that the active route works.
+    pub fn note_candidate_input(&mut self, probe_counts: [u32; 2], now: Instant) {
+        let [previous_count, current_count] = probe_counts;
+        if self.health == RouteHealth::Unusable && current_count < previous_count {
+            self.stall_end = now + STREAM_STALL_DURATION;
         }
     }
 
@@ -85,7 +94,7 @@ impl Failover {
         self.earlier_probe_count = self.earlier_probe_count.min(probe_count);
         self.health = if route.has_failed
             || probe_count - self.earlier_probe_count >= STALL_PROBE_COUNT
-            || now < self.stream_stall_end
+            || now < self.stall_end
         {
             RouteHealth::Unusable
         } else if probe_count > 0 {
@@ -215,7 +224,7 @@ impl Failover {
             };
         }
         self.earlier_probe_count = client.get_unanswered_probe_count();
-        (self.route_start_time, self.stream_stall_end) = (now, now);
+        (self.route_start_time, self.stall_end) = (now, now);
         self.schedule_return(&replacement, now);
         self.assess_route(client, &replacement, now);
         Some(replacement)

@@ -30,6 +30,7 @@ mod response;
 mod results;
 mod route;
 mod session;
+mod shared_links;
 mod status;
 mod stream;
 mod subscriptions;

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_client::{Acknowledgement, ClientId, Driver, Endpoints, Tuning};
+use kestrel_client::{Acknowledgement, ClientId, Driver, Endpoints, Event, SessionId, Tuning};
 use kestrel_relay::RelayStatistics;
 
 use crate::fixture::{Fixture, REPLICA_COUNT, TIMEOUT};
@@ -36,13 +36,15 @@ fn copy_after_delay(source: &TcpStream, destination: &TcpStream) {
     });
 }
 
-/// Forwards each connection to `target` after [`HANDSHAKE_DELAY`].
-fn start_slow_proxy(target: String) -> RelayThread {
+/// Forwards the first `connection_count` connections to `target`, each after [`HANDSHAKE_DELAY`].
+fn start_slow_proxy(target: String, mut connection_count: usize) -> RelayThread {
     let (listeners, addresses) = bind_listeners(1);
     RelayThread::spawn(addresses[0], move || {
-        while let Ok((downstream, _)) = listeners[0].accept()
+        while connection_count > 0
+            && let Ok((downstream, _)) = listeners[0].accept()
             && let Ok(upstream) = TcpStream::connect(&target)
         {
+            connection_count -= 1;
             copy_after_delay(&downstream, &upstream);
             copy_after_delay(&upstream, &downstream);
         }
@@ -73,7 +75,7 @@ fn slow_direct_handshakes_finish_while_all_relays_hang() {
     let (_listeners, relays) = bind_listeners(4);
     let mut endpoints = create_endpoints(&fixture, &relays);
     let targets = endpoints.replicas.iter().map(ToString::to_string);
-    let proxies = Vec::from_iter(targets.map(start_slow_proxy));
+    let proxies = Vec::from_iter(targets.map(|target| start_slow_proxy(target, usize::MAX)));
     endpoints.replicas = proxies.iter().map(|proxy| proxy.address.into()).collect();
 
     assert_eq!(trade_after_failover(&fixture, endpoints), None);
@@ -83,7 +85,7 @@ fn slow_direct_handshakes_finish_while_all_relays_hang() {
 fn client_without_direct_access_finds_the_only_working_relay_although_it_is_slow() {
     let fixture = Fixture::start(|_| {});
     let relay = start_relay(&fixture, None);
-    let proxy = start_slow_proxy(relay.address.to_string());
+    let proxy = start_slow_proxy(relay.address.to_string(), usize::MAX);
     let (_relay_listeners, mut relays) = bind_listeners(3);
     relays.push(proxy.address);
     let (_replica_listeners, replicas) = bind_listeners(REPLICA_COUNT.into());
@@ -95,24 +97,16 @@ fn client_without_direct_access_finds_the_only_working_relay_although_it_is_slow
 
 /// A poll that started the handshakes of all keys would serve no key meanwhile, and could outlast their timeout.
 #[test]
-fn driver_with_many_keys_spreads_its_handshakes_and_only_probes_hung_relays() {
+fn driver_with_many_keys_spreads_its_handshakes() {
     const KEY_COUNT: usize = 640;
     kestrel_transport::raise_descriptor_limit().unwrap();
     let fixture = Fixture::start(|_| {});
-    let (relay_listeners, relays) = bind_listeners(1);
     let (replica_listeners, replicas) = bind_listeners(REPLICA_COUNT.into());
-    let mut endpoints = create_endpoints(&fixture, &relays);
+    let mut endpoints = create_endpoints(&fixture, &[]);
     endpoints.replicas = replicas.into_iter().map(Into::into).collect();
     let mut driver = Driver::new(endpoints).unwrap();
-    let tuning = Tuning {
-        timeout_min: Duration::from_micros(1),
-        ..Tuning::default()
-    };
     for _ in 0..KEY_COUNT {
-        let index = driver.add_client(ClientId(0), load_key(&fixture), tuning);
-        driver
-            .get_client(index)
-            .open_session(SESSION, Acknowledgement::OnDelivery);
+        driver.add_client(ClientId(0), load_key(&fixture), Tuning::default());
     }
 
     let deadline = Instant::now() + TIMEOUT;
@@ -125,6 +119,36 @@ fn driver_with_many_keys_spreads_its_handshakes_and_only_probes_hung_relays() {
         counts_per_poll.insert(streams.len() - previous_count);
     }
     assert!(counts_per_poll.last() <= Some(&512), "{counts_per_poll:?}");
+}
+
+#[test]
+fn keys_of_one_driver_share_their_direct_links_and_only_probe_a_hung_relay() {
+    const KEY_COUNT: usize = 128;
+    let fixture = Fixture::start(|_| {});
+    let (relay_listeners, relays) = bind_listeners(1);
+    let mut endpoints = create_endpoints(&fixture, &relays);
+    let targets = endpoints.replicas.iter().map(ToString::to_string);
+    let proxies = Vec::from_iter(targets.map(|target| start_slow_proxy(target, 1)));
+    endpoints.replicas = proxies.iter().map(|proxy| proxy.address.into()).collect();
+    let mut driver = Driver::new(endpoints).unwrap();
+    for session in (0..KEY_COUNT as u32).map(SessionId) {
+        let index = driver.add_client(ClientId(0), load_key(&fixture), Tuning::default());
+        driver
+            .get_client(index)
+            .open_session(session, Acknowledgement::OnDelivery);
+    }
+
+    let deadline = Instant::now() + TIMEOUT;
+    let mut opened_count = 0;
+    while opened_count < KEY_COUNT {
+        assert!(Instant::now() < deadline, "{opened_count} sessions opened");
+        let count_opened = |_, event: Event<'_>| {
+            opened_count += usize::from(matches!(event, Event::Opened { .. }))
+        };
+        driver
+            .poll(Duration::from_millis(100), count_opened)
+            .unwrap();
+    }
     let relay_dial_count = relay_listeners[0].incoming().map_while(Result::ok).count();
     assert!(relay_dial_count < KEY_COUNT / 4, "{relay_dial_count}");
 }
