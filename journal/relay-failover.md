@@ -19,8 +19,18 @@ had failed over made them long, and the others got 8 dials per long round. Then 
 a round sent for every key but read at most 1,024 links, so each step of a handshake waited several rounds. The last two changes were
 measured only together.
 
-**What remains** is the processor time of 7,000 handshakes beside the traffic: half in the kernel, and a quarter in curve arithmetic. On half
-a core, 1,000 keys still miss the 7 s lease. Sharing seven direct links among a driver's keys, which the replicas allow, would remove it.
+**Shared links.** What remained was the processor time of 7,000 handshakes beside the traffic. So the keys of a driver that leave their
+relays share one link per replica. Keys without relays keep their own, so benchmarks of direct clients still measure separate links.
+These are alternating runs at load averages of 23 to 60.
+
+| Direct links | Longest request | Orders canceled |
+|---|---|---|
+| Per key | 4.3, 3.9, 13.2 s | 0, 0, 10,239 |
+| **Shared** | 1.9, 1.7, 2.5 s | 0, 0, 0 |
+
+The test of the shared links failed in six of eight runs, for an older cause. A replica announces its view after an attach, and a new view
+resets the client's probe count. The hung route then counted as working, and a candidate that had no quorum yet was closed. Such a reset
+no longer clears the stall. The runs above precede that change.
 
 ## E4: delayed acknowledgements filled the firm's quota
 
@@ -36,5 +46,5 @@ gateway each had a delay of 1 s of their own, which are gone.
 
 | Row | Test |
 |---|---|
-| D3 | `slow_direct_handshakes_finish_while_all_relays_hang`, `client_without_direct_access_finds_the_only_working_relay_although_it_is_slow`, `driver_with_many_keys_spreads_its_handshakes_and_only_probes_hung_relays` |
+| D3 | `slow_direct_handshakes_finish_while_all_relays_hang`, `client_without_direct_access_finds_the_only_working_relay_although_it_is_slow`, `driver_with_many_keys_spreads_its_handshakes`, `keys_of_one_driver_share_their_direct_links_and_only_probe_a_hung_relay` |
 | E4 | `delivered_results_are_released_before_another_process_is_refused`, `acknowledgements_of_idle_sessions_share_the_envelopes_of_other_sessions` |
