@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 
+use crate::account::{FirmAccount, KeyUsage};
 use crate::cluster::Cluster;
 use crate::crypto::PublicKey;
 use crate::directory::ClientDirectory;
@@ -24,6 +25,8 @@ const FRAME_COST: Duration = Duration::from_micros(50);
 const FRAME_BURST: Duration = Duration::from_millis(100);
 /// How long a client is refused after an invalid signature. Its MAC was valid, so no relay has altered it.
 const INVALID_SIGNATURE_PENALTY: Duration = Duration::from_secs(1);
+/// What each such penalty costs the client's firm, so that it cannot multiply them by its number of keys.
+const INVALID_SIGNATURE_FIRM_COST: Duration = Duration::from_millis(20);
 /// How long a client's envelopes are refused unverified after the primary has refused one.
 const THROTTLE_DURATION: Duration = Duration::from_millis(1);
 /// Admitted replays that a later refusal of the primary is attributed to: one `FRAME_BURST`.
@@ -167,6 +170,7 @@ impl From<Rejection> for Refusal {
 #[derive(Default)]
 struct ClientBudget {
     frames: PriorityBucket,
+    penalty_usage: KeyUsage,
     /// Indexed by `is_replay`: until this time, the primary is taken to refuse such an envelope for this cause.
     throttles: [Option<(Duration, Overload)>; 2],
     /// Admitted replays to which no refusal has been attributed.
@@ -209,6 +213,8 @@ pub struct Admission {
     identity: Identity,
     directory: ClientDirectory,
     budgets: HashMap<ClientId, ClientBudget>,
+    /// Indexed by firm.
+    penalty_accounts: Vec<FirmAccount<100>>,
     received_nonces: ReplayFilter,
     /// The latest view that the node has announced.
     view: Option<View>,
@@ -217,6 +223,7 @@ pub struct Admission {
 impl Admission {
     pub fn new(identity: Identity, directory: ClientDirectory) -> Self {
         Self {
+            penalty_accounts: vec![FirmAccount::default(); identity.cluster.get_replica_count()],
             identity,
             directory,
             budgets: HashMap::default(),
@@ -274,7 +281,13 @@ impl Admission {
         let is_replay = !self
             .received_nonces
             .insert(submission.envelope.get_header());
-        if let Err(cause) = budget.charge_envelope(now, is_replay) {
+        let account = &self.penalty_accounts[entry.profile.firm.to_index()];
+        let result = if account.has_credit(&budget.penalty_usage, Duration::ZERO, now) {
+            budget.charge_envelope(now, is_replay)
+        } else {
+            Err(Overload::EnvelopeRate)
+        };
+        if let Err(cause) = result {
             let answer = ToClient::RetryLater {
                 envelope_digest: submission.envelope.get_digest(),
                 cause,
@@ -313,7 +326,17 @@ impl Admission {
 
     /// Refuses the frames of a client that has sent an invalid signature.
     pub fn penalize_client(&mut self, client: ClientId, now: Duration) {
-        let frames = &mut self.budgets.entry(client).or_default().frames;
+        let ClientBudget {
+            frames,
+            penalty_usage,
+            ..
+        } = self.budgets.entry(client).or_default();
+        if frames.get_debt(now, false) < INVALID_SIGNATURE_PENALTY
+            && let Some(entry) = self.directory.get_entry(client)
+        {
+            let account = &mut self.penalty_accounts[entry.profile.firm.to_index()];
+            account.charge(penalty_usage, INVALID_SIGNATURE_FIRM_COST, now);
+        }
         frames.charge(
             now,
             (INVALID_SIGNATURE_PENALTY + FRAME_BURST).saturating_sub(frames.get_debt(now, false)),

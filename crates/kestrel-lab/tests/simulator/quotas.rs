@@ -339,3 +339,109 @@ fn backlog_of_cheap_requests_leaves_spare_capacity_and_deposes_nobody() {
         },
     );
 }
+
+#[test]
+fn quiet_key_is_not_refused_while_its_firm_is_over_its_quota() {
+    run_with_quota(60, |world| {
+        // Client 0 and every `replica_count`th after it belong to one firm.
+        let flooders = Vec::from_iter((0..60).step_by(world.get_node_count()).skip(1));
+        flooders
+            .iter()
+            .for_each(|client| world.exempt_client(*client));
+
+        for round in 0..20 {
+            let request = world.submit_request(0);
+            for step in 0..100 {
+                let flooder = ClientId(flooders[step % flooders.len()] as u32);
+                send_envelope(world, flooder, world.get_primary(), create_filler());
+                world.run_for(to_duration(2))?;
+                assert!(
+                    step < 5 || world.get_completion(request).is_some(),
+                    "round {round}"
+                );
+            }
+        }
+        assert!(world.get_count(Counter::RefusedEnvelope) > 1000);
+        Ok(())
+    });
+}
+
+/// Offers 10,000 small envelopes per second from 20 keys of one firm, with invalid MACs for `backup_count` backups, and
+/// returns the share that is ordered.
+fn measure_share_with_invalid_macs(
+    world: &mut World,
+    backup_count: usize,
+) -> Result<f64, Violation> {
+    const KEY_COUNT: usize = 20;
+
+    let body = encode_request(1, Action::Acknowledge);
+    let offered_bytes = Cell::new(0);
+    let ordered_bytes = measure_ordered_bytes(world, |world, step| {
+        for index in 0..KEY_COUNT {
+            let client = ClientId((1 + index * world.get_node_count()) as u32);
+            let mut submission = create_submission(world, client, step as u64, body.clone());
+            for offset in 1..=backup_count {
+                submission.macs[get_backup(world, offset)] = Default::default();
+            }
+            offered_bytes.update(|byte_count| byte_count + submission.envelope.get_size());
+            send_submission(world, world.get_primary(), submission);
+        }
+    })?;
+    Ok(ordered_bytes as f64 / offered_bytes.get() as f64)
+}
+
+fn run_with_many_keys(scenario: impl Fn(&mut World) -> CheckResult) {
+    run_configured_scenario(
+        |configuration| {
+            configuration.limits = Limits::default();
+            configuration.log_quota = 8 << 20;
+            configuration.client_count = 140;
+        },
+        |world| {
+            (1..140).for_each(|client| world.exempt_client(client));
+            scenario(world)
+        },
+    );
+}
+
+#[test]
+fn firm_pays_for_the_signatures_that_its_invalid_macs_make_the_backups_verify() {
+    run_with_many_keys(|world| {
+        let share =
+            measure_share_with_invalid_macs(world, world.get_cluster().get_fault_limit() + 1)?;
+        assert!((0.05..0.2).contains(&share), "{share}");
+        Ok(())
+    });
+}
+
+#[test]
+fn reports_of_invalid_macs_from_at_most_f_backups_cost_a_firm_nothing() {
+    run_with_many_keys(|world| {
+        let share = measure_share_with_invalid_macs(world, world.get_cluster().get_fault_limit())?;
+        assert!(share > 0.99, "{share}");
+        Ok(())
+    });
+}
+
+#[test]
+fn backup_that_forwards_envelopes_with_altered_macs_costs_their_client_nothing() {
+    run_with_many_keys(|world| {
+        let backup = get_backup(world, 1);
+        world.mark_faulty(backup);
+        measure_ordered_bytes(world, |world, step| {
+            let body = encode_request(1, Action::Acknowledge);
+            let mut submission = create_submission(world, ClientId(0), step as u64, body);
+            submission.macs.fill(Default::default());
+            world.inject_packet(Packet {
+                source: Endpoint::Node(backup),
+                target: Endpoint::Node(world.get_primary()),
+                payload: Payload::Peer(PeerMessage::Forward {
+                    submission,
+                    checked_sequence: Default::default(),
+                }),
+            });
+        })?;
+        assert_eq!(world.get_count(Counter::RefusedEnvelope), 0);
+        Ok(())
+    });
+}

@@ -54,6 +54,11 @@ pub fn send_envelope(world: &mut World, client: ClientId, node: usize, body: Vec
     let first_nonce = NonceGenerator::default().generate_nonce(world.get_view(), 0);
     let nonce = first_nonce + world.get_time().as_nanos() as u64 + node as u64;
     let submission = create_submission(world, client, nonce, body);
+    send_submission(world, node, submission);
+}
+
+/// Sends `submission` to `node`, over the link of client 1.
+pub fn send_submission(world: &mut World, node: usize, submission: Submission) {
     world.inject_packet(Packet {
         source: Endpoint::Client(1),
         target: Endpoint::Node(node),

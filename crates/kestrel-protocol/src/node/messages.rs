@@ -8,10 +8,13 @@ use super::proposer::Forward;
 use super::transfer::Transfer;
 use super::{Node, Rejection};
 use crate::checkpoint::StableCheckpoint;
+use crate::client::ReplicaSet;
 use crate::effect::Event;
-use crate::ids::{ReplicaId, View};
+use crate::ids::{ClientId, ReplicaId, View};
 use crate::message::consensus::{Order, ViewChange, Vote};
-use crate::message::peer::{History, LatestMessages, PeerMessage, Progress, StartupAnswer};
+use crate::message::peer::{
+    History, INVALID_MAC_CLIENT_COUNT_MAX, LatestMessages, PeerMessage, Progress, StartupAnswer,
+};
 use crate::signed::Signed;
 
 fn check_signer<T>(sender: ReplicaId, message: &Signed<T>) -> Result<(), Rejection> {
@@ -88,6 +91,10 @@ impl Node {
                 submission,
                 checked_sequence,
             })?,
+
+            PeerMessage::InvalidMacs(envelope_counts) => {
+                self.handle_invalid_macs(sender, envelope_counts)?
+            }
 
             PeerMessage::ConfigurationVote(vote) => {
                 check_signer(sender, &vote)?;
@@ -224,6 +231,35 @@ impl Node {
             &self.ordered,
             self.outbox.now.monotonic,
         )
+    }
+
+    fn handle_invalid_macs(
+        &mut self,
+        sender: ReplicaId,
+        mut envelope_counts: Vec<(ClientId, u16)>,
+    ) -> Result<(), Rejection> {
+        if !self.consensus.is_primary() {
+            return Err(Rejection::WrongSender);
+        }
+        let now = self.outbox.now.monotonic;
+        self.peers.charge_request(sender, now)?;
+        envelope_counts.truncate(INVALID_MAC_CLIENT_COUNT_MAX);
+
+        let mut unavailable = ReplicaSet::default();
+        for peer in self.identity.iter_peers() {
+            if !self.detector.is_available(peer, self.observe()) {
+                unavailable.insert(peer);
+            }
+        }
+        self.proposer.handle_invalid_macs(
+            sender,
+            &envelope_counts,
+            unavailable,
+            &self.identity.cluster,
+            &self.directory,
+            now,
+        );
+        Ok(())
     }
 
     fn handle_report(

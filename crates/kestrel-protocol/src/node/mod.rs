@@ -6,7 +6,7 @@
 //! | Part | Job |
 //! |---|---|
 //! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change and the gate |
-//! | `proposer`, `queue`, `quota` | Admits envelopes at the primary, and shares the log fairly |
+//! | `proposer`, `queue`, `quota`, `mac_reports` | Admits envelopes at the primary, and shares the log fairly |
 //! | `pacing`, `fast_path`, `headroom` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
 //! | `fetch`, `transfer`, `startup`, `checkpoint` | Bring the replica up to date |
@@ -25,6 +25,7 @@ mod handover;
 mod headroom;
 mod health;
 mod heartbeat;
+mod mac_reports;
 mod messages;
 mod ordered;
 mod outbox;
@@ -385,6 +386,11 @@ impl Node {
             unexecuted_bytes: self.consensus.get_chain().get_unexecuted_bytes(),
             ledger_bytes: self.outbox.get_ledger_bytes(),
         }
+    }
+
+    /// Returns the smoothed round trip to a quorum.
+    pub fn get_round_trip(&self) -> Duration {
+        self.peers.get_round_trip()
     }
 
     pub fn get_primary(&self) -> ReplicaId {

@@ -1,4 +1,4 @@
-//! The quotas of log bytes per second (rule F5).
+//! The account that each firm's envelopes, replies and invalid MACs are charged to (rule F5).
 
 use std::time::Duration;
 
@@ -6,54 +6,98 @@ use foldhash::HashMap;
 
 use super::ordered::OrderedEnvelope;
 use super::watch::FORWARD_BYTES_PER_SECOND;
+use crate::account::{FirmAccount, KeyUsage};
 use crate::admission::{AdmittedSubmission, LogAccount};
 use crate::cluster::Cluster;
 use crate::directory::ClientDirectory;
 use crate::ids::{ClientId, Timestamp};
 use crate::token_bucket::{PriorityBucket, TokenBucket, compute_byte_cost};
 
+type LogBudget = FirmAccount<1000>;
+
 /// A client or a firm may use this much of its quota at once.
-const BURST: Duration = Duration::from_secs(1);
+const BURST: Duration = LogBudget::BURST;
+/// What an envelope with invalid MACs costs its firm. The backups then verify at most 1,000 of its signatures per second.
+const INVALID_MAC_COST: Duration = Duration::from_millis(1);
+/// It costs its key this multiple, so that one faulty key leaves its firm's other keys most of the account.
+const INVALID_MAC_KEY_FACTOR: u32 = 10;
 
 /// A short request can have a result of a kilobyte. So this many bytes of a large reply count as one of the log.
 const REPLY_BYTES_PER_LOG_BYTE: usize = 8;
 /// A smaller reply is not charged, which keeps the common case free of work per client.
 pub(super) const CHARGED_REPLY_BYTES_MIN: usize = 1 << 10;
-/// Replies are charged as if a client's quota were at most this. A replica sends it no more than that allows.
+/// Replies are charged as if a quota were at most this. A replica sends a firm no more than that allows.
 const REPLY_QUOTA_MAX: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Default)]
+struct ClientBudget {
+    bucket: PriorityBucket,
+    usage: KeyUsage,
+}
 
 /// The use of the quotas in one view.
 pub(super) struct LogQuotas {
-    clients: HashMap<ClientId, PriorityBucket>,
-    firms: Vec<PriorityBucket>,
+    clients: HashMap<ClientId, ClientBudget>,
+    firms: Vec<LogBudget>,
 }
 
 impl LogQuotas {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             clients: HashMap::default(),
-            firms: vec![PriorityBucket::default(); cluster.get_replica_count()],
+            firms: vec![LogBudget::default(); cluster.get_replica_count()],
         }
     }
 
     fn clear(&mut self) {
         self.clients.clear();
-        self.firms.fill(PriorityBucket::default());
+        self.firms.fill(LogBudget::default());
     }
 
-    pub fn has_credit(&self, client: ClientId, account: &LogAccount, now: Duration) -> bool {
-        self.get_firm_debt(account, now) < BURST
-            && self
-                .clients
-                .get(&client)
-                .is_none_or(|bucket| bucket.get_debt(now, account.is_replay) < BURST)
+    pub fn has_credit(&self, admitted: &AdmittedSubmission, now: Duration) -> bool {
+        let budget = self
+            .clients
+            .get(&admitted.get_client())
+            .copied()
+            .unwrap_or_default();
+        let account = &admitted.account;
+        budget.bucket.get_debt(now, account.is_replay) < BURST
+            && account
+                .firm_bytes_per_second
+                .is_none_or(|bytes_per_second| {
+                    let cost = compute_byte_cost(admitted.get_size(), bytes_per_second);
+                    let firm = &self.firms[account.firm.to_index()];
+                    if account.is_replay {
+                        firm.has_replay_credit(now)
+                    } else {
+                        firm.has_credit(&budget.usage, cost, now)
+                    }
+                })
     }
 
-    /// Returns the time in which the firm's quota pays for what it has used.
-    fn get_firm_debt(&self, account: &LogAccount, now: Duration) -> Duration {
-        account.firm_bytes_per_second.map_or(Duration::ZERO, |_| {
-            self.firms[account.firm.to_index()].get_debt(now, account.is_replay)
-        })
+    /// Charges the client and its firm what `compute_cost` returns for their bytes per second.
+    fn charge_cost(
+        &mut self,
+        client: ClientId,
+        account: &LogAccount,
+        compute_cost: impl Fn(u64) -> Duration,
+        now: Duration,
+    ) -> &mut ClientBudget {
+        let budget = self.clients.entry(client).or_default();
+        budget.bucket.charge(
+            now,
+            compute_cost(account.client_bytes_per_second),
+            account.is_replay,
+        );
+        if let Some(cost) = account.firm_bytes_per_second.map(compute_cost) {
+            let firm = &mut self.firms[account.firm.to_index()];
+            if account.is_replay {
+                firm.charge_replay(cost, now);
+            } else {
+                firm.charge(&mut budget.usage, cost, now);
+            }
+        }
+        budget
     }
 
     pub fn charge(
@@ -63,19 +107,12 @@ impl LogQuotas {
         byte_count: usize,
         now: Duration,
     ) {
-        let bucket = self.clients.entry(client).or_default();
-        bucket.charge(
+        self.charge_cost(
+            client,
+            account,
+            |quota| compute_byte_cost(byte_count, quota),
             now,
-            compute_byte_cost(byte_count, account.client_bytes_per_second),
-            account.is_replay,
         );
-        if let Some(firm_bytes_per_second) = account.firm_bytes_per_second {
-            self.firms[account.firm.to_index()].charge(
-                now,
-                compute_byte_cost(byte_count, firm_bytes_per_second),
-                account.is_replay,
-            );
-        }
     }
 
     pub fn charge_reply(
@@ -85,16 +122,23 @@ impl LogQuotas {
         reply_bytes: usize,
         now: Duration,
     ) {
-        let account = LogAccount {
-            client_bytes_per_second: account.client_bytes_per_second.min(REPLY_QUOTA_MAX),
-            ..*account
-        };
-        self.charge(
-            client,
-            &account,
-            reply_bytes / REPLY_BYTES_PER_LOG_BYTE,
-            now,
-        );
+        let byte_count = reply_bytes / REPLY_BYTES_PER_LOG_BYTE;
+        let compute_cost = |quota: u64| compute_byte_cost(byte_count, quota.min(REPLY_QUOTA_MAX));
+        self.charge_cost(client, account, compute_cost, now);
+    }
+
+    pub fn charge_invalid_macs(
+        &mut self,
+        client: ClientId,
+        account: &LogAccount,
+        envelope_count: u32,
+        now: Duration,
+    ) {
+        let cost = envelope_count * INVALID_MAC_COST;
+        let budget = self.charge_cost(client, account, |_| cost, now);
+        budget
+            .bucket
+            .charge(now, (INVALID_MAC_KEY_FACTOR - 1) * cost, false);
     }
 }
 
@@ -125,8 +169,7 @@ impl QuotaAuditor {
     /// Returns whether the envelope is worth watching. A forward must not carry a client or a firm past its quota.
     pub fn has_credit(&self, admitted: &AdmittedSubmission, now: Timestamp) -> bool {
         let now = Duration::from_micros(now.max(self.latest_timestamp).0);
-        self.quotas
-            .has_credit(admitted.get_client(), &admitted.account, now)
+        self.quotas.has_credit(admitted, now)
     }
 
     pub fn charge_reply(&mut self, client: ClientId, account: &LogAccount, reply_bytes: usize) {

@@ -14,11 +14,12 @@ use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{Attach, AttachError, ReplyHeader, RouteId};
-use kestrel_protocol::token_bucket::TokenBucket;
+
 use kestrel_stream::LinkId;
 use kestrel_transport::{ConnectionOwner, Link, LinkLimits};
 use mio::{Registry, Token};
 
+use super::budget::{ClientUsage, OutputBudgets};
 use crate::mailbox::WAKE_TOKEN;
 use crate::metrics::Metrics;
 
@@ -66,7 +67,7 @@ pub struct AttachedClient {
     key: PublicKey,
     pub mac_key: MacKey,
     /// The bytes of the client's messages, over all its links.
-    pub(super) byte_budget: TokenBucket,
+    pub(super) usage: ClientUsage,
     pub(super) links: Vec<(Token, RouteId)>,
 }
 
@@ -79,6 +80,7 @@ pub struct Connections {
     pub admission: Admission,
     pub links: HashMap<Token, Connection>,
     pub(super) clients: HashMap<ClientId, AttachedClient>,
+    pub(super) budgets: OutputBudgets,
     /// The links with frames to flush, and the size of those frames.
     pub(super) unflushed: Vec<Token>,
     pub(super) unflushed_bytes: usize,
@@ -123,6 +125,7 @@ impl Connections {
             admission: Admission::new(identity.clone(), directory.clone()),
             links: HashMap::default(),
             clients: HashMap::default(),
+            budgets: OutputBudgets::default(),
             unflushed: Vec::new(),
             unflushed_bytes: 0,
             blocked: BTreeSet::new(),
@@ -187,7 +190,7 @@ impl Connections {
         let create_client = || AttachedClient {
             key: profile.key,
             mac_key,
-            byte_budget: TokenBucket::default(),
+            usage: ClientUsage::new(profile.firm),
             links: Vec::new(),
         };
         let attached = self
@@ -261,9 +264,7 @@ impl Connections {
             self.close(token, &"no client has attached");
         }
 
-        // A used budget outlives the attachment, so that reconnecting does not refill it.
-        self.clients.retain(|_, attached| {
-            !attached.links.is_empty() || !attached.byte_budget.get_debt(now).is_zero()
-        });
+        self.clients
+            .retain(|_, attached| !attached.links.is_empty());
     }
 }

@@ -7,19 +7,14 @@ use kestrel_protocol::codec;
 use kestrel_protocol::effect::ClientMessages;
 use kestrel_protocol::ids::{ClientId, View};
 use kestrel_protocol::message::client::{FromReplica, ReplyHeader, ToClient};
-use kestrel_protocol::token_bucket::compute_byte_cost;
+
 use kestrel_protocol::trace::Stage;
 use mio::Token;
 
+use super::budget::{TrafficClass, select_links_to_close};
 use super::connections::Connections;
 
-/// The rate and the burst at which one client's messages are copied to its links. Further copies are dropped. The
-/// replies to 2,000,000 requests/s take a quarter of it.
-const CLIENT_BYTES_PER_SECOND: u64 = 128 << 20;
-const CLIENT_BURST: Duration = Duration::from_millis(32);
-/// Unsent bytes on all links of one thread. Past this, the link with the largest backlog is closed.
-const UNSENT_BYTES_MAX: usize = 32 << 20;
-/// The links are flushed, and `UNSENT_BYTES_MAX` is enforced, at the latest when this much has been queued.
+/// The links are flushed, and their unsent bytes are limited, at the latest when this much has been queued.
 const UNFLUSHED_BYTES_MAX: usize = 4 << 20;
 
 impl Connections {
@@ -98,20 +93,29 @@ impl Connections {
         only_token: Option<Token>,
         now: Duration,
     ) {
+        let class = match frame {
+            FromReplica::Message {
+                message: ToClient::Stream(_),
+                ..
+            } => TrafficClass::Streams,
+            _ => TrafficClass::Answers,
+        };
         let attached = self.clients.get_mut(&client);
         let Some(attached) =
-            attached.filter(|attached| attached.byte_budget.get_debt(now) < CLIENT_BURST)
+            attached.filter(|attached| self.budgets.has_credit(&attached.usage, class, now))
         else {
             return;
         };
         self.frame.clear();
         codec::encode_into(frame, &mut self.frame);
-        let cost = compute_byte_cost(self.frame.len(), CLIENT_BYTES_PER_SECOND);
 
         let mut failures = Vec::new();
         let tokens = attached.links.iter().map(|(token, _)| *token);
         for token in tokens.filter(|token| only_token.is_none_or(|only| only == *token)) {
-            if !attached.byte_budget.try_charge(now, cost, CLIENT_BURST) {
+            if !self
+                .budgets
+                .try_charge(&mut attached.usage, class, self.frame.len(), now)
+            {
                 break;
             }
             let connection = self
@@ -197,13 +201,11 @@ impl Connections {
             .observe(started_at.elapsed().as_secs_f64());
 
         if has_backlog {
-            let backlogs = self
-                .blocked
-                .iter()
-                .map(|token| (self.links[token].link.get_unsent_bytes(), *token));
-            for token in
-                kestrel_transport::select_largest_backlogs(backlogs.collect(), UNSENT_BYTES_MAX)
-            {
+            let backlogs = self.blocked.iter().map(|token| {
+                let connection = &self.links[token];
+                (connection.link.get_unsent_bytes(), connection.firm, *token)
+            });
+            for token in select_links_to_close(backlogs.collect()) {
                 self.close(
                     token,
                     &"the links of this thread have exceeded their unsent bytes",

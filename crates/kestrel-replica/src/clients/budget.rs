@@ -1,0 +1,130 @@
+//! What one client thread sends to each firm, and holds for it.
+
+use std::time::Duration;
+
+use kestrel_protocol::account::{FirmAccount, KeyUsage};
+use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::token_bucket::compute_byte_cost;
+use mio::Token;
+
+/// The rate at which one firm's messages are copied to its links. Further copies are dropped. The replies to 2,000,000
+/// requests/s take a quarter of it.
+const FIRM_BYTES_PER_SECOND: u64 = 128 << 20;
+/// Unsent bytes on all links of one thread.
+const UNSENT_BYTES_MAX: usize = 32 << 20;
+
+/// A firm has a budget for each, so that its subscriptions never displace its replies.
+#[derive(Clone, Copy)]
+pub enum TrafficClass {
+    Answers,
+    Streams,
+}
+
+/// One client's part of [`OutputBudgets`].
+pub struct ClientUsage {
+    firm: ReplicaId,
+    by_class: [KeyUsage; 2],
+}
+
+impl ClientUsage {
+    pub fn new(firm: ReplicaId) -> Self {
+        Self {
+            firm,
+            by_class: Default::default(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct OutputBudgets([[FirmAccount<30>; 2]; REPLICA_COUNT_MAX]);
+
+impl OutputBudgets {
+    pub fn has_credit(&self, client: &ClientUsage, class: TrafficClass, now: Duration) -> bool {
+        let account = &self.0[client.firm.to_index()][class as usize];
+        account.has_credit(&client.by_class[class as usize], Duration::ZERO, now)
+    }
+
+    /// Charges one copy of `byte_count` bytes if `client` has credit, and returns whether it did.
+    pub fn try_charge(
+        &mut self,
+        client: &mut ClientUsage,
+        class: TrafficClass,
+        byte_count: usize,
+        now: Duration,
+    ) -> bool {
+        let cost = compute_byte_cost(byte_count, FIRM_BYTES_PER_SECOND);
+        let account = &mut self.0[client.firm.to_index()][class as usize];
+        account.try_charge(&mut client.by_class[class as usize], cost, now)
+    }
+}
+
+/// Takes the unsent bytes, the firm and the token of each link, and returns the links to close so that the others hold at
+/// most [`UNSENT_BYTES_MAX`]. Each is the largest of the firm that holds the most.
+pub fn select_links_to_close(mut backlogs: Vec<(usize, Option<ReplicaId>, Token)>) -> Vec<Token> {
+    let mut firms = vec![(0, Vec::new()); REPLICA_COUNT_MAX + 1];
+    backlogs.sort_unstable();
+    for (byte_count, firm, token) in backlogs {
+        let (firm_bytes, links) = &mut firms[firm.map_or(REPLICA_COUNT_MAX, ReplicaId::to_index)];
+        *firm_bytes += byte_count;
+        links.push((byte_count, token));
+    }
+
+    let mut tokens = Vec::new();
+    while firms
+        .iter()
+        .map(|(firm_bytes, _)| firm_bytes)
+        .sum::<usize>()
+        > UNSENT_BYTES_MAX
+        && let Some((firm_bytes, links)) =
+            firms.iter_mut().max_by_key(|(firm_bytes, _)| *firm_bytes)
+        && let Some((byte_count, token)) = links.pop()
+    {
+        *firm_bytes -= byte_count;
+        tokens.push(token);
+    }
+    tokens
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_keys_get_no_more_copies_than_one_and_displace_nobody() {
+        const REPLY_BYTES: usize = 500_000;
+        let mut budgets = OutputBudgets::default();
+        let mut keys = Vec::from_iter((0..32).map(|_| ClientUsage::new(ReplicaId(0))));
+        let (mut sibling, mut rival) = (
+            ClientUsage::new(ReplicaId(0)),
+            ClientUsage::new(ReplicaId(1)),
+        );
+
+        let mut copied_bytes = 0;
+        for now in (0..1000).step_by(10).map(Duration::from_millis) {
+            for key in &mut keys {
+                while budgets.try_charge(key, TrafficClass::Answers, REPLY_BYTES, now) {
+                    copied_bytes += REPLY_BYTES;
+                }
+            }
+            assert!(budgets.try_charge(&mut sibling, TrafficClass::Answers, 100, now));
+            assert!(budgets.try_charge(&mut rival, TrafficClass::Answers, REPLY_BYTES, now));
+        }
+        assert!(
+            (120 << 20..140 << 20).contains(&copied_bytes),
+            "{copied_bytes}"
+        );
+    }
+
+    #[test]
+    fn many_small_backlogs_of_one_firm_close_no_link_of_another() {
+        let mut backlogs =
+            Vec::from_iter((0..60).map(|index| (1 << 20, Some(ReplicaId(0)), Token(index))));
+        backlogs.push((2 << 20, Some(ReplicaId(1)), Token(60)));
+        let tokens = select_links_to_close(backlogs);
+        assert!(
+            tokens.len() == 30 && !tokens.contains(&Token(60)),
+            "{tokens:?}"
+        );
+    }
+}
