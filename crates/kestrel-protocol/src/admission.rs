@@ -86,7 +86,6 @@ pub struct AdmittedSubmission {
     pub(crate) view: View,
     pub(crate) submission: Submission,
     pub(crate) account: LogAccount,
-    pub(crate) lacks_fast_path: bool,
     pub(crate) trace: Option<AdmissionTimes>,
 }
 
@@ -307,7 +306,6 @@ impl Admission {
             view,
             submission,
             account: LogAccount::from_profile(&entry.profile, is_replay),
-            lacks_fast_path: hints.lacks_fast_path,
             trace,
         };
         unverified

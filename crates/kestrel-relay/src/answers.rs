@@ -25,10 +25,6 @@ const HELD_BYTES_MAX: usize = 32 << 20;
 /// for them at this rate, and is not read while it is further than the burst ahead of all but `f` others.
 const LARGE_FRAME_BYTES_PER_SECOND: u64 = 16 << 20;
 const LARGE_FRAME_BURST: Duration = Duration::from_secs(4);
-/// The weight of a new latency sample is the inverse of this.
-const LATENCY_SMOOTHING: u32 = 64;
-/// A longer latency is a stall, for which coalescing more does not help.
-const LATENCY_SAMPLE_MAX: Duration = Duration::from_millis(20);
 
 impl Relay {
     pub(crate) fn close_replica_link(
@@ -229,9 +225,10 @@ impl Relay {
             Ok(reply_count) => reply_count,
             Err(error) => return self.close_overflowed_link(token, &error, now),
         };
-        if let Some(submitted_at) = downstream.submitted_at.take_if(|_| reply_count > 0) {
-            let sample = (now - submitted_at).min(LATENCY_SAMPLE_MAX);
-            self.latency = (self.latency * (LATENCY_SMOOTHING - 1) + sample) / LATENCY_SMOOTHING;
+        if reply_count > 0
+            && let Some(write_index) = downstream.take_answered_write()
+        {
+            self.answered_write_index = self.answered_write_index.max(write_index);
         }
         self.statistics.frames_to_clients += frame_count + reply_count;
         if frame_count + reply_count > 0 && !mem::replace(&mut downstream.is_unflushed, true) {

@@ -1,5 +1,6 @@
 //! The link to one client, and the replies that are collected for it.
 
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use kestrel_protocol::client::{Path, ReplicaSet, Replies, ReplyGroup, ReplyLimits};
@@ -45,8 +46,9 @@ pub struct Downstream {
     pub attached: ReplicaSet,
     /// Replicas whose messages the client could not authenticate.
     pub distrusted: ReplicaSet,
-    /// When the oldest submission since the last completion arrived.
-    pub submitted_at: Option<Instant>,
+    /// The digests of the latest unanswered envelopes, oldest first, each with the index of its write to the primary.
+    submissions: VecDeque<(Digest, u64)>,
+    answered_write: Option<u64>,
     /// The link is in the relay's list of links to flush.
     pub is_unflushed: bool,
     /// Indexed by replica id: the bytes that have been queued since the link's backlog was last empty.
@@ -65,13 +67,25 @@ impl Downstream {
             pending_attaches: vec![None; cluster.get_replica_count()],
             attached: ReplicaSet::default(),
             distrusted: ReplicaSet::default(),
-            submitted_at: None,
+            submissions: VecDeque::new(),
+            answered_write: None,
             is_unflushed: false,
             unsent_bytes: vec![0; cluster.get_replica_count()],
             replies: Replies::new(cluster, REPLY_LIMITS),
             completed_rank: Rank::default(),
             traced: None,
         }
+    }
+
+    pub fn note_submission(&mut self, digest: Digest, write_index: u64) {
+        if self.submissions.len() == 32 {
+            self.submissions.pop_front();
+        }
+        self.submissions.push_back((digest, write_index));
+    }
+
+    pub fn take_answered_write(&mut self) -> Option<u64> {
+        self.answered_write.take()
     }
 
     /// Queues one of `replica`'s frames, and returns whether its share of the link allowed that.
@@ -131,6 +145,19 @@ impl Downstream {
             reply_count += 1;
             self.completed_rank = self.completed_rank.max(group.header.get_rank());
             self.deliver_trace(&group, now)?;
+            for (digest, _) in group.body.iter_envelopes() {
+                if let Some(index) = self
+                    .submissions
+                    .iter()
+                    .position(|(other, _)| *other == digest)
+                {
+                    self.answered_write = self
+                        .submissions
+                        .drain(..=index)
+                        .next_back()
+                        .map(|(_, write_index)| write_index);
+                }
+            }
 
             let ReplyGroup {
                 header,

@@ -17,6 +17,8 @@ pub struct Upstream {
     /// When the queued frames must be written.
     pub write_deadline: Option<Instant>,
     pub written_at: Instant,
+    /// The queued frames include an envelope for this replica as the primary.
+    pub has_submission: bool,
     /// The client links with a traced envelope among the queued frames.
     pub traced_tokens: Vec<Token>,
     /// The header of the replies that follow.
@@ -37,6 +39,7 @@ impl Upstream {
             dialer,
             write_deadline: None,
             written_at: now,
+            has_submission: false,
             traced_tokens: Vec::new(),
             reply_header: None,
             uncounted_bytes: 0,

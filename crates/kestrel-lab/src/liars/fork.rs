@@ -34,7 +34,6 @@ impl Fork {
                 batch: real,
                 macs,
                 traces,
-                expects_fast_path,
             }) => {
                 if !self.substitutes.contains_key(&real.get_point()) {
                     let mut content = BatchContent::clone(&real);
@@ -69,7 +68,6 @@ impl Fork {
                     batch,
                     macs,
                     traces,
-                    expects_fast_path,
                 })
             }
             PeerMessage::OrderHeader(order) if order.signer == context.id => {

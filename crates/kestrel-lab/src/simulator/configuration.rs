@@ -142,7 +142,7 @@ impl Configuration {
         };
         let tuning = Tuning {
             in_flight_bytes_max: choose_value(random, &[200, 1 << 20]),
-            coalescing_percent: choose_value(random, &[0, 20]),
+            coalescing_max: Duration::from_millis(choose_value(random, &[0, 10])),
 
             timeout_min: choose_milliseconds(random, &[15, 50]),
             probe_interval_max: choose_milliseconds(random, &[100, 400]),

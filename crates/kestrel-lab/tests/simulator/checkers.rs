@@ -234,7 +234,6 @@ fn promise_checker_catches_contradictions() {
             batch,
             macs: Vec::new(),
             traces: Vec::new(),
-            expects_fast_path: true,
         })
     });
     fixture.send_message(first).unwrap();

@@ -160,7 +160,6 @@ pub fn inject_proposal(world: &mut World, nodes: &[usize], content: BatchContent
         macs: vec![Mac::default(); batch.envelopes.len()],
         batch,
         traces: Vec::new(),
-        expects_fast_path: true,
     };
 
     for node in nodes {

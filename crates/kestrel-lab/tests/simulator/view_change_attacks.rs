@@ -127,7 +127,6 @@ fn certify_fork(
                 batch: Arc::clone(&batch),
                 macs: vec![submission.macs[node]],
                 traces: Vec::new(),
-                expects_fast_path: true,
             });
             world.inject_message(primary, node, request);
         }
@@ -451,7 +450,6 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
                         batch,
                         macs: Vec::new(),
                         traces: Vec::new(),
-                        expects_fast_path: true,
                     }),
                 );
             }

@@ -119,6 +119,10 @@ impl Flight {
             .map(|(index, sent)| (*index, sent))
     }
 
+    pub fn get_live_count(&self) -> usize {
+        self.live.len()
+    }
+
     pub fn get_live_bytes(&self) -> usize {
         self.live_bytes
     }

@@ -32,8 +32,8 @@ use self::receipt::ReceiptParts;
 pub use self::receipt::{Receipt, ReceiptError, VerifiedReceipt};
 pub use self::replies::{Replies, ReplyGroup, ReplyLimits};
 use self::table::SessionTable;
+use self::timing::Latency;
 pub use self::timing::Tuning;
-use self::timing::{Latency, PathHistory};
 pub use self::tracing::RequestTrace;
 use crate::cluster::Cluster;
 use crate::crypto::{MacKey, Signer};
@@ -74,7 +74,7 @@ pub struct Client {
     tracer: tracing::Tracer,
     receipt_parts: ReceiptParts,
     latency: Latency,
-    paths: PathHistory,
+
     statistics: Statistics,
 
     /// The highest view that each replica has announced.
@@ -149,7 +149,7 @@ impl Client {
             tracer: tracing::Tracer::default(),
             receipt_parts: ReceiptParts::new(&cluster),
             latency: Latency::default(),
-            paths: PathHistory::default(),
+
             reply_sequence: None,
             statistics: Statistics::default(),
             announced_views: vec![None; cluster.get_replica_count()],

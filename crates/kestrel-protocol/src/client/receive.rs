@@ -221,7 +221,7 @@ impl Client {
         let mut highest_view = None;
         while let Some((group, path)) = self.replies.take_complete(&self.cluster) {
             self.complete_reply(now, &group.header, &group.body, path, environment);
-            self.paths.record_completion(now, path);
+
             highest_view = Some(group.header.view);
         }
         if highest_view.is_some() {

@@ -14,11 +14,10 @@ use super::table::Draft;
 use super::{Client, ClientEnvironment, ReplicaSet};
 use crate::envelope::{Envelope, EnvelopeHeader, Submission};
 use crate::message::client::{SubmitHints, ToReplica};
+use crate::spacing::compute_spacing;
 
 /// Commands that are sent without further coalescing. They reduce a signature's cost to 50 ns per request.
 const COALESCED_COUNT_MAX: usize = 512;
-/// An envelope with fewer requests is small: its signature costs the primary more than its requests do.
-const SMALL_ENVELOPE_REQUEST_COUNT: usize = 8;
 /// Initial capacity of an envelope's body, per request.
 const REQUEST_BYTES_TYPICAL: usize = 64;
 /// A client that has sent fewer envelopes than this since its last copy waits [`SPARSE_COPY_FACTOR`] times as long for
@@ -100,18 +99,17 @@ impl Client {
             && (self.uses_backups || self.is_primary_connected())
     }
 
-    /// A lone request leaves at once. Otherwise envelopes are a share of the latency apart, which adapts their rate
-    /// to the network and lowers it when the cluster is busy.
     fn get_send_deadline(&self) -> Option<Duration> {
         self.can_send().then(|| {
-            if self.flight.get_live_bytes() == 0 || self.coalesced_count >= COALESCED_COUNT_MAX {
+            if self.coalesced_count >= COALESCED_COUNT_MAX {
                 return self.paused_until;
             }
-            let interval = if self.coalesced_count < SMALL_ENVELOPE_REQUEST_COUNT {
-                self.latency.get_small_envelope_interval(&self.tuning)
-            } else {
-                self.latency.get_coalescing_interval(&self.tuning)
-            };
+            let interval = compute_spacing(
+                self.flight.get_live_count(),
+                crate::k!("K_CB", 10),
+                crate::k!("K_CP", 200),
+            )
+            .min(self.tuning.coalescing_max);
             self.paused_until.max(self.last_sent_at + interval)
         })
     }
@@ -173,7 +171,6 @@ impl Client {
             view,
             hints: SubmitHints {
                 is_traced: self.should_trace_envelope(),
-                lacks_fast_path: self.paths.lacks_fast_path(now),
             },
             submission,
         };

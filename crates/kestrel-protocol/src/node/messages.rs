@@ -65,10 +65,8 @@ impl Node {
             _ if !self.startup.is_answered() => return Err(Rejection::Starting),
 
             PeerMessage::Proposal(proposal) => {
-                let expects_fast_path = proposal.expects_fast_path;
                 self.consensus
                     .handle_proposal(sender, proposal, received_at, outbox)?;
-                self.fast_path.note_proposal(expects_fast_path);
             }
             PeerMessage::OrderHeader(order) => self.handle_order_header(sender, order)?,
             PeerMessage::Vote(vote) => self.handle_vote(sender, vote)?,

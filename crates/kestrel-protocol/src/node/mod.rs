@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change and the gate |
 //! | `proposer`, `queue`, `quota`, `mac_reports` | Admits envelopes at the primary, and shares the log fairly |
-//! | `pacing`, `fast_path`, `headroom` | Decide when a batch closes and when the log syncs |
+//! | `pacing`, `headroom` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
 //! | `fetch`, `transfer`, `startup`, `checkpoint` | Bring the replica up to date |
 //! | `handover` | Moves to the next configuration once the firms' approval of it is final |
@@ -17,7 +17,6 @@ mod checkpoint;
 mod consensus;
 mod detector;
 mod evidence;
-mod fast_path;
 mod fetch;
 mod flood_limit;
 mod forward;
@@ -51,7 +50,6 @@ use self::checkpoint::Checkpoints;
 use self::consensus::Consensus;
 pub use self::consensus::selection;
 use self::detector::{FailureDetector, Observation};
-use self::fast_path::FastPathMonitor;
 use self::fetch::Fetcher;
 use self::handover::Handover;
 use self::headroom::Headroom;
@@ -131,7 +129,6 @@ pub struct Node {
     proposer: Proposer,
     pacer: Pacer,
     headroom: Headroom,
-    fast_path: FastPathMonitor,
     peers: Peers,
     detector: FailureDetector,
     watcher: Watcher,
@@ -177,8 +174,7 @@ impl Node {
         let mut node = Self {
             outbox: Outbox::new(identity.clone()),
             proposer: Proposer::new(&cluster),
-            pacer: Pacer::new(timing, cluster.get_quorum_size()),
-            fast_path: FastPathMonitor::new(now.monotonic),
+            pacer: Pacer::new(timing, &cluster),
             peers: Peers::new(&identity),
             detector: FailureDetector::new(Arc::clone(&cluster), timing, consensus.get_view()),
             watcher: Watcher::new(Arc::clone(&cluster), directory.clone()),
@@ -242,9 +238,6 @@ impl Node {
             && admitted.view > view
             && admitted.view.0 - self.get_next_base_view(admitted.view).0 <= cycle_length;
         if is_early || (self.consensus.is_primary() && admitted.submission.is_verified()) {
-            if admitted.lacks_fast_path {
-                self.fast_path.note_client_report(now);
-            }
             let target_view = if is_early { admitted.view } else { view };
             return self
                 .proposer
@@ -276,10 +269,8 @@ impl Node {
     }
 
     pub fn handle_synced(&mut self, synced: SyncedPosition) {
-        self.update_deferral();
         let times = self.consensus.handle_synced(synced, &mut self.outbox);
         self.schedule.sync_duration = times.finished_at - times.requested_at;
-        self.pacer.note_sync(times);
     }
 
     pub fn handle_executed(&mut self, result: ExecutionResult) {
@@ -350,7 +341,6 @@ impl Node {
             self.get_batch_deadline(),
             self.proposer.get_resume_deadline(),
             self.get_sync_deadline(),
-            self.pacer.get_quorum_deadline(),
             self.outbox.get_deadline(),
             self.fetcher.get_deadline(),
             self.watcher.get_deadline(),

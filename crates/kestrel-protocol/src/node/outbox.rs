@@ -17,7 +17,7 @@ pub(super) enum Target {
     Others,
     All,
     /// Every replica, but only `prompt` and the sender at once. The others get the message together with the next
-    /// one for them, or after [`Outbox::deferral`].
+    /// one for them, or at [`Outbox::deferral_end`].
     AllDeferred {
         prompt: ReplicaId,
     },
@@ -30,10 +30,9 @@ pub(super) struct Outbox {
     pub effects: Vec<Effect>,
     /// The node's messages to itself.
     pub loopback: VecDeque<PeerMessage>,
-    /// How long a deferred message may wait.
-    pub deferral: Duration,
+    /// Until when a deferred message may wait.
+    pub deferral_end: Duration,
     deferred: Vec<(ReplicaId, PeerMessage)>,
-    deferred_until: Option<Duration>,
     /// The total size of the submitted ledger tasks, and of those that have finished.
     submitted_ledger_bytes: u64,
     finished_ledger_bytes: u64,
@@ -46,9 +45,8 @@ impl Outbox {
             now: Now::default(),
             effects: Vec::new(),
             loopback: VecDeque::new(),
-            deferral: Duration::ZERO,
+            deferral_end: Duration::ZERO,
             deferred: Vec::new(),
-            deferred_until: None,
             submitted_ledger_bytes: 0,
             finished_ledger_bytes: 0,
         }
@@ -69,8 +67,6 @@ impl Outbox {
                 let waiting_peers = self.identity.iter_peers().filter(|peer| *peer != prompt);
                 self.deferred
                     .extend(waiting_peers.map(|peer| (peer, message.clone())));
-                self.deferred_until
-                    .get_or_insert(self.now.monotonic + self.deferral);
 
                 if prompt != own_id {
                     self.send_to_peers(Recipient::Replica(prompt), message.clone());
@@ -96,19 +92,15 @@ impl Outbox {
                 recipient: Recipient::Replica(peer),
                 message,
             }));
-
-        if self.deferred.is_empty() {
-            self.deferred_until = None;
-        }
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
-        self.deferred_until
+        (!self.deferred.is_empty()).then_some(self.deferral_end)
     }
 
     pub fn release_due_messages(&mut self) {
         if self
-            .deferred_until
+            .get_deadline()
             .is_some_and(|deadline| deadline <= self.now.monotonic)
         {
             self.release_deferred(Recipient::Others);

@@ -248,10 +248,6 @@ impl Peers {
             .map(|peer| peer.latest.stored.map(|stored| stored.body))
     }
 
-    pub fn find_quorum_stored_rank(&self) -> Rank {
-        self.find_stored_rank(self.quorum_size)
-    }
-
     /// Starts a probe with an accepted certificate, unless one is running.
     pub fn note_certificate(
         &mut self,

@@ -6,7 +6,6 @@ use std::time::Duration;
 use super::Node;
 use super::consensus::{EndedView, Notice};
 use super::detector::Observation;
-use super::fast_path::FastPathMonitor;
 use super::fetch::FetchConditions;
 use super::forward::Excuse;
 use super::pacing::{BATCH_BYTES_TARGET, UNEXECUTED_COUNT_MAX};
@@ -18,30 +17,14 @@ use crate::admission::LogAccount;
 use crate::effect::{Effect, Suspicion};
 use crate::engine::ClientReply;
 use crate::ids::ClientId;
-use crate::message::consensus::Rank;
 
 impl Node {
     /// Runs the consensus rules, and everything that reacts to them, until nothing changes.
     pub(super) fn advance_consensus(&mut self) {
-        self.update_deferral();
         loop {
             self.handle_own_messages();
             if self.startup.is_answered() {
-                let observation = Observation {
-                    now: self.outbox.now.monotonic,
-                    consensus: &self.consensus,
-                    peers: &self.peers,
-                };
-                if self.consensus.is_primary() {
-                    let replica_count = self.identity.cluster.get_replica_count();
-                    self.fast_path.poll(
-                        observation,
-                        replica_count,
-                        self.pacer.estimate_commit_cost(&self.peers),
-                    );
-                }
-                let work = self.pacer.choose_quorum_work(observation);
-                self.consensus.advance(work, &mut self.outbox);
+                self.consensus.advance(&mut self.outbox);
                 self.poll_handover();
                 self.advance_membership();
             }
@@ -54,12 +37,6 @@ impl Node {
                 return;
             }
         }
-    }
-
-    /// While batches follow each other closely, a deferred message travels with the next vote.
-    pub(super) fn update_deferral(&mut self) {
-        let next_vote = self.pacer.predict_next_vote().unwrap_or_default();
-        self.outbox.deferral = next_vote.saturating_sub(self.outbox.now.monotonic);
     }
 
     pub(super) fn handle_own_messages(&mut self) {
@@ -92,21 +69,10 @@ impl Node {
                         && batch.get_sequence() > self.consensus.get_certified().point.sequence;
                     self.unindexed_batches.push((batch, is_of_current_view));
                 }
-                Notice::Voted => {
-                    let rank = Rank {
-                        view: self.consensus.get_view(),
-                        sequence: self.consensus.get_tip().sequence,
-                    };
-                    let is_complete = self.peers.iter_others().all(|(_, peer)| peer.is_connected);
-                    self.pacer
-                        .set_fast_path_expectation(is_complete && self.fast_path.is_expected());
-                    self.pacer.note_vote(rank, now);
-                }
+                Notice::Voted => self.outbox.deferral_end = self.pacer.note_vote(now),
                 Notice::Certified { statement, voters } => {
                     self.peers
                         .note_certificate(statement, voters, now, &self.timing);
-                    self.pacer.note_certificate(statement.get_rank(), now);
-                    self.pacer.note_quorum_verified(now);
                 }
                 Notice::Finalized(view) => self.detector.note_progress(view, now, &self.peers),
                 Notice::ViewEnded(ended) => self.begin_view(ended),
@@ -186,7 +152,6 @@ impl Node {
         self.detector.note_view_end(ended, observation);
         let should_skip_view = self.detector.should_skip_view(observation);
 
-        self.fast_path = FastPathMonitor::new(self.outbox.now.monotonic);
         self.reset_watches();
         if !self.consensus.is_primary() && self.proposer.get_view() <= self.consensus.get_view() {
             self.proposer = Proposer::new(&self.identity.cluster);
@@ -239,7 +204,6 @@ impl Node {
         {
             self.proposer.close_batch(
                 self.get_batch_bytes_max(),
-                self.fast_path.is_expected(),
                 &self.identity.cluster,
                 &mut self.consensus,
                 &mut self.outbox,

@@ -243,7 +243,6 @@ fn create_submission(client: u32, nonce: u64, size: usize) -> AdmittedSubmission
             firm_bytes_per_second: None,
             is_replay: false,
         },
-        lacks_fast_path: false,
         trace: None,
     }
 }

@@ -154,7 +154,6 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             batch: batch.clone(),
             macs: vec![MAC],
             traces: vec![(CLIENT, create_trace())],
-            expects_fast_path: true,
         }),
         PeerMessage::OrderHeader(order),
         PeerMessage::Vote(vote),
@@ -281,10 +280,7 @@ fn create_frames_to_replica() -> Vec<ToReplica> {
         ToReplica::Detach { client: CLIENT },
         ToReplica::Submit {
             view: VIEW,
-            hints: kestrel_protocol::message::client::SubmitHints {
-                is_traced: true,
-                lacks_fast_path: false,
-            },
+            hints: kestrel_protocol::message::client::SubmitHints { is_traced: true },
             submission: create_submission(),
         },
         ToReplica::Stream {

@@ -1,6 +1,6 @@
 //! Certificates: assembling them, accepting them, and answering with local commits (rules O4 and V5).
 
-use super::{Consensus, Notice, QuorumWork};
+use super::{Consensus, Notice};
 use crate::batch::HistoryPoint;
 use crate::batch_tree::PathError;
 use crate::client::ReplicaSet;
@@ -62,25 +62,14 @@ impl Consensus {
     }
 
     /// Accepts the highest certificate whose history is held. Returns whether there was one.
-    pub(super) fn advance_certificate(&mut self, work: QuorumWork, outbox: &mut Outbox) -> bool {
+    pub(super) fn advance_certificate(&mut self, outbox: &mut Outbox) -> bool {
         if self.has_left_view() {
             self.current.pending_certificate = None;
             return false;
         }
 
         let is_active = self.is_active();
-        let is_due = |vote: &Vote| match work {
-            QuorumWork::None => false,
-            QuorumWork::CommonSequences => vote
-                .0
-                .point
-                .sequence
-                .0
-                .is_multiple_of(COMMON_SEQUENCE_INTERVAL as u64),
-            QuorumWork::All => true,
-        };
-        let is_usable =
-            |vote: &Vote| !is_active || (is_due(vote) && self.chain.tree.contains(&vote.0.point));
+        let is_usable = |vote: &Vote| !is_active || self.chain.tree.contains(&vote.0.point);
         if let Some(assembled) =
             self.current
                 .votes
@@ -212,7 +201,7 @@ impl Consensus {
                 self.log.send_after(
                     position,
                     Target::AllDeferred {
-                        prompt: self.get_primary(),
+                        prompt: self.identity.id,
                     },
                     message,
                     outbox,

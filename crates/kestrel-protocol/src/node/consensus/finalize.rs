@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::chain::BatchResult;
 use super::collector::remove_through;
-use super::{Consensus, Notice, QuorumWork};
+use super::{Consensus, Notice};
 use crate::batch::Batch;
 use crate::batch_tree::PathError;
 use crate::checkpoint::StableCheckpoint;
@@ -76,11 +76,10 @@ impl Consensus {
     }
 
     /// Finalizes the highest proven history that is held. Returns whether the final sequence advanced.
-    pub(super) fn advance_finality(&mut self, work: QuorumWork, outbox: &mut Outbox) -> bool {
+    pub(super) fn advance_finality(&mut self, outbox: &mut Outbox) -> bool {
         let previous_sequence = self.get_final_sequence();
-        let is_usable = |local_commit: &LocalCommit| {
-            work != QuorumWork::None && self.chain.tree.contains(&local_commit.0.point)
-        };
+        let is_usable =
+            |local_commit: &LocalCommit| self.chain.tree.contains(&local_commit.0.point);
         let assembled = self.current.local_commits.take_quorum(
             &self.identity.cluster,
             self.identity.id,

@@ -80,7 +80,6 @@ impl Consensus {
         &mut self,
         submissions: Vec<Submission>,
         traces: Vec<(ClientId, Trace)>,
-        expects_fast_path: bool,
         outbox: &mut Outbox,
     ) {
         assert!(
@@ -124,7 +123,6 @@ impl Consensus {
                 batch: Arc::clone(&batch),
                 macs,
                 traces: traces.clone(),
-                expects_fast_path,
             };
             self.send_in_view(Target::One(backup), PeerMessage::Proposal(proposal), outbox);
         }
