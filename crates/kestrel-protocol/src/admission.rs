@@ -86,6 +86,7 @@ pub struct AdmittedSubmission {
     pub(crate) view: View,
     pub(crate) submission: Submission,
     pub(crate) account: LogAccount,
+    pub(crate) is_copied: bool,
     pub(crate) trace: Option<AdmissionTimes>,
 }
 
@@ -306,6 +307,7 @@ impl Admission {
             view,
             submission,
             account: LogAccount::from_profile(&entry.profile, is_replay),
+            is_copied: hints.is_copied,
             trace,
         };
         unverified

@@ -4,16 +4,32 @@ use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use foldhash::HashMap;
 
-use crate::crypto::MacKey;
+use crate::cluster::Cluster;
+use crate::crypto::{Mac, MacKey};
 use crate::engine::ClientProfile;
+use crate::envelope::Envelope;
 use crate::identity::Identity;
-use crate::ids::ClientId;
+use crate::ids::{ClientId, View};
 
 #[derive(Clone)]
 pub struct ClientEntry {
     pub profile: ClientProfile,
     /// The key that the client shares with this replica.
     pub mac_key: MacKey,
+}
+
+impl ClientEntry {
+    /// Returns whether `mac` authenticates `envelope` under the key that the client has in `view` (rules A2 and M7).
+    pub(crate) fn is_mac_valid(
+        &self,
+        envelope: &Envelope,
+        mac: &Mac,
+        view: View,
+        cluster: &Cluster,
+    ) -> bool {
+        self.profile.key == cluster.get_client_key(&self.profile, view)
+            && envelope.compute_mac(&self.mac_key) == *mac
+    }
 }
 
 pub type ClientEntries = HashMap<ClientId, ClientEntry>;

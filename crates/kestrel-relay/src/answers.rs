@@ -228,7 +228,7 @@ impl Relay {
         if reply_count > 0
             && let Some(write_index) = downstream.take_answered_write()
         {
-            self.answered_write_index = self.answered_write_index.max(write_index);
+            self.bundle.note_answer(write_index);
         }
         self.statistics.frames_to_clients += frame_count + reply_count;
         if frame_count + reply_count > 0 && !mem::replace(&mut downstream.is_unflushed, true) {

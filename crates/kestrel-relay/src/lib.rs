@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod answers;
+mod bundle;
 mod downstream;
 mod metrics;
 mod relay;

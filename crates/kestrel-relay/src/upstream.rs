@@ -3,24 +3,22 @@
 //! A client's messages must reach only links that hold its key, and the relay cannot check an attach. So it passes each
 //! attach on, and the replica's answer repeats it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use kestrel_protocol::codec;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::message::client::{Attach, ReplyHeader, ToReplica};
 use kestrel_transport::Dialer;
 use mio::Token;
+
+/// No request waits for an envelope that a backup only watches, so writes of those are this far apart.
+const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(4);
 
 pub struct Upstream {
     pub dialer: Dialer,
     /// When the queued frames must be written.
     pub write_deadline: Option<Instant>,
     pub written_at: Instant,
-    /// The queued frames include an envelope for this replica as the primary.
-    pub has_submission: bool,
-    /// The client links with a traced envelope among the queued frames.
-    pub traced_tokens: Vec<Token>,
     /// The header of the replies that follow.
     pub reply_header: Option<ReplyHeader>,
     /// What this replica's replies have counted as since the incomplete ones were last added up.
@@ -39,8 +37,7 @@ impl Upstream {
             dialer,
             write_deadline: None,
             written_at: now,
-            has_submission: false,
-            traced_tokens: Vec::new(),
+
             reply_header: None,
             uncounted_bytes: 0,
             large_frames_paid_at: now,
@@ -52,7 +49,7 @@ impl Upstream {
     pub fn disconnect(&mut self, now: Instant) {
         self.dialer.disconnect(now);
         self.write_deadline = None;
-        self.traced_tokens.clear();
+
         self.reply_header = None;
         self.tokens.clear();
     }
@@ -68,21 +65,26 @@ impl Upstream {
         );
     }
 
-    /// Returns whether `frame` has been queued. A link that is down or full drops it.
-    pub fn queue_frame(&mut self, frame: &[u8], deadline: Instant) -> bool {
+    /// Makes the queued frames due at `now`, if there are any.
+    pub fn expedite_write(&mut self, now: Instant) {
+        self.write_deadline = self.write_deadline.map(|_| now);
+    }
+
+    /// Returns whether `message` has been queued. A link that is down or full drops it.
+    pub fn queue_message(&mut self, message: &ToReplica) -> bool {
         let is_queued = self
             .dialer
             .get_link()
-            .is_some_and(|link| link.queue_frame(frame).is_ok());
+            .is_some_and(|link| link.queue_message(message).is_ok());
         if is_queued {
-            self.schedule_write(deadline);
+            self.schedule_write(self.written_at + BACKGROUND_WRITE_INTERVAL);
         }
         is_queued
     }
 
     /// Returns whether the attach has been passed on.
-    pub fn forward_attach(&mut self, token: Token, attach: Attach, deadline: Instant) -> bool {
-        if !self.queue_frame(&codec::encode(&ToReplica::Attach(attach)), deadline) {
+    pub fn forward_attach(&mut self, token: Token, attach: Attach) -> bool {
+        if !self.queue_message(&ToReplica::Attach(attach)) {
             return false;
         }
 
@@ -94,14 +96,14 @@ impl Upstream {
     }
 
     /// Forgets a closed client link, and detaches its client if that has no other.
-    pub fn remove_token(&mut self, token: Token, client: ClientId, deadline: Instant) {
+    pub fn remove_token(&mut self, token: Token, client: ClientId) {
         let Some(tokens) = self.tokens.get_mut(&client) else {
             return;
         };
         tokens.retain(|other| *other != token);
         if tokens.is_empty() {
             self.tokens.remove(&client);
-            self.queue_frame(&codec::encode(&ToReplica::Detach { client }), deadline);
+            self.queue_message(&ToReplica::Detach { client });
         }
     }
 }

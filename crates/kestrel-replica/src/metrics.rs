@@ -31,6 +31,8 @@ pub struct Metrics {
     pub equivocations: Counter,
     pub is_event_history_incomplete: Gauge,
     pub peer_disconnections: Counter,
+    pub missing_copies: Counter,
+    pub assembled_proposals: Counter,
     refused_connections: Counter,
     batch_bytes: Histogram,
     envelopes: Counter,
@@ -102,6 +104,16 @@ impl Metrics {
                 target,
                 "peer_disconnections",
                 "Links to replicas that have closed",
+            ),
+            missing_copies: register(
+                target,
+                "missing_copies",
+                "Requests for a whole proposal, because copies of its envelopes were late or wrong",
+            ),
+            assembled_proposals: register(
+                target,
+                "assembled_proposals",
+                "Proposals that were assembled from copies of their envelopes",
             ),
             refused_connections: register(
                 target,

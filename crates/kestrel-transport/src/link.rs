@@ -62,6 +62,7 @@ pub struct Link {
     queued: Vec<u8>,
     /// Whether the last call of `receive_frame` found nothing.
     is_drained: bool,
+    is_local: bool,
 }
 
 impl Link {
@@ -78,6 +79,7 @@ impl Link {
         let cipher = Box::new(handshake.into_transport_mode()?);
         let (received, queued) = Default::default();
         Ok(Self {
+            is_local: socket.is_local(),
             socket,
             cipher,
             id,
@@ -97,6 +99,11 @@ impl Link {
     /// Returns the authenticated replica that dialed, for a link that a listener accepted from one.
     pub fn get_peer(&self) -> Option<ReplicaId> {
         self.peer
+    }
+
+    /// Returns whether the other end is on this host.
+    pub fn is_local(&self) -> bool {
+        self.is_local && kestrel_protocol::k!("K_REMOTE", 0) == 0
     }
 
     /// Protects an accepted link from eviction by connections without a key, and charges it to `owner`.

@@ -111,6 +111,16 @@ impl Socket {
         self.is_writable |= event.is_writable();
     }
 
+    pub fn is_local(&self) -> bool {
+        let addresses = self
+            .stream
+            .local_addr()
+            .ok()
+            .zip(self.stream.peer_addr().ok());
+        addresses
+            .is_some_and(|(local, remote)| remote.ip().is_loopback() || remote.ip() == local.ip())
+    }
+
     pub fn is_readable(&self) -> bool {
         self.is_readable
     }

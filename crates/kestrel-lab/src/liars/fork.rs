@@ -34,6 +34,7 @@ impl Fork {
                 batch: real,
                 macs,
                 traces,
+                ..
             }) => {
                 if !self.substitutes.contains_key(&real.get_point()) {
                     let mut content = BatchContent::clone(&real);
@@ -68,6 +69,7 @@ impl Fork {
                     batch,
                     macs,
                     traces,
+                    local: Default::default(),
                 })
             }
             PeerMessage::OrderHeader(order) if order.signer == context.id => {

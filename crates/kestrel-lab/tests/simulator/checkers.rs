@@ -234,6 +234,7 @@ fn promise_checker_catches_contradictions() {
             batch,
             macs: Vec::new(),
             traces: Vec::new(),
+            local: Default::default(),
         })
     });
     fixture.send_message(first).unwrap();

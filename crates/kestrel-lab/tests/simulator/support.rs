@@ -160,6 +160,7 @@ pub fn inject_proposal(world: &mut World, nodes: &[usize], content: BatchContent
         macs: vec![Mac::default(); batch.envelopes.len()],
         batch,
         traces: Vec::new(),
+        local: Default::default(),
     };
 
     for node in nodes {

@@ -127,6 +127,7 @@ fn certify_fork(
                 batch: Arc::clone(&batch),
                 macs: vec![submission.macs[node]],
                 traces: Vec::new(),
+                local: Default::default(),
             });
             world.inject_message(primary, node, request);
         }
@@ -450,6 +451,7 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
                         batch,
                         macs: Vec::new(),
                         traces: Vec::new(),
+                        local: Default::default(),
                     }),
                 );
             }

@@ -12,6 +12,14 @@ use crate::request::{OPERATION_BYTES_MAX, Outcome, SessionError};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaSet(u32);
 
+impl FromIterator<ReplicaId> for ReplicaSet {
+    fn from_iter<I: IntoIterator<Item = ReplicaId>>(replicas: I) -> Self {
+        let mut set = Self::default();
+        replicas.into_iter().for_each(|replica| set.insert(replica));
+        set
+    }
+}
+
 impl ReplicaSet {
     /// Returns the set of the ids below `replica_count`, which is at most `REPLICA_COUNT_MAX`.
     pub const fn from_count(replica_count: usize) -> Self {

@@ -171,6 +171,7 @@ impl Client {
             view,
             hints: SubmitHints {
                 is_traced: self.should_trace_envelope(),
+                is_copied: false,
             },
             submission,
         };

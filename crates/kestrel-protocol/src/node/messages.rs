@@ -68,6 +68,10 @@ impl Node {
                 self.consensus
                     .handle_proposal(sender, proposal, received_at, outbox)?;
             }
+            // Rule O11: the links handle these.
+            PeerMessage::CompactProposal(_) | PeerMessage::MissingCopies(_) => {
+                return Err(Rejection::Unsolicited);
+            }
             PeerMessage::OrderHeader(order) => self.handle_order_header(sender, order)?,
             PeerMessage::Vote(vote) => self.handle_vote(sender, vote)?,
             PeerMessage::Stored(stored) => {
@@ -243,12 +247,8 @@ impl Node {
         self.peers.charge_request(sender, now)?;
         envelope_counts.truncate(INVALID_MAC_CLIENT_COUNT_MAX);
 
-        let mut unavailable = ReplicaSet::default();
-        for peer in self.identity.iter_peers() {
-            if !self.detector.is_available(peer, self.observe()) {
-                unavailable.insert(peer);
-            }
-        }
+        let is_unavailable = |peer: &ReplicaId| !self.detector.is_available(*peer, self.observe());
+        let unavailable: ReplicaSet = self.identity.iter_peers().filter(is_unavailable).collect();
         self.proposer.handle_invalid_macs(
             sender,
             &envelope_counts,

@@ -243,6 +243,7 @@ fn create_submission(client: u32, nonce: u64, size: usize) -> AdmittedSubmission
             firm_bytes_per_second: None,
             is_replay: false,
         },
+        is_copied: false,
         trace: None,
     }
 }

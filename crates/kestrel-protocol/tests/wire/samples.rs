@@ -154,6 +154,7 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             batch: batch.clone(),
             macs: vec![MAC],
             traces: vec![(CLIENT, create_trace())],
+            local: Default::default(),
         }),
         PeerMessage::OrderHeader(order),
         PeerMessage::Vote(vote),

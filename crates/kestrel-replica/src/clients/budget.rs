@@ -23,7 +23,7 @@ pub enum TrafficClass {
 
 /// One client's part of [`OutputBudgets`].
 pub struct ClientUsage {
-    firm: ReplicaId,
+    pub firm: ReplicaId,
     by_class: [KeyUsage; 2],
 }
 

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use super::Consensus;
 use super::replies::ProposalTraces;
+use crate::admission::AdmittedSubmission;
 use crate::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
 use crate::crypto::Mac;
 use crate::effect::{Event, LedgerTask, Suspicion};
-use crate::envelope::Submission;
 use crate::ids::{ClientId, ReplicaId};
 use crate::message::consensus::{Equivocation, Order, Statement};
-use crate::message::peer::{PeerMessage, Proposal};
+use crate::message::peer::{PeerMessage, Proposal, ProposalAnnotations};
 use crate::node::Rejection;
 use crate::node::outbox::{Outbox, Target};
 use crate::signed::Signed;
@@ -32,6 +32,7 @@ pub(super) struct ReceivedOrder {
     pub order: Signed<Order>,
     /// This replica's MAC of each envelope. Empty if the batch did not come with the order.
     pub macs: Vec<Mac>,
+    pub has_valid_macs: bool,
     pub traces: ProposalTraces,
 }
 
@@ -40,6 +41,7 @@ impl ReceivedOrder {
         Self {
             order,
             macs: Vec::new(),
+            has_valid_macs: false,
             traces: ProposalTraces::default(),
         }
     }
@@ -78,7 +80,7 @@ impl Consensus {
     /// Unless [`Self::can_propose`], or if [`Self::needs_clock_check`] and `submissions` is not empty.
     pub fn propose(
         &mut self,
-        submissions: Vec<Submission>,
+        submissions: Vec<AdmittedSubmission>,
         traces: Vec<(ClientId, Trace)>,
         outbox: &mut Outbox,
     ) {
@@ -89,10 +91,18 @@ impl Consensus {
         let collect_macs = |backup: ReplicaId| {
             let macs = submissions
                 .iter()
-                .map(|submission| submission.macs[backup.to_index()]);
+                .map(|admitted| admitted.submission.macs[backup.to_index()]);
             (backup, macs.collect::<Vec<_>>())
         };
         let backup_macs: Vec<_> = self.identity.iter_peers().map(collect_macs).collect();
+
+        let local = ProposalAnnotations {
+            copying_firms: submissions
+                .iter()
+                .map(|admitted| admitted.is_copied.then_some(admitted.account.firm))
+                .collect(),
+            has_valid_macs: false,
+        };
 
         let parent = self.get_tip();
         let rule = self.create_timestamp_rule(&parent, outbox);
@@ -109,7 +119,7 @@ impl Consensus {
             kind,
             envelopes: submissions
                 .into_iter()
-                .map(|submission| submission.envelope)
+                .map(|admitted| admitted.submission.envelope)
                 .collect(),
         }));
         let order = self.identity.sign(Order {
@@ -123,6 +133,7 @@ impl Consensus {
                 batch: Arc::clone(&batch),
                 macs,
                 traces: traces.clone(),
+                local: local.clone(),
             };
             self.send_in_view(Target::One(backup), PeerMessage::Proposal(proposal), outbox);
         }
@@ -136,6 +147,7 @@ impl Consensus {
             ReceivedOrder {
                 order,
                 macs: Vec::new(),
+                has_valid_macs: false,
                 traces,
             },
         );
@@ -157,7 +169,7 @@ impl Consensus {
             batch,
             macs,
             traces,
-            ..
+            local,
         } = proposal;
         self.check_order_sender(sender, &order)?;
         if batch.parent != order.body.parent
@@ -182,6 +194,7 @@ impl Consensus {
                 ReceivedOrder {
                     order,
                     macs,
+                    has_valid_macs: local.has_valid_macs,
                     traces,
                 },
             );
