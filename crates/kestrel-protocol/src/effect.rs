@@ -10,6 +10,7 @@ use crate::ids::{ClientId, ReplicaId, Sequence, View, WritePosition};
 use crate::message::client::ToClient;
 use crate::message::consensus::Equivocation;
 use crate::message::peer::{PeerMessage, Progress};
+use crate::quorum_check::QuorumCheck;
 use crate::record::Record;
 use crate::status::Impairment;
 use crate::trace::Trace;
@@ -36,6 +37,8 @@ pub enum Effect {
     AnnounceView(View),
     /// Run the task on the [`crate::executor::Executor`], and pass its result to `Node::handle_executed`.
     Execute(ExecutionTask),
+    /// Verify the signatures, and pass the verdict to `Node::handle_quorum_verdict`. At most two are outstanding per view.
+    VerifyQuorum(QuorumCheck),
     /// Run the task on the ledger, and report its size to `Node::handle_ledger_progress`.
     SubmitLedgerTask(LedgerTask),
     Report(Event),

@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::cluster::REPLICA_COUNT_MAX;
 use crate::envelope::EnvelopeHeader;
@@ -52,7 +53,7 @@ impl NonceGenerator {
 pub(crate) struct ReplayFilter {
     view: View,
     /// Disjoint, in increasing order.
-    ranges: HashMap<ClientId, Vec<RangeInclusive<u64>>>,
+    ranges: HashMap<ClientId, SmallVec<[RangeInclusive<u64>; 1]>>,
 }
 
 impl ReplayFilter {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::client::ReplicaSet;
 use crate::cluster::Cluster;
 use crate::codec;
 use crate::crypto::{Digest, Domain, Signature, SignatureCheck, Signer};
@@ -61,6 +62,21 @@ impl<T: Signable> Quorum<T> {
         self.signatures.len() == cluster.get_quorum_size()
             && self.signatures.is_sorted_by(|left, right| left.0 < right.0)
             && verify_signatures_in(cluster, number, &self.body, &self.signatures)
+    }
+
+    /// Returns the signers other than `trusted_signer` whose signatures are invalid.
+    pub(crate) fn find_invalid_signers(
+        &self,
+        cluster: &Cluster,
+        trusted_signer: ReplicaId,
+    ) -> ReplicaSet {
+        let mut signatures = self.signatures.clone();
+        signatures.retain(|(signer, _)| *signer != trusted_signer);
+        if verify_signatures(cluster, &self.body, &signatures) {
+            return ReplicaSet::default();
+        }
+        signatures.retain(|entry| !verify_signatures(cluster, &self.body, &[*entry]));
+        signatures.into_iter().map(|(signer, _)| signer).collect()
     }
 
     /// Returns how many signers of this verified quorum have the same key in the latest known configuration.

@@ -4,6 +4,7 @@
 //! the node had a thread of its own (journal/threads.md). So the node is behind a lock. Its effects are queued under
 //! that lock, which keeps their order, and the system calls that they need are made after it has been released.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use kestrel_protocol::executor::ExecutionResult;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::node::Node;
+use kestrel_protocol::quorum_check::QuorumCheck;
 use kestrel_protocol::record::Record;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -74,6 +76,8 @@ pub struct NodeAccess<'a> {
     shared: &'a Shared,
     core: MutexGuard<'a, Core>,
     followup: Followup,
+    /// This thread verifies them after it has released the lock.
+    quorum_checks: VecDeque<QuorumCheck>,
     /// The node's monotonic time.
     now: Duration,
 }
@@ -118,17 +122,12 @@ impl Shared {
         client_writes: ClientWrites,
         provide_input: impl FnOnce(&mut NodeAccess<'_>),
     ) {
-        let mut access = NodeAccess {
-            shared: self,
-            core: self.node.core.lock(),
-            followup: Followup::default(),
-            now: Duration::ZERO,
-        };
+        let mut access = NodeAccess::new(self, self.node.core.lock());
         access.refresh_inputs();
         let started_at = access.now;
         provide_input(&mut access);
 
-        // The slower poll can verify a quorum's signatures, for which proposals, votes and replies must not wait.
+        // The slower poll indexes the envelopes, for which proposals, votes and replies must not wait.
         access.core.node.poll_urgent();
         access.route_effects();
         if access.followup.is_urgent() {
@@ -137,7 +136,15 @@ impl Shared {
             access.refresh_inputs();
         }
 
-        while !access.poll_node() {
+        while !access.poll_node() || !access.quorum_checks.is_empty() {
+            if let Some(check) = access.quorum_checks.pop_front() {
+                let followup = mem::take(&mut access.followup);
+                let verdict = MutexGuard::unlocked(&mut access.core, || {
+                    followup.carry_out(self, client_writes);
+                    check.verify_signatures(&self.identity)
+                });
+                access.core.node.handle_quorum_verdict(verdict);
+            }
             access.refresh_inputs();
         }
         let NodeAccess { core, followup, .. } = access;
@@ -155,10 +162,23 @@ impl Shared {
         let mut inbox = self.node.inbox.lock();
         inbox.submissions.extend(submissions);
         inbox.free_bytes = inbox.free_bytes.saturating_sub(byte_count);
-        if inbox.free_bytes > 0 {
+        let can_wait = inbox.free_bytes > 0;
+        drop(inbox);
+        if can_wait {
+            // Queueing them now takes that work out of the time between the close of their batch and its proposal.
+            if let Some(core) = self
+                .node
+                .core
+                .try_lock()
+                .filter(|_| kestrel_protocol::k!("K_EARLY", 1) == 1)
+            {
+                let mut access = NodeAccess::new(self, core);
+                if access.core.filter.is_none() {
+                    access.refresh_inputs();
+                }
+            }
             return;
         }
-        drop(inbox);
 
         if has_backlog || self.node.core.is_locked() {
             self.peers.mailbox.wake();
@@ -179,6 +199,9 @@ impl Followup {
     fn carry_out(self, shared: &Shared, client_writes: ClientWrites) {
         if self.has_log_write {
             shared.log.notify();
+        }
+        if self.has_execution_tasks && kestrel_protocol::k!("K_EXFIRST", 0) == 1 {
+            shared.executor.notify();
         }
         // The primary needs this replica's notice to close the next batch. The other peers can wait for the replies.
         let is_idle = || client_writes == ClientWrites::InlineIfIdle && shared.log.is_empty();
@@ -201,7 +224,17 @@ impl Followup {
     }
 }
 
-impl NodeAccess<'_> {
+impl<'a> NodeAccess<'a> {
+    fn new(shared: &'a Shared, core: MutexGuard<'a, Core>) -> Self {
+        Self {
+            shared,
+            core,
+            followup: Followup::default(),
+            quorum_checks: VecDeque::new(),
+            now: Duration::ZERO,
+        }
+    }
+
     pub fn get_node(&mut self) -> &mut Node {
         &mut self.core.node
     }
@@ -326,6 +359,7 @@ impl NodeAccess<'_> {
                 shared.executor.push(task);
                 self.followup.has_execution_tasks = true;
             }
+            Effect::VerifyQuorum(check) => self.quorum_checks.push_back(check),
             Effect::SubmitLedgerTask(task) => {
                 shared.ledger.tasks.push(task);
                 self.followup.has_ledger_tasks = true;

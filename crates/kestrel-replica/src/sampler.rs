@@ -80,7 +80,7 @@ pub fn run(shared: &Shared) {
             Some((
                 sample,
                 profile,
-                Submission::new(sample.envelope.clone(), Vec::new()),
+                Submission::new(sample.envelope.clone(), Default::default()),
             ))
         });
         let mut sampled: Vec<_> = sampled.collect();

@@ -73,6 +73,11 @@ impl Driver<'_> {
                 self.process.execution_tasks.push_back(task);
                 self.start_executor();
             }
+            Effect::VerifyQuorum(check) => {
+                let node = &mut self.process.node;
+                node.handle_quorum_verdict(check.verify_signatures(node.get_identity()));
+                self.arm_timer(TimerKind::Drain, Duration::ZERO);
+            }
             Effect::SubmitLedgerTask(task) => self.submit_ledger_task(task)?,
             Effect::Report(event) => self.report_event(&event)?,
         }

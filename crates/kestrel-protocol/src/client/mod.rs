@@ -42,6 +42,7 @@ use crate::membership::Membership;
 use crate::message::client::Overload;
 use crate::nonce::NonceGenerator;
 use crate::request::{OPERATION_BYTES_MAX, SessionError};
+use crate::spacing::CongestionSpacing;
 
 /// The count is twice the largest speculation window.
 const REPLY_LIMITS: ReplyLimits = ReplyLimits {
@@ -74,6 +75,7 @@ pub struct Client {
     tracer: tracing::Tracer,
     receipt_parts: ReceiptParts,
     latency: Latency,
+    congestion: CongestionSpacing,
 
     statistics: Statistics,
 
@@ -149,6 +151,7 @@ impl Client {
             tracer: tracing::Tracer::default(),
             receipt_parts: ReceiptParts::new(&cluster),
             latency: Latency::default(),
+            congestion: CongestionSpacing::default(),
 
             reply_sequence: None,
             statistics: Statistics::default(),

@@ -91,6 +91,11 @@ impl Client {
                     && self
                         .cluster
                         .is_replaced_after(replica, self.membership.number) => {}
+            ToClient::Congested => {
+                if self.get_primary() == Some(replica) {
+                    self.congestion.add_notice(now);
+                }
+            }
             ToClient::Stream(payload) => {
                 environment.handle_event(Event::Stream { replica, payload })
             }

@@ -109,6 +109,7 @@ impl Client {
                 crate::k!("K_CB", 10),
                 crate::k!("K_CP", 200),
             )
+            .max(self.congestion.get_spacing())
             .min(self.tuning.coalescing_max);
             self.paused_until.max(self.last_sent_at + interval)
         })
@@ -136,6 +137,7 @@ impl Client {
             self.sessions.release_capped();
         }
         (self.last_sent_at, self.coalesced_count) = (now, 0);
+        self.congestion.note_send(now);
     }
 
     fn send_envelope(

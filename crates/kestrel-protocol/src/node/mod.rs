@@ -75,6 +75,7 @@ use crate::executor::{ExecutionResult, Executor};
 use crate::identity::Identity;
 use crate::ids::{Now, ReplicaId, View};
 use crate::message::peer::PeerMessage;
+use crate::quorum_check::QuorumVerdict;
 use crate::record::DurableState;
 use crate::replay::RecoveredState;
 use crate::state_machine::StateMachine;
@@ -273,6 +274,10 @@ impl Node {
         self.schedule.sync_duration = times.finished_at - times.requested_at;
     }
 
+    pub fn handle_quorum_verdict(&mut self, verdict: QuorumVerdict) {
+        self.consensus.handle_quorum_verdict(verdict);
+    }
+
     pub fn handle_executed(&mut self, result: ExecutionResult) {
         match &result {
             ExecutionResult::ExecutedBatch { execution, .. } => {
@@ -341,6 +346,7 @@ impl Node {
             self.get_batch_deadline(),
             self.proposer.get_resume_deadline(),
             self.get_sync_deadline(),
+            self.consensus.get_proof_deadline(now),
             self.outbox.get_deadline(),
             self.fetcher.get_deadline(),
             self.watcher.get_deadline(),
@@ -381,6 +387,10 @@ impl Node {
     /// Returns the smoothed round trip to a quorum.
     pub fn get_round_trip(&self) -> Duration {
         self.peers.get_round_trip()
+    }
+
+    pub fn get_identity(&self) -> &Identity {
+        &self.identity
     }
 
     pub fn get_primary(&self) -> ReplicaId {

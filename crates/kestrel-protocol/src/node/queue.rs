@@ -7,6 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::ordered::OrderedEnvelopes;
+use super::pacing::BATCH_BYTES_TARGET;
 use crate::admission::{AdmittedSubmission, LogAccount};
 use crate::cluster::Cluster;
 use crate::envelope::{ENVELOPE_BYTES_MAX, Envelope};
@@ -52,6 +53,8 @@ struct FirmQueue {
 }
 
 pub(super) struct FairQueue {
+    /// The whole queue in order of arrival, for as long as the next batch can take all of it. Otherwise it is empty.
+    arrivals: Vec<AdmittedSubmission>,
     /// Forwarded envelopes, which precede all others (rule F2), each with the backup that has sent it.
     promoted: VecDeque<(ReplicaId, AdmittedSubmission)>,
     /// Indexed by replica id: the size of that backup's entries in `promoted`.
@@ -89,6 +92,7 @@ impl BatchDraft {
 impl FairQueue {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
+            arrivals: Vec::new(),
             promoted: VecDeque::new(),
             promoted_bytes: vec![0; cluster.get_replica_count()],
             promoted_batch_count: 0,
@@ -109,7 +113,11 @@ impl FairQueue {
         self.queued_bytes - self.paused_bytes
     }
 
+    /// Returns the size of the backlog of `client`.
     pub fn get_client_bytes(&self, client: ClientId) -> usize {
+        if self.queued_bytes == 0 {
+            return 0;
+        }
         self.clients
             .get(&client)
             .map_or(0, |queue| queue.queued_bytes)
@@ -117,6 +125,7 @@ impl FairQueue {
 
     /// Takes nothing from the queue of `client` for `duration`, after any earlier pause.
     pub fn pause_client(&mut self, client: ClientId, duration: Duration, now: Duration) {
+        self.distribute_arrivals();
         let queue = self.clients.entry(client).or_default();
         if let Some(deadline) = queue.paused_until {
             self.pauses.remove(&(deadline, client));
@@ -166,6 +175,26 @@ impl FairQueue {
     }
 
     pub fn push(&mut self, submission: AdmittedSubmission) {
+        let has_no_backlog =
+            !self.arrivals.is_empty() || (self.queued_bytes == 0 && self.pauses.is_empty());
+        self.queued_bytes += submission.get_size();
+        self.arrivals.push(submission);
+        if !has_no_backlog || self.queued_bytes > BATCH_BYTES_TARGET || crate::k!("K_LANE", 1) == 0
+        {
+            self.distribute_arrivals();
+        }
+    }
+
+    /// Moves `arrivals` to their clients' queues.
+    fn distribute_arrivals(&mut self) {
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        arrivals
+            .drain(..)
+            .for_each(|submission| self.push_to_client(submission));
+        self.arrivals = arrivals;
+    }
+
+    fn push_to_client(&mut self, submission: AdmittedSubmission) {
         let size = submission.get_size();
         let client = submission.get_client();
         let firm = &mut self.firms[submission.account.firm.to_index()];
@@ -179,7 +208,6 @@ impl FairQueue {
         queue.submissions.push_back(submission);
         queue.queued_bytes += size;
         firm.queued_bytes += size;
-        self.queued_bytes += size;
     }
 
     pub fn can_promote(&self, sender: ReplicaId) -> bool {
@@ -188,6 +216,7 @@ impl FairQueue {
 
     /// Puts an envelope that is in no client's queue ahead of all of them.
     pub fn push_promoted(&mut self, sender: ReplicaId, submission: AdmittedSubmission) {
+        self.distribute_arrivals();
         self.queued_bytes += submission.get_size();
         self.promoted_bytes[sender.to_index()] += submission.get_size();
         self.promoted.push_back((sender, submission));
@@ -202,6 +231,7 @@ impl FairQueue {
         forwarded: &Envelope,
         ordered: &OrderedEnvelopes,
     ) -> Option<usize> {
+        self.distribute_arrivals();
         let (client, digest) = (forwarded.get_client(), forwarded.get_digest());
         let has_digest =
             |submission: &AdmittedSubmission| submission.submission.envelope.get_digest() == digest;
@@ -257,6 +287,13 @@ impl FairQueue {
 
     /// Removes up to `bytes_max` of envelopes, which is at least `ENVELOPE_BYTES_MAX`, by surplus round robin.
     pub fn take_batch(&mut self, bytes_max: usize) -> Vec<AdmittedSubmission> {
+        if !self.arrivals.is_empty() && self.queued_bytes <= bytes_max {
+            self.queued_bytes = 0;
+            let next_arrivals = Vec::with_capacity(2 * self.arrivals.len());
+            return std::mem::replace(&mut self.arrivals, next_arrivals);
+        }
+        self.distribute_arrivals();
+
         let mut draft = BatchDraft {
             submissions: Vec::new(),
             free_bytes: bytes_max,

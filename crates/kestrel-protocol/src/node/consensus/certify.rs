@@ -4,12 +4,13 @@ use super::{Consensus, Notice};
 use crate::batch::HistoryPoint;
 use crate::batch_tree::PathError;
 use crate::client::ReplicaSet;
-use crate::effect::{Event, Suspicion};
+use crate::effect::{Effect, Event, Suspicion};
 use crate::ids::Sequence;
 use crate::message::consensus::{Certificate, LocalCommit, Statement, Vote};
 use crate::message::peer::PeerMessage;
 use crate::node::Rejection;
 use crate::node::outbox::{Outbox, Target};
+use crate::quorum_check::QuorumCheck;
 use crate::record::Record;
 use crate::signed::Signed;
 
@@ -70,10 +71,15 @@ impl Consensus {
 
         let is_active = self.is_active();
         let is_usable = |vote: &Vote| !is_active || self.chain.tree.contains(&vote.0.point);
-        if let Some(assembled) =
-            self.current
-                .votes
-                .take_quorum(&self.identity.cluster, self.identity.id, is_usable)
+        let votes = &mut self.current.votes;
+        if let Some(quorum) =
+            votes.begin_verification(&self.identity.cluster, self.identity.id, is_usable)
+        {
+            outbox
+                .effects
+                .push(Effect::VerifyQuorum(QuorumCheck::Votes(quorum)));
+        }
+        if let Some(assembled) = votes.take_verified()
             && self.is_certificate_useful(&assembled.body.0)
         {
             self.current.pending_certificate = Some(assembled);

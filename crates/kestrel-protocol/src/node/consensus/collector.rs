@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::client::ReplicaSet;
 use crate::cluster::Cluster;
 use crate::ids::{ReplicaId, Sequence};
-use crate::signed::{Quorum, Signable, Signed, verify_signatures};
+use crate::signed::{Quorum, Signable, Signed};
 
 /// Statements kept per signer, in speculation windows. The lowest is dropped for a new one.
 const KEPT_WINDOWS: usize = 2;
@@ -20,6 +21,9 @@ pub(in crate::node) struct Collector<T> {
     banned: BTreeSet<ReplicaId>,
     /// Statements up to this sequence are no longer needed.
     discarded_through: Sequence,
+    /// A quorum from [`Self::begin_verification`] awaits its verdict.
+    is_verifying: bool,
+    verified: Option<Quorum<T>>,
 }
 
 impl<T> Default for Collector<T> {
@@ -29,6 +33,8 @@ impl<T> Default for Collector<T> {
             candidates: BTreeMap::new(),
             banned: BTreeSet::new(),
             discarded_through: Sequence(0),
+            is_verifying: false,
+            verified: None,
         }
     }
 }
@@ -69,36 +75,64 @@ impl<T: Signable + Copy + PartialEq> Collector<T> {
         own_id: ReplicaId,
         is_usable: impl Fn(&T) -> bool,
     ) -> Option<Quorum<T>> {
-        loop {
-            let (&sequence, &body) = self
-                .candidates
-                .iter()
-                .rev()
-                .find(|(_, body)| is_usable(body))?;
+        while self.verified.is_none() {
+            let quorum = self.begin_verification(cluster, own_id, &is_usable)?;
+            let invalid_signers = quorum.find_invalid_signers(cluster, own_id);
+            self.finish_verification(quorum, invalid_signers);
+        }
+        self.take_verified()
+    }
+
+    /// Returns the highest unverified quorum whose statement satisfies `is_usable`, unless another one is outstanding.
+    pub fn begin_verification(
+        &mut self,
+        cluster: &Cluster,
+        own_id: ReplicaId,
+        is_usable: impl Fn(&T) -> bool,
+    ) -> Option<Quorum<T>> {
+        while !self.is_verifying && self.verified.is_none() {
+            let mut candidates = self.candidates.iter().rev();
+            let (&sequence, &body) = candidates.find(|(_, body)| is_usable(body))?;
             let mut signatures: Vec<_> = self
                 .iter_matching(sequence, body)
-                .map(|it| (it.signer, it.signature))
+                .map(|signed| (signed.signer, signed.signature))
                 .collect();
             if signatures.len() < cluster.get_quorum_size() {
                 self.candidates.remove(&sequence);
                 continue;
             }
+
             signatures.sort_by_key(|(signer, _)| *signer != own_id);
             signatures.truncate(cluster.get_quorum_size());
-            let foreign = &signatures[usize::from(signatures[0].0 == own_id)..];
-            if verify_signatures(cluster, &body, foreign) {
-                self.candidates.retain(|candidate, _| *candidate > sequence);
-                signatures.sort_by_key(|(signer, _)| *signer);
-                return Some(Quorum { body, signatures });
-            }
-            for entry in foreign
-                .iter()
-                .filter(|entry| !verify_signatures(cluster, &body, &[**entry]))
-            {
-                self.statements.remove(&entry.0);
-                self.banned.insert(entry.0);
-            }
+            signatures.sort_by_key(|(signer, _)| *signer);
+            self.is_verifying = true;
+            return Some(Quorum { body, signatures });
         }
+        None
+    }
+
+    /// Bans `invalid_signers`. If there are none, it keeps `quorum` for [`Self::take_verified`] and forgets the lower ones.
+    pub fn finish_verification(&mut self, quorum: Quorum<T>, invalid_signers: ReplicaSet) {
+        self.is_verifying = false;
+        for signer in invalid_signers.iter() {
+            self.statements.remove(&signer);
+            self.banned.insert(signer);
+        }
+
+        let candidate = self
+            .candidates
+            .iter()
+            .find(|(_, body)| **body == quorum.body);
+        if invalid_signers.get_count() == 0
+            && let Some((&sequence, _)) = candidate
+        {
+            remove_through(&mut self.candidates, sequence);
+            self.verified = Some(quorum);
+        }
+    }
+
+    pub fn take_verified(&mut self) -> Option<Quorum<T>> {
+        self.verified.take()
     }
 
     /// Accepts the statements of every signer again.

@@ -1,6 +1,7 @@
 //! Commit proofs (rule O5), and moving the engine onto certified, final or transferred histories.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::chain::BatchResult;
 use super::collector::remove_through;
@@ -8,13 +9,14 @@ use super::{Consensus, Notice};
 use crate::batch::Batch;
 use crate::batch_tree::PathError;
 use crate::checkpoint::StableCheckpoint;
-use crate::effect::{Event, LedgerTask, Suspicion};
+use crate::effect::{Effect, Event, LedgerTask, Suspicion};
 use crate::executor::ExecutionResult;
 use crate::ids::Sequence;
 use crate::message::consensus::{CommitProof, LocalCommit, Stored};
 use crate::message::peer::Progress;
 use crate::node::Rejection;
 use crate::node::outbox::Outbox;
+use crate::quorum_check::QuorumCheck;
 use crate::record::Record;
 use crate::signed::Signed;
 
@@ -75,16 +77,32 @@ impl Consensus {
             .max(self.get_final_sequence())
     }
 
+    /// Returns when the next commit proof may be assembled, if a quorum of local commits waits for that time.
+    pub fn get_proof_deadline(&self, now: Duration) -> Option<Duration> {
+        self.current.local_commits.get_highest_candidate()?;
+        Some(self.current.next_proof_at).filter(|deadline| *deadline > now)
+    }
+
     /// Finalizes the highest proven history that is held. Returns whether the final sequence advanced.
     pub(super) fn advance_finality(&mut self, outbox: &mut Outbox) -> bool {
         let previous_sequence = self.get_final_sequence();
         let is_usable =
             |local_commit: &LocalCommit| self.chain.tree.contains(&local_commit.0.point);
-        let assembled = self.current.local_commits.take_quorum(
-            &self.identity.cluster,
-            self.identity.id,
-            is_usable,
-        );
+        let local_commits = &mut self.current.local_commits;
+        if outbox.now.monotonic >= self.current.next_proof_at
+            && let Some(quorum) = local_commits.begin_verification(
+                &self.identity.cluster,
+                self.identity.id,
+                is_usable,
+            )
+        {
+            self.current.next_proof_at =
+                outbox.now.monotonic + std::time::Duration::from_micros(crate::k!("K_PROOF", 2000));
+            outbox
+                .effects
+                .push(Effect::VerifyQuorum(QuorumCheck::LocalCommits(quorum)));
+        }
+        let assembled = local_commits.take_verified();
 
         for proof in [self.pending_proof.take(), assembled].into_iter().flatten() {
             if let Some(unusable) = self.finalize_history(proof, outbox) {
