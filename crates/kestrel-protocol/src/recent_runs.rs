@@ -7,16 +7,17 @@ use crate::batch::FinalRun;
 use crate::cluster::Limits;
 use crate::ids::Sequence;
 
-/// Runs that are kept, in multiples of `speculation_window`. Older ones come from the archive.
-const RUN_WINDOW_COUNT: usize = 16;
+/// Batches that are kept, in multiples of `speculation_window`. Older ones come from the archive.
+const BATCH_WINDOW_COUNT: usize = 16;
 /// Bytes that are kept, in multiples of `speculation_bytes_max`.
 const BYTE_WINDOW_COUNT: usize = 2;
 
 /// Consecutive final runs, oldest first.
 pub struct RecentRuns {
     runs: VecDeque<Arc<FinalRun>>,
+    batch_count: usize,
     byte_count: usize,
-    run_count_max: usize,
+    batch_count_max: usize,
     byte_count_max: usize,
 }
 
@@ -24,20 +25,23 @@ impl RecentRuns {
     pub fn new(limits: &Limits) -> Self {
         Self {
             runs: VecDeque::new(),
+            batch_count: 0,
             byte_count: 0,
-            run_count_max: RUN_WINDOW_COUNT * limits.speculation_window as usize,
+            batch_count_max: BATCH_WINDOW_COUNT * limits.speculation_window as usize,
             byte_count_max: BYTE_WINDOW_COUNT * limits.speculation_bytes_max,
         }
     }
 
     /// Appends the successor of the latest run, and drops the oldest runs that exceed a limit.
     pub fn push_run(&mut self, run: Arc<FinalRun>) {
-        while (self.runs.len() >= self.run_count_max || self.byte_count > self.byte_count_max)
+        while (self.batch_count >= self.batch_count_max || self.byte_count > self.byte_count_max)
             && let Some(oldest) = self.runs.pop_front()
         {
+            self.batch_count -= oldest.batches.len();
             self.byte_count -= oldest.get_size();
         }
 
+        self.batch_count += run.batches.len();
         self.byte_count += run.get_size();
         self.runs.push_back(run);
     }

@@ -1,27 +1,25 @@
 //! The one rule by which clients and relays coalesce requests (journal/pacing.md).
+//!
+//! A sender with nothing in flight sends at once. Each unanswered send doubles the time until the next one, and each
+//! completion halves it again. So a small client never waits, and a busy one settles at five to ten sends in flight.
 
 use std::time::Duration;
 
-#[macro_export]
-macro_rules! k {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| std::env::var($name).map_or($default, |text| text.parse().unwrap()))
-    }};
-}
+/// The spacing with one send in flight.
+const SPACING_MIN: Duration = Duration::from_micros(20);
+/// The spacing is then about 5 ms.
+const DOUBLING_COUNT_MAX: usize = 8;
 
 /// Returns the shortest time between two sends while `in_flight_count` earlier ones are unanswered.
-pub fn compute_spacing(in_flight_count: usize, base_us: u64, percent: u64) -> Duration {
-    if in_flight_count == 0 {
-        return Duration::ZERO;
+pub fn compute_spacing(in_flight_count: usize) -> Duration {
+    match in_flight_count.checked_sub(1) {
+        Some(doubling_count) => SPACING_MIN * (1 << doubling_count.min(DOUBLING_COUNT_MAX)),
+        None => Duration::ZERO,
     }
-    let mut nanoseconds = base_us * 1000;
-    for _ in 0..in_flight_count.min(24) {
-        nanoseconds = nanoseconds * percent / 100;
-    }
-    Duration::from_nanos(nanoseconds)
 }
 
+/// An envelope with this many requests is worth its signature, so congestion does not delay it.
+const CONGESTION_REQUEST_COUNT_MAX: usize = 4;
 /// Each notice of congestion doubles a client's spacing, to at least this.
 const CONGESTION_SPACING_MIN: Duration = Duration::from_micros(500);
 const CONGESTION_SPACING_MAX: Duration = Duration::from_millis(10);
@@ -51,7 +49,12 @@ impl CongestionSpacing {
         };
     }
 
-    pub fn get_spacing(&self) -> Duration {
-        self.spacing
+    /// Returns the spacing before an envelope of `request_count` requests.
+    pub fn get_spacing(&self, request_count: usize) -> Duration {
+        if request_count < CONGESTION_REQUEST_COUNT_MAX {
+            self.spacing
+        } else {
+            Duration::ZERO
+        }
     }
 }

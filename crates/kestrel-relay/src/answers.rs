@@ -226,9 +226,9 @@ impl Relay {
             Err(error) => return self.close_overflowed_link(token, &error, now),
         };
         if reply_count > 0
-            && let Some(write_index) = downstream.take_answered_write()
+            && let Some(bundle_number) = downstream.take_answered_bundle()
         {
-            self.bundle.note_answer(write_index);
+            self.bundle.note_answer(bundle_number);
         }
         self.statistics.frames_to_clients += frame_count + reply_count;
         if frame_count + reply_count > 0 && !mem::replace(&mut downstream.is_unflushed, true) {

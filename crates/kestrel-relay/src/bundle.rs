@@ -6,9 +6,8 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::View;
-use kestrel_protocol::k;
 use kestrel_protocol::message::client::SubmitHints;
-use kestrel_protocol::references::distribute_submission;
+use kestrel_protocol::references::{COPIED_BYTES_MIN, distribute_submission};
 use kestrel_protocol::spacing::compute_spacing;
 use mio::Token;
 
@@ -16,6 +15,8 @@ use crate::relay::Relay;
 
 /// A bundle is written without further waiting at this size.
 const BUNDLE_BYTES_MAX: usize = 32 << 10;
+/// Longest time between two bundles.
+const SPACING_MAX: Duration = Duration::from_millis(2);
 
 pub struct BundledSubmission {
     /// The client link that it has arrived on.
@@ -65,8 +66,8 @@ impl Bundle {
             BUNDLE_BYTES_MAX.. => 0,
             _ => self.written_count.saturating_sub(self.answered_number),
         };
-        let spacing = compute_spacing(in_flight_count as usize, k!("K_RB", 10), k!("K_RP", 200));
-        Some(self.written_at + spacing.min(Duration::from_micros(k!("K_RM", 2000))))
+        let spacing = compute_spacing(in_flight_count as usize);
+        Some(self.written_at + spacing.min(SPACING_MAX))
     }
 }
 
@@ -83,7 +84,7 @@ impl Relay {
         }
         self.bundle.written_count += 1;
         self.bundle.written_at = now;
-        let is_large = mem::take(&mut self.bundle.byte_count) >= k!("K_COPY", 1024) as usize;
+        let is_large = mem::take(&mut self.bundle.byte_count) >= COPIED_BYTES_MIN;
 
         let primary = self.cluster.get_primary(self.bundle.submissions[0].view);
         let primary_link = self.upstreams[primary.to_index()].dialer.get_link();
@@ -118,6 +119,7 @@ impl Relay {
                 upstream.expedite_write(now);
             }
         }
-        self.write_to_replicas(primary);
+        // The copies leave first, so that no proposal names one that this thread has yet to write.
+        self.write_to_replicas(Some(primary));
     }
 }

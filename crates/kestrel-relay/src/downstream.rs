@@ -24,6 +24,9 @@ pub const REPLY_OVERHEAD_BYTES: usize = 512;
 /// Bytes of one replica's own messages that may be unsent. Its further ones are dropped, so that it cannot fill the link.
 const REPLICA_UNSENT_BYTES_MAX: usize = 1 << 20;
 
+/// Unanswered envelopes per link whose bundles are remembered. The oldest is forgotten for a new one.
+const SUBMISSION_COUNT_MAX: usize = 32;
+
 /// The relay's part of the trace of one envelope.
 struct TracedEnvelope {
     nonce: u64,
@@ -46,9 +49,10 @@ pub struct Downstream {
     pub attached: ReplicaSet,
     /// Replicas whose messages the client could not authenticate.
     pub distrusted: ReplicaSet,
-    /// The digests of the latest unanswered envelopes, oldest first, each with the index of its write to the primary.
+    /// The digests of the latest unanswered envelopes, oldest first, each with the number of its bundle.
     submissions: VecDeque<(Digest, u64)>,
-    answered_write: Option<u64>,
+    /// The bundle of the latest answered envelope, until [`Self::take_answered_bundle`].
+    answered_bundle: Option<u64>,
     /// The link is in the relay's list of links to flush.
     pub is_unflushed: bool,
     /// Indexed by replica id: the bytes that have been queued since the link's backlog was last empty.
@@ -68,7 +72,7 @@ impl Downstream {
             attached: ReplicaSet::default(),
             distrusted: ReplicaSet::default(),
             submissions: VecDeque::new(),
-            answered_write: None,
+            answered_bundle: None,
             is_unflushed: false,
             unsent_bytes: vec![0; cluster.get_replica_count()],
             replies: Replies::new(cluster, REPLY_LIMITS),
@@ -77,15 +81,15 @@ impl Downstream {
         }
     }
 
-    pub fn note_submission(&mut self, digest: Digest, write_index: u64) {
-        if self.submissions.len() == 32 {
+    pub fn note_submission(&mut self, digest: Digest, bundle_number: u64) {
+        if self.submissions.len() == SUBMISSION_COUNT_MAX {
             self.submissions.pop_front();
         }
-        self.submissions.push_back((digest, write_index));
+        self.submissions.push_back((digest, bundle_number));
     }
 
-    pub fn take_answered_write(&mut self) -> Option<u64> {
-        self.answered_write.take()
+    pub fn take_answered_bundle(&mut self) -> Option<u64> {
+        self.answered_bundle.take()
     }
 
     /// Queues one of `replica`'s frames, and returns whether its share of the link allowed that.
@@ -151,11 +155,11 @@ impl Downstream {
                     .iter()
                     .position(|(other, _)| *other == digest)
                 {
-                    self.answered_write = self
+                    self.answered_bundle = self
                         .submissions
                         .drain(..=index)
                         .next_back()
-                        .map(|(_, write_index)| write_index);
+                        .map(|(_, bundle_number)| bundle_number);
                 }
             }
 

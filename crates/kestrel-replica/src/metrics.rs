@@ -35,7 +35,7 @@ pub struct Metrics {
     pub assembled_proposals: Counter,
     refused_connections: Counter,
     batch_bytes: Histogram,
-    envelopes: Counter,
+    pub envelopes: Counter,
     pub sampled_signatures: Counter,
     invalid_signatures: Family<[Label<u16>; 1], Counter>,
     impairment: Family<[Label; 1], Gauge>,

@@ -170,12 +170,9 @@ impl Shared {
                 .node
                 .core
                 .try_lock()
-                .filter(|_| kestrel_protocol::k!("K_EARLY", 1) == 1)
+                .filter(|core| core.filter.is_none())
             {
-                let mut access = NodeAccess::new(self, core);
-                if access.core.filter.is_none() {
-                    access.refresh_inputs();
-                }
+                NodeAccess::new(self, core).refresh_inputs();
             }
             return;
         }
@@ -199,9 +196,6 @@ impl Followup {
     fn carry_out(self, shared: &Shared, client_writes: ClientWrites) {
         if self.has_log_write {
             shared.log.notify();
-        }
-        if self.has_execution_tasks && kestrel_protocol::k!("K_EXFIRST", 0) == 1 {
-            shared.executor.notify();
         }
         // The primary needs this replica's notice to close the next batch. The other peers can wait for the replies.
         let is_idle = || client_writes == ClientWrites::InlineIfIdle && shared.log.is_empty();

@@ -101,9 +101,9 @@ impl Link {
         self.peer
     }
 
-    /// Returns whether the other end is on this host.
+    /// Returns whether both ends have the same IP address, so that the link uses no network.
     pub fn is_local(&self) -> bool {
-        self.is_local && kestrel_protocol::k!("K_REMOTE", 0) == 0
+        self.is_local
     }
 
     /// Protects an accepted link from eviction by connections without a key, and charges it to `owner`.

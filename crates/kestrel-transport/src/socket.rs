@@ -46,9 +46,6 @@ impl Socket {
     pub fn new(stream: TcpStream, is_connected: bool) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let socket = SockRef::from(&stream);
-        if kestrel_protocol::k!("K_RENO", 0) == 1 {
-            socket.set_tcp_congestion(b"reno")?;
-        }
         socket.set_tcp_keepalive(
             &TcpKeepalive::new()
                 .with_time(KEEPALIVE_TIME)
@@ -117,8 +114,7 @@ impl Socket {
             .local_addr()
             .ok()
             .zip(self.stream.peer_addr().ok());
-        addresses
-            .is_some_and(|(local, remote)| remote.ip().is_loopback() || remote.ip() == local.ip())
+        addresses.is_some_and(|(local, remote)| remote.ip() == local.ip())
     }
 
     pub fn is_readable(&self) -> bool {
@@ -132,9 +128,6 @@ impl Socket {
     /// Reads once into `input`, and returns whether there was data.
     pub fn read(&mut self) -> Result<bool, LinkError> {
         while self.is_readable {
-            if kestrel_protocol::k!("K_DELACK", 0) == 1 {
-                _ = SockRef::from(&*self.stream).set_tcp_quickack(false);
-            }
             let spare_capacity = self.input.reserve(self.read_bytes);
             match (&*self.stream).read(spare_capacity) {
                 Ok(0) => return Err(LinkError::Closed),

@@ -47,6 +47,9 @@ fn prepare_process(arguments: &Arguments) -> anyhow::Result<(ClusterDirectory, C
 pub fn run_relay(arguments: &Arguments) -> anyhow::Result<()> {
     let (directory, config) = prepare_process(arguments)?;
     let (replica_addresses, listen_address) = (config.replica_addresses, arguments.listen_address);
+    kestrel_replica::CpuLayout::detect(config.cluster.get_replica_count(), None)?
+        .place_relay()
+        .apply();
     let mut relay = Relay::bind(RelayOptions {
         key: directory.load_relay_key(&config.cluster, listen_address.port())?,
         configuration_files: None,

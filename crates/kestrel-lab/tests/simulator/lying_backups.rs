@@ -387,7 +387,7 @@ fn backup_that_replays_a_clients_large_envelopes_does_not_delay_that_client() {
             let packets = packets.take();
             let envelopes = packets.iter().filter_map(get_envelope);
             let submissions = Vec::from_iter(
-                envelopes.map(|envelope| Submission::new(envelope.clone(), macs.clone())),
+                envelopes.map(|envelope| Submission::new(envelope.clone(), macs[..].into())),
             );
             let healthy_latency = measure_latency_beside_replays(world, liar, &[])?;
             let latency = measure_latency_beside_replays(world, liar, &submissions)?;

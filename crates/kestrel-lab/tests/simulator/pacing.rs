@@ -1,22 +1,65 @@
-//! When the replicas expect the fast path (rule C3), when a batch counts as unanimous (rule O10), and when an idle
+//! What the commit path costs (rule C3), when a batch counts as unanimous (rule O10), and when an idle
 //! primary proposes.
-
-use std::cell::Cell;
-use std::rc::Rc;
 
 use kestrel_book::{
     ClientOrderId, ExtendedOperation, MarketOperation, NewOrder, Operation, OperationResult, Price,
     Quantity, Request, Side,
 };
+use std::time::Duration;
+
 use kestrel_lab::simulator::check::history::FinalOutcome;
-use kestrel_lab::simulator::{
-    Configuration, Counter, Endpoint, Packet, Payload, Verdict, Violation, World,
-};
+use kestrel_lab::simulator::{Configuration, Counter, Endpoint, Violation, World};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
-use kestrel_protocol::message::peer::PeerMessage;
 
 use crate::support::*;
+
+/// Returns the mean latency of requests that are sent `interval` apart.
+fn measure_latency(world: &mut World, interval: Duration) -> Result<Duration, Violation> {
+    const REQUEST_COUNT: u32 = 100;
+    const STEP: Duration = Duration::from_micros(50);
+
+    let mut requests = Vec::new();
+    let mut total = Duration::ZERO;
+    for _ in 0..REQUEST_COUNT {
+        requests.push(world.submit_request(0));
+        for _ in 0..interval.as_micros() / STEP.as_micros() {
+            world.run_for(STEP)?;
+            requests.retain(|request| world.get_completion(*request).is_none());
+            total += STEP * requests.len() as u32;
+        }
+    }
+    Ok(total / REQUEST_COUNT)
+}
+
+#[test]
+fn slow_disk_of_one_backup_adds_at_most_one_hop_and_one_sync() {
+    const SYNC_DELAY: Duration = Duration::from_micros(500);
+
+    for (network_delay_us, interval_us) in [(200, 500), (200, 20_000), (1500, 500), (1500, 20_000)]
+    {
+        let [network_delay, interval] = [network_delay_us, interval_us].map(Duration::from_micros);
+        run_configured_scenario(
+            |configuration| {
+                configuration.limits = Default::default();
+                configuration.network_delay = network_delay;
+                configuration.sync_delay = SYNC_DELAY;
+            },
+            |world| {
+                // The replicas measure the round trip meanwhile.
+                world.run_for(to_duration(600))?;
+                let healthy = measure_latency(world, interval)?;
+                world.set_extra_sync_delay(get_backup(world, 1), to_duration(50));
+                let degraded = measure_latency(world, interval)?;
+                assert!(
+                    degraded <= healthy + network_delay + SYNC_DELAY,
+                    "{network_delay:?} per hop, {interval:?} apart: {healthy:?} to {degraded:?}"
+                );
+                Ok(())
+            },
+        );
+    }
+}
 
 /// Orders one request that no certificate covers, and returns how many replicas take its batch for unanimous.
 fn count_unanimous(world: &mut World, skipped: Option<usize>) -> Result<u64, Violation> {

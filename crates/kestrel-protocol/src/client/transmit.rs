@@ -104,13 +104,9 @@ impl Client {
             if self.coalesced_count >= COALESCED_COUNT_MAX {
                 return self.paused_until;
             }
-            let interval = compute_spacing(
-                self.flight.get_live_count(),
-                crate::k!("K_CB", 10),
-                crate::k!("K_CP", 200),
-            )
-            .max(self.congestion.get_spacing())
-            .min(self.tuning.coalescing_max);
+            let interval = compute_spacing(self.flight.get_live_count())
+                .max(self.congestion.get_spacing(self.coalesced_count))
+                .min(self.tuning.coalescing_max);
             self.paused_until.max(self.last_sent_at + interval)
         })
     }

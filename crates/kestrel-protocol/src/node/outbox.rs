@@ -19,7 +19,7 @@ pub(super) enum Target {
     /// Every replica, but only `prompt` and the sender at once. The others get the message together with the next
     /// one for them, or at [`Outbox::deferral_end`].
     AllDeferred {
-        prompt: ReplicaId,
+        prompt: Option<ReplicaId>,
     },
 }
 
@@ -64,11 +64,14 @@ impl Outbox {
                 self.send_to_peers(Recipient::Others, message);
             }
             Target::AllDeferred { prompt } => {
-                let waiting_peers = self.identity.iter_peers().filter(|peer| *peer != prompt);
+                let waiting_peers = self
+                    .identity
+                    .iter_peers()
+                    .filter(|peer| Some(*peer) != prompt);
                 self.deferred
                     .extend(waiting_peers.map(|peer| (peer, message.clone())));
 
-                if prompt != own_id {
+                if let Some(prompt) = prompt.filter(|prompt| *prompt != own_id) {
                     self.send_to_peers(Recipient::Replica(prompt), message.clone());
                 }
                 self.loopback.push_back(message);

@@ -227,7 +227,8 @@ impl Node {
             .get_sync_deadline()
             .is_some_and(|deadline| deadline <= self.outbox.now.monotonic)
         {
-            self.consensus.request_sync(&mut self.outbox);
+            let is_pipelined = self.pacer.is_pipelined(&self.peers);
+            self.consensus.request_sync(!is_pipelined, &mut self.outbox);
         }
     }
 

@@ -179,8 +179,7 @@ impl FairQueue {
             !self.arrivals.is_empty() || (self.queued_bytes == 0 && self.pauses.is_empty());
         self.queued_bytes += submission.get_size();
         self.arrivals.push(submission);
-        if !has_no_backlog || self.queued_bytes > BATCH_BYTES_TARGET || crate::k!("K_LANE", 1) == 0
-        {
+        if !has_no_backlog || self.queued_bytes > BATCH_BYTES_TARGET {
             self.distribute_arrivals();
         }
     }

@@ -236,7 +236,7 @@ fn create_submission(client: u32, nonce: u64, size: usize) -> AdmittedSubmission
     let envelope = Envelope::from((header, body, Signature([0; 64])));
     AdmittedSubmission {
         view: View(0),
-        submission: Submission::new(envelope, Vec::new()),
+        submission: Submission::new(envelope, Default::default()),
         account: LogAccount {
             firm: ReplicaId((client / 100) as u16),
             client_bytes_per_second: u64::MAX,

@@ -297,8 +297,11 @@ impl Watcher {
                 watch.client_bytes.min(2 * PROMOTED_BYTES),
                 FORWARD_BYTES_PER_SECOND,
             );
-            self.budget
-                .charge(now, cost.saturating_sub(FORWARD_COST_MIN));
+            // An overtaken envelope has not been moved ahead. A charge for it would let the primary slow its own detection.
+            if watch.lateness != Some(Lateness::Selective) {
+                self.budget
+                    .charge(now, cost.saturating_sub(FORWARD_COST_MIN));
+            }
             if watch.lateness != Some(Lateness::Stall)
                 && let Some(evidence) = self.evidence.get_mut(&client)
             {

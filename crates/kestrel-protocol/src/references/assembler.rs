@@ -166,16 +166,7 @@ impl ProposalAssembler {
         mut handle_proposal: impl FnMut(ReplicaId, Proposal),
     ) {
         self.pending.retain_mut(|pending| {
-            if let Some(mut proposal) = pending.try_assemble(cache) {
-                if crate::k!("K_TRACEWAIT", 0) == 1 {
-                    for (_, trace) in &mut proposal.traces {
-                        trace.set_interval(
-                            crate::trace::Stage::ProposalSend,
-                            pending.received_at,
-                            now,
-                        );
-                    }
-                }
+            if let Some(proposal) = pending.try_assemble(cache) {
                 handle_proposal(pending.sender, proposal);
                 return false;
             }

@@ -29,7 +29,7 @@ impl ProposalCompactor {
     pub fn compact_proposal(&mut self, proposal: Proposal, now: Duration) -> PeerMessage {
         let budgets = (0..).map(ReplicaId).zip(&self.miss_budgets);
         let reliable_firms: ReplicaSet = budgets
-            .filter(|(_, budget)| budget.get_debt(now) < MISS_BURST * crate::k!("K_MISS", 1) as u32)
+            .filter(|(_, budget)| budget.get_debt(now) < MISS_BURST)
             .map(|(firm, _)| firm)
             .collect();
         let is_referenced =

@@ -6,6 +6,8 @@
 mod assembler;
 mod cache;
 mod compactor;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +24,9 @@ use crate::message::client::{SubmitHints, ToReplica};
 use crate::message::consensus::Order;
 use crate::signed::Signed;
 use crate::trace::Trace;
+
+/// A write of fewer bytes of envelopes is not worth a further packet to each backup.
+pub const COPIED_BYTES_MIN: usize = 1 << 10;
 
 /// Names a copy at one backup. Two envelopes can share a reference, which the digest of the batch reveals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

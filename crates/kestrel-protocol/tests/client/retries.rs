@@ -19,20 +19,34 @@ fn list_recipients(harness: &Harness) -> Vec<ReplicaSet> {
 }
 
 #[test]
-fn lone_request_leaves_at_once_and_later_ones_share_an_envelope() {
+fn lone_request_leaves_at_once_and_each_envelope_in_flight_doubles_the_next() {
     let mut harness = Harness::start();
-    for _ in 0..11 {
+    for _ in 0..31 {
         harness.submit(1);
-        harness.advance(Duration::from_micros(10));
-        assert_eq!(harness.output.submissions.len(), 1);
+        harness.advance(Duration::from_nanos(9999));
     }
-    harness.advance(MILLISECOND);
-    let request_counts: Vec<_> = harness
-        .take_envelopes()
+    assert_eq!(take_request_counts(&mut harness), [1, 2, 4, 8, 16]);
+}
+
+fn take_request_counts(harness: &mut Harness) -> Vec<usize> {
+    let envelopes = harness.take_envelopes();
+    envelopes
         .iter()
-        .map(|it| it.iter_requests().count())
-        .collect();
-    assert_eq!(request_counts, [1, 10]);
+        .map(|envelope| envelope.iter_requests().count())
+        .collect()
+}
+
+#[test]
+fn only_the_primarys_notices_of_congestion_enlarge_envelopes() {
+    for (replica, expected_counts) in [(1, vec![4]), (2, vec![1; 5])] {
+        let mut harness = Harness::start();
+        (0..10).for_each(|_| harness.send(replica, ToClient::Congested));
+        for _ in 0..5 {
+            harness.submit(1);
+            harness.advance(MILLISECOND);
+        }
+        assert_eq!(take_request_counts(&mut harness), expected_counts);
+    }
 }
 
 #[test]

@@ -22,6 +22,9 @@ use kestrel_protocol::message::peer::{
 };
 use kestrel_protocol::message::relay::{FromRelay, ToRelay};
 use kestrel_protocol::record::{DurableState, Record};
+use kestrel_protocol::references::{
+    CompactProposal, EnvelopeReference, MissingCopies, ProposalEntry,
+};
 use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_protocol::status::{Impairment, ReplicaState, ReplicaStatus};
@@ -86,7 +89,10 @@ fn create_submission() -> Submission {
         nonce: 7,
         needs_receipt: true,
     };
-    Submission::new(Envelope::from((header, DATA.into(), SIGNATURE)), vec![MAC])
+    Submission::new(
+        Envelope::from((header, DATA.into(), SIGNATURE)),
+        vec![MAC].into(),
+    )
 }
 
 fn create_batch() -> Arc<Batch> {
@@ -156,6 +162,21 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             traces: vec![(CLIENT, create_trace())],
             local: Default::default(),
         }),
+        PeerMessage::CompactProposal(CompactProposal {
+            order,
+            timestamp: batch.timestamp,
+            kind: batch.kind,
+            entries: vec![
+                ProposalEntry::Reference(EnvelopeReference::new(&batch.envelopes[0], &MAC)),
+                ProposalEntry::Inline(batch.envelopes[0].clone(), MAC),
+            ],
+            traces: Vec::new(),
+        }),
+        PeerMessage::MissingCopies(MissingCopies {
+            batch_digest: DIGEST,
+            firms: ReplicaSet::from_replica(REPLICA),
+        }),
+        PeerMessage::InvalidMacs(vec![(CLIENT, 2)]),
         PeerMessage::OrderHeader(order),
         PeerMessage::Vote(vote),
         PeerMessage::Stored(stored),
@@ -281,7 +302,10 @@ fn create_frames_to_replica() -> Vec<ToReplica> {
         ToReplica::Detach { client: CLIENT },
         ToReplica::Submit {
             view: VIEW,
-            hints: kestrel_protocol::message::client::SubmitHints { is_traced: true },
+            hints: kestrel_protocol::message::client::SubmitHints {
+                is_traced: true,
+                is_copied: false,
+            },
             submission: create_submission(),
         },
         ToReplica::Stream {
@@ -290,6 +314,10 @@ fn create_frames_to_replica() -> Vec<ToReplica> {
             mac: MAC,
         },
         ToReplica::StatusRequest,
+        ToReplica::Copy {
+            envelope: create_submission().envelope,
+            mac: MAC,
+        },
     ]
 }
 
@@ -320,6 +348,7 @@ fn create_frames_from_replica() -> Vec<FromReplica<'static>> {
             cause: Overload::LogQuota,
         },
         ToClient::Stream(DATA.into()),
+        ToClient::Congested,
     ];
     let frames = messages.into_iter().map(|message| FromReplica::Message {
         client: CLIENT,

@@ -8,6 +8,10 @@ use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::ids::ReplicaId;
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(50);
+/// The thread is congested while it is busy for more than this share of an interval.
+const CONGESTED_PERCENT: u32 = 72;
+/// A larger envelope holds enough requests already.
+pub const SMALL_ENVELOPE_BYTES_MAX: usize = 512;
 /// While the thread is congested, one envelope in this many of the busiest firms gets a notice.
 const ENVELOPES_PER_NOTICE: u32 = 16;
 
@@ -38,8 +42,7 @@ impl CongestionMonitor {
             return;
         }
 
-        let is_congested =
-            100 * self.busy_time > kestrel_protocol::k!("K_BUSY", 70) as u32 * interval;
+        let is_congested = 100 * self.busy_time > CONGESTED_PERCENT * interval;
         let count_min =
             self.envelope_counts.iter().sum::<u32>() / (self.envelope_counts.len() as u32 + 1);
         let firms = (0..).map(ReplicaId).zip(&self.envelope_counts);
@@ -52,7 +55,7 @@ impl CongestionMonitor {
         self.interval_start = now;
     }
 
-    /// Counts an envelope of `firm`, and returns whether its client gets a notice.
+    /// Counts a small envelope of `firm`, and returns whether its client gets a notice.
     pub fn record_envelope(&mut self, firm: ReplicaId) -> bool {
         let count = &mut self.envelope_counts[firm.to_index()];
         *count += 1;

@@ -178,9 +178,7 @@ impl ClientQueues {
             if output.entries.is_empty() {
                 continue;
             }
-            let is_inline = has_few_links
-                && output.byte_count <= kestrel_protocol::k!("K_INLINE", 128 << 10) as usize
-                && is_idle();
+            let is_inline = has_few_links && output.byte_count <= INLINE_BYTES_MAX && is_idle();
             drop(output);
 
             match is_inline.then(|| thread.connections.try_lock()).flatten() {

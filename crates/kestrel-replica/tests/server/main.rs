@@ -7,3 +7,4 @@ mod fixture;
 mod health;
 mod lifecycle;
 mod peer_links;
+mod references;

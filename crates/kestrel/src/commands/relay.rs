@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use kestrel_config::load_relay_key_file;
 use kestrel_relay::{Relay, RelayMetrics, RelayOptions};
+use kestrel_replica::CpuLayout;
 use kestrel_transport::spawn_monitoring;
 
 use crate::arguments::DirectoryArgument;
@@ -42,6 +43,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Some(path) => load_relay_key_file(path)?,
         None => directory.load_relay_key(&config.cluster, listen_address.port())?,
     };
+    CpuLayout::detect(config.cluster.get_replica_count(), None)?
+        .place_relay()
+        .apply();
     let mut relay = Relay::bind(RelayOptions {
         key,
         cluster: config.cluster,

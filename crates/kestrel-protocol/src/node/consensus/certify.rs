@@ -206,9 +206,7 @@ impl Consensus {
                 let message = PeerMessage::LocalCommit(self.identity.sign(LocalCommit(statement)));
                 self.log.send_after(
                     position,
-                    Target::AllDeferred {
-                        prompt: self.identity.id,
-                    },
+                    Target::AllDeferred { prompt: None },
                     message,
                     outbox,
                 );

@@ -20,6 +20,9 @@ use crate::quorum_check::QuorumCheck;
 use crate::record::Record;
 use crate::signed::Signed;
 
+/// No request waits for a commit proof, and each covers its whole prefix. So at most one is verified per this interval.
+const PROOF_INTERVAL_MIN: Duration = Duration::from_millis(2);
+
 impl Consensus {
     /// Counts a local commit whose signer the link has authenticated.
     pub fn handle_local_commit(
@@ -96,8 +99,7 @@ impl Consensus {
                 is_usable,
             )
         {
-            self.current.next_proof_at =
-                outbox.now.monotonic + std::time::Duration::from_micros(crate::k!("K_PROOF", 2000));
+            self.current.next_proof_at = outbox.now.monotonic + PROOF_INTERVAL_MIN;
             outbox
                 .effects
                 .push(Effect::VerifyQuorum(QuorumCheck::LocalCommits(quorum)));

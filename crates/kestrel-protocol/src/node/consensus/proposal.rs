@@ -96,13 +96,12 @@ impl Consensus {
         };
         let backup_macs: Vec<_> = self.identity.iter_peers().map(collect_macs).collect();
 
-        let local = ProposalAnnotations {
-            copying_firms: submissions
-                .iter()
-                .map(|admitted| admitted.is_copied.then_some(admitted.account.firm))
-                .collect(),
-            has_valid_macs: false,
-        };
+        let mut local = ProposalAnnotations::default();
+        if submissions.iter().any(|admitted| admitted.is_copied) {
+            let get_firm =
+                |admitted: &AdmittedSubmission| admitted.is_copied.then_some(admitted.account.firm);
+            local.copying_firms = submissions.iter().map(get_firm).collect();
+        }
 
         let parent = self.get_tip();
         let rule = self.create_timestamp_rule(&parent, outbox);

@@ -193,11 +193,6 @@ impl ReplyQueue {
         while let Some(batch) = self.batches.get_mut(self.answered_count)
             && batch.results.is_some()
             && batch.is_synced
-            && (crate::k!("K_HOLD", 0) == 0
-                || batch.header.view < view
-                || batch
-                    .certificate
-                    .is_some_and(|(_, position)| position <= synced))
         {
             self.answered_count += 1;
             batch.end_stage(Stage::Execution, now);
