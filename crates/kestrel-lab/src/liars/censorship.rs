@@ -74,14 +74,15 @@ impl Liar for Censor {
         context: &mut LiarContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
-        match message {
-            Inbound::Submission(submission)
-            | Inbound::Peer(_, PeerMessage::Forward { submission, .. })
-                if self.contains_victim(context, &submission.envelope) =>
-            {
-                self.delay
-            }
-            _ => Some(Duration::ZERO),
+        let submission = match message {
+            Inbound::Submission(submission) => submission,
+            Inbound::Peer(_, PeerMessage::Forward { submission, .. }) => submission,
+            _ => return Some(Duration::ZERO),
+        };
+        if self.contains_victim(context, &submission.envelope) {
+            self.delay
+        } else {
+            Some(Duration::ZERO)
         }
     }
 }

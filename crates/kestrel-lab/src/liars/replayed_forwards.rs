@@ -46,7 +46,7 @@ impl Liar for ForwardReplayer {
                     .collect::<Vec<_>>()
                 {
                     let forward = PeerMessage::Forward {
-                        submission: Submission::new(envelope, macs[..].into()),
+                        submission: Box::new(Submission::new(envelope, macs[..].into())),
                         checked_sequence: Sequence(u64::MAX),
                     };
                     context.send_to_peer(primary, forward);

@@ -347,7 +347,7 @@ fn measure_latency_beside_replays(
     for index in 0..3500 {
         if !envelopes.is_empty() {
             let forward = PeerMessage::Forward {
-                submission: envelopes[index % envelopes.len()].clone(),
+                submission: Box::new(envelopes[index % envelopes.len()].clone()),
                 checked_sequence: Sequence(u64::MAX),
             };
             world.inject_message(liar, world.get_primary(), forward);

@@ -436,7 +436,7 @@ fn backup_that_forwards_envelopes_with_altered_macs_costs_their_client_nothing()
                 source: Endpoint::Node(backup),
                 target: Endpoint::Node(world.get_primary()),
                 payload: Payload::Peer(PeerMessage::Forward {
-                    submission,
+                    submission: Box::new(submission),
                     checked_sequence: Default::default(),
                 }),
             });

@@ -90,7 +90,7 @@ impl Node {
                 checked_sequence,
             } => self.handle_forward(Forward {
                 sender,
-                submission,
+                submission: *submission,
                 checked_sequence,
             })?,
 

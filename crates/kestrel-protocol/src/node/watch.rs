@@ -259,7 +259,7 @@ impl Watcher {
             .charge(outbox.now.monotonic, cost.max(FORWARD_COST_MIN));
 
         let forward = PeerMessage::Forward {
-            submission: submission.clone(),
+            submission: Box::new(submission.clone()),
             checked_sequence: conditions.checked_sequence,
         };
         outbox.send(

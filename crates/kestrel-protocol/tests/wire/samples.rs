@@ -196,7 +196,7 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             view_changes: vec![view_change],
         })),
         PeerMessage::Forward {
-            submission: create_submission(),
+            submission: Box::new(create_submission()),
             checked_sequence: SEQUENCE,
         },
         PeerMessage::Heartbeat(Heartbeat {
