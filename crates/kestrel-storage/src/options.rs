@@ -11,6 +11,9 @@ pub struct StorageOptions {
     /// Size of the first log segments. Later ones grow with the log.
     pub segment_bytes_min: u64,
     pub segment_bytes_max: u64,
+    /// Whether a new segment is filled with zeros, so that a sync of the log changes no metadata. Otherwise it is sparse,
+    /// which halves the writes of a growing log. Turn it off if no request waits for a sync (journal/gateway-threads.md).
+    pub fills_segments: bool,
     /// Bytes of closed segments that are kept although the archive holds their batches, until a checkpoint covers them.
     pub retained_log_bytes: u64,
     /// Bytes of retired segments that are kept for reuse. The others are removed.
@@ -53,6 +56,7 @@ impl Default for StorageOptions {
             block_bytes: 4096,
             segment_bytes_min: 2 << 20,
             segment_bytes_max: 16 << 20,
+            fills_segments: true,
             retained_log_bytes: 32 << 20,
             recycled_bytes_max: 1 << 30,
             archive_block_bytes: 512 << 10,
@@ -81,6 +85,7 @@ impl StorageOptions {
             block_bytes: 512,
             segment_bytes_min: 8 << 10,
             segment_bytes_max: 16 << 10,
+            fills_segments: true,
             retained_log_bytes: 8 << 10,
             recycled_bytes_max: 64 << 10,
             archive_block_bytes: 2 << 10,

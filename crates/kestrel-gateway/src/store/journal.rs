@@ -27,7 +27,10 @@ pub struct JournalOptions {
 impl Default for JournalOptions {
     fn default() -> Self {
         Self {
-            storage: StorageOptions::default(),
+            storage: StorageOptions {
+                fills_segments: false,
+                ..StorageOptions::default()
+            },
             log_bytes_min: 4 << 20,
             sweep_slice_bytes: 4 << 10,
         }

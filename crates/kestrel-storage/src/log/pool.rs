@@ -239,16 +239,24 @@ impl SegmentPool {
             segment_bytes_min,
             segment_bytes_max,
             block_bytes,
+            fills_segments,
             ..
         } = self.directory.options;
         let length = (target_bytes - target_bytes % segment_bytes_min)
-            .clamp(segment_bytes_min, segment_bytes_max);
+            .clamp(segment_bytes_min, segment_bytes_max)
+            .next_multiple_of(block_bytes);
+        // Writing the last block gives a sparse file its length.
+        let skipped_bytes = if fills_segments {
+            0
+        } else {
+            length - block_bytes
+        };
         let file = self.directory.open_file(&path, mode)?;
         Ok(Preparation {
             path,
             file,
-            length: length.next_multiple_of(block_bytes),
-            filled_bytes,
+            length,
+            filled_bytes: filled_bytes.max(skipped_bytes),
         })
     }
 
