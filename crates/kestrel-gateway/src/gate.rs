@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crate::ConnectionId;
 use crate::acceptor::ConnectionUpdate;
+use crate::session::OutputBuffer;
 
 /// How long the output of a closed connection may stay held. Then it is discarded, and the socket is closed.
 const CLOSED_HOLD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -16,10 +17,10 @@ const CLOSED_HOLD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bytes for a connection.
 pub struct Release {
     pub connection: ConnectionId,
-    pub bytes: Vec<u8>,
-    /// The time of the round that produced `bytes`.
+    pub buffer: OutputBuffer,
+    /// The time of the round that produced `buffer`.
     pub round_time: Duration,
-    /// The connection ends after `bytes`.
+    /// The connection ends after `buffer`.
     pub is_last: bool,
 }
 
@@ -43,9 +44,9 @@ pub struct Gate {
 
 impl Gate {
     pub fn hold_output(&mut self, held: HeldOutput) {
-        if held.update.is_closed || !held.update.output.bytes.is_empty() {
+        if held.update.is_closed || !held.update.output.buffer.is_empty() {
             let queue = self.queues.entry(held.update.connection).or_default();
-            queue.byte_count += held.update.output.bytes.len();
+            queue.byte_count += held.update.output.buffer.estimate_byte_count();
             queue.outputs.push_back(held);
         }
     }
@@ -74,10 +75,10 @@ impl Gate {
                  byte_count,
              }| {
                 while let Some(held) = outputs.pop_front_if(|held| may_leave(held)) {
-                    *byte_count -= held.update.output.bytes.len();
+                    *byte_count -= held.update.output.buffer.estimate_byte_count();
                     releases.push(Release {
                         connection,
-                        bytes: held.update.output.bytes,
+                        buffer: held.update.output.buffer,
                         round_time: held.round_time,
                         is_last: held.update.is_closed,
                     });
@@ -88,7 +89,7 @@ impl Gate {
                     outputs.clear();
                     releases.push(Release {
                         connection,
-                        bytes: Vec::new(),
+                        buffer: OutputBuffer::default(),
                         round_time: now,
                         is_last: true,
                     });

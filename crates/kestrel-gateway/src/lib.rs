@@ -51,6 +51,7 @@ pub use link::{Answer, ClusterLink, DriverLink, LinkEvent};
 pub use metrics::{GatewayState, GatewayStatus};
 pub use notices::Notices;
 pub use server::{Server, ServerCommand};
+pub use session::OutputBuffer;
 pub use startup::{convert_state, open_state};
 pub use store::{Header, Journal, JournalOptions, OpenedJournal, SessionStore, Store};
 pub use threaded_link::ThreadedLink;

@@ -1,4 +1,4 @@
-//! The thread that owns the traders' sockets and TLS. It only moves bytes.
+//! The thread that owns the traders' sockets and TLS. It also formats the reports.
 
 use std::io;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::acceptor::LOGON_TIMEOUT;
 use crate::metrics::{Metrics, Stage};
-use crate::{ConnectionId, GatewayError, TlsConfig};
+use crate::{ConnectionId, GatewayError, OutputBuffer, TlsConfig};
 
 /// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds a round. Further input waits in the sockets.
 const READ_BYTES: usize = 16 << 10;
@@ -52,7 +52,7 @@ pub enum Input {
 
 /// The sending side of a connection. Dropping it ends the connection after the queued output.
 pub struct Writer {
-    chunks: mpsc::UnboundedSender<(Vec<u8>, Instant)>,
+    chunks: mpsc::UnboundedSender<(OutputBuffer, Instant)>,
     unsent_bytes: Arc<AtomicUsize>,
     /// Taken when the connection is authenticated.
     slot: Option<Arc<ConnectionSlot>>,
@@ -64,9 +64,10 @@ impl Writer {
         self.unsent_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn queue_output(&self, bytes: Vec<u8>) {
-        self.unsent_bytes.fetch_add(bytes.len(), Ordering::Relaxed);
-        _ = self.chunks.send((bytes, Instant::now()));
+    pub fn queue_output(&self, buffer: OutputBuffer) {
+        self.unsent_bytes
+            .fetch_add(buffer.estimate_byte_count(), Ordering::Relaxed);
+        _ = self.chunks.send((buffer, Instant::now()));
     }
 
     /// Protects the connection from eviction by connections that have not logged on.
@@ -192,11 +193,12 @@ impl Network {
 
         let write_output = async {
             while let Some((chunk, release_time)) = queued_chunks.recv().await {
-                writer.write_all(&chunk).await?;
+                let byte_count = chunk.estimate_byte_count();
+                writer.write_all(&chunk.into_bytes()).await?;
                 writer.flush().await?;
                 self.metrics
                     .record_stage(Stage::OutputQueue, release_time.elapsed());
-                unsent_bytes.fetch_sub(chunk.len(), Ordering::Relaxed);
+                unsent_bytes.fetch_sub(byte_count, Ordering::Relaxed);
             }
             writer.shutdown().await
         };

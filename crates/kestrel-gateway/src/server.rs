@@ -419,7 +419,7 @@ impl<A: Application> EventLoop<A> {
                 self.metrics
                     .record_stage(Stage::SyncWait, now.monotonic - release.round_time);
             }
-            writer.queue_output(release.bytes);
+            writer.queue_output(release.buffer);
             if release.is_last {
                 *entry = None;
             }

@@ -65,7 +65,7 @@ impl Runner {
             .poll(self.now, &mut self.store, &mut self.echo, |_| true);
         for update in self.acceptor.take_updates() {
             let (bytes, is_closed) = self.outputs.entry(update.connection).or_default();
-            bytes.extend(update.output.bytes);
+            bytes.extend(update.output.buffer.into_bytes());
             *is_closed = update.is_closed;
         }
     }

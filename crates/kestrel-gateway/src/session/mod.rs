@@ -3,6 +3,7 @@
 mod incoming;
 mod logon;
 mod outgoing;
+mod output_buffer;
 mod queue;
 mod resend;
 mod schedule;
@@ -15,6 +16,7 @@ use kestrel_protocol::ids::{Now, Timestamp};
 
 pub use self::incoming::is_sending_time_accurate;
 pub use self::outgoing::{OUTPUT_BYTES_MAX, Output, begin_rejection};
+pub use self::output_buffer::OutputBuffer;
 pub use self::queue::{Content, QueuedMessage, SentRun};
 use self::resend::Resend;
 pub use self::schedule::SequenceDay;

@@ -5,10 +5,11 @@ use std::time::Duration;
 use kestrel_protocol::ids::{Now, Timestamp};
 
 use super::message_type::{HEARTBEAT, LOGOUT, REJECT, SEQUENCE_RESET, TEST_REQUEST};
+use super::output_buffer::{OutputBuffer, UnformattedRun};
 use super::{Phase, QueuedMessage, SentRun, Session, SessionCall};
 use crate::message::{Fields, Header, Message};
 use crate::notices::Notices;
-use crate::store::Coverage;
+use crate::store::{Coverage, Table};
 use crate::tag::{self, Tag};
 use crate::validation::Violation;
 
@@ -19,13 +20,10 @@ const NOTICE_DELIVERY_TIME: Duration = Duration::from_secs(60);
 /// A connection with more unsent output is closed.
 pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
 
-/// The output reserves this much for each report, so that it is not copied while it grows.
-const USUAL_REPORT_BYTES: usize = 256;
-
 /// The messages of one round.
 #[derive(Default)]
 pub struct Output {
-    pub bytes: Vec<u8>,
+    pub buffer: OutputBuffer,
     /// What the session's note must cover before they leave, if it does not yet.
     pub missing_coverage: Option<Coverage>,
     /// One of them could be contradicted after a power loss, so they must wait until their record is durable.
@@ -156,15 +154,13 @@ impl SessionCall<'_> {
         }
 
         let first_number = counters.last_outgoing + 1;
-        let byte_count = (end_index - first_index) as usize * USUAL_REPORT_BYTES;
-        self.session.output.bytes.reserve(byte_count);
-        let messages = self
+        let mut rows = Vec::new();
+        for (_, row) in self
             .store
-            .iter_rows::<QueuedMessage>(first_index..end_index);
-        for (number, (_, message)) in (first_number..).zip(messages) {
-            self.session.output.needs_sync |= message.cursor.is_none();
-            self.session
-                .write_queued_message(&message, number, is_resend, self.now, None);
+            .iter_encoded_rows(Table::Messages, first_index..end_index)
+        {
+            self.session.output.needs_sync |= !QueuedMessage::has_cursor(row);
+            rows.extend_from_slice(row);
         }
 
         let run = SentRun {
@@ -173,6 +169,17 @@ impl SessionCall<'_> {
             time: self.now.wall,
             is_resend,
         };
+        let session = &mut *self.session;
+        session.output.buffer.append_run(UnformattedRun {
+            run,
+            first_number,
+            sender: session.local_comp_id.clone(),
+            target: session.config.comp_id.clone(),
+            rows,
+        });
+        if session.output.buffer.estimate_byte_count() > OUTPUT_BYTES_MAX {
+            session.close_connection();
+        }
         self.store.add_sent_run(first_number, &run);
         self.take_outgoing_numbers(run.message_count);
 
@@ -194,11 +201,7 @@ impl Session {
         now: Now,
         original_time: Option<Timestamp>,
     ) {
-        let (message_type, mut fields) = message.content.format_message();
-        if is_resend {
-            let flag = Fields::default().add_value(tag::POSS_RESEND, 'Y');
-            fields = flag.add_fields(&fields);
-        }
+        let (message_type, fields) = message.content.format_message(is_resend);
         self.write_message(message_type, number, &fields, now, original_time);
     }
 
@@ -210,7 +213,7 @@ impl Session {
         now: Now,
         original_time: Option<Timestamp>,
     ) {
-        if self.output.bytes.len() > OUTPUT_BYTES_MAX {
+        if self.output.buffer.estimate_byte_count() > OUTPUT_BYTES_MAX {
             return self.close_connection();
         }
 
@@ -223,7 +226,7 @@ impl Session {
             // After the wall clock has stepped back, a later OrigSendingTime would make the trader log out.
             original_time: original_time.map(|time| time.min(now.wall)),
         };
-        header.write_message(&fields.0, &mut self.output.bytes);
+        header.write_message(&fields.0, self.output.buffer.format_bytes());
         self.last_sent_time = now.monotonic;
     }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use kestrel_book::OrderUpdate;
 use kestrel_client::Cursor;
+use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +28,16 @@ impl Content {
         Self::Fields(message_type, fields.0.into())
     }
 
-    pub fn format_message(&self) -> (u8, Fields) {
-        match self {
+    pub fn format_message(&self, is_resend: bool) -> (u8, Fields) {
+        let (message_type, fields) = match self {
             Self::Update(position, update) => format_update(*position, update),
             Self::Fields(message_type, fields) => (*message_type, Fields(fields.to_vec())),
+        };
+        if is_resend {
+            let flag = Fields::default().add_value(tag::POSS_RESEND, 'Y');
+            return (message_type, flag.add_fields(&fields));
         }
+        (message_type, fields)
     }
 }
 
@@ -41,6 +47,16 @@ pub struct QueuedMessage {
     /// Set if an event at or after this cursor implies the message, so that the cluster can replace a lost record of it.
     pub cursor: Option<Cursor>,
     pub content: Content,
+}
+
+impl QueuedMessage {
+    /// Returns whether the encoded message `row` has a `cursor`, without decoding its content.
+    pub fn has_cursor(mut row: &[u8]) -> bool {
+        matches!(
+            codec::decode_prefix::<Option<Cursor>>(&mut row),
+            Ok(Some(_))
+        )
+    }
 }
 
 impl Row for QueuedMessage {

@@ -102,14 +102,22 @@ impl SessionStore {
         &self,
         keys: impl RangeBounds<u64>,
     ) -> impl Iterator<Item = (u64, R)> {
+        self.iter_encoded_rows(R::TABLE, keys)
+            .map(|(key, bytes)| (key, decode_row(bytes)))
+    }
+
+    pub(crate) fn iter_encoded_rows(
+        &self,
+        table: Table,
+        keys: impl RangeBounds<u64>,
+    ) -> impl Iterator<Item = (u64, &[u8])> {
         let first_key = match keys.start_bound() {
             Bound::Included(&key) => key,
             Bound::Excluded(&key) => key.saturating_add(1),
             Bound::Unbounded => 0,
         };
-        let rows = self.tables[R::TABLE as usize].iter_rows(first_key);
+        let rows = self.tables[table as usize].iter_rows(first_key);
         rows.take_while(move |(key, _)| keys.contains(key))
-            .map(|(key, bytes)| (key, decode_row(bytes)))
     }
 
     pub(crate) fn count_rows(&self, table: Table) -> usize {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
 use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -20,7 +19,7 @@ const RETIRED_NAMES_MAX: usize = 250_000;
 ///
 /// ClOrdIDs that end in a counter get ascending keys, so their searches stay in cached nodes. Two ClOrdIDs with one key
 /// count as the same, which takes a collision of 128 bits of BLAKE3 between equal suffixes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NameHash {
     /// The last eight bytes, big-endian. It is compared first, because it usually decides.
     suffix: u64,
@@ -175,11 +174,16 @@ pub fn get_subject_id(operation: &Operation) -> Option<ClientOrderId> {
         .or(operation.get_client_order_id())
 }
 
+/// A new ClOrdID that ends in a counter follows all keys, which is the slowest case of `BTreeMap::get`.
+fn find_by_name<T: Copy>(map: &BTreeMap<NameHash, T>, hash: NameHash) -> Option<T> {
+    map.last_key_value().filter(|(last, _)| hash <= **last)?;
+    map.get(&hash).copied()
+}
+
 /// The keys of a session's rows by ClOrdID. It is derived from the rows, and is not stored.
 #[derive(Default)]
 pub struct OrderIndex {
-    /// Nothing iterates over it, so its random hash key cannot influence results.
-    pending: HashMap<NameHash, u64>,
+    pending: BTreeMap<NameHash, u64>,
     open: BTreeMap<NameHash, ClientOrderId>,
     retired: BTreeMap<NameHash, u64>,
     /// The closed orders by OrderID.
@@ -242,17 +246,13 @@ impl SessionOrders<'_> {
 
     pub fn find_name(&self, name: &[u8]) -> Option<NameUse> {
         let hash = NameHash::from_name(name);
-        if let Some(&key) = self.index.pending.get(&hash) {
+        if let Some(key) = find_by_name(&self.index.pending, hash) {
             return self.store.find_row(key).map(NameUse::Pending);
-        } else if let Some(&id) = self.index.open.get(&hash) {
+        } else if let Some(id) = find_by_name(&self.index.open, hash) {
             return Some(NameUse::Open(id));
         }
 
-        // A new ClOrdID that ends in a counter follows all keys, which is the slowest search in a `BTreeMap`.
-        if hash > *self.index.retired.last_key_value()?.0 {
-            return None;
-        }
-        let key = *self.index.retired.get(&hash)?;
+        let key = find_by_name(&self.index.retired, hash)?;
         self.store.find_row(key).map(NameUse::Retired)
     }
 

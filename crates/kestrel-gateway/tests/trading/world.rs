@@ -149,7 +149,10 @@ impl World {
     pub fn start_gateway(&mut self, host_index: usize) -> Result<(), GatewayError> {
         let host = &mut self.hosts[host_index];
         let options = JournalOptions {
-            storage: StorageOptions::create_small(self.random.r#gen()),
+            storage: StorageOptions {
+                fills_segments: JournalOptions::default().storage.fills_segments,
+                ..StorageOptions::create_small(self.random.r#gen())
+            },
             log_bytes_min: 4 << 10,
             sweep_slice_bytes: 256,
         };
@@ -305,7 +308,7 @@ impl World {
                 .iter()
                 .position(|other| *other == connection)
             {
-                self.traders[index].handle_input(&release.bytes);
+                self.traders[index].handle_input(&release.buffer.into_bytes());
                 if release.is_last {
                     self.traders[index].disconnect();
                     self.connections[index] = None;
