@@ -24,7 +24,7 @@ use crate::acceptor::LOGON_TIMEOUT;
 use crate::metrics::{Metrics, Stage};
 use crate::{ConnectionId, GatewayError, OutputBuffer, TlsConfig};
 
-/// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds a round. Further input waits in the sockets.
+/// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds the queue to the main thread. Further input waits in the sockets.
 const READ_BYTES: usize = 16 << 10;
 pub const INPUTS_MAX: usize = 64;
 /// Reads of one connection that the gateway has not consumed. It leaves room in a round for the other connections.

@@ -33,6 +33,9 @@ use crate::{
 const DIRECTORY_MODE: u32 = 0o700;
 /// How long a stop waits for the cluster to release the reserved MsgSeqNums. Otherwise the next process skips them.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A round takes no further read after this many bytes, about 100 orders. Short rounds keep their data in the cache, and
+/// give results priority over new requests when the thread is saturated.
+const ROUND_INPUT_BYTES: usize = 16 << 10;
 /// How often the metrics and the readiness get the status.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -334,11 +337,18 @@ impl<A: Application> EventLoop<A> {
         }
 
         let now = self.read_clocks();
+        let mut byte_count = 0;
         for _ in 0..INPUTS_MAX {
             let Ok((id, input)) = self.inputs.try_recv() else {
                 break;
             };
+            if let Input::Received { bytes, .. } = &input {
+                byte_count += bytes.len();
+            }
             self.handle_input(id, input, now);
+            if byte_count >= ROUND_INPUT_BYTES {
+                break;
+            }
         }
 
         let get_unsent_bytes = |id| match self.connections.get(&id) {

@@ -12,7 +12,7 @@ use super::{Counters, Coverage, SessionChanges, SweepPosition};
 
 /// About what a logged row takes in addition to its value.
 const ROW_OVERHEAD_BYTES: usize = 8;
-/// The capacity that a session keeps for the changes of its next round.
+/// The capacity that a quiet session keeps for the changes of its next round.
 const KEPT_CHANGE_BYTES: usize = 8 << 10;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -179,8 +179,9 @@ impl SessionStore {
     }
 
     pub(super) fn clear_changes(&mut self) {
+        self.changes
+            .shrink_to(KEPT_CHANGE_BYTES.max(4 * self.changes.len()));
         self.changes.clear();
-        self.changes.shrink_to(KEPT_CHANGE_BYTES);
         self.recorded_counters = Some(self.counters);
     }
 

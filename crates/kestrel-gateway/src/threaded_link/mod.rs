@@ -72,6 +72,15 @@ impl Mailbox {
     }
 }
 
+/// Appends `source` to `target`, without a copy if that is empty.
+fn move_commands(source: &mut VecDeque<LinkCommand>, target: &mut VecDeque<LinkCommand>) {
+    if target.is_empty() {
+        std::mem::swap(source, target);
+    } else {
+        target.append(source);
+    }
+}
+
 fn lock_mailbox(mailbox: &Mutex<Mailbox>) -> MutexGuard<'_, Mailbox> {
     mailbox.lock().expect("no holder panics")
 }
@@ -196,7 +205,7 @@ impl ClusterLink for ThreadedLink {
     ) -> Result<Vec<LinkEvent>, GatewayError> {
         let has_commands = !self.commands.is_empty();
         let mut mailbox = lock_mailbox(&self.mailbox);
-        mailbox.commands.append(&mut self.commands);
+        move_commands(&mut self.commands, &mut mailbox.commands);
         let must_wait = !timeout.is_zero() && !mailbox.has_events(reads_events);
         mailbox.caller = must_wait.then(thread::current);
         drop(mailbox);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_client::{Command, SessionId};
 
-use super::{LinkCommand, Mailbox, lock_mailbox};
+use super::{LinkCommand, Mailbox, lock_mailbox, move_commands};
 use crate::link::{ClusterLink, LinkEvent};
 
 /// The link wakes by itself for its own deadlines.
@@ -66,7 +66,7 @@ impl<L: ClusterLink> Worker<L> {
         if mailbox.is_closed {
             return false;
         }
-        self.commands.append(&mut mailbox.commands);
+        move_commands(&mut mailbox.commands, &mut self.commands);
         mailbox.is_full = count_private_events(&mailbox) >= PRIVATE_EVENTS_MAX;
         let reads_events = !mailbox.is_full;
         if mailbox.public_events.len() > PUBLIC_EVENTS_MAX {
