@@ -9,7 +9,9 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::Position;
 use smallvec::SmallVec;
 
+use crate::compact_codec;
 use crate::link::Answer;
+use crate::trading::UpdateKey;
 
 /// The result of an order or a cancel with usual labels fits without an allocation.
 const INLINE_RESULT_BYTES: usize = 160;
@@ -36,12 +38,17 @@ impl EncodedAnswer {
     }
 }
 
+/// `bytes` must come from [`EncodedEvents::iter_encodings`].
+pub fn decode_event(bytes: &[u8]) -> Event {
+    codec::decode(bytes).expect("EncodedEvents encoded it")
+}
+
 /// Consecutive events of a stream.
 #[derive(Clone, Debug, Default)]
 pub struct EncodedEvents {
     bytes: Vec<u8>,
-    /// The cursor of each event, and its length in `bytes`.
-    entries: Vec<(Cursor, usize)>,
+    /// The cursor of each event, its length in `bytes`, and its key.
+    entries: Vec<(Cursor, usize, Option<UpdateKey>)>,
     markers: Vec<u64>,
 }
 
@@ -63,15 +70,19 @@ impl EncodedEvents {
 
     pub fn iter_encodings(&self) -> impl Iterator<Item = (Cursor, &[u8])> {
         let mut end = 0;
-        self.entries.iter().map(move |&(cursor, length)| {
+        self.entries.iter().map(move |&(cursor, length, _)| {
             end += length;
             (cursor, &self.bytes[end - length..end])
         })
     }
 
+    pub(crate) fn iter_update_keys(&self) -> impl Iterator<Item = Option<UpdateKey>> {
+        self.entries.iter().map(|&(_, _, key)| key)
+    }
+
     pub fn iter_events(&self) -> impl Iterator<Item = (Cursor, Event)> {
         self.iter_encodings()
-            .map(|(cursor, bytes)| (cursor, codec::decode(bytes).expect("from_iter encoded it")))
+            .map(|(cursor, bytes)| (cursor, decode_event(bytes)))
     }
 }
 
@@ -83,8 +94,8 @@ impl FromIterator<(Cursor, Event)> for EncodedEvents {
                 markers.push(value);
             }
             let start = bytes.len();
-            codec::encode_into(&event, &mut bytes);
-            (cursor, bytes.len() - start)
+            compact_codec::encode_into(&event, &mut bytes);
+            (cursor, bytes.len() - start, UpdateKey::from_event(&event))
         });
         Self {
             entries: entries.collect(),

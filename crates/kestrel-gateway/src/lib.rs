@@ -17,6 +17,7 @@ mod acceptor;
 mod application;
 mod authentication;
 mod blocking;
+mod compact_codec;
 mod config;
 mod dictionary;
 mod disk_threads;

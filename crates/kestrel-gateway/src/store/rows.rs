@@ -182,6 +182,8 @@ impl Rows {
 
     /// Removes from the page of `key` the rows whose slot mask and range `select_rows` returns.
     fn remove_bytes(&mut self, key: u64, select_rows: impl Fn(&Page) -> (u32, Range<usize>)) {
+        // In a table that is used as a queue, the first page is about to become empty, so it is not shrunk.
+        let is_first_page = self.pages.keys().next() == Some(&(key >> SLOT_BITS));
         let Entry::Occupied(mut entry) = self.pages.entry(key >> SLOT_BITS) else {
             return;
         };
@@ -194,7 +196,7 @@ impl Rows {
         bytes.drain(range);
         if bytes.is_empty() {
             entry.remove();
-        } else if bytes.len() < bytes.capacity() / SHRINK_RATIO {
+        } else if !is_first_page && bytes.len() < bytes.capacity() / SHRINK_RATIO {
             bytes.shrink_to_fit();
         }
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rows::Rows;
 use super::{Counters, Coverage, SessionChanges, SweepPosition};
+use crate::compact_codec;
 
 /// About what a logged row takes in addition to its value.
 const ROW_OVERHEAD_BYTES: usize = 8;
@@ -136,7 +137,7 @@ impl SessionStore {
     pub(crate) fn put_row<R: Row>(&mut self, key: u64, row: &R) {
         let mut buffer = std::mem::take(&mut self.encoding_buffer);
         buffer.clear();
-        codec::encode_into(row, &mut buffer);
+        compact_codec::encode_into(row, &mut buffer);
         self.add_change(&Change::Put(R::TABLE, key, &buffer));
         self.encoding_buffer = buffer;
     }
@@ -152,7 +153,7 @@ impl SessionStore {
     }
 
     fn add_change(&mut self, change: &Change<'_>) {
-        codec::encode_into(change, &mut self.changes);
+        compact_codec::encode_into(change, &mut self.changes);
         self.apply_change(change);
     }
 
@@ -215,7 +216,7 @@ impl SessionStore {
                     position.key = key;
                     return false;
                 }
-                codec::encode_into(&Change::Put(table, key, bytes), &mut self.changes);
+                compact_codec::encode_into(&Change::Put(table, key, bytes), &mut self.changes);
                 *byte_budget = byte_budget.saturating_sub(bytes.len() + ROW_OVERHEAD_BYTES);
             }
             position.table_index += 1;

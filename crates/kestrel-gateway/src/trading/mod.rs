@@ -47,7 +47,7 @@ pub use self::orders::{
 };
 pub use self::reports::{CancelRejection, ORDER_CANCEL_REJECT, format_update};
 use self::requests::Request;
-pub use self::updates::{derive_change, get_event_session};
+pub use self::updates::{UpdateKey, derive_change, get_event_session};
 use self::venue::Venue;
 use crate::application::Readiness;
 use crate::link::{ClusterLink, LinkEvent};

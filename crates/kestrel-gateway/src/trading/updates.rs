@@ -36,6 +36,36 @@ impl Row for EarlyUpdates {
     const TABLE: Table = Table::EarlyUpdates;
 }
 
+/// What identifies an update among the [`EarlyUpdates`]. The stream can skip an update by it, without decoding.
+#[derive(Clone, Copy, Debug)]
+pub struct UpdateKey {
+    pub session: SessionId,
+    position: Position,
+    subject_id: Option<ClientOrderId>,
+    timestamp: Timestamp,
+}
+
+impl UpdateKey {
+    fn from_update(position: Position, update: &OrderUpdate) -> Self {
+        Self {
+            session: update.session,
+            position,
+            subject_id: get_change_subject(&update.change),
+            timestamp: update.timestamp,
+        }
+    }
+
+    /// Returns `None` unless `event` is an update with the gateway's tags.
+    pub fn from_event(event: &Event) -> Option<Self> {
+        match &event.kind {
+            EventKind::OrderUpdate(update) if has_fix_tags(&update.change) => {
+                Some(Self::from_update(event.position, update))
+            }
+            _ => None,
+        }
+    }
+}
+
 /// Returns the session whose orders `event` concerns.
 pub fn get_event_session(event: &Event) -> Option<SessionId> {
     match &event.kind {
@@ -158,18 +188,27 @@ impl SessionOrders<'_> {
             other => self.convert_untagged_event(&other),
         };
         if let Some(update) = update
-            && !self.skip_early_update(event.position, &update)
+            && !self.skip_early_update(UpdateKey::from_update(event.position, &update))
         {
             let is_reported = cursor >= self.store.counters.reported_cursor;
             self.apply_update(event.position, update, is_reported.then_some(cursor));
         }
     }
 
-    fn skip_early_update(&mut self, position: Position, update: &OrderUpdate) -> bool {
+    /// Does the work of [`Self::apply_event`] and returns true, if a result has brought the update with `key`.
+    pub fn skip_known_event(&mut self, cursor: Cursor, key: UpdateKey) -> bool {
+        let is_known = cursor >= self.store.counters.applied_cursor && self.skip_early_update(key);
+        if is_known {
+            self.index.stream_position = Some(key.position);
+        }
+        is_known
+    }
+
+    fn skip_early_update(&mut self, key: UpdateKey) -> bool {
+        let position = key.position;
         let early_updates = self.store.find_row::<EarlyUpdates>(position.0);
-        let subject_id = get_change_subject(&update.change);
         let is_same = |early: &EarlyUpdates| {
-            early.subject_id == subject_id && early.timestamp == update.timestamp
+            early.subject_id == key.subject_id && early.timestamp == key.timestamp
         };
         let Some(mut early_updates) = early_updates.filter(is_same) else {
             return false;

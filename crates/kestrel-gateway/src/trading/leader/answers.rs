@@ -10,6 +10,7 @@ use kestrel_protocol::request::SessionError;
 
 use super::{Leader, RENEWAL_INTERVAL};
 use crate::application::BusinessRejection;
+use crate::encoded::decode_event;
 use crate::link::{Answer, ClusterLink, LinkEvent};
 use crate::store::Table;
 use crate::trading::channel::get_marker_session;
@@ -319,7 +320,17 @@ impl Leader {
     ) -> Result<(), HistoryLost> {
         self.stream
             .record_events(events, end_cursor, &mut store.header, link.get_time())?;
-        for (cursor, event) in events.iter_events() {
+        for ((cursor, bytes), key) in events.iter_encodings().zip(events.iter_update_keys()) {
+            if let Some(key) = key
+                && let Some(channel) = self.channels.get_mut(&key.session)
+                && channel
+                    .get_orders(store.change_session(key.session))
+                    .skip_known_event(cursor, key)
+            {
+                continue;
+            }
+
+            let event = decode_event(bytes);
             match event.kind {
                 EventKind::Marker(value) => {
                     self.handle_marker(value, event.position, store, link)?
