@@ -10,7 +10,7 @@ use crate::application::Readiness;
 use crate::authentication::{Authenticator, LogonRefusal};
 use crate::message::{Frame, Message, find_frame};
 use crate::session::{Output, Session, SessionCall, is_session_message};
-use crate::{Application, GatewayConfig, GatewayState, SessionConfig, Store, tag};
+use crate::{Application, GatewayConfig, GatewayState, ParsedInput, SessionConfig, Store, tag};
 
 /// A connection that has sent no valid Logon by then is closed.
 pub const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
@@ -229,21 +229,38 @@ impl Acceptor {
         store: &mut Store,
         application: &mut impl Application,
     ) {
+        self.handle_parsed_input(id, &ParsedInput::from_bytes(bytes), now, store, application);
+    }
+
+    pub fn handle_parsed_input(
+        &mut self,
+        id: ConnectionId,
+        parsed: &ParsedInput,
+        now: Now,
+        store: &mut Store,
+        application: &mut impl Application,
+    ) {
         let Some(mut connection) = self.connections.remove(&id) else {
             return;
         };
         let mut input = std::mem::take(&mut connection.input);
-        input.extend_from_slice(bytes);
+        let read_offset = input.len();
+        input.extend_from_slice(parsed.get_bytes());
+        let mut find_parsed = parsed.create_finder();
 
-        let mut offset = 0;
+        let mut offset: usize = 0;
         connection.is_deferred = false;
         while !connection.is_closed() && !connection.is_deferred {
-            let (length, message) = match find_frame(&input[offset..]) {
-                Frame::Incomplete => break,
-                Frame::Garbled(length) => (length, None),
-                Frame::Complete(length) => {
-                    (length, Message::parse(&input[offset..offset + length]))
-                }
+            let (length, message) = match offset.checked_sub(read_offset).and_then(&mut find_parsed)
+            {
+                Some(message) => (message.bytes.len(), Some(message)),
+                None => match find_frame(&input[offset..]) {
+                    Frame::Incomplete => break,
+                    Frame::Garbled(length) => (length, None),
+                    Frame::Complete(length) => {
+                        (length, Message::parse(&input[offset..offset + length]))
+                    }
+                },
             };
 
             let result = self.admit_message(

@@ -13,7 +13,7 @@ use crate::session::OUTPUT_BYTES_MAX;
 use crate::store::{Header, Journal, Table};
 use crate::{
     Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, GatewayState, GatewayStatus,
-    SessionConfig, Store,
+    ParsedInput, SessionConfig, Store,
 };
 
 /// Records that no output waits for are synced this often. A longer interval makes each sync larger, which delays the
@@ -99,9 +99,9 @@ impl<A: Application> Gateway<A> {
         self.acceptor.is_deferred(id)
     }
 
-    pub fn handle_input(&mut self, id: ConnectionId, bytes: &[u8], now: Now) {
+    pub fn handle_input(&mut self, id: ConnectionId, input: &ParsedInput, now: Now) {
         self.acceptor
-            .handle_input(id, bytes, now, &mut self.store, &mut self.application);
+            .handle_parsed_input(id, input, now, &mut self.store, &mut self.application);
     }
 
     /// Lets the application submit requests, wait up to `timeout`, and handle the cluster's answers.

@@ -120,6 +120,8 @@ pub struct Message<'a> {
     pub fields: Vec<(Tag, &'a [u8])>,
     /// The index in `fields` of each tag's first value. It is `u16::MAX` for an absent tag.
     field_indexes: [u16; INDEXED_TAG_COUNT],
+    /// It has passed the strict validation already.
+    pub(crate) is_validated: bool,
 }
 
 impl<'a> Message<'a> {
@@ -158,18 +160,27 @@ impl<'a> Message<'a> {
         let expected_checksum = compute_checksum(&bytes[..bytes.len() - "10=000\x01".len()]);
         let is_intact = parse_number(length)? == body_length as u64
             && parse_number(checksum)? == expected_checksum.into();
+        (is_intact && checksum.len() == 3).then(|| Self::from_fields(bytes, fields, false))
+    }
 
+    #[inline(always)]
+    pub(crate) fn from_fields(
+        bytes: &'a [u8],
+        fields: Vec<(Tag, &'a [u8])>,
+        is_validated: bool,
+    ) -> Self {
         let mut field_indexes = [u16::MAX; INDEXED_TAG_COUNT];
         for (index, &(tag, _)) in fields.iter().enumerate().rev() {
             if let Some(field_index) = field_indexes.get_mut(tag as usize) {
                 *field_index = index as u16;
             }
         }
-        (is_intact && checksum.len() == 3).then_some(Self {
+        Self {
             bytes,
             fields,
             field_indexes,
-        })
+            is_validated,
+        }
     }
 
     pub fn get_type(&self) -> &'a [u8] {

@@ -1,4 +1,4 @@
-//! The thread that owns the traders' sockets and TLS. It also formats the reports.
+//! The thread that owns the traders' sockets and TLS. It also parses the requests and formats the reports.
 
 use std::io;
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::acceptor::LOGON_TIMEOUT;
 use crate::metrics::{Metrics, Stage};
-use crate::{ConnectionId, GatewayError, OutputBuffer, TlsConfig};
+use crate::{ConnectionId, GatewayError, OutputBuffer, ParsedInput, TlsConfig};
 
 /// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds the queue to the main thread. Further input waits in the sockets.
 const READ_BYTES: usize = 16 << 10;
@@ -40,7 +40,7 @@ pub enum Input {
     Connected(Writer),
     /// The connection is read further once the permit is dropped.
     Received {
-        bytes: Vec<u8>,
+        parsed: ParsedInput,
         read_time: Instant,
         permit: OwnedSemaphorePermit,
     },
@@ -224,7 +224,7 @@ impl Network {
                 0 => break,
                 length => {
                     let input = Input::Received {
-                        bytes: buffer[..length].to_vec(),
+                        parsed: ParsedInput::from_bytes(&buffer[..length]),
                         read_time: Instant::now(),
                         permit,
                     };

@@ -342,8 +342,8 @@ impl<A: Application> EventLoop<A> {
             let Ok((id, input)) = self.inputs.try_recv() else {
                 break;
             };
-            if let Input::Received { bytes, .. } = &input {
-                byte_count += bytes.len();
+            if let Input::Received { parsed, .. } = &input {
+                byte_count += parsed.get_bytes().len();
             }
             self.handle_input(id, input, now);
             if byte_count >= ROUND_INPUT_BYTES {
@@ -383,13 +383,13 @@ impl<A: Application> EventLoop<A> {
                 self.gateway.add_connection(id, now);
             }
             Input::Received {
-                bytes,
+                parsed,
                 read_time,
                 permit,
             } => {
                 self.metrics
                     .record_stage(Stage::InputQueue, read_time.elapsed());
-                self.gateway.handle_input(id, &bytes, now);
+                self.gateway.handle_input(id, &parsed, now);
                 if self.gateway.is_deferred(id) {
                     self.held_permits.entry(id).or_default().push(permit);
                 }

@@ -67,6 +67,10 @@ type Outcome = Result<(), (Violation, Option<Tag>)>;
 /// With `ignores_unknown_tags`, it skips the tags that FIX 4.4 does not define, or not for this message type,
 /// wherever they are. It then also accepts the values that later versions have added to fields that it does not read.
 pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Outcome {
+    if message.is_validated {
+        return Ok(());
+    }
+
     let mut known_fields;
     let mut fields = &message.fields[..];
     if ignores_unknown_tags {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side, parse_timestamp};
 use kestrel_client::{ClientId, SessionId};
 use kestrel_gateway::{
-    ConnectionId, Gateway, GatewayConfig, GatewayError, GatewayState, JournalOptions,
+    ConnectionId, Gateway, GatewayConfig, GatewayError, GatewayState, JournalOptions, ParsedInput,
     SessionConfig, Trading, convert_state, open_state,
 };
 use kestrel_lab::simulator::disk::SimulatedDisk;
@@ -294,9 +294,11 @@ impl World {
         }
         for (trader, connection) in self.traders.iter_mut().zip(&self.connections) {
             if let Some((_, id)) = connection.filter(|(index, _)| *index == host_index) {
-                process
-                    .gateway
-                    .handle_input(id, &std::mem::take(&mut trader.output), now);
+                process.gateway.handle_input(
+                    id,
+                    &ParsedInput::from_bytes(&std::mem::take(&mut trader.output)),
+                    now,
+                );
             }
         }
 
