@@ -483,6 +483,21 @@ impl StateMachine for Book {
     }
 
     #[inline(always)]
+    fn classify_prepared(
+        &self,
+        context: &Context,
+        bytes: &[u8],
+        prepared: &PreparedOperation,
+    ) -> WorkClass {
+        match &prepared.operation {
+            Some(Operation::Cancel { .. }) => WorkClass::Ordinary,
+            Some(Operation::New(order)) if !self.may_cross(order) => WorkClass::Ordinary,
+            Some(operation) => self.classify_operation(context, Some(*operation)),
+            None => self.classify_request(context, bytes),
+        }
+    }
+
+    #[inline(always)]
     fn get_work_units(&self) -> u64 {
         self.work_units
     }

@@ -55,7 +55,21 @@ impl Book {
             }
             request => request.as_ref().and_then(Request::get_operation),
         };
+        self.classify_operation(context, operation)
+    }
 
+    #[inline(always)]
+    pub(crate) fn may_cross(&self, order: &NewOrder) -> bool {
+        let listing = self.store.find_listing(order.symbol);
+        let reach = listing.map(|listing| Reach::new(listing, order.side, order.price));
+        reach.is_some_and(|reach| self.get_best_level(reach).is_some())
+    }
+
+    pub(crate) fn classify_operation(
+        &self,
+        context: &Context,
+        operation: Option<Operation>,
+    ) -> WorkClass {
         let owner = Owner {
             client: context.client,
             session: context.session,
@@ -165,6 +179,11 @@ impl Book {
 
     /// Returns whether `demand` reaches at most [`ORDINARY_ORDER_COUNT`] orders.
     pub(crate) fn is_ordinary(&self, demand: Demand) -> bool {
+        // The ladder is not in the cache.
+        if self.get_best_level(demand.reach).is_none() {
+            return true;
+        }
+
         let mut makers = (self.iter_levels(demand.reach))
             .flat_map(|(_, level)| self.store.iter_list(LEVEL_LIST, level.queue.first));
         let mut missing_quantity = demand.quantity;

@@ -10,6 +10,8 @@ mod extended;
 mod histories;
 #[path = "book/market.rs"]
 mod market;
+#[path = "book/pipeline.rs"]
+mod pipeline;
 #[path = "book/protections.rs"]
 mod protections;
 #[path = "book/quotas.rs"]
@@ -105,6 +107,13 @@ impl Books {
         Book::prepare(context.client, context.session, &bytes, &mut prepared);
         self.book.prefetch(std::slice::from_ref(&prepared));
         let class = self.book.classify_work(&context, &bytes);
+        if context.rules_version > RulesVersion::INITIAL {
+            assert_eq!(
+                self.book.classify_prepared(&context, &bytes, &prepared),
+                class,
+                "{request:?}"
+            );
+        }
         if let Some(request) = Request::decode(&bytes, context.rules_version) {
             assert_eq!(
                 class,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::batch::{Batch, HistoryPoint};
 use crate::checkpoint::StableCheckpoint;
 use crate::directory::ClientDirectory;
-use crate::engine::{ConfigurationState, Engine, Execution};
+use crate::engine::{ConfigurationState, Engine, Execution, ExecutionPipeline};
 use crate::identity::Identity;
 use crate::ids::{Sequence, Timestamp};
 use crate::state_machine::{Mode, NoEvents, StateMachine};
@@ -45,6 +45,8 @@ pub struct Executor<S> {
     identity: Identity,
     directory: ClientDirectory,
     engine: Engine<S>,
+    /// Without it, every batch executes on the calling thread.
+    pub pipeline: Option<ExecutionPipeline<S>>,
 }
 
 impl<S: StateMachine> Executor<S> {
@@ -55,6 +57,7 @@ impl<S: StateMachine> Executor<S> {
             identity,
             directory,
             engine,
+            pipeline: None,
         }
     }
 
@@ -65,7 +68,12 @@ impl<S: StateMachine> Executor<S> {
                 final_sequence,
             } => {
                 self.engine.commit(final_sequence);
-                let execution = self.engine.execute(&batch, &mut NoEvents);
+                let execution = match &mut self.pipeline {
+                    Some(pipeline) => {
+                        pipeline.execute_batch(&mut self.engine, &batch, &mut NoEvents)
+                    }
+                    None => self.engine.execute(&batch, &mut NoEvents),
+                };
                 Some(ExecutionResult::ExecutedBatch {
                     point: batch.get_point(),
                     execution,

@@ -184,6 +184,16 @@ pub trait StateMachine: Sized + Send + 'static {
         WorkClass::Ordinary
     }
 
+    /// Equals [`Self::classify_work`] from rules version 2 on, for an `operation` that was passed to [`Self::prepare`].
+    fn classify_prepared(
+        &self,
+        context: &Context,
+        operation: &[u8],
+        _prepared: &Self::Prepared,
+    ) -> WorkClass {
+        self.classify_work(context, operation)
+    }
+
     /// Returns the work units of the operation that has executed last. They depend only on the replicated state.
     fn get_work_units(&self) -> u64 {
         0

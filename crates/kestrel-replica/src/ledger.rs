@@ -5,10 +5,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::effect::LedgerTask;
+use kestrel_protocol::engine::RegularBatches;
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 use kestrel_storage::Ledger;
 
 use crate::error::ServerError;
+use crate::executor::start_pipeline;
 use crate::shared::Shared;
 use crate::work_queue::WorkQueue;
 
@@ -19,6 +21,7 @@ const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct LedgerQueue {
     /// The node bounds their size.
     pub tasks: WorkQueue<LedgerTask>,
+    pub regular_batches: RegularBatches,
     finished_bytes: AtomicU64,
 }
 
@@ -35,6 +38,8 @@ pub fn run<S: StateMachine>(
     mut ledger: Ledger<S>,
     mut events: impl EventSink,
 ) -> Result<(), ServerError> {
+    ledger.pipeline = start_pipeline(shared, "ledger-sessions")?;
+
     while let Some(task) = shared.ledger.tasks.wait_for_item(None) {
         while ledger.is_congested() {
             if shared.is_stopping() {

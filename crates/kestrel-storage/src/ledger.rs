@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_protocol::batch::{Batch, FinalRun};
 use kestrel_protocol::effect::LedgerTask;
-use kestrel_protocol::engine::Engine;
+use kestrel_protocol::engine::{Engine, ExecutionPipeline};
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::state_machine::{EventSink, Mode, StateMachine};
 
@@ -27,6 +27,8 @@ pub struct Ledger<S: StateMachine> {
     store: Store,
     shared: Arc<Shared>,
     engine: Engine<S>,
+    /// Without it, every batch executes on the calling thread.
+    pub pipeline: Option<ExecutionPipeline<S>>,
     /// The last final batch. The engine can be past it, on batches that will be final.
     final_sequence: Sequence,
     /// The complete snapshots of batches that are not yet archived.
@@ -42,6 +44,7 @@ impl<S: StateMachine> Ledger<S> {
             shared,
             final_sequence: engine.get_point().sequence,
             engine,
+            pipeline: None,
             snapshots: Vec::new(),
             partial_snapshot: None,
         }
@@ -171,15 +174,18 @@ impl<S: StateMachine> Ledger<S> {
     }
 
     /// Executes `batch` unless the engine is past it.
-    fn execute_batch(&mut self, batch: &Batch, events: &mut impl EventSink) {
+    fn execute_batch(&mut self, batch: &Arc<Batch>, events: &mut impl EventSink) {
         if batch.get_sequence() <= self.engine.get_point().sequence {
             return;
         }
-        let is_checkpoint = self.engine.execute(batch, events).is_checkpoint;
+        let execution = match &mut self.pipeline {
+            Some(pipeline) => pipeline.execute_batch(&mut self.engine, batch, events),
+            None => self.engine.execute(batch, events),
+        };
         // Batches cost more during a snapshot, so a ledger that is never idle must still complete it soon.
         self.write_records(batch.get_size() as u32 / BATCH_BYTES_PER_RECORD);
 
-        if is_checkpoint {
+        if execution.is_checkpoint {
             self.write_records(u32::MAX);
             if let Some(write) = events.take_pending_write() {
                 self.push_write_task(WriteTask::AwaitEvents(write));

@@ -15,7 +15,7 @@ use kestrel_protocol::request::{Action, Request};
 
 use crate::workload::{Generator, GeneratorOptions, RequestSource, ScheduledRequest, Workload};
 
-const CLIENT_COUNT: u32 = 16;
+pub(super) const CLIENT_COUNT: u32 = 16;
 /// Requests per second of all keys. It decides how many requests an order with a lifetime in seconds outlives.
 const RATE: f64 = 1e6;
 pub(super) const REPLICA_COUNT: u8 = 7;
@@ -71,6 +71,10 @@ pub(super) fn create_envelope(client: ClientId, body: Vec<u8>) -> Envelope {
 
 /// One chain of batches: the sessions' opening, the preload, and then the timed flow.
 pub struct BatchSource {
+    /// The keys that the sessions are divided among.
+    client_count: usize,
+    /// A session without a further request sends an `Action::Acknowledge`.
+    pub sends_acknowledgements: bool,
     generators: Vec<Generator>,
     next_client_index: usize,
     point: HistoryPoint,
@@ -108,6 +112,8 @@ impl BatchSource {
             generator
         };
         Self {
+            client_count: cluster.genesis.clients.len(),
+            sends_acknowledgements: false,
             generators: (0..CLIENT_COUNT.min(session_count))
                 .map(create_generator)
                 .collect(),
@@ -124,7 +130,7 @@ impl BatchSource {
     pub fn take_setup_batch(&mut self) -> Option<Batch> {
         let sessions =
             (self.opened_count..self.sessions.len() as u32).take(SETUP_BATCH_REQUEST_COUNT);
-        let mut bodies = vec![Vec::new(); CLIENT_COUNT as usize];
+        let mut bodies = vec![Vec::new(); self.client_count];
         for session in sessions {
             self.opened_count += 1;
             self.encode_request(session, Action::Open { nonce: 0 }, &mut bodies);
@@ -159,15 +165,16 @@ impl BatchSource {
         request_count: usize,
         take: fn(&mut Generator) -> Option<ScheduledRequest>,
     ) -> Batch {
+        let mut bodies = vec![Vec::new(); self.client_count];
+        let mut completed = Vec::new();
         if self.in_flight.len() == ACKNOWLEDGEMENT_LAG_BATCHES {
-            for (session, number) in self.in_flight.pop_front().unwrap_or_default() {
-                self.sessions[session as usize].1 = number;
-            }
+            completed = self.in_flight.pop_front().unwrap_or_default();
         }
-        let (mut bodies, mut numbers) = (
-            vec![Vec::new(); CLIENT_COUNT as usize],
-            Vec::with_capacity(request_count),
-        );
+        for &(session, number) in &completed {
+            self.sessions[session as usize].1 = number;
+        }
+
+        let mut numbers = Vec::with_capacity(request_count);
         for _ in 0..request_count {
             self.next_client_index = (self.next_client_index + 1) % self.generators.len();
             let Some(request) = take(&mut self.generators[self.next_client_index]) else {
@@ -181,6 +188,11 @@ impl BatchSource {
                 Action::Execute(&codec::encode(&request.operation)),
                 &mut bodies,
             );
+        }
+        for (session, number) in completed {
+            if self.sends_acknowledgements && self.sessions[session as usize].0 == number {
+                self.encode_request(session, Action::Acknowledge, &mut bodies);
+            }
         }
         self.in_flight.push_back(numbers);
         self.create_batch(bodies)
@@ -196,7 +208,7 @@ impl BatchSource {
             expiry: None,
             action,
         };
-        codec::encode_into(&request, &mut bodies[(session % CLIENT_COUNT) as usize]);
+        codec::encode_into(&request, &mut bodies[session as usize % self.client_count]);
     }
 
     fn create_batch(&mut self, bodies: Vec<Vec<u8>>) -> Batch {

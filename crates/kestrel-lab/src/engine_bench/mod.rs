@@ -1,4 +1,4 @@
-//! `kestrel-lab bench-engine`: the cost of execution alone, with the real book, on one thread.
+//! `kestrel-lab bench-engine`: the cost of execution alone, with the real book.
 
 mod batches;
 mod full_quotas;
@@ -11,15 +11,16 @@ use anyhow::ensure;
 use kestrel_book::Book;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::{Cluster, Limits};
-use kestrel_protocol::engine::Engine;
+use kestrel_protocol::engine::{Engine, ExecutionPipeline, PIPELINED_BYTES_MIN, RegularBatches};
 use kestrel_protocol::ids::{RequestNumber, Sequence, SessionId};
-use kestrel_protocol::quota::ReachedLimit;
+use kestrel_protocol::quota::{Quotas, ReachedLimit};
 use kestrel_protocol::request::Outcome;
 use kestrel_protocol::state_machine::{EventSink, Mode, NoEvents};
 use kestrel_storage::RealDisk;
 use kestrel_stream::{StreamOptions, StreamService};
 
 pub use self::batches::{BatchSource, create_cluster};
+use self::batches::{CLIENT_COUNT, create_cluster_with_quotas};
 use crate::workload::Workload;
 
 /// The speculative engine commits this many batches behind its tip.
@@ -41,9 +42,18 @@ pub struct EngineBenchArguments {
     /// Timed requests
     #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u32).range(1..))]
     requests: u32,
-    /// Requests per batch, which 16 client keys share
-    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..=4096))]
+    /// Requests per batch
+    #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..=16_384))]
     batch_requests: u32,
+    /// Client keys. Each has at most one envelope per batch
+    #[arg(long, default_value_t = CLIENT_COUNT, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    clients: u32,
+    /// Add a separate acknowledgement for each session that has become idle. These do not count as requests
+    #[arg(long)]
+    acknowledgements: bool,
+    /// Execute large batches on two threads, as a replica with six CPUs does. The flood workloads ignore it
+    #[arg(long)]
+    pipeline: bool,
     /// Sleep before each batch, in microseconds, as between the batches of a replica
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1_000_000))]
     sleep_us: u64,
@@ -118,11 +128,41 @@ fn execute_flood_batch(
     throttled_requests
 }
 
+/// What `--pipeline` adds to the timed engine.
+struct Stages {
+    pipeline: ExecutionPipeline<Book>,
+    /// An untimed speculative engine, from which a final one learns the regular batches.
+    predecessor: Option<(Engine<Book>, ExecutionPipeline<Book>)>,
+}
+
+fn start_stages(
+    engine: &Engine<Book>,
+    mode: Mode,
+    cluster: &Arc<Cluster>,
+) -> anyhow::Result<Stages> {
+    let regular_batches = RegularBatches::default();
+    let start_pipeline =
+        || ExecutionPipeline::start("sessions", regular_batches.clone(), PIPELINED_BYTES_MIN);
+
+    let mut predecessor = None;
+    if mode == Mode::Final {
+        let mut snapshot = Vec::new();
+        engine.write_snapshot(&mut snapshot);
+        let engine = Engine::restore(cluster.clone(), &snapshot, Mode::Speculative)?;
+        predecessor = Some((engine, start_pipeline()?));
+    }
+    Ok(Stages {
+        pipeline: start_pipeline()?,
+        predecessor,
+    })
+}
+
 /// Returns the duration of each timed batch, and the number of requests that the shares of work kept from executing.
 fn time_batches(
     arguments: &EngineBenchArguments,
     engine: &mut Engine<Book>,
     source: &mut BatchSource,
+    mut stages: Option<Stages>,
     events: &mut impl EventSink,
 ) -> (Vec<Duration>, u64) {
     let request_count = arguments.batch_requests as usize;
@@ -131,18 +171,28 @@ fn time_batches(
     let group_batch_count = if is_flood {
         1
     } else {
-        GROUP_REQUEST_COUNT / request_count
+        GROUP_REQUEST_COUNT.div_ceil(request_count)
     };
 
     let mut durations = Vec::new();
     let mut unexecuted_count = 0;
     while durations.len() * request_count < arguments.requests as usize {
-        let take_batch = |_| source.take_timed_batch(request_count, request_count as u64);
+        let take_batch = |_| Arc::new(source.take_timed_batch(request_count, request_count as u64));
         for batch in Vec::from_iter((0..group_batch_count).map(take_batch)) {
+            if let Some((engine, pipeline)) = stages.as_mut().and_then(|it| it.predecessor.as_mut())
+            {
+                pipeline.execute_batch(engine, &batch, &mut NoEvents);
+                commit_earlier_batch(engine, &batch);
+            }
+
             std::thread::sleep(Duration::from_micros(arguments.sleep_us));
             let start_time = Instant::now();
             let throttled_requests = if is_flood {
                 execute_flood_batch(engine, &batch, events, &mut unexecuted_count)
+            } else if let Some(stages) = &mut stages {
+                std::hint::black_box(stages.pipeline.execute_batch(engine, &batch, events));
+                commit_earlier_batch(engine, &batch);
+                Vec::new()
             } else {
                 execute_and_commit(engine, &batch, events);
                 Vec::new()
@@ -168,7 +218,8 @@ fn measure_engine(
         resting_orders,
         ..
     } = *arguments;
-    let cluster = create_cluster(Limits::default());
+    let cluster =
+        create_cluster_with_quotas(Limits::default(), Quotas::DEVELOPMENT, arguments.clients);
     let mode = if arguments.role == Role::Speculative {
         Mode::Speculative
     } else {
@@ -179,8 +230,18 @@ fn measure_engine(
     while let Some(batch) = source.take_setup_batch() {
         execute_and_commit(&mut engine, &batch, events);
     }
-    let (mut durations, throttled_count) =
-        time_batches(arguments, &mut engine, &mut source, events);
+
+    source.sends_acknowledgements = arguments.acknowledgements;
+    let stages = arguments
+        .pipeline
+        .then(|| start_stages(&engine, mode, &cluster));
+    let (mut durations, throttled_count) = time_batches(
+        arguments,
+        &mut engine,
+        &mut source,
+        stages.transpose()?,
+        events,
+    );
     let request_count = durations.len() as u64 * u64::from(arguments.batch_requests);
     let executed_count = engine.get_next_position().0;
     let expected_count = resting_orders + request_count - throttled_count;
@@ -197,7 +258,7 @@ fn measure_engine(
         "throttled_count": throttled_count,
         "ns_per_request": durations.iter().sum::<Duration>().as_nanos() as u64 / request_count,
         "batch_us": {"p50": get_quantile_us(0.5), "p99": get_quantile_us(0.99), "max": get_quantile_us(1.0)},
-        "snapshot": (arguments.role == Role::Final).then(|| measure_snapshot(&engine, cluster)).transpose()?,
+        "snapshot": (arguments.role == Role::Final).then(|| measure_snapshot(&mut engine, cluster)).transpose()?,
     });
     println!("{report}");
     Ok(())
@@ -205,7 +266,7 @@ fn measure_engine(
 
 /// Times the writing of a snapshot and its restoration, and checks that the restored engine writes the same bytes.
 fn measure_snapshot(
-    engine: &Engine<Book>,
+    engine: &mut Engine<Book>,
     cluster: Arc<Cluster>,
 ) -> anyhow::Result<serde_json::Value> {
     let (mut snapshot, mut restored_snapshot, start_time) =
@@ -219,8 +280,16 @@ fn measure_snapshot(
         restored_snapshot == snapshot,
         "the restored engine writes a different snapshot"
     );
+
+    restored_snapshot.clear();
+    let start_time = Instant::now();
+    engine.begin_snapshot(&mut restored_snapshot);
+    let pause_us = start_time.elapsed().as_micros();
+
     let (write_ms, restore_ms) = (write_duration.as_millis(), restore_duration.as_millis());
-    Ok(serde_json::json!({"bytes": snapshot.len(), "write_ms": write_ms, "restore_ms": restore_ms}))
+    Ok(
+        serde_json::json!({"bytes": snapshot.len(), "write_ms": write_ms, "pause_us": pause_us, "restore_ms": restore_ms}),
+    )
 }
 
 #[cfg(test)]
@@ -240,6 +309,9 @@ mod tests {
                 resting_orders: 1000,
                 requests: 100_000,
                 batch_requests: 512,
+                clients: CLIENT_COUNT,
+                acknowledgements: false,
+                pipeline: false,
                 sleep_us: 0,
                 seed: 1,
             };

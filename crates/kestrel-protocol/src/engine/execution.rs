@@ -14,10 +14,10 @@ use crate::codec;
 use crate::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use crate::message::consensus::compute_results_digest;
 use crate::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
-use crate::state_machine::{Authority, BatchContext, Context, EventSink, StateMachine};
+use crate::state_machine::{Authority, Context, EventSink, StateMachine};
 
 /// Requests that are prefetched together. Each pass waits for its last load once per group. See `journal/session-table.md`.
-const GROUP_SIZE: usize = 128;
+pub(super) const GROUP_SIZE: usize = 128;
 
 /// A decoded request, with the lookups made before its group executes.
 #[derive(Clone, Copy)]
@@ -34,19 +34,21 @@ pub(super) struct Step<'a> {
     operation_index: usize,
 }
 
+pub(super) const EMPTY_REQUEST: Request<'_> = Request {
+    session: SessionId(0),
+    epoch: Epoch(0),
+    number: RequestNumber(0),
+    acknowledged_through: RequestNumber(0),
+    expiry: None,
+    action: Action::Void,
+};
+
 const EMPTY_STEP: Step<'_> = Step {
     envelope_index: 0,
     client_id: ClientId(0),
     client: None,
     session: SessionHint::NONE,
-    request: Request {
-        session: SessionId(0),
-        epoch: Epoch(0),
-        number: RequestNumber(0),
-        acknowledged_through: RequestNumber(0),
-        expiry: None,
-        action: Action::Void,
-    },
+    request: EMPTY_REQUEST,
     content: &[],
     operation_index: 0,
 };
@@ -144,14 +146,10 @@ impl<S: StateMachine> Engine<S> {
 
 impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
     fn advance_application_time(&mut self) {
-        let configuration = &self.state.configuration;
-        if !configuration.has_initial_rules() {
-            let context = BatchContext {
-                position: self.state.counters.next_position,
-                timestamp: self.state.counters.timestamp,
-                rules_version: configuration.rules_version,
-                clock_skew_max_us: configuration.limits.clock_skew_max_us,
-            };
+        if !self.state.configuration.has_initial_rules() {
+            let context = self
+                .state
+                .create_batch_context(self.state.counters.timestamp);
             self.state.state_machine.begin_batch(&context, self.events);
         }
     }

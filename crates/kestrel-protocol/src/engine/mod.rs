@@ -16,9 +16,11 @@ mod firm_suspension;
 mod lifecycle;
 mod listings;
 mod observation;
+mod pipeline;
 mod quorum_changes;
 mod reconfiguration;
 mod reply;
+mod result_channel;
 mod rules;
 mod sessions;
 mod snapshot;
@@ -39,6 +41,7 @@ pub use self::clients::{ClientProfile, ClientStatus};
 pub use self::configuration::{Configuration, ConfigurationState, FirmConfiguration};
 pub use self::lifecycle::CLOSED_SESSIONS_MAX;
 pub use self::listings::{ListedApproval, ListedClient, ListedSession};
+pub use self::pipeline::{ExecutionPipeline, PIPELINED_BYTES_MIN, RegularBatches};
 pub use self::quorum_changes::{QuorumChange, SignatureEvidence};
 pub use self::reconfiguration::LimitChanges;
 use self::reply::ReplyWriter;
@@ -52,7 +55,7 @@ use crate::crypto::{Digest, PublicKey};
 use crate::ids::{ClientId, Position, Timestamp};
 use crate::message::client::ReplyBody;
 use crate::request::{Outcome, Request};
-use crate::state_machine::{Context, EventSink, Mode, StateMachine};
+use crate::state_machine::{BatchContext, Context, EventSink, Mode, StateMachine};
 
 /// Without requests, a checkpoint is due after this many times `checkpoint_interval_us` (about an hour by default).
 /// Only a checkpoint releases the log, which the empty batches of an idle cluster also fill.
@@ -162,6 +165,15 @@ struct State<S> {
 }
 
 impl<S> State<S> {
+    fn create_batch_context(&self, timestamp: Timestamp) -> BatchContext {
+        BatchContext {
+            position: self.counters.next_position,
+            timestamp,
+            rules_version: self.configuration.rules_version,
+            clock_skew_max_us: self.configuration.limits.clock_skew_max_us,
+        }
+    }
+
     /// Adds a session that does not exist and has no cached outcomes.
     fn push_session(&mut self, session: Session) -> SessionIndex {
         self.clients.add_session(session.client, session.id);
