@@ -110,6 +110,12 @@ impl Accounts {
         self.recent_slot.get()
     }
 
+    #[inline(always)]
+    pub fn prefetch_account(&self, client: ClientId) {
+        self.clients
+            .prefetch(self.index.guess_slot(self.hash_client(client)));
+    }
+
     /// Returns a new client's account for [`NO_SLOT`].
     #[inline(always)]
     pub fn get_account(&self, slot: Slot) -> &Account {

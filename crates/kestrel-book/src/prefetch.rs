@@ -66,6 +66,9 @@ impl Store {
     pub fn prefetch_operations(&self, operations: &[PreparedOperation], chains: &mut Chains) {
         self.start_chains(operations, chains);
         self.prefetch_buckets(chains);
+        for run in operations.chunk_by(|left, right| left.owner.client == right.owner.client) {
+            self.accounts.prefetch_account(run[0].owner.client);
+        }
         self.prefetch_records(chains);
         self.prefetch_linked_records(chains);
         self.prefetch_emptied_levels(chains);

@@ -24,3 +24,14 @@ pub fn prefetch_line<T>(address: *const T) {
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
 }
+
+/// Starts loading all cache lines of `value`.
+#[inline(always)]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    const LINE_BYTES: usize = 64;
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    for offset in (0..size_of_val(value)).step_by(LINE_BYTES) {
+        prefetch_line(start.wrapping_add(offset));
+    }
+    prefetch_line(start.wrapping_add(size_of_val(value).saturating_sub(1)));
+}

@@ -60,6 +60,14 @@ impl Digest {
         Self(hasher.update(&[domain as u8]).finalize().into())
     }
 
+    /// Equals [`Self::from_parts`] of the bytes from `start` on. It needs no hasher state, which matters for a short input.
+    pub fn from_buffer(domain: Domain, buffer: &mut Vec<u8>, start: usize) -> Self {
+        buffer.push(domain as u8);
+        let digest = Self(blake3::hash(&buffer[start..]).into());
+        buffer.pop();
+        digest
+    }
+
     /// Hashes the encoding of `value`.
     pub fn from_value<T: Serialize + ?Sized>(domain: Domain, value: &T) -> Self {
         Self::from_parts(domain, &[&codec::encode(value)])

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
+use foldhash::HashMap;
+use kestrel_memory::prefetch_value;
 use serde::{Deserialize, Serialize};
 
 use super::cache::CachedOutcome;
@@ -146,6 +148,8 @@ impl Client {
 pub(super) struct ClientRegistry {
     clients: Vec<Client>,
     indexes: BTreeMap<ClientId, ClientIndex>,
+    /// The same entries. Each envelope needs one, and a descent of the tree misses the cache at every level.
+    hashed_indexes: HashMap<ClientId, ClientIndex>,
     /// For each firm, the sum of its clients' usage.
     firm_usages: Vec<Usage>,
 }
@@ -155,6 +159,7 @@ impl ClientRegistry {
         Self {
             clients: Vec::new(),
             indexes: BTreeMap::new(),
+            hashed_indexes: HashMap::default(),
             firm_usages: vec![Usage::default(); firm_count],
         }
     }
@@ -174,8 +179,14 @@ impl ClientRegistry {
         registry
     }
 
+    #[inline]
     pub fn find_index(&self, client: ClientId) -> Option<ClientIndex> {
-        self.indexes.get(&client).copied()
+        self.hashed_indexes.get(&client).copied()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_client(&self, index: ClientIndex) {
+        prefetch_value(&self[index]);
     }
 
     pub fn get_count(&self) -> usize {
@@ -219,6 +230,7 @@ impl ClientRegistry {
     pub fn push_client(&mut self, registration: Registration) -> ClientIndex {
         let index = ClientIndex(self.clients.len() as u32);
         self.indexes.insert(registration.id, index);
+        self.hashed_indexes.insert(registration.id, index);
         self.clients.push(Client {
             registration,
             state: ClientState::default(),
@@ -237,6 +249,7 @@ impl ClientRegistry {
             .pop()
             .expect("each undo entry matches one registration");
         self.indexes.remove(&client.registration.id);
+        self.hashed_indexes.remove(&client.registration.id);
         self.firm_usages[client.registration.firm.to_index()].clients -= client.usage.clients;
     }
 

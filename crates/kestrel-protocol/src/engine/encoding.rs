@@ -1,4 +1,4 @@
-//! Faster equivalents of the derived encoding, for `Action::Execute` and `Outcome::Executed`.
+//! Faster equivalents of the derived encoding, for `Action::Execute`, `Action::Acknowledge` and their outcomes.
 
 use crate::codec;
 use crate::ids::{Epoch, Position, RequestNumber, RulesVersion, SessionId, Timestamp};
@@ -7,7 +7,9 @@ use crate::varint::{Reader, write_varint};
 
 /// Indexes of enum variants.
 const EXECUTE_TAG: u8 = 0;
+const ACKNOWLEDGE_TAG: u8 = 2;
 const EXECUTED_TAG: u8 = 0;
+pub(super) const ACKNOWLEDGED_TAG: u8 = 4;
 /// The largest length whose encoding is one byte.
 const SHORT_LENGTH_MAX: u8 = 0x7f;
 
@@ -27,7 +29,7 @@ pub(super) fn decode_request<'a>(
     request.acknowledged_through = RequestNumber(reader.read_u64()?);
 
     let content = reader.0;
-    let remainder = read_execute_content(content, request)
+    let remainder = read_frequent_content(content, request)
         .or_else(|| decode_other_content(content, rules_version, request))?;
     Some((&content[..content.len() - remainder.len()], remainder))
 }
@@ -43,17 +45,21 @@ fn decode_other_content<'a>(
 }
 
 #[inline(always)]
-fn read_execute_content<'a>(input: &'a [u8], request: &mut Request<'a>) -> Option<&'a [u8]> {
+fn read_frequent_content<'a>(input: &'a [u8], request: &mut Request<'a>) -> Option<&'a [u8]> {
     let mut reader = Reader(input);
     request.expiry = match reader.read_byte()? {
         0 => None,
         1 => Some(Timestamp(reader.read_u64()?)),
         _ => return None,
     };
-    let &[EXECUTE_TAG, length @ ..=SHORT_LENGTH_MAX] = reader.read_bytes(2)? else {
-        return None;
+    request.action = match reader.read_byte()? {
+        EXECUTE_TAG => {
+            let length = reader.read_byte().filter(|it| *it <= SHORT_LENGTH_MAX)?;
+            Action::Execute(reader.read_bytes(length.into())?)
+        }
+        ACKNOWLEDGE_TAG => Action::Acknowledge,
+        _ => return None,
     };
-    request.action = Action::Execute(reader.read_bytes(length.into())?);
     Some(reader.0)
 }
 
@@ -120,7 +126,7 @@ mod tests {
             let decoded = decode_request(&input, RulesVersion::CURRENT, &mut { request });
             assert_eq!(decoded, Some((&content[..], &[7][..])));
             assert_eq!(
-                read_execute_content(&content, &mut { request }).is_some(),
+                read_frequent_content(&content, &mut { request }).is_some(),
                 3 * shift < 128
             );
             for index in 0..input.len() {
@@ -133,6 +139,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn acknowledgements_decode_and_encode_as_in_the_codec() {
+        let mut request = crate::engine::execution::EMPTY_REQUEST;
+        let content = codec::encode(&(None::<Timestamp>, Action::Acknowledge, 7u8));
+
+        assert_eq!(
+            read_frequent_content(&content, &mut request),
+            Some(&[7][..])
+        );
+        assert_eq!(request.action, Action::Acknowledge);
+        assert_eq!(codec::encode(&Outcome::Acknowledged), [ACKNOWLEDGED_TAG]);
     }
 
     #[test]

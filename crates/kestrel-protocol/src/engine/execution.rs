@@ -1,5 +1,7 @@
 //! The loop over a batch's requests, in groups whose cache misses overlap.
 
+use kestrel_memory::prefetch_value;
+
 use super::clients::{ClientIndex, ClientState};
 use super::encoding::{decode_request, encode_executed};
 use super::reply::ReplyWriter;
@@ -18,6 +20,8 @@ use crate::state_machine::{Authority, Context, EventSink, StateMachine};
 
 /// Requests that are prefetched together. Each pass waits for its last load once per group. See `journal/session-table.md`.
 pub(super) const GROUP_SIZE: usize = 128;
+/// The start of each body that is prefetched. Bodies lie apart, and the processor follows only a long one by itself.
+const PREFETCHED_BODY_BYTES: usize = 192;
 
 /// A decoded request, with the lookups made before its group executes.
 #[derive(Clone, Copy)]
@@ -162,9 +166,17 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
         let rules_version = self.state.configuration.rules_version;
         let mut group = [EMPTY_STEP; GROUP_SIZE];
         let mut step_count = 0;
+        for body in batch.envelopes.iter().map(|envelope| envelope.get_body()) {
+            prefetch_value(&body[..body.len().min(PREFETCHED_BODY_BYTES)]);
+        }
+
         for (envelope_index, envelope) in batch.envelopes.iter().enumerate() {
             let (client_id, mut remainder) = (envelope.get_client(), &envelope.get_body()[..]);
             let client = self.state.clients.find_index(client_id);
+            if let Some(client) = client {
+                self.state.clients.prefetch_client(client);
+            }
+
             while !remainder.is_empty() {
                 let step = &mut group[step_count];
                 let Some((content, rest)) =

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use super::ClientReply;
 use crate::batch::Batch;
 use crate::cluster::REPLICA_COUNT_MAX;
+use crate::crypto::{Digest, Domain};
 use crate::envelope::Envelope;
-use crate::ids::ReplicaId;
+use crate::ids::{ClientId, ReplicaId};
 use crate::message::client::ReplyBody;
 use crate::request::Outcome;
 
@@ -19,6 +20,8 @@ const SHARED_OUTCOME_BYTES: usize = 4 << 20;
 /// From rules version 2 on, the part of those that one firm may use for cached outcomes. New results are bounded by the
 /// shares of work, so no firm can use up the shared bytes.
 const FIRM_REPEATED_BYTES: usize = 64 << 10;
+/// The envelope's digest and the length of its outcomes, in a [`ReplyBody`].
+const ENTRY_HEADER_BYTES: usize = size_of::<Digest>() + size_of::<u32>();
 
 /// The encoded outcomes of one batch, in request order.
 ///
@@ -27,8 +30,8 @@ const FIRM_REPEATED_BYTES: usize = 64 << 10;
 #[derive(Default)]
 pub(super) struct ReplyWriter {
     outcomes: Vec<u8>,
-    /// For each envelope that has begun: its index in the batch, and its range of `outcomes`.
-    envelopes: Vec<(usize, Range<usize>)>,
+    /// For each envelope that has begun: its client, its index in the batch, and its range of `outcomes`.
+    envelopes: Vec<(ClientId, usize, Range<usize>)>,
     /// The length of `outcomes` at which the current envelope's own budget ends.
     own_budget_end: usize,
     shared_budget: usize,
@@ -60,11 +63,12 @@ impl ReplyWriter {
             .shared_budget
             .saturating_sub(offset.saturating_sub(self.own_budget_end));
         self.own_budget_end = offset + OUTCOME_BYTES_PER_ENVELOPE_BYTE * envelope.get_size();
-        self.envelopes.push((self.envelopes.len(), offset..offset));
+        self.envelopes
+            .push((envelope.get_client(), self.envelopes.len(), offset..offset));
     }
 
     fn end_envelope(&mut self) {
-        if let Some((_, range)) = self.envelopes.last_mut() {
+        if let Some((_, _, range)) = self.envelopes.last_mut() {
             range.end = self.outcomes.len();
         }
     }
@@ -117,31 +121,38 @@ impl ReplyWriter {
         };
         self.select_envelope(batch, last_index);
         self.end_envelope();
-        let get_client = |envelope_index: usize| batch.envelopes[envelope_index].get_client();
         self.envelopes
-            .sort_unstable_by_key(|(index, _)| (get_client(*index), *index));
-        let build_reply = |entries: &[(usize, Range<usize>)]| {
-            let mut body =
-                Vec::with_capacity(entries.iter().map(|(_, range)| 32 + 4 + range.len()).sum());
+            .sort_unstable_by_key(|(client, index, _)| u64::from(client.0) << 32 | *index as u64);
+
+        // All bodies share one allocation. The last byte is for `Digest::from_buffer`.
+        let mut bodies =
+            Vec::with_capacity(self.outcomes.len() + ENTRY_HEADER_BYTES * self.envelopes.len() + 1);
+        let mut replies = Vec::with_capacity(self.envelopes.len());
+        let mut ranges = Vec::with_capacity(self.envelopes.len());
+        for entries in self.envelopes.chunk_by(|left, right| left.0 == right.0) {
+            let start = bodies.len();
             let mut needs_receipt = false;
-            for (index, range) in entries {
+            for (_, index, range) in entries {
                 let envelope = &batch.envelopes[*index];
                 needs_receipt |= envelope.get_header().needs_receipt;
-                body.extend_from_slice(&envelope.get_digest().0);
-                body.extend_from_slice(&(range.len() as u32).to_le_bytes());
-                body.extend_from_slice(&self.outcomes[range.clone()]);
+                bodies.extend_from_slice(&envelope.get_digest().0);
+                bodies.extend_from_slice(&(range.len() as u32).to_le_bytes());
+                bodies.extend_from_slice(&self.outcomes[range.clone()]);
             }
-            let body = ReplyBody(Bytes::from(body));
-            ClientReply {
-                client: get_client(entries[0].0),
-                digest: body.compute_digest(),
-                body,
+
+            ranges.push(start..bodies.len());
+            replies.push(ClientReply {
+                client: entries[0].0,
+                digest: Digest::from_buffer(Domain::ReplyBody, &mut bodies, start),
+                body: ReplyBody(Bytes::new()),
                 needs_receipt,
-            }
-        };
-        self.envelopes
-            .chunk_by(|left, right| get_client(left.0) == get_client(right.0))
-            .map(build_reply)
-            .collect()
+            });
+        }
+
+        let bodies = Bytes::from(bodies);
+        for (reply, range) in replies.iter_mut().zip(ranges) {
+            reply.body = ReplyBody(bodies.slice(range));
+        }
+        replies
     }
 }

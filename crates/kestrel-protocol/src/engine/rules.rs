@@ -6,6 +6,7 @@
 use super::cache::RequestIdentity;
 use super::capacity::Admission;
 use super::clients::ClientIndex;
+use super::encoding::ACKNOWLEDGED_TAG;
 use super::execution::{Executor, Step};
 use super::sessions::SessionIndex;
 use super::{AdminOperation, AdminResult};
@@ -54,7 +55,7 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
 
         self.acknowledge_outcomes(client, session, request.acknowledged_through);
         match request.action {
-            Action::Acknowledge => self.replies.write_outcome(&Outcome::Acknowledged),
+            Action::Acknowledge => self.replies.get_output().push(ACKNOWLEDGED_TAG),
             Action::Close => {
                 self.close_session(session);
                 self.replies.write_outcome(&Outcome::Closed);
