@@ -3,9 +3,10 @@
 //! Before the store changes an order that the scan has yet to reach, it saves an image of it. The scan then writes the
 //! image, so the bytes are those of the state at its start. [`crate::snapshot`] describes the format.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
-use kestrel_memory::{NO_SLOT, Slot};
+use kestrel_memory::{NO_SLOT, SegmentedArray, Slot};
 use kestrel_protocol::codec;
 use serde::Serialize;
 
@@ -22,6 +23,17 @@ struct OrderDetails {
     level: Option<LevelKey>,
     annotation: Option<Annotation>,
     expiry_successor: Option<Slot>,
+}
+
+/// Orders as they were at the start of the scan. Nearly every request adds three, so that takes no search or allocation.
+#[derive(Default)]
+struct OrderImages {
+    /// One bit per slot.
+    saved_slots: Vec<u64>,
+    /// The slot of each image that has not been written, and its index in `orders` and `details`.
+    unwritten: BinaryHeap<Reverse<(Slot, u32)>>,
+    orders: SegmentedArray<Order>,
+    details: SegmentedArray<Option<Box<OrderDetails>>>,
 }
 
 /// The encoding of a sequence whose length is not yet known.
@@ -58,7 +70,7 @@ pub struct EncodedParts {
 pub struct SnapshotScan {
     remaining_slots: std::ops::Range<Slot>,
     /// At most one for each of `remaining_slots`.
-    images: BTreeMap<Slot, Box<(Order, Option<OrderDetails>)>>,
+    images: OrderImages,
     parts: EncodedParts,
     level_heads: EncodedList,
     session_heads: EncodedList,
@@ -72,6 +84,10 @@ impl SnapshotScan {
         Self {
             remaining_slots: 0..slot_count,
             parts,
+            images: OrderImages {
+                saved_slots: vec![0; slot_count.div_ceil(u64::BITS) as usize],
+                ..OrderImages::default()
+            },
             ..Self::default()
         }
     }
@@ -187,13 +203,15 @@ impl Store {
             length: 0,
             output,
         };
-        while let Some(entry) = scan.images.first_entry().filter(|it| *it.key() < end) {
-            let (slot, image) = entry.remove_entry();
-            let (order, details) = *image;
+        while let Some(&Reverse((slot, index))) = scan.images.unwritten.peek()
+            && slot < end
+        {
+            scan.images.unwritten.pop();
+            let (order, details) = (scan.images.orders[index], scan.images.details[index].take());
             scan.write_unchanged_orders(self, slot, &mut writer);
             writer.write_record(&order);
             if let Some(details) = details {
-                scan.add_details(slot, &order, details);
+                scan.add_details(slot, &order, *details);
             }
             scan.remaining_slots.start += 1;
         }
@@ -238,10 +256,22 @@ impl Store {
             return;
         };
         for &slot in slots.iter().filter(|it| scan.remaining_slots.contains(it)) {
-            scan.images.entry(slot).or_insert_with(|| {
+            let images = &mut scan.images;
+            let (word, bit) = (
+                &mut images.saved_slots[(slot / u64::BITS) as usize],
+                1 << (slot % u64::BITS),
+            );
+            if *word & bit == 0 {
+                *word |= bit;
                 let order = self.orders[slot];
-                Box::new((order, has_details(&order).then(|| self.read_details(slot))))
-            });
+                images
+                    .unwritten
+                    .push(Reverse((slot, images.orders.get_length() as u32)));
+                images.orders.push(order);
+                images
+                    .details
+                    .push(has_details(&order).then(|| Box::new(self.read_details(slot))));
+            }
         }
         self.snapshot_scan = Some(scan);
     }

@@ -1,33 +1,14 @@
 //! The executor thread: runs the speculative engine.
 
 use std::time::Instant;
-use std::{io, thread};
 
-use kestrel_protocol::engine::{ExecutionPipeline, PIPELINED_BYTES_MIN};
 use kestrel_protocol::executor::Executor;
 use kestrel_protocol::state_machine::StateMachine;
 
 use crate::node_runner::ClientWrites;
 use crate::shared::Shared;
 
-/// Both engines with their session threads need four CPUs, and the other threads about two.
-const PIPELINE_CPU_COUNT_MIN: usize = 6;
-
-/// Starts a session thread on the CPUs of the calling thread, unless those are too few, as for a pinned executor.
-pub fn start_pipeline<S: StateMachine>(
-    shared: &Shared,
-    thread_name: &str,
-) -> io::Result<Option<ExecutionPipeline<S>>> {
-    if thread::available_parallelism()?.get() < PIPELINE_CPU_COUNT_MIN {
-        return Ok(None);
-    }
-    let regular_batches = shared.ledger.regular_batches.clone();
-    ExecutionPipeline::start(thread_name, regular_batches, PIPELINED_BYTES_MIN).map(Some)
-}
-
-pub fn run<S: StateMachine>(shared: &Shared, mut executor: Executor<S>) -> io::Result<()> {
-    executor.pipeline = start_pipeline(shared, "sessions")?;
-
+pub fn run<S: StateMachine>(shared: &Shared, mut executor: Executor<S>) {
     while let Some(task) = shared.executor.wait_for_item(None) {
         let started_at = Instant::now();
         let Some(result) = executor.run_task(task) else {
@@ -49,5 +30,4 @@ pub fn run<S: StateMachine>(shared: &Shared, mut executor: Executor<S>) -> io::R
             shared.peers.mailbox.wake();
         }
     }
-    Ok(())
 }

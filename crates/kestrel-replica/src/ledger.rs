@@ -5,12 +5,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::effect::LedgerTask;
-use kestrel_protocol::engine::RegularBatches;
-use kestrel_protocol::state_machine::{EventSink, StateMachine};
+use kestrel_protocol::state_machine::StateMachine;
 use kestrel_storage::Ledger;
+use kestrel_stream::EventRecorder;
 
 use crate::error::ServerError;
-use crate::executor::start_pipeline;
 use crate::shared::Shared;
 use crate::work_queue::WorkQueue;
 
@@ -21,7 +20,6 @@ const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub struct LedgerQueue {
     /// The node bounds their size.
     pub tasks: WorkQueue<LedgerTask>,
-    pub regular_batches: RegularBatches,
     finished_bytes: AtomicU64,
 }
 
@@ -36,10 +34,8 @@ impl LedgerQueue {
 pub fn run<S: StateMachine>(
     shared: &Shared,
     mut ledger: Ledger<S>,
-    mut events: impl EventSink,
+    mut events: EventRecorder,
 ) -> Result<(), ServerError> {
-    ledger.pipeline = start_pipeline(shared, "ledger-sessions")?;
-
     while let Some(task) = shared.ledger.tasks.wait_for_item(None) {
         while ledger.is_congested() {
             if shared.is_stopping() {
@@ -55,6 +51,7 @@ pub fn run<S: StateMachine>(
             LedgerTask::StoreEvidence(_) => _ = shared.metrics.equivocations.inc(),
             _ => {}
         }
+        events.set_backlog(!shared.ledger.tasks.is_empty());
         ledger.start_task(task, &mut events)?;
         shared
             .metrics

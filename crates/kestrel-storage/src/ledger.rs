@@ -20,8 +20,6 @@ use crate::store::Store;
 const SNAPSHOT_COUNT_MAX: usize = 2;
 /// Records of a snapshot that one step writes, in about 0.1 ms. A batch that arrives meanwhile waits for it.
 const STEP_RECORD_COUNT: u32 = 4096;
-/// Each batch advances a partial snapshot by one record for this many of its bytes.
-const BATCH_BYTES_PER_RECORD: u32 = 2;
 
 pub struct Ledger<S: StateMachine> {
     store: Store,
@@ -182,8 +180,8 @@ impl<S: StateMachine> Ledger<S> {
             Some(pipeline) => pipeline.execute_batch(&mut self.engine, batch, events),
             None => self.engine.execute(batch, events),
         };
-        // Batches cost more during a snapshot, so a ledger that is never idle must still complete it soon.
-        self.write_records(batch.get_size() as u32 / BATCH_BYTES_PER_RECORD);
+        // Batches cost more during a snapshot, so a ledger that is never idle writes one record per byte of them.
+        self.write_records(batch.get_size() as u32);
 
         if execution.is_checkpoint {
             self.write_records(u32::MAX);

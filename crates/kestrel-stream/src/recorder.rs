@@ -26,6 +26,8 @@ pub struct EventRecorder {
     next_batch_start: Cursor,
     /// The current batch was recorded before a restart.
     is_replaying: bool,
+    /// Private events wait for [`Self::set_backlog`], or for the next flush of the public feeds.
+    has_backlog: bool,
     /// The audience and the length of each event of the current segment. The state is locked only to add a whole one.
     events: Vec<(Audience, usize)>,
     payloads: Vec<u8>,
@@ -60,10 +62,20 @@ impl EventRecorder {
             open_state: Some(open_state),
             next_batch_start: Cursor::default(),
             is_replaying: false,
+            has_backlog: false,
             events: Vec::new(),
             payloads: Vec::new(),
             index_write: None,
             threads,
+        }
+    }
+
+    /// While `has_backlog`, the private events of consecutive batches share a page. A write per batch and client would
+    /// keep a recorder that has fallen behind from catching up. Call it only between batches.
+    pub fn set_backlog(&mut self, has_backlog: bool) {
+        let had_backlog = std::mem::replace(&mut self.has_backlog, has_backlog);
+        if had_backlog && !has_backlog && self.open_state.is_none() {
+            self.update_state(State::flush_private_feeds);
         }
     }
 
@@ -141,11 +153,14 @@ impl EventSink for EventRecorder {
 
     fn end_batch(&mut self, timestamp: Timestamp, is_checkpoint: bool) {
         if !self.is_replaying {
+            let has_backlog = self.has_backlog;
             self.update_state(|state| {
                 state.history.end_batch(timestamp);
-                state.subscriptions.flush_feeds(&state.history, |audience| {
-                    matches!(audience, Audience::Client(_))
-                });
+                if has_backlog {
+                    state.subscriptions.flush_feeds(&state.history, |_| false);
+                } else {
+                    state.flush_private_feeds();
+                }
             });
         }
 

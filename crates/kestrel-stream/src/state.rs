@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicBool;
 
+use kestrel_protocol::state_machine::Audience;
 use parking_lot::{Condvar, Mutex};
 
 use crate::history::History;
@@ -13,6 +14,14 @@ pub(crate) struct State {
     pub subscriptions: Subscriptions,
     /// The service thread will send the public feeds without a wake-up.
     pub is_public_flush_scheduled: bool,
+}
+
+impl State {
+    pub fn flush_private_feeds(&mut self) {
+        self.subscriptions.flush_feeds(&self.history, |audience| {
+            matches!(audience, Audience::Client(_))
+        });
+    }
 }
 
 #[derive(Default)]

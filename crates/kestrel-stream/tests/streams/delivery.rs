@@ -140,6 +140,28 @@ fn private_events_are_sent_before_their_batch_returns_and_other_batches_send_not
 }
 
 #[test]
+fn batches_of_a_backlog_share_their_private_pages() {
+    let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Private);
+    let page_count = Rc::new(RefCell::new(0));
+    let shared_count = page_count.clone();
+    fixture.filter = Box::new(move |_, response| {
+        *shared_count.borrow_mut() += 1;
+        vec![response]
+    });
+
+    fixture.set_backlog(true);
+    fixture.record_batches(0..7, 2..=101);
+    fixture.set_backlog(false);
+
+    let events = fixture.read_events(&mut subscriber, 101).unwrap();
+    assert_eq!(
+        events,
+        fixture.list_expected_events(Topic::Private, 2..=101)
+    );
+    assert!(*page_count.borrow() < 3 * 100, "{page_count:?} pages");
+}
+
+#[test]
 fn silent_sources_delay_one_event_by_the_hedge_timeout_and_are_replaced() {
     let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Private);
     let counts = count_segments(&mut fixture);

@@ -152,6 +152,12 @@ impl Fixture {
         self.services.lock().unwrap()[index].clone().unwrap()
     }
 
+    pub fn set_backlog(&mut self, has_backlog: bool) {
+        for recorder in self.recorders.iter_mut().flatten() {
+            recorder.set_backlog(has_backlog);
+        }
+    }
+
     pub fn stop_replica(&mut self, index: usize) {
         self.recorders[index] = None;
         self.services.lock().unwrap()[index] = None;
