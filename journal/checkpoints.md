@@ -41,3 +41,15 @@ its speculative batches.
 |---|---|---|
 | 2 million | 100 (118) | 441 (442) |
 | 20 million | 604 (1,826) | 2,730 (7,019) |
+
+## Snapshots in steps
+
+The second engine also emits the events, and all replicas take a snapshot after the same batch. So every fill paused for 61 to 80 ms with
+2 million orders, which with the catching up is a third to a half of the 1% that T17 allows.
+
+The ledger now writes the sessions and the book's small parts at once, in 3.0 ms (`bench-engine --role final`, `pause_us`), and the orders between
+batches. An order that changes before its turn is saved first, with its level's key, its annotation and its successor among the expiries. The bytes are
+unchanged (`book::snapshot_steps`). A third engine would have cost another core and another copy of the book.
+
+**Wrong guess:** that the saved images were too few to matter. A request changes about three orders, and with a `BTreeMap` of boxes a traced ledger on a
+busy host stayed saturated for a second. They now lie in an array, with a bit per slot and a heap.

@@ -1,0 +1,83 @@
+# Execution on two threads, and the cost of small envelopes
+
+All figures are from a 32-core AMD EPYC virtual machine at a load average of 20 to 80. It has no hardware counters, so
+instructions and misses were not counted. Variants of one row ran at the same time, and differences under 15% are noise.
+
+## Problem
+
+T3: on separate machines the executor falls behind at about 1,330,000 requests/s, with half of the cores idle. In a profile of seven
+overloaded replicas, the executor and the ledger each had 17% of the samples and the archive 6%. So both engines must get 1.5 times as fast,
+and the archive need not.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Session rules first, then the book | Not built. Admission depends on earlier results and their work, so the first stage would wait for the second |
+| Books by symbol | Not built. A cancel names no symbol, quotas and order slots couple all symbols, and one symbol can have 60% |
+| The final engine applies the first one's effects | Not built. It would still load every record, which is the largest cost |
+| **The book first, and the session rules behind it** | Built, behind `pipeline_execution` |
+
+The book assumes that every request is admitted. The second thread runs the unchanged engine over a state machine that only returns the
+book's results, so no rule exists twice. The session rules can only omit operations, so equal counts prove equal executions. Otherwise the
+batch is rolled back. The final engine cannot roll back, and uses two threads only for batches that the speculative one has confirmed.
+
+The book does not know who is throttled. So that a refused sweep cannot be repeated for free, it gives up before a stalling operation and after
+16,384 units of costly work, and each rollback is followed by 4 to 128 serial batches. **A steady stream of retries therefore disables the pipeline.**
+
+## Result
+
+CPU samples per 100 of the benchmark's own generator, reference flow with acknowledgements, batches of 4,096:
+
+| Part | Serial | Book thread | Session thread |
+|---|---|---|---|
+| The book's prefetch passes | 38 | 42 | |
+| Operations, and their classification | 48 | 49 | |
+| Decoding | 10 | 12 | 7 |
+| Session rules and reply caches | 31 | | 35 |
+| Copies and hashes (estimated; the generator shares these functions) | 10 | 3 | 9 |
+| Sum | 137 | 106 | 51 |
+| Polling and sleeping | | 9 | 14 |
+
+`kestrel-lab bench-engine --acknowledgements --batch-requests 8192`, the median batch of each run, in ns per request:
+
+| Case | Serial | `--pipeline` |
+|---|---|---|
+| `reference` | 380, 395, 396, 421, 434 | 330, 410, 419, 451, 565 |
+| `hot-symbol` | 334, 342, 426, 442, 528 | 307, 312, 347, 372, 458 |
+| `reference`, ledger | 363, 426, 611, 617 | 464, 480, 487, 541 |
+
+**The limiting thread has 23% less work, and this host shows no gain in elapsed time.** It had few idle cores, so the second thread often waited for one.
+Even with idle cores the bound is 1.3 times the serial rate, which is short of 1.5. It has not been run on separate machines.
+
+**Wrong guesses.** The session rules were taken for a third of the time; the second decoding and the classification gave part of it back. Classifying a
+replace walked the ladder, a miss that cost 11% of the book's thread until it checked the best price first.
+
+**Next.** Half of the samples in the prefetch passes follow a prefetch instruction, which suggests nested page walks and not memory latency. Fewer distinct
+pages per request would cut them: a session's list of orders alone costs two per cancel. The book's thread also waits while the other hashes the replies.
+
+## Small envelopes
+
+`--acknowledgements --batch-requests 300 --sleep-us 1500`, four runs, in ns per request:
+
+| Keys | Before | After |
+|---|---|---|
+| 16 | 896, 996, 1,016, 1,096 | 636, 890, 946, 986 |
+| 1,000 | 1,700, 1,916, 1,960, 2,136 | 1,236, 1,243, 1,293, 1,346 |
+
+The changes were timed only together. Their own effects are from one profile each with 1,000 keys, in percent of all samples, whose total fell as well:
+
+| Change | Function | Before | After |
+|---|---|---|---|
+| The client's record is prefetched | `execute_request` | 8.4 | 3.7 |
+| The client's account is prefetched | `execute_operation` | 7.4 | 5.4 |
+| Clients in a hash map, bodies prefetched, and `Acknowledge` decoded inline | `execute_batch` | 7.4 | 5.0 |
+| One allocation for all replies | `malloc` and `free`, with the generator's | 16.7 | 12.8 |
+| A reply is hashed without a `Hasher` | `update` | 1.6 | Not among the largest 20 |
+
+One BLAKE3 compression per reply remains, about an eighth of the time. Hashing 16 replies at once needs code that `blake3` does not export.
+
+| Property | Test |
+|---|---|
+| Equal results, events and snapshots | `book::pipeline` |
+| Inline acknowledgements | `acknowledgements_decode_and_encode_as_in_the_codec` |
