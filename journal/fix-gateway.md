@@ -93,8 +93,8 @@ At 5,000 requests/s, under a tracer, 20,000 requests took 7,500 socket reads, 6,
 writes and 284 syncs, over all threads. The journal also wrote 14 MB/s while its segments were being created. On one machine that shares
 the replicas' disk, and can lengthen their syncs. A run with `state_directory` on another disk would show by how much.
 
-Not tried: moving the client library and the formatting to other threads would take a third off the main thread, and add a hand-over each
-way. Writing the journal only for syncs would save a system call a round, but a kill would then repeat reports.
+The client library, parsing and formatting have since moved to other threads ([gateway-threads.md](gateway-threads.md)).
+Not tried: writing the journal only for syncs would save a system call a round, but a kill would then repeat reports.
 
 ## A cluster that loses history
 
