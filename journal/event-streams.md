@@ -109,3 +109,34 @@ test now restarts the peers, and asserts that there was a gap.
 Evicting from the largest of 30 partitions let six rivals push a firm with one busy partition down to a thirtieth of the file. Eviction is now
 by firm. A checkpoint also closed a block for a single event, which took a 16 KiB extent, so whoever caused checkpoints shortened a
 quiet firm's retention. Such a block is now written again with the next checkpoint's events.
+
+## Where a fill's time goes
+
+Temporary probes timed each taker's completion, each ledger task and each fill, at the reference load with all subscribers. Other work kept the host's load
+average at 40 to 80, so **T17 is not shown to be met**. This is the quietest run, with the first four changes below, in milliseconds at p50 / p90:
+
+| Part | 50,790 ordinary fills | 23,288 fills of sweeps |
+|---|---|---|
+| The taker's request | 5.0 / 15.4 | 6.7 / 17.7 |
+| From its completion until the median ledger starts the batch | 1.1 / 94 | 1.2 / 4.1 |
+| That ledger's task, with its writes | 0.6 / 3.7 | 6.4 / 26 |
+| From there to the subscriber | 0.0 / 1.4 | -1.0 / 0.5 |
+| The fill | 7.3 / 56 | 12.6 / 41 |
+
+A third of the fills belong to about ten sweeps, so on a quiet host the fills' p99 is that of the slowest sweep, which executes twice in series. On this host the tail
+was a ledger that had fallen behind: it was in a task for 40% of the time at best, and for all of it while it competed for its CPUs. A quarter to two fifths of the fills
+waited for a commit proof, because no unanimous notice came first.
+
+| Change | Its own effect |
+|---|---|
+| Snapshots in steps (`checkpoints.md`) | The pause fell from 61 to 80 ms to 3 ms |
+| A private stream of up to 16,384 events/s has five sources, not three | It follows the third fastest ledger, not the slowest, for two thirds more private pages. Not timed alone |
+| The ledger has the short time slice | Not timed alone |
+| Inline encoders for executions, trades and audiences | Not timed alone. The derived encoding of the audience had been 0.8% of the ledger's samples |
+| A ledger with queued tasks sends private pages every 5 ms, not per batch | Not timed alone. The writes had been a seventh of the ledger's samples |
+
+The p99 of requests and of fills was 266 and 480 ms, and 202 and 1,608 ms, before; 76 and 1,616, 100 and 2,060, and 23 and 609 with the first four changes; and 703 and 764 with all
+of them and the cheaper images. Those runs measure the host more than the changes.
+
+**Next.** A sweep's fills could skip the second execution if the speculative engine kept its events until they are final. That would put their encoding on the
+path of the request, and was not built.

@@ -51,7 +51,9 @@ CPU samples per 100 of the benchmark's own generator, reference flow with acknow
 Even with idle cores the bound is 1.3 times the serial rate, which is short of 1.5. It has not been run on separate machines.
 
 **Wrong guesses.** The session rules were taken for a third of the time; the second decoding and the classification gave part of it back. Classifying a
-replace walked the ladder, a miss that cost 11% of the book's thread until it checked the best price first.
+replace walked the ladder, a miss that cost 11% of the book's thread until it checked the best price first. The first threshold, 64 KiB of requests, was
+never reached in a cluster, because the primary closes a batch at 64 KiB in all. At 48 KiB, an overloaded cluster's executors had 13.3% of the samples and their
+session threads 4.2%. Such batches have about 2,000 requests, so the fixed costs weigh more than in the table.
 
 **Next.** Half of the samples in the prefetch passes follow a prefetch instruction, which suggests nested page walks and not memory latency. Fewer distinct
 pages per request would cut them: a session's list of orders alone costs two per cancel. The book's thread also waits while the other hashes the replies.

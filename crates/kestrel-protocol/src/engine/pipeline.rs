@@ -23,8 +23,8 @@ use crate::state_machine::{
     StateMachine, WorkClass,
 };
 
-/// The request bytes from which a batch gains more than the wake-up of the session thread costs: about 1,600 requests.
-pub const PIPELINED_BYTES_MIN: usize = 64 << 10;
+/// About 1,200 requests: more than a batch of the reference load, and less than one that the primary closes for its size.
+pub const PIPELINED_BYTES_MIN: usize = 48 << 10;
 /// After a rollback, at least and at most this many large batches execute serially. So a client that causes
 /// irregular batches reduces the rate to about that of serial execution, and no further.
 const BACKOFF_BATCH_COUNT_MIN: u32 = 4;
