@@ -10,14 +10,14 @@ use crate::application::Readiness;
 use crate::authentication::{Authenticator, LogonRefusal};
 use crate::message::{Frame, Message, find_frame};
 use crate::session::{Output, Session, SessionCall, is_session_message};
-use crate::{Application, GatewayConfig, GatewayState, ParsedInput, SessionConfig, Store, tag};
+use crate::{Application, GatewayConfig, ParsedInput, SessionConfig, Store};
 
 /// A connection that has sent no valid Logon by then is closed.
 pub const LOGON_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a valid Logon waits for the application to get the session's state.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long it waits for the verification of a stored state. Then it is answered, so that a trader can log on while the
-/// cluster has no quorum.
+/// How long it waits for the verification of a stored state. Then it is answered, so that a trader can log on during a
+/// long recovery.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The resolution of the session timers, whose unit is a second.
 pub const TIMER_INTERVAL: Duration = Duration::from_millis(50);
@@ -95,14 +95,6 @@ fn close_if_refused(call: &mut SessionCall<'_>, readiness: Readiness) {
     if let Readiness::Refused(error) = readiness {
         call.close_with_logout(&format!("The cluster refuses the gateway: {error}"));
     }
-}
-
-/// Returns whether `logon` has ResetSeqNumFlag, or exactly the next MsgSeqNum of `session`.
-fn continues_or_resets(logon: &Message<'_>, session: SessionId, store: &Store) -> bool {
-    let next_number = store
-        .find_session(session)
-        .map(|session| session.counters.last_incoming + 1);
-    logon.is_flag_set(tag::RESET_SEQ_NUM_FLAG) || logon.get_number(tag::MSG_SEQ_NUM) == next_number
 }
 
 /// What one round has done to a connection.
@@ -319,16 +311,7 @@ impl Acceptor {
             return Ok(());
         }
 
-        // Without a quorum, a standby may have taken over and begun other sequences with this trader.
-        let is_doubtful = application.get_state() == GatewayState::NoQuorum
-            && matches!(readiness, Readiness::Ready | Readiness::Unverified)
-            && !message.is_some_and(|logon| continues_or_resets(logon, session.config.id, store));
-        let readiness = if is_doubtful {
-            Readiness::Unknown
-        } else {
-            readiness
-        };
-
+        let readiness = application.check_lease().err().unwrap_or(readiness);
         let waiting_time = now.monotonic - connection.start_time;
         let is_deferred = match readiness {
             Readiness::Ready => false,

@@ -44,6 +44,11 @@ pub trait Application {
         Readiness::Ready
     }
 
+    /// Fails with the readiness for a Logon if a standby may have taken over, and begun other sequences with the traders.
+    fn check_lease(&self) -> Result<(), Readiness> {
+        Ok(())
+    }
+
     fn get_state(&self) -> GatewayState {
         GatewayState::Active
     }

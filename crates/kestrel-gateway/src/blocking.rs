@@ -7,6 +7,7 @@ use kestrel_book::{
     ClientTag, Event, EventKind, ExtendedOperation, Lease, OperationResult, RejectReason,
 };
 use kestrel_client::{Acknowledgement, ClientId, Cursor, RequestNumber, SessionId, Start};
+use kestrel_protocol::ids::Epoch;
 use kestrel_protocol::request::SessionError;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -25,6 +26,7 @@ pub struct OpenedSession {
     /// The results that no process had acknowledged.
     pub recovered: BTreeMap<RequestNumber, Option<Answer>>,
     pub next_number: RequestNumber,
+    pub epoch: Epoch,
 }
 
 /// The client's events from a cursor until now.
@@ -103,9 +105,11 @@ impl<L: ClusterLink> BlockingLink<L> {
                     LinkEvent::Opened {
                         session,
                         next_number,
-                        ..
+                        epoch,
                     } => {
-                        sessions.entry(session).or_default().next_number = next_number;
+                        let opened = sessions.entry(session).or_default();
+                        opened.next_number = next_number;
+                        opened.epoch = epoch;
                         opened_count += 1;
                     }
                     _ => {}

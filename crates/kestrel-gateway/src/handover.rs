@@ -14,8 +14,8 @@ use crate::blocking::{BlockingLink, CaughtUpEvents};
 use crate::link::ClusterLink;
 use crate::store::{Header, Table};
 use crate::trading::{
-    OrderIndex, SessionNote, SessionOrders, create_acquisition, create_term_marker,
-    get_event_session, is_marker_of_later_term, is_own_lease, is_retired_lease,
+    CONTROL_SESSION, OrderIndex, SessionNote, SessionOrders, create_acquisition,
+    create_term_marker, get_event_session, is_marker_of_later_term, is_own_lease, is_retired_lease,
 };
 use crate::{GatewayError, Store};
 
@@ -215,11 +215,15 @@ fn retire_old_key(
     };
     link.execute_control(&create_term_marker(term))?;
 
+    let sessions = link.open_sessions(&[CONTROL_SESSION], Acknowledgement::OnDelivery)?;
+    let control_epoch = Some(sessions[&CONTROL_SESSION].epoch);
+    let now = link.get_link().get_wall_time();
     for id in store.list_sessions() {
-        if let OperationResult::Note(tag) = link.execute_control(&ExtendedOperation::GetNote(id))?
-            && let Some(note) = SessionNote::from_tag(&tag)
-        {
-            store.change_session(id).apply_note(&note);
+        if let OperationResult::Note(tag) = link.execute_control(&ExtendedOperation::GetNote(id))? {
+            let note = SessionNote::from_tag(&tag);
+            store
+                .change_session(id)
+                .apply_note(note.as_ref(), control_epoch, now);
         }
     }
     Ok(())

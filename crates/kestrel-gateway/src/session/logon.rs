@@ -160,6 +160,10 @@ impl SessionCall<'_> {
         counters.has_skipped_numbers = false;
         // The trader has sent its earlier numbers elsewhere, perhaps to a gateway with another key.
         counters.has_incomplete_history |= !counters.has_logged_on && number != 1;
+        if !counters.has_logged_on && !counters.has_incomplete_history {
+            counters.history_start_time =
+                message.get_time(tag::SENDING_TIME).unwrap_or(self.now.wall);
+        }
         counters.has_logged_on = true;
         counters.sequence_start_time = counters
             .sequence_start_time

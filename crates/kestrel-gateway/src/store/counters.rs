@@ -67,7 +67,8 @@ pub struct Counters {
     pub is_drop_copy: bool,
     /// A ClOrdID may have executed, or have been refused, although the state does not know it.
     pub has_incomplete_history: bool,
-    /// The state knows every use of a ClOrdID that follows both this time and a retained use.
+    /// The state knows every use of a ClOrdID that follows both this time and a retained use. With a complete history,
+    /// it is the SendingTime of the first Logon, before which a gateway with another key may have served the trader.
     pub history_start_time: Timestamp,
     /// The state lacks a refusal, which may have answered one of its pending requests.
     pub has_lost_refusals: bool,

@@ -15,6 +15,8 @@ use crate::link::ClusterLink;
 const SUBMITTED_OPERATIONS_MAX: usize = 4096;
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
+/// After a refusal at a limit. A longer silence of the control session would count as an outage of the cluster.
+const LIMIT_RETRY_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// Returns whether `error` refuses a session until an operator acts.
 pub fn is_lasting_refusal(error: SessionError) -> bool {
@@ -86,6 +88,8 @@ pub struct ControlSession {
     obsolete_count: usize,
     /// The cluster has refused the session or an operation, and has completed none since.
     pub is_refused: bool,
+    /// The latest attempt to open or use the session has found the key suspended.
+    pub is_suspended: bool,
 }
 
 impl Default for ControlSession {
@@ -97,6 +101,7 @@ impl Default for ControlSession {
             submitted_count: 0,
             obsolete_count: 0,
             is_refused: false,
+            is_suspended: false,
         }
     }
 }
@@ -124,6 +129,12 @@ impl ControlSession {
         }
     }
 
+    pub fn handle_opened(&mut self, epoch: Epoch, now: Duration) {
+        self.opener.handle_opened(now);
+        self.epoch = Some(epoch);
+        self.is_suspended = false;
+    }
+
     /// Returns the operation that has just completed.
     pub fn take_completed(&mut self) -> ExtendedOperation {
         self.submitted_count -= 1;
@@ -134,6 +145,7 @@ impl ControlSession {
     pub fn handle_failure(&mut self, error: SessionError, now: Duration) {
         self.opener.handle_failure(now);
         self.is_refused = is_lasting_refusal(error);
+        self.is_suspended = error == SessionError::Suspended;
         self.submitted_count = 0;
         self.obsolete_count = 0;
     }
@@ -149,6 +161,7 @@ impl ControlSession {
     pub fn handle_refusal(&mut self, now: Duration) {
         if !self.skip_obsolete_outcome() {
             self.is_refused = true;
+            self.opener.retry_delay = self.opener.retry_delay.min(LIMIT_RETRY_DELAY_MAX);
             self.opener.handle_failure(now);
             self.obsolete_count = std::mem::take(&mut self.submitted_count) - 1;
         }

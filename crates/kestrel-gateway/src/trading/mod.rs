@@ -36,8 +36,8 @@ use rand::{Rng, SeedableRng};
 use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
-    RESERVED_SESSIONS, create_acquisition, create_term_marker, draw_candidate_session,
-    is_marker_of_later_term, is_own_lease, is_retired_lease,
+    CONTROL_SESSION, RESERVED_SESSIONS, create_acquisition, create_term_marker,
+    draw_candidate_session, is_marker_of_later_term, is_own_lease, is_retired_lease,
 };
 pub use self::fix_tag::{FixTag, build_plain_tag};
 use self::leader::Leader;
@@ -120,6 +120,11 @@ impl<L: ClusterLink> Trading<L> {
             Role::Stalled => {}
         }
         Ok(())
+    }
+
+    /// Returns whether `takeover_timeout` has passed since this leader's latest accepted renewal.
+    fn may_be_deposed(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if self.link.get_time() >= leader.confirmed_time + self.takeover_timeout)
     }
 
     fn begin_election(&mut self) {
@@ -235,6 +240,14 @@ impl<L: ClusterLink> Application for Trading<L> {
             .try_for_each(|event| self.handle_event(event, store))
     }
 
+    fn check_lease(&self) -> Result<(), Readiness> {
+        match self.venue.get_access() {
+            _ if !self.may_be_deposed() => Ok(()),
+            Access::Refused(error) => Err(Readiness::Refused(error)),
+            _ => Err(Readiness::Unknown),
+        }
+    }
+
     fn get_state(&self) -> GatewayState {
         match (&self.role, self.venue.get_access()) {
             (Role::Stalled, _) => GatewayState::DiskStalled,
@@ -247,12 +260,7 @@ impl<L: ClusterLink> Application for Trading<L> {
                 GatewayState::LeaseReleased
             }
             (Role::Candidate(election), _) if election.is_standby() => GatewayState::Standby,
-            // A standby may have taken over.
-            (Role::Leader(leader), _)
-                if self.link.get_time() >= leader.confirmed_time + self.takeover_timeout =>
-            {
-                GatewayState::NoQuorum
-            }
+            _ if self.may_be_deposed() => GatewayState::NoQuorum,
             (Role::Leader(leader), _) if leader.has_verified_session() => GatewayState::Active,
             _ => GatewayState::Starting,
         }

@@ -70,6 +70,13 @@ impl VenueDay {
     }
 }
 
+/// Returns whether the TransactTime or the OrigSendingTime of the resend `message` precedes `start_time`.
+fn is_original_before(message: &Message<'_>, start_time: Timestamp) -> bool {
+    [tag::TRANSACT_TIME, tag::ORIG_SENDING_TIME]
+        .into_iter()
+        .any(|tag| message.get_time(tag).is_some_and(|time| time < start_time))
+}
+
 impl SessionOrders<'_> {
     /// Returns what `name` names, unless a new request may take it because its use has ended on an earlier day.
     pub(super) fn find_current_name(&self, name: &[u8], request: &Request<'_>) -> Option<NameUse> {
@@ -90,7 +97,11 @@ impl SessionOrders<'_> {
                 is_first_delivery && name.reset_count != counters.decisions.reset_count
                     || self.is_first_use_of_day(&name, request)
             }
-            _ => !counters.has_incomplete_history || is_first_delivery,
+            _ => {
+                is_first_delivery
+                    || !counters.has_incomplete_history
+                        && !is_original_before(request.message, counters.history_start_time)
+            }
         }
     }
 
@@ -121,7 +132,6 @@ impl SessionOrders<'_> {
     fn is_first_use_of_day(&self, name: &RetiredName, request: &Request<'_>) -> bool {
         let message = request.message;
         let day_start = self.get_day_start(request);
-        let mut times = [tag::TRANSACT_TIME, tag::ORIG_SENDING_TIME].into_iter();
         let Some(entry) = self.find_named_order(name) else {
             return false;
         };
@@ -137,7 +147,7 @@ impl SessionOrders<'_> {
         request.get_type() == NEW_ORDER
             && has_other_terms
             && name.use_time >= self.store.counters.history_start_time
-            && times.all(|tag| message.get_time(tag).is_none_or(|time| time >= day_start))
+            && !is_original_before(message, day_start)
     }
 
     fn find_named_order(&self, name: &RetiredName) -> Option<OrderEntry> {

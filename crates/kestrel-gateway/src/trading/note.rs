@@ -12,6 +12,7 @@ use kestrel_protocol::ids::{Epoch, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::channel::RecoveryContext;
+use super::control::ControlSession;
 use crate::store::{Coverage, Decisions, SessionStore, Table};
 
 /// MsgSeqNums that a note reserves beyond the known messages. A new note is written when half of them are used. The
@@ -47,9 +48,9 @@ impl SessionNote {
         }))
     }
 
-    /// Returns whether the key may have been suspended between this note and the control session's `epoch`. A suspended
-    /// gateway refuses requests, and cannot write a note.
-    pub fn may_precede_suspension(&self, epoch: Option<Epoch>) -> bool {
+    /// Returns whether the control session has had another epoch between this note and `epoch`. A reinstatement and each
+    /// refusal at a limit begin one, and in both cases requests may have been refused without a note.
+    fn may_lack_refusals(&self, epoch: Option<Epoch>) -> bool {
         self.control_epoch
             .is_some_and(|note_epoch| Some(note_epoch.next()) < epoch)
     }
@@ -79,8 +80,21 @@ impl SessionNote {
 }
 
 impl SessionStore {
-    /// Adopts what `note` has and the state lacks. Returns whether messages may have been sent without a record.
-    pub(crate) fn apply_note(&mut self, note: &SessionNote) -> bool {
+    /// Adopts what `note` has and the state lacks. `control_epoch` is that of the control session, opened by this term.
+    pub(crate) fn apply_note(
+        &mut self,
+        note: Option<&SessionNote>,
+        control_epoch: Option<Epoch>,
+        now: Timestamp,
+    ) {
+        let Some(note) = note else {
+            // A quota has rejected the note with this reservation, so nothing shows that the state is the latest.
+            if self.counters.has_logged_on && self.counters.reserved_outgoing > 0 {
+                self.declare_refusals_lost(now);
+            }
+            return;
+        };
+
         let known = self.counters.decisions;
         if note.decisions.revision > known.revision {
             if note.decisions.reset_count != known.reset_count {
@@ -92,7 +106,9 @@ impl SessionStore {
             self.counters.decisions = note.decisions;
         }
         self.skip_numbers(note.reserved_outgoing);
-        self.counters.has_skipped_numbers
+        if self.counters.has_skipped_numbers && note.may_lack_refusals(control_epoch) {
+            self.declare_refusals_lost(now);
+        }
     }
 }
 
@@ -131,11 +147,7 @@ impl NoteWriter {
         now: Duration,
     ) {
         let revision = store.counters.decisions.revision;
-        let is_overdue = self.is_in_flight
-            && now >= self.write_time + DECISION_TIMEOUT
-            && store.counters.decisions.refusal_time == self.stored_refusal_time;
-        // A trader must get the reason for which the cluster refuses the gateway's requests.
-        if is_overdue || recovery.control.is_refused {
+        if self.may_omit_note(&store.counters.decisions, recovery.control, now) {
             store.coverage.revision = revision;
         }
         if self.is_in_flight {
@@ -168,6 +180,24 @@ impl NoteWriter {
         self.write_time = now;
         self.is_in_flight = true;
         self.first_unconfirmed_index = counters.first_unconfirmed_index;
+    }
+
+    /// Returns whether output may leave although the cluster has no note with `decisions`.
+    fn may_omit_note(
+        &self,
+        decisions: &Decisions,
+        control: &ControlSession,
+        now: Duration,
+    ) -> bool {
+        if decisions.refusal_time == self.stored_refusal_time {
+            return control.is_refused
+                || self.is_in_flight && now >= self.write_time + DECISION_TIMEOUT;
+        }
+        // No limit refuses the reopening of a session, so its epoch records the refusal: see `may_lack_refusals`.
+        let has_later_epoch = self
+            .latest_note
+            .is_some_and(|note| note.control_epoch < control.epoch);
+        control.is_suspended || control.is_refused && has_later_epoch
     }
 
     fn reserve_numbers(&self, store: &mut SessionStore) {

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_book::{Book, BookConfiguration, Event, EventKind, OperationResult, Request};
+use kestrel_book::{
+    Book, BookConfiguration, Event, EventKind, ExtendedOperation, OperationResult, RejectReason,
+    Request,
+};
 use kestrel_client::{Acknowledgement, ClientId, Command, Cursor, RequestNumber, SessionId, Start};
 use kestrel_gateway::{Answer, ClusterLink, EncodedAnswer, GatewayError, LinkEvent};
 use kestrel_protocol::codec;
@@ -100,6 +103,8 @@ pub struct Cluster {
     pub refusal_limit: ReachedLimit,
     /// For a session, how many of its next requests are refused at a limit.
     pub refusal_counts: BTreeMap<SessionId, u32>,
+    /// The tag quota rejects every `SetNote`.
+    pub rejects_notes: bool,
     book: Book,
     history: Vec<Step>,
     /// The sessions whose next request fails with `HistoryLost`.
@@ -114,6 +119,11 @@ pub struct Cluster {
 
 fn create_cursor(event_index: usize) -> Cursor {
     Cursor::from_sequence(Sequence(event_index as u64 + 1))
+}
+
+fn is_note_write(operation: &[u8]) -> bool {
+    let request = Request::decode(operation, RulesVersion::CURRENT);
+    matches!(request, Some(Request::Extended(operation)) if matches!(*operation, ExtendedOperation::SetNote { .. }))
 }
 
 fn create_book() -> Book {
@@ -134,6 +144,7 @@ impl Cluster {
             history: Vec::new(),
             rolled_back_sessions: BTreeSet::new(),
             refusal_counts: BTreeMap::new(),
+            rejects_notes: false,
             book: create_book(),
             events: Events::default(),
             sessions: BTreeMap::new(),
@@ -260,6 +271,11 @@ impl Cluster {
         }
     }
 
+    /// Loses the requests that have not executed.
+    pub fn drop_submissions(&mut self) {
+        self.submissions.clear();
+    }
+
     fn draw_progress(&mut self, percent: u32) -> bool {
         self.random.gen_ratio(percent, 100)
     }
@@ -322,8 +338,14 @@ impl Cluster {
                         limit,
                     };
                 }
-                let answer =
-                    self.execute_operation((client, session), Authority::Client, &operation);
+                let answer = if self.rejects_notes && is_note_write(&operation) {
+                    Answer {
+                        position: Position(self.history.len() as u64),
+                        result: OperationResult::Rejected(RejectReason::FirmTagQuota),
+                    }
+                } else {
+                    self.execute_operation((client, session), Authority::Client, &operation)
+                };
                 return LinkEvent::Completed {
                     session,
                     token,

@@ -16,5 +16,6 @@ mod resends;
 mod revocation;
 mod simulation;
 mod trader;
+mod unrecorded;
 mod venue_reports;
 mod world;

@@ -36,10 +36,7 @@ impl Leader {
                 session: CONTROL_SESSION,
                 epoch,
                 ..
-            } => {
-                self.control.opener.handle_opened(now);
-                self.control.epoch = Some(epoch);
-            }
+            } => self.control.handle_opened(epoch, now),
             LinkEvent::Opened {
                 session,
                 next_number,
@@ -178,9 +175,12 @@ impl Leader {
                 self.renewal_time = Some(link.get_time() + RENEWAL_INTERVAL);
             }
             (ExtendedOperation::GetNote(id), OperationResult::Note(note)) => {
-                if let Some(note) = SessionNote::from_tag(&note) {
-                    self.handle_note(id, &note, store, link.get_wall_time());
-                }
+                self.handle_note(
+                    id,
+                    SessionNote::from_tag(&note),
+                    store,
+                    link.get_wall_time(),
+                );
                 self.unread_note_count -= 1;
             }
             (
@@ -217,23 +217,20 @@ impl Leader {
     fn handle_note(
         &mut self,
         id: SessionId,
-        note: &SessionNote,
+        note: Option<SessionNote>,
         store: &mut Store,
         now: Timestamp,
     ) {
         let is_moved = store.header.is_moved;
         let session = store.change_session(id);
-        let config = self.channels[&id].config.as_ref();
-        let has_age_limit = config.is_some_and(|config| config.order_age_max_ms.is_some());
-        let may_lack_records = session.apply_note(note);
-        if may_lack_records && note.may_precede_suspension(self.control.epoch) {
-            session.declare_refusals_lost(now);
-        } else if may_lack_records && has_age_limit {
-            // While the cluster refuses notes at a limit, the rejection of a stale request leaves before the note has it.
-            session.declare_history_incomplete(now);
+        // A state that has just moved has no note under this key yet.
+        if note.is_some() || !is_moved {
+            session.apply_note(note.as_ref(), self.control.epoch, now);
         }
 
-        if is_moved || !session.counters.is_tracked {
+        if let Some(note) = note
+            && (is_moved || !session.counters.is_tracked)
+        {
             session.declare_state_lost();
             session.counters.needs_listing = true;
             session.counters.has_missed_events |= note.has_irreplaceable_messages;
