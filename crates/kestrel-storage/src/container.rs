@@ -12,8 +12,9 @@ use crate::directory::{DataDirectory, File};
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
 
-/// Version of all stored formats.
-pub const FORMAT_VERSION: u16 = 1;
+/// The version of every written container. Version 2 has the layout of version 1, and all batch kinds of release 0.3.0.
+pub const FORMAT_VERSION: u16 = 2;
+const INITIAL_FORMAT_VERSION: u16 = 1;
 /// Upper bound of a container of a segment header, an archive block header, or a manifest without its digests.
 pub(crate) const HEADER_BYTES_MAX: u64 = 192;
 /// Upper bound of a file of one container: a proof, a configuration or evidence.
@@ -30,7 +31,9 @@ pub(crate) enum ContainerError {
     Checksum,
     #[error("cannot be decoded: {0}")]
     Payload(#[from] DecodeError),
-    #[error("has format version {0}, and this program reads {FORMAT_VERSION}")]
+    #[error(
+        "has format version {0}, and this program reads {INITIAL_FORMAT_VERSION} to {FORMAT_VERSION}"
+    )]
     Version(u16),
     #[error("does not belong to cluster {0}")]
     Cluster(Digest),
@@ -89,7 +92,7 @@ impl DataDirectory {
             .ok_or(ContainerError::Checksum)?;
 
         let version = u16::from_le_bytes([content[8], content[9]]);
-        if version != FORMAT_VERSION {
+        if !(INITIAL_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
             return Err(ContainerError::Version(version));
         }
         if content[10..42] != self.cluster_id.0 {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_storage::{RealDisk, StorageOptions, Store};
+use kestrel_storage::{FORMAT_VERSION, RealDisk, StorageOptions, Store};
 
 use crate::fixture::{
     BATCH_COUNT, CLUSTER, Node, Promises, check_final_runs, create_filled_disk, create_options,
@@ -17,12 +17,12 @@ use crate::fixture::{
 
 const LAST_SEQUENCE: u64 = 24;
 
-fn get_sample_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sample-data")
+fn get_sample_directory(version: u16) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/sample-data/version-{version}"))
 }
 
-fn read_sample_files() -> Vec<(String, Vec<u8>)> {
-    let root = get_sample_directory();
+fn read_sample_files(version: u16) -> Vec<(String, Vec<u8>)> {
+    let root = get_sample_directory(version);
     let directories = fs::read_dir(&root)
         .unwrap()
         .map(|entry| fs::read_dir(entry.unwrap().path()).unwrap());
@@ -73,10 +73,10 @@ fn sample_data_directory_opens_and_matches_what_is_written() {
         .base_sequence;
     let written_files = disk.read_files();
     if std::env::var_os("KESTREL_UPDATE_GOLDEN").is_some() {
-        fs::remove_dir_all(get_sample_directory()).ok();
-        write_files(&get_sample_directory(), &written_files);
+        fs::remove_dir_all(get_sample_directory(FORMAT_VERSION)).ok();
+        write_files(&get_sample_directory(FORMAT_VERSION), &written_files);
     }
-    let sample_files = read_sample_files();
+    let sample_files = read_sample_files(FORMAT_VERSION);
     assert_eq!(sample_files.len(), written_files.len());
     for (sample, written) in sample_files.iter().zip(&written_files) {
         // Another zstd version may compress differently, so archive files only have to be readable.
@@ -89,18 +89,20 @@ fn sample_data_directory_opens_and_matches_what_is_written() {
         );
     }
 
-    let directory = tempfile::tempdir().unwrap();
-    write_files(directory.path(), &sample_files);
-    let node = Node::open(create_store(&RealDisk::new(directory.path()), 3)).unwrap();
-    assert!(!node.is_fenced());
-    assert_eq!(
-        (node.get_voted_sequence(), node.get_final_sequence()),
-        (LAST_SEQUENCE, LAST_SEQUENCE)
-    );
-    assert_eq!(
-        check_final_runs(&node.store).unwrap(),
-        (base.0, LAST_SEQUENCE)
-    );
+    for version in 1..=FORMAT_VERSION {
+        let directory = tempfile::tempdir().unwrap();
+        write_files(directory.path(), &read_sample_files(version));
+        let node = Node::open(create_store(&RealDisk::new(directory.path()), 3)).unwrap();
+        assert!(!node.is_fenced());
+        assert_eq!(
+            (node.get_voted_sequence(), node.get_final_sequence()),
+            (LAST_SEQUENCE, LAST_SEQUENCE)
+        );
+        assert_eq!(
+            check_final_runs(&node.store).unwrap(),
+            (base.0, LAST_SEQUENCE)
+        );
+    }
 }
 
 #[test]
