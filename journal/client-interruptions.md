@@ -9,7 +9,10 @@ Decoding in Rust is not enough, because CPython runs signal handlers after every
 after an attribute load or a return between Python frames. So the native call builds the final object, runs the handlers, commits, and is read
 as a property. Converted events are kept, or a signal every 0.3 ms would restart a long update for ever.
 
-The built-in `next` is such a call in the program's own frame. A signal between the commit and its return is beyond the library's reach.
+The built-in `next` is such a call in the program's own frame: the handler runs after the library has returned, with the event on the
+caller's stack. No library can prevent that. On CPython 3.11.7 with a signal every 0.3 ms, `append(next(iterator))` on the built-in
+`iter(range(3_000_000))` lost 634 values in 765 interruptions, and a `for` loop lost none in 604. Returning an event again when its reference
+count shows that it was dropped would repeat every event that a caller skips or only reads. So that signal is beyond the library's reach.
 So is an exception inside asyncio's `call_soon`, which left the task unscheduled in 9 of 48 runs of a test that raised there too.
 
 ## D4 and D5: leases

@@ -53,9 +53,33 @@ A run is 60 s of 15 kinds of fault around midnight, and 30 s of healing. After t
 With the old logic restored by `mutants/gateway-*`, it fails in 1, 68, 46, 15, 21 and 92 of 144 seeds for D11 to D16. The first guess for the
 second row was a cached second in the check of the day. That was a fault too, but not this one.
 
-Left open: while the cluster refuses the notes too at a limit, a refusal leaves without one, so that the trader learns the reason. A copy
-from before it can then execute the retransmission. A session whose first note exceeds a quota has only its directory. A gateway with an empty directory and a new key
-cannot know that another key serves its traders.
+## What neither the directory nor a note records
+
+Each of these gave a wrong answer in a test of `tests/trading/unrecorded.rs`. Only the chosen options were built.
+
+**A refusal while a limit refuses the notes too.** It left unrecorded, and a restored copy executed the retransmission.
+
+| Option | Verdict |
+|---|---|
+| Hold it until the note is stored | Heartbeats and the reports of cancels wait behind it for as long as the limit lasts |
+| Exempt notes from limits | Changes the rules, and a note still waits behind a refused read |
+| **Hold it until the control session has been reopened** | No limit refuses that, and its epoch is the record that a suspension already uses |
+
+The same test found three more faults. A move to another key ignored the epoch. A session whose first note exceeded the tag quota trusted
+its directory; it now counts its refusals as lost at each start. The retry delay at a limit grew to 10 s, which counted as an outage and
+stopped the answers; it is now at most 1 s.
+
+**A Logon at a deposed gateway.** It accepted exactly the next MsgSeqNum, which the successor's sequence reaches too. No number proves
+which sequence a Logon belongs to, and an accepted reset only moves the ambiguity to the successor. So that test is removed, and no Logon
+is accepted once `takeover_seconds` have passed without a renewal. The price: a trader who reconnects in a long outage gets no 340=1.
+
+**An empty directory under a new key.** It entered the resend of an order that the old key's gateway had executed. A state now vouches only
+for originals from its session's first Logon on, by TransactTime and OrigSendingTime. Refusing every unknown PossResend would break FIX 4.4's
+matrix for it.
+
+Left open: that gateway still becomes active, because the cluster cannot tell it from a second gateway of the firm. A resend with renewed
+times, or of an order that went to the old gateway after that first Logon, still executes at both. Excluding it needs an owner for each pair
+of CompIDs in the firm's replicated state. Also, a session without a note can reuse MsgSeqNums after the restoration of a cleanly stopped copy.
 
 | Row | Tests, in `kestrel-gateway/tests/trading` |
 |---|---|
