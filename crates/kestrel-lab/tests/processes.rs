@@ -311,6 +311,7 @@ fn chaos_run_passes() {
         outcome.reports[0].completed > 15_000 && outcome.coverage.round_count > 0,
         "{outcome}"
     );
+    assert!(outcome.assembled_proposal_count > 0, "{outcome}");
 }
 
 #[test]

@@ -31,6 +31,8 @@ use crate::bench::Report;
 use crate::verify::{Verdict, Verifier, VerifyArguments};
 
 const GATEWAY_CLIENT: ClientId = ClientId(CLIENT_COUNT);
+/// A connection to it comes from 127.0.0.1. So clients and relays treat the replicas as remote, and send copies (rule O11).
+const REPLICA_HOST: &str = "127.0.0.2";
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Arguments {
@@ -73,7 +75,7 @@ pub struct Arguments {
     /// Seconds between two lines with each replica's memory and disk use
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=86_400))]
     pub usage_seconds: u64,
-    /// The port of replica 0. The other replicas, the relay and the gateway follow it [default: free ports]
+    /// The port of replica 0. The other replicas, the relay, the gateway and the metrics ports follow it [default: free ports]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65_000))]
     pub base_port: Option<u16>,
     /// Where to create the cluster's directory. It is kept after a failure
@@ -89,6 +91,8 @@ pub struct Outcome {
     pub relayed_frame_count: u64,
     pub fix_request_count: usize,
     pub prune_count: usize,
+    /// Proposals that the backups have rebuilt from references.
+    pub assembled_proposal_count: u64,
     pub coverage: Coverage,
     pub verdict: Verdict,
     /// From the last answer until the replay that runs during the load had caught up.
@@ -108,12 +112,14 @@ pub fn run_chaos(program: &Path, arguments: &Arguments) -> anyhow::Result<Outcom
     let replica_count = arguments.replicas;
     let base_port = arguments
         .base_port
-        .map_or_else(|| find_free_ports(replica_count as u16 + 2), Ok)?;
+        .map_or_else(|| find_free_ports(2 * replica_count as u16 + 2), Ok)?;
     let client_count = lying_client::LYING_CLIENT.0 + 1;
     let mut options = DevelopmentOptions {
         replica_count,
         client_count,
         base_port,
+        hosts: vec![REPLICA_HOST.into()],
+        metrics_base_port: Some(base_port + replica_count as u16 + 2),
         ..DevelopmentOptions::default()
     };
     options.limits.checkpoint_interval_us = arguments.checkpoint_seconds * 1_000_000;
@@ -183,10 +189,12 @@ fn run_on_cluster(
                 (outcome.coverage, load_end) = (coverage?, Instant::now());
                 Ok(())
             });
-        let result =
-            result.and_then(|prune_count| Ok((prune_count, load.check_traders(&mut verifier)?)));
+        let result = result.and_then(|counts| Ok((counts, load.check_traders(&mut verifier)?)));
         drop(stop_guard);
-        (outcome.prune_count, outcome.fix_request_count) = join_tasks(traders).and(result)?;
+        (
+            (outcome.prune_count, outcome.assembled_proposal_count),
+            outcome.fix_request_count,
+        ) = join_tasks(traders).and(result)?;
         anyhow::Ok(())
     })?;
     cluster.check_processes()?;
@@ -219,7 +227,8 @@ fn run_on_cluster(
     Ok(outcome)
 }
 
-/// Calls `run_load` while other threads print the usage and prune. Returns the number of prunes.
+/// Calls `run_load` while other threads print the usage, read the metrics and prune. Returns the numbers of prunes
+/// and of assembled proposals.
 fn run_with_monitors(
     arguments: &Arguments,
     directory: &ClusterDirectory,
@@ -227,7 +236,7 @@ fn run_with_monitors(
     load: &Load<'_>,
     disk_lock: &Mutex<()>,
     run_load: impl FnOnce() -> anyhow::Result<()>,
-) -> anyhow::Result<usize> {
+) -> anyhow::Result<(usize, u64)> {
     let usage_interval = Duration::from_secs(arguments.usage_seconds);
     let prune_interval = Duration::from_secs(arguments.checkpoint_seconds) / 3;
     thread::scope(|scope| {
@@ -235,6 +244,9 @@ fn run_with_monitors(
             (mpsc::channel(), mpsc::channel());
         let printer =
             scope.spawn(move || monitor::print_usage(directory, usage_interval, &usage_stop));
+        let (metrics_sender, metrics_stop) = mpsc::channel();
+        let counter =
+            scope.spawn(move || monitor::count_assembled_proposals(directory, &metrics_stop));
         let prune = move || {
             let result = monitor::prune_archives(
                 verifier,
@@ -247,9 +259,10 @@ fn run_with_monitors(
         };
         let pruner = Vec::from_iter(arguments.prune.then(|| scope.spawn(prune)));
         let result = run_load();
-        drop((usage_sender, prune_sender));
+        drop((usage_sender, prune_sender, metrics_sender));
         let prune_count = join_tasks(pruner)?.into_iter().sum();
-        result.and(join_tasks(vec![printer])).map(|_| prune_count)
+        result.and(join_tasks(vec![printer]))?;
+        Ok((prune_count, join_tasks(vec![counter])?.into_iter().sum()))
     })
 }
 
@@ -266,6 +279,7 @@ impl fmt::Display for Outcome {
             relayed_frame_count,
             fix_request_count,
             prune_count,
+            assembled_proposal_count,
             coverage,
             verification_time,
             ..
@@ -280,6 +294,7 @@ impl fmt::Display for Outcome {
         writeln!(
             formatter,
             "relay: {relayed_frame_count} frames to clients; FIX: {fix_request_count} requests; {prune_count} prunes\n\
+             proposals assembled from references: {assembled_proposal_count}\n\
              rounds: {round_count}, {lying_primary_count} with a lying primary; faults: {:?}\n\
              refused envelopes of the lying client: {refusal_count}\n\
              served during {tolerated_count} rounds, after at most {:.1?}; recovered after at most {:.1?}\n\

@@ -1,5 +1,7 @@
-//! The background work of a chaos run: pruning the verified history, and printing memory and disk use.
+//! The background work of a chaos run: pruning the verified history, reading metrics, and printing memory and disk use.
 
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Mutex;
@@ -13,6 +15,9 @@ use kestrel_protocol::ids::Sequence;
 
 use super::load::join_tasks;
 use crate::verify::{Verifier, open_store};
+
+/// The interval between two reads of a replica's metrics, and the timeout of each.
+const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns whether `interval` passed before the sender of `stop` was dropped.
 fn wait_for_tick(stop: &Receiver<()>, interval: Duration) -> bool {
@@ -68,6 +73,39 @@ pub(super) fn prune_archives(
         })?;
     }
     Ok(prune_count)
+}
+
+/// Returns the sum of the increases of `kestrel_assembled_proposals_total`, over all replicas and their restarts.
+pub(super) fn count_assembled_proposals(
+    directory: &ClusterDirectory,
+    stop: &Receiver<()>,
+) -> anyhow::Result<u64> {
+    let mut latest_counts = Vec::new();
+    for replica in directory.load_config()?.cluster.iter_replicas() {
+        let address = directory.load_settings(replica)?.metrics_address;
+        latest_counts.extend(address.map(|address| (address, 0)));
+    }
+
+    let mut total_count = 0;
+    while wait_for_tick(stop, METRICS_INTERVAL) {
+        for (address, latest_count) in &mut latest_counts {
+            if let Some(count) = read_counter(address, "kestrel_assembled_proposals_total") {
+                total_count += count.checked_sub(*latest_count).unwrap_or(count);
+                *latest_count = count;
+            }
+        }
+    }
+    Ok(total_count)
+}
+
+/// Returns `None` if the replica at `address` is stopped or paused.
+fn read_counter(address: &SocketAddr, name: &str) -> Option<u64> {
+    let mut stream = TcpStream::connect_timeout(address, METRICS_INTERVAL).ok()?;
+    stream.set_read_timeout(Some(METRICS_INTERVAL)).ok()?;
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+    let response = io::read_to_string(stream).ok()?;
+    let mut lines = response.lines();
+    lines.find_map(|line| line.strip_prefix(name)?.trim().parse().ok())
 }
 
 /// Prints the resident memory and the disk use of each replica, every `interval`.
