@@ -1,6 +1,10 @@
 //! The binary encoding of messages, records and signed statements.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Version of the wire format. Links refuse a peer with another version.
 pub const WIRE_VERSION: u16 = 3;
@@ -46,4 +50,33 @@ pub fn decode<'a, T: Deserialize<'a>>(mut input: &'a [u8]) -> Result<T, DecodeEr
     } else {
         Err(DecodeError::TrailingBytes(input.len()))
     }
+}
+
+/// Deserializes a `Vec`, and refuses a length over `COUNT_MAX` before it decodes an element.
+pub(crate) fn deserialize_bounded<
+    'de,
+    D: Deserializer<'de>,
+    T: Deserialize<'de>,
+    const COUNT_MAX: usize,
+>(
+    deserializer: D,
+) -> Result<Vec<T>, D::Error> {
+    struct BoundedVisitor<T>(usize, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for BoundedVisitor<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            write!(formatter, "a sequence of at most {} elements", self.0)
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, sequence: A) -> Result<Vec<T>, A::Error> {
+            match sequence.size_hint().unwrap_or(usize::MAX) {
+                count if count > self.0 => Err(A::Error::invalid_length(count, &self)),
+                _ => Vec::deserialize(serde::de::value::SeqAccessDeserializer::new(sequence)),
+            }
+        }
+    }
+
+    deserializer.deserialize_seq(BoundedVisitor(COUNT_MAX, PhantomData))
 }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{CompactProposal, EnvelopeReference, MissingCopies, ProposalEntry};
+use super::{CompactProposal, ENTRY_COUNT_MAX, EnvelopeReference, MissingCopies, ProposalEntry};
 use crate::client::ReplicaSet;
 use crate::cluster::REPLICA_COUNT_MAX;
 use crate::ids::ReplicaId;
@@ -34,7 +34,9 @@ impl ProposalCompactor {
             .collect();
         let is_referenced =
             |firm: &Option<ReplicaId>| firm.is_some_and(|firm| reliable_firms.contains(firm));
-        if !proposal.local.copying_firms.iter().any(is_referenced) {
+        if proposal.batch.envelopes.len() > ENTRY_COUNT_MAX
+            || !proposal.local.copying_firms.iter().any(is_referenced)
+        {
             return PeerMessage::Proposal(proposal);
         }
 

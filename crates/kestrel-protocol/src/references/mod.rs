@@ -17,6 +17,7 @@ pub use self::compactor::ProposalCompactor;
 use crate::batch::BatchKind;
 use crate::client::ReplicaSet;
 use crate::cluster::Cluster;
+use crate::codec;
 use crate::crypto::{Digest, Mac};
 use crate::envelope::{Envelope, Submission};
 use crate::ids::{ClientId, ReplicaId, Timestamp, View};
@@ -27,6 +28,10 @@ use crate::trace::Trace;
 
 /// A write of fewer bytes of envelopes is not worth a further packet to each backup.
 pub const COPIED_BYTES_MIN: usize = 1 << 10;
+
+/// Entries, and traces, of one [`CompactProposal`]. An entry is over 20 times as large in memory as on the link, and each
+/// poll of the assembler visits it. A batch of the default `batch_bytes_max` holds fewer, and a larger one is sent whole.
+const ENTRY_COUNT_MAX: usize = 4096;
 
 /// Names a copy at one backup. Two envelopes can share a reference, which the digest of the batch reveals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,7 +62,9 @@ pub struct CompactProposal {
     pub order: Signed<Order>,
     pub timestamp: Timestamp,
     pub kind: BatchKind,
+    #[serde(deserialize_with = "codec::deserialize_bounded::<_, _, ENTRY_COUNT_MAX>")]
     pub entries: Vec<ProposalEntry>,
+    #[serde(deserialize_with = "codec::deserialize_bounded::<_, _, ENTRY_COUNT_MAX>")]
     pub traces: Vec<(ClientId, Trace)>,
 }
 

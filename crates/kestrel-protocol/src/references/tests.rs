@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::*;
 use crate::batch::{Batch, BatchContent, HistoryPoint};
+use crate::codec;
 use crate::crypto::{MacKey, PublicKey, Signature};
 use crate::directory::{ClientDirectory, ClientEntry};
 use crate::engine::{ClientProfile, ClientStatus};
@@ -208,4 +209,30 @@ fn flood_of_copies_evicts_only_those_of_its_own_firm() {
         references.map(|reference| cache.take_copy(&reference).is_some()),
         [false, true]
     );
+}
+
+#[test]
+fn proposal_with_too_many_entries_is_sent_whole_and_refused_in_compact_form() {
+    let compact_envelopes = |envelope_count| {
+        let mut proposal = create_proposal(1);
+        let mut content = BatchContent::clone(&proposal.batch);
+        content.envelopes = vec![content.envelopes[0].clone(); envelope_count];
+        proposal.batch = Arc::new(content.into());
+        proposal.macs = vec![proposal.macs[0]; envelope_count];
+        proposal.local.copying_firms = vec![Some(ReplicaId(0)); envelope_count].into();
+        ProposalCompactor::default().compact_proposal(proposal, Duration::ZERO)
+    };
+    let is_decoded = |compact: &CompactProposal| {
+        codec::decode::<CompactProposal>(&codec::encode(compact)).is_ok()
+    };
+
+    let PeerMessage::CompactProposal(largest) = compact_envelopes(4096) else {
+        panic!("4,096 envelopes were sent whole")
+    };
+    assert!(is_decoded(&largest));
+    let mut oversized = [largest.clone(), largest.clone()];
+    oversized[0].entries.push(largest.entries[0].clone());
+    oversized[1].traces = vec![(ClientId(0), Trace::new(0)); 4097];
+    assert_eq!(oversized.each_ref().map(is_decoded), [false, false]);
+    assert!(matches!(compact_envelopes(4097), PeerMessage::Proposal(_)));
 }
