@@ -68,6 +68,8 @@ pub(super) struct FailureDetector {
     productive_view: View,
     /// Recent views that this replica timed out for delay, less those that ran their term.
     delay_suspicion_count: u32,
+    /// Until then, a forwarded envelope can be in or behind a proposal whose copies were missing.
+    missing_copies_until: Duration,
     polled_at: Duration,
     /// The executor had work at that poll.
     was_executing: bool,
@@ -87,6 +89,7 @@ impl FailureDetector {
             last_stall_at: Duration::ZERO,
             productive_view: start_view,
             delay_suspicion_count: 0,
+            missing_copies_until: Duration::ZERO,
             polled_at: Duration::ZERO,
             was_executing: false,
             grace_until: Duration::ZERO,
@@ -138,7 +141,18 @@ impl FailureDetector {
         let backoff = self
             .delay_suspicion_count
             .saturating_sub(self.cluster.get_fault_limit() as u32);
-        (self.timing.lateness_limit + 2 * peers.get_round_trip()) * (1 << backoff)
+        let round_trip_count = if self.polled_at < self.missing_copies_until {
+            4
+        } else {
+            2
+        };
+        (self.timing.lateness_limit + round_trip_count * peers.get_round_trip()) * (1 << backoff)
+    }
+
+    /// Rule O11: any client can make a proposal wait one round trip for its copies, and one for the whole proposal.
+    /// The lateness limit allows for both, until every forward that they can delay has been answered.
+    pub fn note_missing_copies(&mut self, now: Duration, peers: &Peers) {
+        self.missing_copies_until = now + self.get_silence_timeout(peers);
     }
 
     /// Returns for how long there has been work without progress.

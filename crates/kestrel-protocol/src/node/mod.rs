@@ -384,6 +384,12 @@ impl Node {
         }
     }
 
+    /// Notes that the driver has asked the primary for a whole proposal (rule O11).
+    pub fn note_missing_copies(&mut self) {
+        self.detector
+            .note_missing_copies(self.outbox.now.monotonic, &self.peers);
+    }
+
     /// Returns the smoothed round trip to a quorum.
     pub fn get_round_trip(&self) -> Duration {
         self.peers.get_round_trip()

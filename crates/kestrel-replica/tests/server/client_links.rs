@@ -21,7 +21,7 @@ use crate::fixture::{Fixture, TIMEOUT, send_order, wait_until};
 const CLIENT: ClientId = ClientId(1);
 const REPLICA: ReplicaId = ReplicaId(1);
 
-/// A link to [`REPLICA`] on which the test writes the frames of [`CLIENT`] itself.
+/// A link to a replica on which the test writes the frames of [`CLIENT`] itself.
 pub struct RawClient<'a> {
     fixture: &'a Fixture,
     poll: Poll,
@@ -32,9 +32,13 @@ pub struct RawClient<'a> {
 
 impl<'a> RawClient<'a> {
     pub fn connect(fixture: &'a Fixture) -> Self {
+        Self::connect_to(fixture, REPLICA)
+    }
+
+    pub fn connect_to(fixture: &'a Fixture, replica: ReplicaId) -> Self {
         let cluster = &fixture.config.cluster;
-        let replica_key = cluster.get_replica_key(REPLICA).unwrap();
-        let address = fixture.config.replica_addresses[REPLICA.to_index()]
+        let replica_key = cluster.get_replica_key(replica).unwrap();
+        let address = fixture.config.replica_addresses[replica.to_index()]
             .resolve()
             .unwrap();
         let dialer = Dialer::new(
@@ -50,7 +54,7 @@ impl<'a> RawClient<'a> {
         let mac_key = cluster.derive_mac_key(
             &key.derive_shared_secret(&replica_key).unwrap(),
             CLIENT,
-            REPLICA,
+            replica,
         );
         let mut client = Self {
             fixture,
@@ -150,12 +154,25 @@ impl<'a> RawClient<'a> {
         self.create_submit_with(key, encode_request(0, Action::Acknowledge))
     }
 
-    /// Returns an envelope with valid MACs, for a view that [`REPLICA`] leads.
+    /// Returns an envelope for a view that [`REPLICA`] leads.
     fn create_submit_with(&self, key: &SecretKey, body: Vec<u8>) -> ToReplica {
+        ToReplica::Submit {
+            view: View(REPLICA.0.into()),
+            hints: Default::default(),
+            submission: self.create_submission(key, 1, body),
+        }
+    }
+
+    pub fn create_acknowledgement(&self, nonce: u64) -> Submission {
+        self.create_submission(&self.key, nonce, encode_request(0, Action::Acknowledge))
+    }
+
+    /// Returns an envelope with valid MACs.
+    fn create_submission(&self, key: &SecretKey, nonce: u64, body: Vec<u8>) -> Submission {
         let cluster = &self.fixture.config.cluster;
         let header = EnvelopeHeader {
             client: CLIENT,
-            nonce: 1,
+            nonce,
             needs_receipt: false,
         };
         let envelope = Envelope::sign(header, body.into(), cluster, key);
@@ -166,11 +183,7 @@ impl<'a> RawClient<'a> {
                 .unwrap();
             envelope.compute_mac(&cluster.derive_mac_key(&secret, CLIENT, id))
         });
-        ToReplica::Submit {
-            view: View(REPLICA.0.into()),
-            hints: Default::default(),
-            submission: Submission::new(envelope.clone(), macs.collect()),
-        }
+        Submission::new(envelope.clone(), macs.collect())
     }
 
     /// Returns once the replica has handled the earlier frames and counted a rejection with `reason`.

@@ -1,18 +1,25 @@
 //! Proposals by reference (rule O11), over links whose two ends have different addresses.
 
-use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
-use std::time::Duration;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use kestrel_book::Operation;
 use kestrel_client::{Acknowledgement, ClientId, Command, Driver, Endpoints, Event, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::SecretKey;
+use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::message::client::{SubmitHints, ToReplica};
+use kestrel_protocol::status::ReplicaState;
 use kestrel_relay::{Relay, RelayOptions};
 
+use crate::client_links::RawClient;
 use crate::fixture::{Fixture, REPLICA_COUNT, wait_until};
 
 const REQUEST_COUNT: usize = 200;
+const ROUND_TRIP: Duration = Duration::from_millis(60);
 
 fn start_cluster() -> (Fixture, Endpoints) {
     let fixture =
@@ -96,4 +103,88 @@ fn bundles_of_a_relay_are_proposed_by_reference() {
     .unwrap();
     endpoints.relays = vec![relay.get_address().unwrap().to_string().parse().unwrap()];
     send_until_assembled(&fixture, endpoints, Some(relay));
+}
+
+/// Copies the bytes of `source` to `destination`, each after half of [`ROUND_TRIP`].
+fn copy_with_delay(source: &TcpStream, destination: &TcpStream) {
+    let [mut source, mut destination] =
+        [source, destination].map(|stream| stream.try_clone().unwrap());
+    destination.set_nodelay(true).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        let mut buffer = [0; 4096];
+        while let Ok(byte_count @ 1..) = source.read(&mut buffer) {
+            _ = sender.send((
+                Instant::now() + ROUND_TRIP / 2,
+                buffer[..byte_count].to_vec(),
+            ));
+        }
+    });
+    thread::spawn(move || {
+        for (due_at, bytes) in receiver {
+            thread::sleep(due_at - Instant::now());
+            _ = destination.write_all(&bytes);
+        }
+        _ = destination.shutdown(Shutdown::Both);
+    });
+}
+
+fn start_delaying_proxy(target: String) -> SocketAddr {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for downstream in listener.incoming().map_while(Result::ok) {
+            if let Ok(upstream) = TcpStream::connect(&target) {
+                copy_with_delay(&downstream, &upstream);
+                copy_with_delay(&upstream, &downstream);
+            }
+        }
+    });
+    address
+}
+
+/// The backups forward each envelope after a round trip. The primary gets it just before the forwards, and proposes it
+/// by reference, so the backups hold the batch almost three round trips after their forwards.
+#[test]
+fn client_that_withholds_its_copies_cannot_depose_a_distant_primary() {
+    let fixture = Fixture::start(|options| {
+        for address in &mut options.replica_addresses {
+            *address = start_delaying_proxy(address.to_string()).into();
+        }
+    });
+    let get_status = |id| fixture.get_server(id).get_status();
+    wait_until("every replica is active", || {
+        (0..REPLICA_COUNT).all(|id| get_status(id).state == ReplicaState::Active)
+    });
+    let connect_client = |id| RawClient::connect_to(&fixture, ReplicaId(id));
+    let mut clients = Vec::from_iter((0..REPLICA_COUNT).map(connect_client));
+    clients.iter_mut().for_each(RawClient::attach);
+
+    for nonce in 1..=20 {
+        let status = get_status(0);
+        let frame = ToReplica::Submit {
+            view: status.view,
+            hints: SubmitHints {
+                is_traced: false,
+                is_copied: true,
+            },
+            submission: clients[0].create_acknowledgement(nonce),
+        };
+        for (index, client) in clients.iter_mut().enumerate() {
+            if index != status.primary.to_index() {
+                client.send_now(&frame);
+            }
+        }
+        thread::sleep(ROUND_TRIP * 4 / 3);
+        clients[status.primary.to_index()].send_now(&frame);
+        thread::sleep(ROUND_TRIP * 9 / 4);
+    }
+
+    let metrics =
+        String::from_iter((0..REPLICA_COUNT).map(|id| fixture.get_server(id).encode_metrics()));
+    let mut miss_counts = metrics
+        .lines()
+        .filter_map(|line| line.strip_prefix("kestrel_missing_copies_total "));
+    assert!(miss_counts.any(|count| count != "0"));
+    assert_eq!(metrics.matches("reason=\"delay\"").count(), 0);
 }
