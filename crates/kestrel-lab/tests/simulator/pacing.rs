@@ -8,7 +8,7 @@ use kestrel_book::{
 use std::time::Duration;
 
 use kestrel_lab::simulator::check::history::FinalOutcome;
-use kestrel_lab::simulator::{Configuration, Counter, Endpoint, Violation, World};
+use kestrel_lab::simulator::{Configuration, Counter, Endpoint, Verdict, Violation, World};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 
@@ -32,12 +32,13 @@ fn measure_latency(world: &mut World, interval: Duration) -> Result<Duration, Vi
     Ok(total / REQUEST_COUNT)
 }
 
-#[test]
-fn slow_disk_of_one_backup_adds_at_most_one_hop_and_one_sync() {
+/// Requires that `inject_fault` adds at most one hop and one sync to the mean latency.
+fn check_added_latency(inject_fault: impl Fn(&mut World)) {
     const SYNC_DELAY: Duration = Duration::from_micros(500);
 
-    for (network_delay_us, interval_us) in [(200, 500), (200, 20_000), (1500, 500), (1500, 20_000)]
-    {
+    let cases =
+        [200, 1500].map(|delay_us| [500, 5000, 20_000].map(|interval_us| (delay_us, interval_us)));
+    for (network_delay_us, interval_us) in cases.into_iter().flatten() {
         let [network_delay, interval] = [network_delay_us, interval_us].map(Duration::from_micros);
         run_configured_scenario(
             |configuration| {
@@ -49,7 +50,7 @@ fn slow_disk_of_one_backup_adds_at_most_one_hop_and_one_sync() {
                 // The replicas measure the round trip meanwhile.
                 world.run_for(to_duration(600))?;
                 let healthy = measure_latency(world, interval)?;
-                world.set_extra_sync_delay(get_backup(world, 1), to_duration(50));
+                inject_fault(world);
                 let degraded = measure_latency(world, interval)?;
                 assert!(
                     degraded <= healthy + network_delay + SYNC_DELAY,
@@ -59,6 +60,25 @@ fn slow_disk_of_one_backup_adds_at_most_one_hop_and_one_sync() {
             },
         );
     }
+}
+
+#[test]
+fn slow_disk_of_one_backup_adds_at_most_one_hop_and_one_sync() {
+    check_added_latency(|world| world.set_extra_sync_delay(get_backup(world, 1), to_duration(50)));
+}
+
+#[test]
+fn backup_that_ignores_its_clients_adds_at_most_one_hop_and_one_sync() {
+    check_added_latency(|world| {
+        let backup = Endpoint::Node(get_backup(world, 1));
+        world.set_interceptor(move |packet| {
+            if packet.source == backup && is_to_client(packet) {
+                Verdict::Drop
+            } else {
+                Verdict::Deliver
+            }
+        });
+    });
 }
 
 /// Orders one request that no certificate covers, and returns how many replicas take its batch for unanimous.

@@ -50,7 +50,7 @@ impl Node {
         }
     }
 
-    fn get_sync_duration(&self) -> Duration {
+    pub(super) fn get_sync_duration(&self) -> Duration {
         let now = self.outbox.now.monotonic;
         let sync_start = self.consensus.get_log().get_sync_start().unwrap_or(now);
         self.schedule.sync_duration.max(now - sync_start)

@@ -69,7 +69,9 @@ impl Node {
                         && batch.get_sequence() > self.consensus.get_certified().point.sequence;
                     self.unindexed_batches.push((batch, is_of_current_view));
                 }
-                Notice::Voted => self.outbox.deferral_end = self.pacer.note_vote(now),
+                Notice::Voted => {
+                    self.outbox.deferral_end = self.pacer.note_vote(now, self.get_sync_duration())
+                }
                 Notice::Certified { statement, voters } => {
                     self.peers
                         .note_certificate(statement, voters, now, &self.timing);
