@@ -72,3 +72,60 @@ envelopes the primary fell behind. At 15,000 requests/s, 1,000 keys took 19 / 32
 |---|---|
 | Clients send in phase with the batches | It would remove half of the batch wait, but needs a clock model per client, and makes all envelopes arrive at once |
 | No local commits while the fast path is expected | Finality, and so checkpoints, need them |
+
+# Second round: pacing by completions
+
+The rules above (lazy and eager modes, `FastPathMonitor`, the clients' reports, timers that follow the latency) are gone. One client's
+report could change everyone's pacing for a view, and the timers fed back: a longer latency made larger bursts, which made a longer latency.
+The commit "Verify quorums outside the node's lock, and signal congestion" has every option below as a `K_*` switch.
+
+Times are p50 / p99 in ms, from single unverified runs of 4 to 6 s against 200,000 orders. "Across machines" is 7 x 8 cores, 16 relays
+and 16 client machines, whose hosts withheld 0.3 to 1.0 cores of each replica. Differences under 2 ms at p50 are noise there.
+
+## Which record starts a sync
+
+| Option | 1,000 keys across machines | 16 keys across machines | One machine, healthy | Two dead |
+|---|---|---|---|---|
+| Floor | 12.9 / 22.6 (others up to 39 / 103); with a quorum only, 10.1 / 19.8 | 18.4 / 41 | | |
+| 30394c2 | 31.6 / 64, 27.9 / 68 | | | |
+| Both batch and certificate, inline proposals | 42.5 / 143 | | | |
+| The same by reference | 28.0 / 111 | 15.7 / 25.6 | | 3.2-3.4 / 5.4-6.3 |
+| Only the certificate | 23.5 / 60 | 12.5 / 23.4 | 3.9 / 5.9 | 3.5 / 5.8 |
+| The same with batches every 3 ms instead of 2 | 19.3 / 54 | 16.4 / 31 | | |
+| Only the batch | | | 2.3 / 3.8 | |
+
+No one rule won in both deployments. Two syncs per batch mean two rounds of packets to every relay, and packets are what the machines lack.
+On one disk the fast path is a millisecond shorter. So `node/pacing.rs` chooses by the measured round trip, which no client influences.
+That falls short of "one rule".
+
+## Other options across machines, 1,000 keys
+
+| Option | Result |
+|---|---|
+| Proposals inline, against by reference | 22.3 / 50, 22.6 / 57, 30.6 / 70 against 23.5 / 60, 22.4-29.3 / 54-78 |
+| The relay writes to the primary before the copies | 24.7 / 60 |
+| `reno` and delayed acknowledgements | 22.1 / 57 and 20.2 / 43 against 22.3 / 55; dropped |
+| No watch copies | 23.4 / 67 |
+| Logs in tmpfs, as a bound for any better way to sync | 23.2 / 101 and 20.3 / 51 |
+| Replies held until the local commit | No gain |
+| An uncontended primary skips the fair queue | `proposal_send` falls by 0.2 ms; kept |
+| `mimalloc` | 23-44 / 130-240 against 21.2 / 39; rejected |
+
+The profiles are flat. Apart from signatures, an envelope costs cache misses in a dozen tables. A wake-up costs 0.3 to 0.5 ms on these
+machines, and a request meets about ten.
+
+## 1,000 keys on one machine, without IFMA
+
+The floor is 1.75 / 5.3. The case is bound by CPU: the generator takes 6.5 cores, the relays 3, and everything about 23.
+
+| Option | Result |
+|---|---|
+| Spacing by sends in flight alone | 37 / 70. The primary cannot verify 150,000 signatures/s without IFMA |
+| With the primary's congestion notice | 29 / 113-137 |
+| And `ledger` on the log's CPU | 18-20 |
+| And relays kept off the replicas' CPUs (chosen) | 10.8 / 29, 11.6 / 55 |
+| That, with no replies from the log thread | 22 |
+| That, always through the fair queue | 12.8 |
+
+100 direct keys went from 6.3 / 16.3 to 4.9 / 10.6. With 16 keys: the executor on both of the replica's CPUs 2.3-2.4 / 3.8-4.2 (chosen), on the first
+only 2.5-2.8, woken before the votes are sent 2.7, and `ledger` on the log's CPU 2.7 / 4.9. So `ledger` moves only above 70,000 envelopes/s.
