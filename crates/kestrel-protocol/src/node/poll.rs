@@ -8,7 +8,7 @@ use super::consensus::{EndedView, Notice};
 use super::detector::Observation;
 use super::fetch::FetchConditions;
 use super::forward::Excuse;
-use super::pacing::{BATCH_BYTES_TARGET, UNEXECUTED_COUNT_MAX};
+use super::pacing::{BACKLOG_BATCH_BYTES_MAX, UNEXECUTED_COUNT_MAX};
 use super::proposer::Proposer;
 use super::quota::{CHARGED_REPLY_BYTES_MIN, QuotaAuditor};
 use super::watch::{WatchConditions, Watcher};
@@ -181,7 +181,11 @@ impl Node {
     }
 
     fn get_batch_bytes_max(&self) -> usize {
-        BATCH_BYTES_TARGET.min(self.identity.cluster.get_limits().batch_bytes_max)
+        let cluster = &self.identity.cluster;
+        let byte_count = self
+            .proposer
+            .compute_batch_bytes_max(cluster.get_fault_limit());
+        byte_count.min(cluster.get_limits().batch_bytes_max)
     }
 
     pub(super) fn get_batch_deadline(&self) -> Option<Duration> {
@@ -311,7 +315,9 @@ impl Node {
         let lag = if consensus.is_behind_quorum() {
             Some(Excuse::BehindQuorum)
         } else {
-            (!consensus.can_vote_on_batch(self.get_batch_bytes_max())).then_some(Excuse::FullWindow)
+            let batch_bytes =
+                BACKLOG_BATCH_BYTES_MAX.min(self.identity.cluster.get_limits().batch_bytes_max);
+            (!consensus.can_vote_on_batch(batch_bytes)).then_some(Excuse::FullWindow)
         };
         let is_executing = consensus.get_chain().get_unexecuted_count() > UNEXECUTED_COUNT_MAX;
         if !consensus.is_active()

@@ -7,11 +7,12 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use super::ordered::OrderedEnvelopes;
-use super::pacing::BATCH_BYTES_TARGET;
+use super::pacing::{BACKLOG_BATCH_BYTES_MAX, BATCH_BYTES_TARGET};
 use crate::admission::{AdmittedSubmission, LogAccount};
 use crate::cluster::Cluster;
 use crate::envelope::{ENVELOPE_BYTES_MAX, Envelope};
 use crate::ids::{ClientId, ReplicaId};
+use crate::message::relay::PerReplica;
 use crate::nonce::is_successor;
 
 /// Bytes that a firm or a client may take per turn.
@@ -111,6 +112,17 @@ impl FairQueue {
     /// Returns the size of the envelopes that the next batches can take.
     pub fn get_queued_bytes(&self) -> usize {
         self.queued_bytes - self.paused_bytes
+    }
+
+    /// Returns the size limit of the next batch: the largest of which more than `fault_limit` firms can fill their share.
+    pub fn compute_batch_bytes_max(&self, fault_limit: usize) -> usize {
+        if self.get_queued_bytes() <= BATCH_BYTES_TARGET {
+            return BATCH_BYTES_TARGET;
+        }
+        let mut backlogs: PerReplica<usize> =
+            self.firms.iter().map(|firm| firm.queued_bytes).collect();
+        backlogs.sort_unstable_by(|left, right| right.cmp(left));
+        (backlogs[fault_limit] * backlogs.len()).clamp(BATCH_BYTES_TARGET, BACKLOG_BATCH_BYTES_MAX)
     }
 
     /// Returns the size of the backlog of `client`.

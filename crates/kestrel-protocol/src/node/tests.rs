@@ -284,6 +284,21 @@ fn queue_refuses_a_flooding_client_and_gives_the_others_an_equal_share() {
 }
 
 #[test]
+fn batches_grow_only_while_more_than_f_firms_have_a_backlog() {
+    let cluster = create_cluster("first");
+    let fault_limit = cluster.get_fault_limit();
+    let mut queue = FairQueue::new(&cluster);
+    for firm in 0..=fault_limit as u32 {
+        assert_eq!(
+            queue.compute_batch_bytes_max(fault_limit),
+            BATCH_BYTES_TARGET
+        );
+        (0..100).for_each(|nonce| queue.push(create_submission(100 * firm, nonce, 8 << 10)));
+    }
+    assert_eq!(queue.compute_batch_bytes_max(fault_limit), 256 << 10);
+}
+
+#[test]
 fn backlogged_client_fills_a_batch_and_never_delays_a_low_rate_client_by_one() {
     let mut queue = FairQueue::new(&create_cluster("first"));
     (0..200).for_each(|nonce| queue.push(create_submission(0, nonce, 8 << 10)));
