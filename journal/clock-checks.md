@@ -25,7 +25,11 @@ waits for one round of votes. The bound is a round trip on the slowest network o
 What remains: `f + 1` clocks that are wrong by a few seconds can move batch time by those 4 s in each view that one of them leads. The first
 timestamp of a new cluster is not checked, because there is no certified time to compare it with, and nothing to expire.
 
+The quorum's clocks need not be wrong at the same time. With seed 100, the primary and backups 1 and 2 ran a day ahead for 100 ms, and then the primary
+and backups 3 and 4 for 100 ms. The day order expired. It did not with 3, 20 or 600 ms, or in any run with only four wrong clocks in total.
+
 | Row | Test in `simulator/clock_steps.rs` |
 |---|---|
 | D2, three clocks | `three_wrong_clocks_do_not_move_batch_time` |
 | D2, two Byzantine replicas | `two_byzantine_replicas_and_one_wrong_clock_do_not_move_batch_time`, `backup_with_a_wrong_clock_votes_for_a_clock_check_but_not_for_its_step` |
+| D2, other timings | `wrong_clocks_do_not_move_batch_time_across_a_power_loss`, `successive_groups_of_wrong_clocks_do_not_move_batch_time` |

@@ -144,3 +144,44 @@ fn backup_with_a_wrong_clock_votes_for_a_clock_check_but_not_for_its_step() {
     world.run_for(to_duration(20)).unwrap();
     assert_eq!(world.get_synced_state(backup).tip, check_point);
 }
+
+#[test]
+fn wrong_clocks_do_not_move_batch_time_across_a_power_loss() {
+    for offset_us in [DAY_US, -DAY_US] {
+        for (distances, crash_ms) in [([0, 1, 2], 30), ([0, 3, 6], 1), ([1, 2, 3], 400)] {
+            let mut world = start_with_day_order(crash_ms);
+            let nodes = distances.map(|distance| get_backup(&world, distance));
+            step_clocks(&mut world, &nodes, offset_us, crash_ms);
+            crash_all_nodes(&mut world).unwrap();
+            for node in nodes {
+                world.set_clock_offset(node, offset_us);
+            }
+            world.start_all_nodes().unwrap();
+            step_clocks(&mut world, &nodes, offset_us, 1000);
+            let label = format!("offset {offset_us} us, {distances:?}, crash at {crash_ms} ms");
+            assert_step_had_no_effect(&mut world, &label);
+            world.heal_and_check().unwrap();
+        }
+    }
+}
+
+/// Four clocks are wrong at some time, which is one fewer than a quorum.
+#[test]
+fn successive_groups_of_wrong_clocks_do_not_move_batch_time() {
+    for duration_ms in [3, 20, 50, 100, 150, 600] {
+        for second_distances in [&[0, 2, 3][..], &[0, 1, 2, 3]] {
+            let mut world = start_with_day_order(duration_ms);
+            let groups = [&[0, 1, 2], second_distances].map(|distances| {
+                Vec::from_iter(
+                    distances
+                        .iter()
+                        .map(|distance| get_backup(&world, *distance)),
+                )
+            });
+            for nodes in &groups {
+                step_clocks(&mut world, nodes, DAY_US, duration_ms);
+            }
+            assert_step_had_no_effect(&mut world, &format!("{groups:?} for {duration_ms} ms"));
+        }
+    }
+}

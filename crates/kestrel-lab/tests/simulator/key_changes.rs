@@ -231,3 +231,33 @@ fn claims_of_an_evicted_replica_do_not_help_two_later_liars_to_hide_a_fill() -> 
     assert_eq!(update.events.len(), 1);
     Ok(())
 }
+
+#[test]
+fn evicted_firm_key_is_refused_by_every_queue_and_after_a_power_loss() -> CheckResult {
+    for crash_ms in [None, Some(0), Some(200)] {
+        let world = &mut World::start(Configuration::new(7))?;
+        approve_firm_key(world);
+        world.wait_until("configuration 1 begins", |world| {
+            world.get_view() >= FIRST_VIEW
+        })?;
+        if let Some(crash_ms) = crash_ms {
+            world.run_for(to_duration(crash_ms))?;
+            crash_all_nodes(world)?;
+            world.start_all_nodes()?;
+        }
+        for _ in 0..100 {
+            for node in 0..7 {
+                send_submission(world, node, create_registration(world));
+            }
+            world.run_for(to_duration(5))?;
+        }
+        complete_requests(world, 1)?;
+        assert_eq!(world.get_count(Counter::Halted), 0, "{crash_ms:?}");
+        check_client_is_unregistered(world)?;
+
+        inject_registration(world)?;
+        complete_requests(world, 1)?;
+        check_client_is_unregistered(world)?;
+    }
+    Ok(())
+}
