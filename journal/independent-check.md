@@ -1,10 +1,89 @@
 # The independent check
 
-A model that wrote none of the product listed the promises, read the code that is new since 0cd7bdb, recorded what clients sent
-and received under faults, and compared the record with the promises. Other work loaded the 32-core machine throughout, with load
-averages of 35 to 180, so no latency of these runs means anything.
+A model that wrote none of the product listed the promises, read the new code, recorded what clients sent and received under
+faults, and compared the record with the promises. Other work loaded the 32-core machine throughout, with load averages of 25 to
+180, so no latency of the real processes means anything.
 
-## Promises and records
+## Release 0.3.0
+
+### Promises and records
+
+| Promise | Record | Result |
+|---|---|---|
+| P1 to P4 in the simulator | 4,000 seeds from each of 91,000,000, 91,100,000 and so on to 92,500,000, every third block with `--replace-members`; 8,000 from 93,000,000 | 72,000 seeds, 8.4 million requests, no failure |
+| P1 to P4 through the library, a relay and the gateway | `kestrel-lab chaos --relay --fix-rate 400 --prune` at 40,000 to 60,000 requests/s, seeds 9301 to 9303, 760 s: 156 rounds, 63 with a lying primary | 41.2 million completed, none refused or unanswered, no violation |
+| The same with proposals by reference | Those runs dial 127.0.0.2, and sum `kestrel_assembled_proposals_total` | 674,535 assembled proposals |
+| Up to `f` faults do not stop the service | The rounds of those runs with at most two faulty replicas | Every client was answered in all 62 |
+| The upgrade keeps everything | 0cd7bdb and 30394c2, each twice: all seven killed at 50,000 requests/s after a checkpoint, then 35 s of load on the new build | 3.7 million verified per run, over both builds' histories |
+| Old exports verify | Each release's signed log, orders and trades, alone and continued by a new log | Valid |
+| Old backups restore | Each release's backup, taken under load and restored after the upgrade; then two other replicas killed | The restored replica completed the quorum for 100,171 verified requests |
+
+The blocks from 91,700,000, the seeds 9302 and 9303, and the second upgrade from each release ran after the fixes below. The longest
+gaps, 11 and 13 s, match the two rounds that left three replicas cut off or killed for that long. Not repeated: real power
+losses, Python clients, a change of members on real processes, an upgrade of the gateway's directory, and the reference load.
+
+### Faults found
+
+None lost data or gave a wrong answer. Reading found all three, and the runs none: the simulator sends only whole proposals, and
+chaos has no client that withholds copies.
+
+**One client could depose a correct, distant primary.** It sends an envelope to the backups, and to the primary just before their
+forwards arrive, claiming copies that it never sends. The backups wait a round trip for those and another for the whole proposal,
+so the answer takes three round trips where F3 allowed two and 8 ms. Five such envelopes per second stay within the firm's ten misses.
+With round trips of 60 ms, two of three backups suspected the primary within 20 envelopes
+(`client_that_withholds_its_copies_cannot_depose_a_distant_primary`).
+
+| Option | Verdict |
+|---|---|
+| Always allow four round trips | A primary that delays by 20 ms would pass from round trips of 4 ms on, instead of 12 |
+| Wait at most a few milliseconds for copies | Under overload, late copies would turn references off when they matter most. Not measured |
+| Send the answer to a forward whole | It still waits behind an earlier proposal |
+| Allow two more round trips after a request for a whole proposal | Chosen. A lying primary can provoke that allowance, and a merely slow one does not |
+
+The first reproduction sent ten envelopes per second, and passed: overlapping stalls count as one.
+
+**A lying backup added 4 ms to every request at moderate load.** A certificate shared the next batch's sync unless a replica's `Stored`
+notices were behind. A backup that stored batches and answered no client therefore made the commit path wait for that sync. The
+rewritten `simulator/pacing.rs` had dropped this liar, and tried only requests 0.5 and 20 ms apart. A certificate is now synced at once
+if its batch came at least 2 ms and three syncs after the previous one. Mean simulated latency, with 0.2 ms per hop and 0.5 ms per sync:
+
+| Requests apart | Healthy | With the liar, before | After |
+|---|---|---|---|
+| 0.5 ms | 1.26 ms | 1.95 | 1.95 |
+| 5 ms | 0.89 ms | 5.11 | 1.25 |
+| 20 ms | 0.89 ms | 1.27 | 1.27 |
+
+**A compact proposal had no limit on its entries.** One frame held 140,000 references, each over 20 times as large in memory. A lying
+primary could make each backup keep 64 such frames, over 1 GB by calculation, and look every reference up on each poll, under the
+lock that the client threads need. The decoder now refuses over 4,096 entries or traces.
+
+### What the reading found safe
+
+| Mechanism | Why |
+|---|---|
+| References | The rebuilt batch must match the order's digest, which covers every envelope and signature. A copy needs an attached client, and evicts only its own firm's |
+| Quorums verified outside the lock | A verdict carries its quorum, is dropped in another view, and counts only while its statement is a candidate. Each collector has one outstanding |
+| MACs checked outside the lock | The flag is never decoded, and counts only for the batch that its order names |
+| Reports of invalid MACs | With at most `f` faulty replicas, a charge needs a correct backup's report. A forwarded envelope is exempt |
+| Firms' accounts | Fresh keys raise a firm's debt to two bursts, and the backups allow three |
+| `kestrel-ifma` | Limbs stay below 2^51 + 2^15 and columns below 2^61. Both points are checked to be on the curve, and the formulas are complete, so `z` is never 0. Every equation has a lane, and no lane's error can cancel another's. The scalars are reduced, so their recoding cannot overflow |
+| The replaced tests of coalescing and of a driver's handshakes | The first fixes the size of every envelope. The second keeps both bounds, and adds that 128 keys need one connection per replica |
+
+### Left open
+
+These follow from reading, and were not measured. None gives a wrong answer.
+
+| Party | Can | Why it was left |
+|---|---|---|
+| A firm | Delay each batch with its envelopes by up to a round trip, with copies that arrive just in time | It cannot be told from a distant relay |
+| A firm | With round trips over 8 ms, make up to `f` backups look slow by withholding their copies, so that they are skipped as primary | The other replicas cannot see the cause |
+| A lying backup | Add the time between two batches, up to 2 ms or three syncs, and at most 4 ms | A second sync per batch would cost the healthy cluster under load |
+| `f` lying backups, while a further one is down | Have any client charged for invalid MACs, until the view ends | That is more than `f` faults |
+| A stranger at an idle relay | Raise its spacing to 2 ms, with envelopes that nobody answers | Each answered bundle resets it |
+
+## Release 0.2.0
+
+### Promises and records
 
 | Promise | Record | Result |
 |---|---|---|
@@ -28,7 +107,7 @@ then replaced. All verified. The machine could then no longer carry 150,000 requ
 
 Not repeated here: real power losses, 100,000 seeds, and 30 minutes of chaos at the reference load.
 
-## Faults found
+### Faults found
 
 **The client threads gave each link an equal turn.** A firm could open thousands of links, and a stranger 1,024, each with a turn of 16
 frames. Now the firms take turns, and the links without a key share one rate (`clients/read_queue.rs`). With 100 such links sending
@@ -51,7 +130,7 @@ clients' requests only, each before and after the new history passed the lost po
 
 Rule O10 was cited by the code and missing from the manual.
 
-## What the reading found safe
+### What the reading found safe
 
 | Mechanism | Why |
 |---|---|
@@ -61,13 +140,12 @@ Rule O10 was cited by the code and missing from the manual.
 | Lazy quorums, shared syncs | They change when a signature is verified or a record synced, and never what leaves before that. A liar delays the commit path by at most two 4 ms timers |
 | SipHash MACs | The key is secret to one pair, the domain is the last byte, and a reply is covered through its BLAKE3 digest. Only the key's holders can find collisions, and they can forge anyway |
 
-## Left open
+### Left open
 
 None of these gives a wrong answer.
 
 | Party | Can | Why it was left |
 |---|---|---|
-| A client | Make each backup verify its signatures under the node's lock, with wrong MACs | The primary cannot see a wrong MAC. Backups would have to report the client, and the primary to slow it on `f + 1` reports. Not measured |
 | A client | Cost a replica one write per link and batch, on up to 64 links per thread | Its copies are charged in bytes only, and a charge per copy would drop those of a key with many processes |
 | A firm | Walk a thin symbol's band away from the fair price, with trades between its own clients if it turns their self-trade prevention off | The band bounds one order by design, and a quorum can set the reference price |
 | A firm | Delay the cancellation events of clients with higher ids, with a large kill switch or lapse | Those orders no longer trade, and 250,000 are removed per second under load |
