@@ -83,3 +83,17 @@ One BLAKE3 compression per reply remains, about an eighth of the time. Hashing 1
 |---|---|
 | Equal results, events and snapshots | `book::pipeline` |
 | Inline acknowledgements | `acknowledgements_decode_and_encode_as_in_the_codec` |
+
+## On separate machines
+
+Seven 8-core replicas, 16 keys, 200,000 orders, single unverified runs of 6 s; p50 / p99 in ms.
+
+| Requests/s | Serial | `pipeline_execution` |
+|---|---|---|
+| 1,400,000 | 26 / 125, 23 / 122; the executor is 92% busy | 19 / 41, 20 / 52; 74% |
+| 1,700,000 | 128 / 724 | 49 / 378 |
+| 2,000,000 | | 4% of the requests are refused or unanswered |
+| 600,000 from 1,000 keys | 33 / 60 | 38 / 95; the second thread had no work, probably because every batch holds a retry |
+
+It stays off by default, because it costs two thirds of a core and gained nothing on one machine. Next: enable it by the host's idle cores, and
+pipeline batches with retries. The final engine takes as much CPU as the first, so applying the first one's effects would free most of a core.

@@ -129,3 +129,14 @@ The floor is 1.75 / 5.3. The case is bound by CPU: the generator takes 6.5 cores
 
 100 direct keys went from 6.3 / 16.3 to 4.9 / 10.6. With 16 keys: the executor on both of the replica's CPUs 2.3-2.4 / 3.8-4.2 (chosen), on the first
 only 2.5-2.8, woken before the votes are sent 2.7, and `ledger` on the log's CPU 2.7 / 4.9. So `ledger` moves only above 70,000 envelopes/s.
+
+## Batches under a general backlog
+
+At most two batches of 64 KiB were outstanding at the primary's executor. Across machines one round of closing, waking and executing took 2.7 ms, of
+which execution was half, and that capped the log at about 24 MB/s. Smaller envelopes made it worse than before. A batch now grows to 256 KiB while more than
+`f` firms have a backlog, so that the liars alone cannot lengthen the others' batches.
+
+| 1,000 keys across machines | 30394c2 | 64 KiB | Up to 256 KiB, with the cheaper envelopes of `execution-pipeline.md` |
+|---|---|---|---|
+| 450,000/s | 39 / 91 | 54 / 218 | 30 / 57 |
+| 600,000/s | | 465 / 1,309 | 33 / 60 |
