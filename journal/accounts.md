@@ -16,4 +16,8 @@ limit was rejected, since most limits refuse instead of queueing.
 The accounts are separate per cost, not one sum, because they are kept on different threads. The simulator tests of quiet keys and of invalid MACs
 failed before the change. The test of reply copies was written with its fix, and has a mutant.
 
-Left: the system call per link is not charged, so a firm with many links and small replies costs more than its bytes.
+On real processes, 65,000 envelopes/s with invalid MACs left the others' p50 / p99 at 2.7-3.2 / 4.5-5.6 ms, against 3.2-3.5 / 5.3-6.1 with valid ones.
+
+**Reply copies are not fixed.** One key with 60 unread links per replica, which retries a large result and reconnects every second, raised the others' p99
+from 3 to 49 ms, and memory to 650 MiB (one run, beside a build). The budget is per firm now, but 128 MiB/s per thread is too much for duplicates, and
+the system call per link is not charged. The case with 32 keys was not rerun. Next: send a reply only to the links that have sent its envelope's nonce series.
