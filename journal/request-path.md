@@ -54,3 +54,39 @@ costs a further hop, and the fast path wins 80% of the races.
 ## Lost measurements
 
 A series of 60 s runs across machines was lost, because the machines were released before its results had been copied.
+
+# Release 0.3.0
+
+p50 / p99 in ms. `pacing.md`, `references.md`, `accounts.md` and `execution-pipeline.md` have the options. Formats: `docs/upgrading.md`.
+
+| Target | Figure | Verdict |
+|---|---|---|
+| P1-P4 | 72,000 fresh seeds, 760 s of chaos at up to 60,000/s, both upgrades, ten real power losses of all seven | No violation |
+| T1 | 2.33 / 4.2 against 2.63 / 6.4 at 30394c2, with overlapping ranges; floor 1.13 / 1.8. p50 2.25 against 2.09 at 0cd7bdb | Missed |
+| T2 | Two dead 3.2 / 5.9, two lying 4.0 / 8.5; 12 s on a contended host | Missed |
+| T3 | 600,000/s from 1,000 keys at 1 Gbit/s for 60 s: 41 / 90, limit 72. 16 keys: 1,400,000/s at 20 / 52 for 6 s. One machine, 1,000,000/s: p99 271 on a contended host, 14 earlier | Missed. Rule out a regression on one machine first |
+| T4 | Gaps of 31, 7 and 95 ms | Missed; no work done |
+| T5 | 347 to 416 ms, three of eight cases | Met in those |
+| T6, T12, T19 | | Not measured |
+| T7, T8 | Memory +17%; drained in 13 ms | Missed |
+| T9 | p99 14 with orders, 115 with sweeps, without the quotas of `cluster assemble` | Missed; sweeps are worse than before (`removal.md`) |
+| T10 | Restart 1.7 s; rejoin 1.3 s at p99 13, with one view change | Restart met, rejoin missed |
+| T11 | 1.9 cores, against 1.6 at 30394c2; 750 MiB | Missed, and worse. Every quorum is now verified |
+| T13 | 9.8 / 18.5, floor 11.3 / 25.6, 30394c2 10.9 / 21.6. With 8 ms: 19.3 / 27.1, floor 19.4 / 28.7 | Met in 10 and 20 s runs. Slow backups and four machines not run |
+| T14 | 16 machines: 17.4 / 35.8, floor 14.1 / 32.5, 30394c2 20.1 / 38.2. Another series: 18.7 / 36.8, 10.9 / 24.5, 20.8 / 42.0 | Missed: 1.2x and 1.7x |
+| T15 | 10.7 / 42 against 21.5 / 46, without IFMA; floor 1.7 / 3.9 | Missed |
+| T16 | Only rotations in twelve runs of 20 s across machines | Ten minutes and loss not run |
+| T17 | Requests 11.6, fills 23 at p99 | Missed |
+| T18 | Adds 1.2 / 2.8; 150,000/s not shown | Missed |
+
+The second series of T14 failed `verify` for real-time order, on both builds. It allowed 50 ms between machines, and two clocks were then measured
+95 ms apart. The repeat allowed 150 ms, and passed. Measure the clocks first.
+
+## Next
+
+1. Wrong answers and stalls that remain: a gateway with a new key and an empty directory becomes active beside the old one, so a resend can double an
+   order (it needs firm-wide ownership of a CompID in the replicated state); takers get `RemovalInProgress` for 3.8 s after a large kill switch
+   (`removal.md`); a joining member reaches 1.6 GiB at saturation; successive groups of wrong clocks (`clock-checks.md`); reply copies (`accounts.md`).
+2. Not built: overlapping syncs (`sync_wait` is 1.4 ms), a relay on several threads, datagrams. Queueing and signing are still under the lock, and `Shared` remains.
+3. T15's tail, T11's cores, T4, and the sweeps of T9.
+4. The final check at full length, with Python and the gateway's machine in the power losses.
