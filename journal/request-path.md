@@ -74,6 +74,7 @@ p50 / p99 in ms. `pacing.md`, `references.md`, `accounts.md` and `execution-pipe
 | T11 | 1.9 cores, against 1.6 at 30394c2; 750 MiB | Missed, and worse. Every quorum is now verified |
 | T13 | 9.8 / 18.5, floor 11.3 / 25.6, 30394c2 10.9 / 21.6. With 8 ms: 19.3 / 27.1, floor 19.4 / 28.7 | Met in 10 and 20 s runs. Slow backups and four machines not run |
 | T14 | 16 machines: 17.4 / 35.8, floor 14.1 / 32.5, 30394c2 20.1 / 38.2. Another series: 18.7 / 36.8, 10.9 / 24.5, 20.8 / 42.0 | Missed: 1.2x and 1.7x |
+| T14, 977 client machines | 28.3 / 58.4, floor 16.7 / 40.7. Through a killed primary 26.8 / 59.2; both histories verified, nothing refused. Stages over the floor: `network` 4.4, relay 2.2, `commit` 1.7, proposal and vote 1.3, the rest 2.0 | Latency missed: 1.7x and 1.4x. P1-P4 held |
 | T15 | 10.7 / 42 against 21.5 / 46, without IFMA; floor 1.7 / 3.9 | Missed |
 | T16 | Only rotations in twelve runs of 20 s across machines | Ten minutes and loss not run |
 | T17 | Requests 11.6, fills 23 at p99 | Missed |
