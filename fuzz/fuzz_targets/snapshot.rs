@@ -6,7 +6,7 @@ mod venue;
 
 use std::sync::LazyLock;
 
-use kestrel_protocol::engine::Engine;
+use kestrel_engine::Engine;
 use kestrel_protocol::state_machine::Mode;
 
 static ORIGINAL: LazyLock<Vec<u8>> = LazyLock::new(|| {

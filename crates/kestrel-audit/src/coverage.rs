@@ -1,7 +1,7 @@
 //! Refuses CSV files that would silently lack a part of the period that they state.
 
 use kestrel_book::{Book, Date};
-use kestrel_protocol::engine::Engine;
+use kestrel_engine::Engine;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 
 use crate::csv::CsvTargets;

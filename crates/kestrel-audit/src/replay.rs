@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use kestrel_book::Book;
+use kestrel_engine::{Engine, Execution, RequestOutcome};
 use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::engine::{Engine, Execution, RequestOutcome};
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::state_machine::Mode;
 

@@ -1,7 +1,7 @@
 //! The values that a session can submit.
 
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::AdminOperation;
 
 use crate::NotSent;
 
@@ -50,7 +50,7 @@ impl Operation for kestrel_book::MarketOperation {
     }
 }
 
-/// Its result is a [`kestrel_protocol::engine::AdminResult`].
+/// Its result is a [`kestrel_protocol::admin::AdminResult`].
 impl Operation for AdminOperation<'_> {
     const IS_ADMINISTRATIVE: bool = true;
 

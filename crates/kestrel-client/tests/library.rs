@@ -16,8 +16,8 @@ use kestrel_client::{
     Rejection, RequestNumber, RequestOptions, SessionId, SubmitError, Tuning, UnknownCause,
     query_status,
 };
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::crypto::{PublicKey, SecretKey};
-use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::{ReplicaId, Timestamp};
 use kestrel_protocol::quota::Resource;
 use kestrel_protocol::request::SessionError;

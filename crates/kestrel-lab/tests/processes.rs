@@ -14,7 +14,7 @@ use kestrel_lab::chaos::cluster::LocalCluster;
 use kestrel_lab::chaos::filter::Faults;
 use kestrel_lab::chaos::{self, Outcome, run_chaos};
 use kestrel_lab::liars::Misbehaviour;
-use kestrel_protocol::effect::Suspicion;
+use kestrel_node::effect::Suspicion;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kestrel-lab");

@@ -184,7 +184,7 @@ impl Cluster {
         self.iter_replicas().nth(index as usize)
     }
 
-    /// Returns the limits of the genesis. [`crate::engine::LimitChanges`] lists those that a configuration can change.
+    /// Returns the limits of the genesis. [`crate::admin::LimitChanges`] lists those that a configuration can change.
     pub fn get_limits(&self) -> &Limits {
         &self.genesis.limits
     }
@@ -236,7 +236,7 @@ impl Cluster {
     }
 }
 
-pub(crate) fn check_limits(limits: &Limits) -> Result<(), GenesisError> {
+pub fn check_limits(limits: &Limits) -> Result<(), GenesisError> {
     const COUNT_MAX: usize = u32::MAX as usize;
     let session_window = limits.session_window as usize;
     let checks = [

@@ -4,9 +4,9 @@ use std::sync::{Arc, RwLock, RwLockReadGuard};
 
 use foldhash::HashMap;
 
+use crate::admin::ClientProfile;
 use crate::cluster::Cluster;
 use crate::crypto::{Mac, MacKey};
-use crate::engine::ClientProfile;
 use crate::envelope::Envelope;
 use crate::identity::Identity;
 use crate::ids::{ClientId, View};
@@ -20,7 +20,7 @@ pub struct ClientEntry {
 
 impl ClientEntry {
     /// Returns whether `mac` authenticates `envelope` under the key that the client has in `view` (rules A2 and M7).
-    pub(crate) fn is_mac_valid(
+    pub fn is_mac_valid(
         &self,
         envelope: &Envelope,
         mac: &Mac,
@@ -54,7 +54,7 @@ impl ClientDirectory {
     }
 
     /// Adds or updates the entries of `profiles`, and derives the MAC key of each new client key.
-    pub(crate) fn publish_clients(
+    pub fn publish_clients(
         &self,
         identity: &Identity,
         profiles: impl IntoIterator<Item = ClientProfile>,

@@ -3,10 +3,10 @@
 //! The key is that of the configuration whose view orders the envelope. So it depends neither on how far a replica
 //! has executed, nor on when a signature is checked.
 
+use crate::admin::ClientProfile;
 use crate::batch::{Batch, BatchKind, FinalRun};
 use crate::cluster::Cluster;
 use crate::crypto::PublicKey;
-use crate::engine::ClientProfile;
 use crate::envelope::Envelope;
 use crate::ids::{ClientId, View};
 use crate::message::consensus::Statement;

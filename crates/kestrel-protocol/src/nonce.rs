@@ -26,7 +26,7 @@ fn compute_view_distance(nonce: u64, view: View) -> u64 {
 }
 
 /// Returns whether one process has drawn `nonce` after `earlier_nonce`, in one view.
-pub(crate) fn is_successor(nonce: u64, earlier_nonce: u64) -> bool {
+pub fn is_successor(nonce: u64, earlier_nonce: u64) -> bool {
     nonce >> COUNTER_BITS == earlier_nonce >> COUNTER_BITS && nonce > earlier_nonce
 }
 
@@ -50,7 +50,7 @@ impl NonceGenerator {
 
 /// The nonces that have been seen in one view.
 #[derive(Default)]
-pub(crate) struct ReplayFilter {
+pub struct ReplayFilter {
     view: View,
     /// Disjoint, in increasing order.
     ranges: HashMap<ClientId, SmallVec<[RangeInclusive<u64>; 1]>>,

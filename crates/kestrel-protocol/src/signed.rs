@@ -65,11 +65,7 @@ impl<T: Signable> Quorum<T> {
     }
 
     /// Returns the signers other than `trusted_signer` whose signatures are invalid.
-    pub(crate) fn find_invalid_signers(
-        &self,
-        cluster: &Cluster,
-        trusted_signer: ReplicaId,
-    ) -> ReplicaSet {
+    pub fn find_invalid_signers(&self, cluster: &Cluster, trusted_signer: ReplicaId) -> ReplicaSet {
         let mut signatures = self.signatures.clone();
         signatures.retain(|(signer, _)| *signer != trusted_signer);
         if verify_signatures(cluster, &self.body, &signatures) {

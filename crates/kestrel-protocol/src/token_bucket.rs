@@ -31,7 +31,7 @@ impl TokenBucket {
 /// A rate limit of which replays get only what new envelopes leave (rule F7). Both together can exceed the rate by
 /// two bursts.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct PriorityBucket {
+pub struct PriorityBucket {
     total_use: TokenBucket,
     new_use: TokenBucket,
 }

@@ -1,6 +1,6 @@
 //! Logs the node's events.
 
-use kestrel_protocol::effect::Event;
+use kestrel_node::effect::Event;
 
 /// Events that recur in normal operation, or whose rate a client controls, are logged at debug level.
 pub fn log_event(event: &Event) {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use kestrel_protocol::executor::Executor;
+use kestrel_node::executor::Executor;
 use kestrel_protocol::state_machine::StateMachine;
 
 use crate::node_runner::ClientWrites;

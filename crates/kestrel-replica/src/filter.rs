@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Instant;
 
-use kestrel_protocol::admission::AdmittedSubmission;
+use kestrel_node::admission::AdmittedSubmission;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::effect::LedgerTask;
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::state_machine::StateMachine;
 use kestrel_storage::Ledger;
 use kestrel_stream::EventRecorder;

@@ -1,4 +1,4 @@
-//! The replica process: the threads, queues and sockets around the [`kestrel_protocol::node::Node`].
+//! The replica process: the threads, queues and sockets around the [`kestrel_node::node::Node`].
 //!
 //! The node has no thread of its own. A thread that has input for it runs it under a lock (`node_runner`).
 //!

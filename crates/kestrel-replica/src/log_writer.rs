@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::effect::SyncRequest;
+use kestrel_node::effect::SyncRequest;
 use kestrel_protocol::record::Record;
 use kestrel_storage::Log;
 

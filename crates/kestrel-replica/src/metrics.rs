@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::effect::Event;
+use kestrel_node::effect::Event;
+use kestrel_node::node::{Backlog, Rejection};
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::node::{Backlog, Rejection};
 use kestrel_protocol::record::Record;
 use kestrel_protocol::status::{Impairment, ReplicaState, ReplicaStatus};
 use kestrel_storage::StorageStatus;

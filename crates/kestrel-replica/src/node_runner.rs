@@ -9,13 +9,13 @@ use std::mem;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::admission::AdmittedSubmission;
-use kestrel_protocol::effect::{ClientMessages, Effect, Event};
-use kestrel_protocol::executor::ExecutionResult;
+use kestrel_node::admission::AdmittedSubmission;
+use kestrel_node::effect::{ClientMessages, Effect, Event};
+use kestrel_node::executor::ExecutionResult;
+use kestrel_node::node::Node;
+use kestrel_node::quorum_check::QuorumCheck;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::Node;
-use kestrel_protocol::quorum_check::QuorumCheck;
 use kestrel_protocol::record::Record;
 use parking_lot::{Mutex, MutexGuard};
 

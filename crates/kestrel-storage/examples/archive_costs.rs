@@ -8,10 +8,10 @@ use std::time::Instant;
 
 use kestrel_book::Book;
 use kestrel_config::ClusterDirectory;
+use kestrel_engine::Engine;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::Engine;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::{Mode, NoEvents};
 use kestrel_storage::{RealDisk, StorageOptions, Store};

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use kestrel_engine::{Engine, ExecutionPipeline};
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::batch::{Batch, FinalRun};
-use kestrel_protocol::effect::LedgerTask;
-use kestrel_protocol::engine::{Engine, ExecutionPipeline};
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::state_machine::{EventSink, Mode, StateMachine};
 

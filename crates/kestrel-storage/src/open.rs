@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::thread;
 
-use kestrel_protocol::engine::Engine;
+use kestrel_engine::Engine;
+use kestrel_node::replay::RecoveredState;
 use kestrel_protocol::ids::Sequence;
-use kestrel_protocol::replay::RecoveredState;
 use kestrel_protocol::state_machine::{EventSink, Mode, StateMachine};
 
 use crate::archive::writer::Archive;

@@ -3,9 +3,9 @@
 use std::sync::{Arc, mpsc};
 use std::thread;
 
+use kestrel_node::replay::RecoveredState;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::record::Record;
-use kestrel_protocol::replay::RecoveredState;
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
 use crate::archive::writer::Archive;

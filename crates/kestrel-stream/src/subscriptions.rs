@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::time::Instant;
 
+use kestrel_protocol::admin::ClientStatus;
 use kestrel_protocol::codec;
 use kestrel_protocol::directory::ClientDirectory;
-use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{

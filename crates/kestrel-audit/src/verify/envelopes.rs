@@ -4,10 +4,10 @@ use std::fmt;
 use std::ops::Range;
 
 use foldhash::HashMap;
+use kestrel_protocol::admin::{ClientProfile, ClientStatus};
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{PublicKey, SignatureCheck, Verifier};
-use kestrel_protocol::engine::{ClientProfile, ClientStatus};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, Sequence};
 

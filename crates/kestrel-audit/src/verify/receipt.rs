@@ -27,7 +27,7 @@ pub enum ReceiptOutcome {
         /// An encoded [`kestrel_book::OperationResult`].
         result: Vec<u8>,
     },
-    /// An administrative operation executed, with this encoded [`kestrel_protocol::engine::AdminResult`].
+    /// An administrative operation executed, with this encoded [`kestrel_protocol::admin::AdminResult`].
     Administered(Vec<u8>),
     /// The request consumed its number without executing, because it had expired, was withdrawn or was over a limit.
     /// The text shows which.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_engine::RequestOutcome;
 use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::engine::RequestOutcome;
 use kestrel_protocol::ids::{ClientId, Position, RequestNumber, RulesVersion, Sequence, SessionId};
 use kestrel_protocol::request::{Action, Outcome};
 

@@ -3,11 +3,12 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use kestrel_engine::RequestOutcome;
+use kestrel_protocol::admin::ClientProfile;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::checkpoint::CheckpointProof;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::engine::{ClientProfile, RequestOutcome};
 use kestrel_protocol::ids::{ClientId, Position, Sequence};
 use kestrel_protocol::message::consensus::CommitProof;
 

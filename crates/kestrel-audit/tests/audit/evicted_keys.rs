@@ -2,10 +2,10 @@
 
 use kestrel_audit::{OperationEvidence, read_receipt, verify_receipt};
 use kestrel_book::Side;
+use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, SecretKey, Signer};
-use kestrel_protocol::engine::{AdminOperation, QuorumChange};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::request::Action;
 

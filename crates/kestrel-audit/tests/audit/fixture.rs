@@ -11,14 +11,14 @@ use kestrel_audit::{
 };
 use kestrel_book::{Book, ClientOrderId, NewOrder, Operation, Quantity, Side};
 use kestrel_config::{ClusterConfig, ClusterDirectory, DevelopmentOptions};
+use kestrel_engine::{Engine, Execution};
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun};
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::Receipt;
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::effect::LedgerTask;
-use kestrel_protocol::engine::{Engine, Execution};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,

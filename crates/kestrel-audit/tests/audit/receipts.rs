@@ -8,10 +8,10 @@ use kestrel_audit::{
     verify_logs, verify_receipt,
 };
 use kestrel_book::Side;
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::client::Receipt;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::request::Action;
 

@@ -9,13 +9,13 @@ use std::{io, process, thread};
 
 use kestrel_book::Book;
 use kestrel_config::ClusterDirectory;
+use kestrel_node::node::Timing;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::SecretKey;
 use kestrel_protocol::ids::{Now, ReplicaId, Timestamp};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::Timing;
 use kestrel_replica::{MessageFilter, ServerOptions, Traffic};
 use serde::{Deserialize, Serialize};
 

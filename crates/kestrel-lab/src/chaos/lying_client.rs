@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
 use kestrel_config::{ClusterConfig, ClusterDirectory};
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{MacKey, SecretKey, Signer};
-use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, View};
 use kestrel_protocol::message::client::{Attach, FromReplica, RouteId, ToClient, ToReplica};

@@ -10,10 +10,11 @@ use kestrel_book::{
     Book, ClientOrderId, ClientTag, ExtendedOperation, NewOrder, Operation, Price, Quantity, Side,
     TaggedOperation, TimeInForce,
 };
+use kestrel_engine::{Engine, RESERVE_DIVISOR};
+use kestrel_protocol::admin::{AdminOperation, AdminResult};
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::{AdminOperation, AdminResult, Engine, RESERVE_DIVISOR};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
 use kestrel_protocol::quota::{Quotas, Resource};

@@ -9,8 +9,8 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use anyhow::{Context as _, ensure};
 use kestrel_book::Book;
+use kestrel_engine::Engine;
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::engine::Engine;
 use kestrel_protocol::quota::{Quotas, Resource};
 use kestrel_protocol::state_machine::Mode;
 

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use kestrel_book::Book;
+use kestrel_engine::{Engine, ExecutionPipeline, PIPELINED_BYTES_MIN, RegularBatches};
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::{Cluster, Limits};
-use kestrel_protocol::engine::{Engine, ExecutionPipeline, PIPELINED_BYTES_MIN, RegularBatches};
 use kestrel_protocol::ids::{RequestNumber, Sequence, SessionId};
 use kestrel_protocol::quota::{Quotas, ReachedLimit};
 use kestrel_protocol::request::Outcome;

@@ -29,13 +29,13 @@ mod wrong_transfer;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_node::node::Timing;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{Digest, Signer};
 use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::{ClientId, Now, ReplicaId, View};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::Timing;
 use kestrel_protocol::signed::{Signable, Signed};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -4,7 +4,7 @@
 //! two views. That model assumes that a replica which has reported in a view never votes in an earlier one. This one checks
 //! the assumption where the views jump: a replica enters the new configuration, loses its disk and rejoins.
 
-use kestrel_protocol::node::REJOIN_VIEW_DISTANCE;
+use kestrel_node::node::REJOIN_VIEW_DISTANCE;
 
 use super::Model;
 

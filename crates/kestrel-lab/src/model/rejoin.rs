@@ -1,6 +1,6 @@
 //! The bound behind the rejoin rule: a replica that loses its disk rejoins only in a view that it never entered.
 
-use kestrel_protocol::node::REJOIN_VIEW_DISTANCE;
+use kestrel_node::node::REJOIN_VIEW_DISTANCE;
 
 use super::Model;
 

@@ -13,7 +13,7 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use kestrel_protocol::node::selection::select_start_base;
+use kestrel_node::node::selection::select_start_base;
 use kestrel_protocol::record::{DurableState, Record};
 
 use super::Model;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::client::{
     Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Completion, Event, Path,
     ReplicaSet, RequestOptions,
@@ -11,7 +12,6 @@ use kestrel_protocol::client::{
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, SessionId};
 use kestrel_protocol::message::client::ToReplica;
 use rand::Rng;

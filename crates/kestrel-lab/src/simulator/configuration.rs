@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use kestrel_node::node::{Capacity, Timing};
 use kestrel_protocol::client::Tuning;
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::envelope::ENVELOPE_BYTES_MAX;
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::node::{Capacity, Timing};
 use kestrel_protocol::quota::UNLIMITED;
 use rand::Rng;
 use rand::rngs::SmallRng;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::effect::{Event, Suspicion};
-use kestrel_protocol::node::RejectionKind;
+use kestrel_node::effect::{Event, Suspicion};
+use kestrel_node::node::RejectionKind;
 use kestrel_protocol::status::Impairment;
 
 use super::faults::Fault;

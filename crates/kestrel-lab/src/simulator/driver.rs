@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::admission::{Refusal, UnverifiedSubmissions};
+use kestrel_node::admission::{Refusal, UnverifiedSubmissions};
+use kestrel_node::executor::ExecutionTask;
+use kestrel_node::node::Rejection;
 use kestrel_protocol::envelope::Submission;
-use kestrel_protocol::executor::ExecutionTask;
 use kestrel_protocol::ids::{ClientId, Now, View};
 use kestrel_protocol::message::client::{SubmitHints, ToClient, ToReplica};
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::Rejection;
 use kestrel_protocol::state_machine::NoEvents;
 use kestrel_storage::Output;
 

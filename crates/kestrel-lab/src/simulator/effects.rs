@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use kestrel_protocol::codec;
-use kestrel_protocol::effect::{
+use kestrel_node::effect::{
     DurableLog, Effect, Event, LedgerTask, Recipient, SyncRequest, SyncedPosition,
 };
-use kestrel_protocol::executor::ExecutionTask;
+use kestrel_node::executor::ExecutionTask;
+use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, WritePosition};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;

@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
+use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_protocol::client::RequestOptions;
 use kestrel_protocol::cluster::{Cluster, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::engine::{AdminOperation, QuorumChange};
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_protocol::membership::{Seat, SeatAddresses};
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_node::node::NodeOptions;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::node::NodeOptions;
 use kestrel_protocol::state_machine::NoEvents;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 use kestrel_storage::{StorageError, StorageOptions, Store};

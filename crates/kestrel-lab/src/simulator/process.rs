@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_book::Book;
-use kestrel_protocol::admission::Admission;
+use kestrel_node::admission::Admission;
+use kestrel_node::effect::{LedgerTask, SyncRequest};
+use kestrel_node::executor::{ExecutionTask, Executor};
+use kestrel_node::node::{Node, NodeOptions};
 use kestrel_protocol::crypto::MacKey;
 use kestrel_protocol::directory::ClientDirectory;
-use kestrel_protocol::effect::{LedgerTask, SyncRequest};
-use kestrel_protocol::executor::{ExecutionTask, Executor};
 use kestrel_protocol::ids::{ClientId, Now, WritePosition};
-use kestrel_protocol::node::{Node, NodeOptions};
 use kestrel_protocol::record::Record;
 use kestrel_storage::{Background, Ledger, Log, Opened};
 

@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::Range;
 use std::time::SystemTime;
 
-use kestrel_protocol::node::Timing;
+use kestrel_node::node::Timing;
 
 use super::scenario::REPLICA_COUNT;
 use crate::chaos::cluster::LocalCluster;
@@ -136,7 +136,7 @@ fn parse_event(line: &str, replica_index: usize) -> Option<Event> {
 
 #[cfg(test)]
 mod tests {
-    use kestrel_protocol::effect::{Event as ReplicaEvent, Suspicion};
+    use kestrel_node::effect::{Event as ReplicaEvent, Suspicion};
     use kestrel_protocol::ids::{Sequence, View};
 
     use super::*;

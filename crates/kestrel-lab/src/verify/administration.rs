@@ -1,12 +1,12 @@
 //! Plain rules for the firms' operations, as far as they decide which requests execute and what the book holds.
 
 use kestrel_book::Operation;
+use kestrel_protocol::admin::{
+    AdminOperation, CLOSED_SESSIONS_MAX, QuorumChange, SignatureEvidence,
+};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, PublicKey, SignatureCheck};
-use kestrel_protocol::engine::{
-    AdminOperation, CLOSED_SESSIONS_MAX, QuorumChange, SignatureEvidence,
-};
 use kestrel_protocol::ids::{ClientId, RulesVersion, Sequence, SessionId};
 use kestrel_protocol::quota::{QuotaHolder, Resource, UNLIMITED};
 use kestrel_protocol::state_machine::{Authority, Context};

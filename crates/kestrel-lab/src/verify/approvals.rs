@@ -1,9 +1,10 @@
 //! Plain rules for the firms' approvals.
 
 use foldhash::HashMap;
+use kestrel_engine::APPROVAL_LIFETIME_US;
+use kestrel_protocol::admin::{APPROVALS_PER_FIRM_MAX, QuorumChange};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::{APPROVAL_LIFETIME_US, APPROVALS_PER_FIRM_MAX, QuorumChange};
 use kestrel_protocol::ids::{ReplicaId, Timestamp};
 use kestrel_protocol::state_machine::Context;
 

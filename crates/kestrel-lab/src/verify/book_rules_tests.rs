@@ -13,12 +13,13 @@ use kestrel_book::{
     Book, BookConfiguration, ClientOrderId, NewOrder, Operation, OperationResult, Price, Quantity,
     SelfTradePrevention, Side, TimeInForce,
 };
+use kestrel_engine::Engine;
+use kestrel_engine::work::{CONTENTION_DURATION_US, LONE_BATCH_WORK_UNITS};
+use kestrel_protocol::admin::{AdminOperation, REFUSAL_DELAY_US};
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Limits};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signature;
-use kestrel_protocol::engine::work::{CONTENTION_DURATION_US, LONE_BATCH_WORK_UNITS};
-use kestrel_protocol::engine::{AdminOperation, Engine, REFUSAL_DELAY_US};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::quota::{ReachedLimit, Resource};

@@ -1,7 +1,7 @@
 //! Plain rules for the changes of members and of limits, and for the suspension of a firm.
 
+use kestrel_protocol::admin::{LimitChanges, QuorumChange};
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::engine::{LimitChanges, QuorumChange};
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence, View};
 use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, Membership, Seat};
 

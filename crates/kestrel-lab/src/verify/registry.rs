@@ -7,8 +7,9 @@ use foldhash::HashMap;
 use kestrel_book::Operation;
 use kestrel_protocol::cluster::{Cluster, Limits};
 
+use kestrel_engine::{RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
+use kestrel_protocol::admin::REFUSAL_DELAY_US;
 use kestrel_protocol::crypto::PublicKey;
-use kestrel_protocol::engine::{REFUSAL_DELAY_US, RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RulesVersion, Sequence, SessionId, Timestamp,
 };

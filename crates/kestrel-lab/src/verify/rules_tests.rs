@@ -1,12 +1,12 @@
 //! Compares the checker's session and administration rules with the engine's, on the engine's random histories.
 
 #[expect(dead_code, reason = "the engine's own tests use the rest")]
-#[path = "../../../kestrel-protocol/tests/engine/fixture.rs"]
+#[path = "../../../kestrel-engine/tests/engine/fixture.rs"]
 mod fixture;
-#[path = "../../../kestrel-protocol/tests/engine/generator.rs"]
+#[path = "../../../kestrel-engine/tests/engine/generator.rs"]
 mod generator;
 
-use kestrel_protocol::engine::Engine;
+use kestrel_engine::Engine;
 use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Mode, NoEvents};
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use kestrel_book::{
     BookConfiguration, EventKind, Operation, OperationResult, RejectReason, Request as BookRequest,
 };
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::{ClientId, Epoch, Position, RulesVersion, SessionId};
 use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas};
 use kestrel_protocol::request::{Action, Request};

@@ -1,13 +1,13 @@
 //! Plain rules for the shares of work: which requests are throttled or refused.
 
 use foldhash::HashMap;
-use kestrel_protocol::batch::Batch;
-use kestrel_protocol::engine::REFUSAL_DELAY_US;
-use kestrel_protocol::engine::work::{
+use kestrel_engine::work::{
     CLIENT_DEBT_BURST_US, CLIENT_US_PER_WORK_UNIT, CONTENTION_DURATION_US, FIRM_DEBT_BURST_US,
     FIRM_DEBT_MAX_US, LONE_BATCH_WORK_UNITS, STALL_CHARGE_MIN_US, STALL_WINDOW_US,
     V2_STALL_US_PER_WORK_UNIT,
 };
+use kestrel_protocol::admin::REFUSAL_DELAY_US;
+use kestrel_protocol::batch::Batch;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::state_machine::{Context, FREE_WORK_UNITS, STALL_WORK_UNITS, WorkClass};
 

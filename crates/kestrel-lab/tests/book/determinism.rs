@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_engine::{Engine, RequestOutcome};
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::cluster::Limits;
-use kestrel_protocol::engine::{Engine, RequestOutcome};
 use kestrel_protocol::state_machine::NoEvents;
 
 use super::histories::{BatchGenerator, create_cluster, write_snapshot};

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kestrel_engine::{Engine, RequestOutcome};
 use kestrel_lab::simulator::create_client_key;
+use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::crypto::{Ed25519Verifier, Signature, Signer};
-use kestrel_protocol::engine::{AdminOperation, Engine, QuorumChange, RequestOutcome};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{Epoch, RequestNumber, View};
 use kestrel_protocol::quota::Resource;

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use kestrel_engine::{Engine, ExecutionPipeline, RegularBatches, RequestOutcome};
 use kestrel_lab::engine_bench::{self, BatchSource};
 use kestrel_lab::workload::Workload;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Limits};
-use kestrel_protocol::engine::{Engine, ExecutionPipeline, RegularBatches, RequestOutcome};
 use kestrel_protocol::request::Outcome;
 use kestrel_protocol::state_machine::NoEvents;
 

@@ -2,9 +2,9 @@
 
 use std::process::Command;
 
+use kestrel_engine::Engine;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::cluster::Limits;
-use kestrel_protocol::engine::Engine;
 use kestrel_protocol::envelope::Envelope;
 
 use super::histories::{create_cluster, write_snapshot};

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use kestrel_lab::simulator::{
     CheckResult, Configuration, Counter, Endpoint, Payload, Verdict, World, create_replica_key,
 };
+use kestrel_node::node::RejectionKind;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun};
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp, View};
 use kestrel_protocol::message::consensus::{LocalCommit, Vote};
 use kestrel_protocol::message::peer::{History, PeerMessage};
-use kestrel_protocol::node::RejectionKind;
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
 
 const REPLICA_COUNT: usize = 4;

@@ -1,7 +1,7 @@
 //! A replica that cannot vote names the cause.
 
 use kestrel_lab::simulator::{Counter, Crash, World};
-use kestrel_protocol::effect::Suspicion;
+use kestrel_node::effect::Suspicion;
 use kestrel_protocol::status::{Impairment, ReplicaState};
 
 use crate::support::*;

@@ -7,10 +7,10 @@ use kestrel_lab::simulator::{
     CheckResult, Configuration, Counter, Endpoint, MessageKind, Packet, Payload, World,
     create_client_key,
 };
+use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_protocol::batch::{BatchContent, BatchKind};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::engine::{AdminOperation, QuorumChange};
 use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp, View};
 use kestrel_protocol::message::client::ToReplica;

@@ -11,13 +11,13 @@ use kestrel_lab::simulator::{
 };
 use kestrel_protocol::client::Path;
 
+use kestrel_node::node::RejectionKind;
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::crypto::{Digest, Mac};
 use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::message::consensus::Vote;
 use kestrel_protocol::message::peer::{History, PeerMessage};
-use kestrel_protocol::node::RejectionKind;
 
 use crate::support::*;
 

@@ -1,11 +1,11 @@
 //! A client that lies. It must not disturb another client or make a correct primary look faulty.
 
 use kestrel_lab::simulator::{ClientMisbehaviour, Counter, World};
+use kestrel_node::node::RejectionKind;
 use kestrel_protocol::crypto::{
     Digest, Ed25519Verifier, PublicKey, SecretKey, Signature, SignatureCheck, Signer, Verifier,
 };
 use kestrel_protocol::ids::ClientId;
-use kestrel_protocol::node::RejectionKind;
 
 use crate::support::*;
 

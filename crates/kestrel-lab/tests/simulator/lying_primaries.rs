@@ -6,9 +6,9 @@ use kestrel_lab::liars::Misbehaviour;
 use kestrel_lab::simulator::{
     Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };
+use kestrel_node::effect::Suspicion;
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::codec;
-use kestrel_protocol::effect::Suspicion;
 use kestrel_protocol::ids::{ReplicaId, RulesVersion};
 use kestrel_protocol::message::peer::PeerMessage;
 

@@ -8,6 +8,7 @@ use kestrel_lab::simulator::{
     CheckResult, Configuration, Counter, Coverage, Crash, Endpoint, Packet, Payload, Verdict,
     World, create_replica_key, run_seed,
 };
+use kestrel_node::node::RejectionKind;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::checkpoint::CheckpointVote;
 use kestrel_protocol::cluster::Cluster;
@@ -15,7 +16,6 @@ use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::consensus::{LocalCommit, Statement};
 use kestrel_protocol::message::peer::{PeerMessage, Progress, StartupAnswer};
-use kestrel_protocol::node::RejectionKind;
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
 use kestrel_protocol::status::ReplicaState;
 

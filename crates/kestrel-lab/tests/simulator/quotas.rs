@@ -8,14 +8,14 @@ use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
 use kestrel_lab::simulator::{
     CheckResult, Counter, Endpoint, MessageKind, Packet, Payload, Verdict, Violation, World,
 };
+use kestrel_node::effect::Suspicion;
+use kestrel_node::node::RejectionKind;
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
-use kestrel_protocol::effect::Suspicion;
-use kestrel_protocol::engine::AdminOperation;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::RejectionKind;
 use kestrel_protocol::request::Action;
 
 use crate::raw_client::*;

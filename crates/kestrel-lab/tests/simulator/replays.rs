@@ -10,10 +10,10 @@ use kestrel_lab::simulator::check::history::FinalOutcome;
 use kestrel_lab::simulator::{
     CheckResult, Counter, Endpoint, MessageKind, Packet, Payload, Verdict, Violation, World,
 };
+use kestrel_node::effect::Suspicion;
 use kestrel_protocol::batch::{BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
-use kestrel_protocol::effect::Suspicion;
 use kestrel_protocol::envelope::{ENVELOPE_BYTES_MAX, Envelope};
 use kestrel_protocol::ids::{SessionId, Timestamp, View};
 use kestrel_protocol::message::peer::PeerMessage;

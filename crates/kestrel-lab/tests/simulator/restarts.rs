@@ -1,8 +1,8 @@
 //! Restarts in and around view changes.
 
 use kestrel_lab::simulator::{Counter, Crash, Endpoint, MessageKind, Payload, Verdict};
+use kestrel_node::effect::Suspicion;
 use kestrel_protocol::client::Path;
-use kestrel_protocol::effect::Suspicion;
 use kestrel_protocol::ids::View;
 use kestrel_protocol::message::consensus::{LocalCommit, Statement, ViewChange, Vote};
 use kestrel_protocol::message::peer::PeerMessage;

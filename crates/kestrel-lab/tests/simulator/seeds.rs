@@ -4,8 +4,8 @@ use clap::ValueEnum;
 use kestrel_lab::liars::Misbehaviour;
 use kestrel_lab::simulator::command::choose_replica_count;
 use kestrel_lab::simulator::{ClientMisbehaviour, Counter, Coverage, Fault, RunReport, run_seed};
-use kestrel_protocol::effect::Suspicion;
-use kestrel_protocol::node::RejectionKind;
+use kestrel_node::effect::Suspicion;
+use kestrel_node::node::RejectionKind;
 use kestrel_protocol::status::Impairment;
 
 const SEED_COUNT: u64 = 400;

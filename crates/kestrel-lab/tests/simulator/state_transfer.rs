@@ -7,8 +7,8 @@ use kestrel_lab::liars::Misbehaviour;
 use kestrel_lab::simulator::{
     Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };
+use kestrel_node::node::RejectionKind;
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::node::RejectionKind;
 
 use crate::support::*;
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kestrel_lab::simulator::{
     CheckResult, Endpoint, MessageKind, Packet, Payload, Verdict, Violation, World,
 };
+use kestrel_node::node::selection::select_start_base;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::ids::{ReplicaId, View};
 use kestrel_protocol::message::client::ToReplica;
@@ -13,7 +14,6 @@ use kestrel_protocol::message::consensus::{
     Certificate, Order, Report, Statement, ViewChange, Vote,
 };
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
-use kestrel_protocol::node::selection::select_start_base;
 use kestrel_protocol::signed::Signed;
 
 use crate::support::*;

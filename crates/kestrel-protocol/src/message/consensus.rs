@@ -172,6 +172,18 @@ pub struct Report {
     pub batch_digests: Vec<Digest>,
 }
 
+impl Report {
+    /// Iterates over the histories that the report contains, from its certificate's to its longest.
+    pub fn iter_points(&self) -> impl Iterator<Item = HistoryPoint> + '_ {
+        let certified = self.certificate.body.0.point;
+        let voted = self.batch_digests.iter().scan(certified, |point, digest| {
+            *point = point.extend(digest);
+            Some(*point)
+        });
+        std::iter::once(certified).chain(voted)
+    }
+}
+
 /// A replica's report for the primary of `view` (rule V2).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewChange {

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::*;
+use crate::admin::{ClientProfile, ClientStatus};
 use crate::batch::{Batch, BatchContent, HistoryPoint};
 use crate::codec;
 use crate::crypto::{MacKey, PublicKey, Signature};
 use crate::directory::{ClientDirectory, ClientEntry};
-use crate::engine::{ClientProfile, ClientStatus};
 use crate::envelope::EnvelopeHeader;
 use crate::ids::Sequence;
 use crate::message::peer::{PeerMessage, Proposal, ProposalAnnotations};

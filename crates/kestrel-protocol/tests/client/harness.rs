@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_engine::{ClientReply, Engine};
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::client::{
     Acknowledgement, Client, ClientEnvironment, ClientOptions, Command, Event, Path, Receipt,
@@ -12,7 +13,6 @@ use kestrel_protocol::client::{
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::crypto::{Ed25519Verifier, SecretKey, Signer};
-use kestrel_protocol::engine::{ClientReply, Engine};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{
     ClientId, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,

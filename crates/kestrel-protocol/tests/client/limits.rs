@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use kestrel_protocol::admin::REFUSAL_DELAY_US;
 use kestrel_protocol::client::{Acknowledgement, Command, RequestOptions, Tuning};
 use kestrel_protocol::cluster::Limits;
-use kestrel_protocol::engine::REFUSAL_DELAY_US;
 use kestrel_protocol::ids::SessionId;
 
 use crate::harness::{CANCELLATION, Harness, MILLISECOND};

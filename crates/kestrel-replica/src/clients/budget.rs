@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_protocol::account::{FirmAccount, KeyUsage};
+use kestrel_node::account::{FirmAccount, KeyUsage};
 use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::token_bucket::compute_byte_cost;

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use kestrel_protocol::admission::Admission;
+use kestrel_node::admission::Admission;
+use kestrel_protocol::admin::ClientStatus;
 use kestrel_protocol::crypto::{MacKey, PublicKey};
 use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
-use kestrel_protocol::engine::ClientStatus;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{Attach, AttachError, ReplyHeader, RouteId};

@@ -3,8 +3,8 @@
 use std::mem;
 use std::time::{Duration, Instant};
 
+use kestrel_node::effect::ClientMessages;
 use kestrel_protocol::codec;
-use kestrel_protocol::effect::ClientMessages;
 use kestrel_protocol::ids::{ClientId, View};
 use kestrel_protocol::message::client::{FromReplica, ReplyHeader, ToClient};
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
+use kestrel_node::effect::ClientMessages;
 use kestrel_protocol::directory::ClientDirectory;
-use kestrel_protocol::effect::ClientMessages;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::View;
 use kestrel_protocol::message::client::ToClient;

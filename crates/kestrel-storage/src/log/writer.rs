@@ -1,7 +1,7 @@
 //! The replica's log: groups of [`Record`]s, in segments that each begin with the whole durable state.
 
+use kestrel_node::effect::DurableLog;
 use kestrel_protocol::codec;
-use kestrel_protocol::effect::DurableLog;
 use kestrel_protocol::ids::{Sequence, WritePosition};
 use kestrel_protocol::record::{DurableState, Record};
 

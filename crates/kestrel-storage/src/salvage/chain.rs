@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
+use kestrel_engine::Engine;
 use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchKind, HistoryPoint};
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::engine::Engine;
 use kestrel_protocol::envelope::ENVELOPE_BYTES_MAX;
 use kestrel_protocol::ids::{RulesVersion, Timestamp, View};
 use kestrel_protocol::message::consensus::{Certificate, Report};

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::SimulatedKey;
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::membership::{ConfigurationProof, Membership};
 use kestrel_protocol::signed::{Quorum, Signed};

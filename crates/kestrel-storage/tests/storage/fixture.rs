@@ -3,15 +3,15 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use kestrel_engine::Engine;
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::{SimulatedKey, SimulatedVerifier};
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun, HistoryPoint};
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::effect::LedgerTask;
-use kestrel_protocol::engine::Engine;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
     ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use kestrel_engine::Engine;
 use kestrel_lab::simulator::disk::{DiskFailure, SimulatedDisk};
-use kestrel_protocol::effect::LedgerTask;
-use kestrel_protocol::engine::Engine;
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::state_machine::Mode;

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_lab::simulator::signature::SimulatedKey;
+use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::effect::LedgerTask;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::consensus::{Equivocation, Order};
 use kestrel_protocol::message::peer::PeerMessage;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
-use kestrel_protocol::effect::LedgerTask;
+use kestrel_node::effect::LedgerTask;
 
 use crate::fixture::{Node, check_final_runs, create_run, get_point};
 use crate::peers::{LAST_SEQUENCE, create_source};

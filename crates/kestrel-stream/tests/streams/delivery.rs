@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use kestrel_protocol::admin::{ClientProfile, ClientStatus};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{MacKey, PublicKey};
 use kestrel_protocol::directory::ClientEntry;
-use kestrel_protocol::engine::{ClientProfile, ClientStatus};
 use kestrel_protocol::ids::{ClientId, ReplicaId, Timestamp};
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{

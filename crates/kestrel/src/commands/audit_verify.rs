@@ -9,9 +9,9 @@ use kestrel_audit::{
 };
 use kestrel_book::Request;
 use kestrel_config::{ClusterConfig, ClusterDirectory};
+use kestrel_protocol::admin::{AdminOperation, AdminResult};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::{AdminOperation, AdminResult};
 use kestrel_protocol::ids::RulesVersion;
 
 use super::audit_resources::{ResourceArguments, measure_files, update_progress};

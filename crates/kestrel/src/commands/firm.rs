@@ -12,8 +12,8 @@ use std::path::PathBuf;
 use anyhow::{anyhow, bail};
 use kestrel_book::{ClientLimits, MarketOperation, Operation, OperationResult, Quantity};
 use kestrel_client::RequestOptions;
+use kestrel_protocol::admin::{AdminOperation, AdminResult, CLOSED_SESSIONS_MAX};
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::{AdminOperation, AdminResult, CLOSED_SESSIONS_MAX};
 use kestrel_protocol::ids::{ClientId, SessionId};
 
 use self::approvals::ChangeArguments;

@@ -7,10 +7,11 @@ use std::time::SystemTime;
 
 use kestrel_book::Book;
 use kestrel_client::Acknowledgement;
+use kestrel_engine::{Engine, RequestOutcome};
+use kestrel_protocol::admin::{AdminOperation, AdminResult};
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signature;
-use kestrel_protocol::engine::{AdminOperation, AdminResult, Engine, RequestOutcome};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
 use kestrel_protocol::record::Record;

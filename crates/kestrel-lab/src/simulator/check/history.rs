@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_book::{Book, BookConfiguration};
+use kestrel_engine::{Applied, Engine, RequestOutcome};
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::client::Path;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::engine::{Applied, Engine, RequestOutcome};
 use kestrel_protocol::ids::{ClientId, Epoch, Position, RequestNumber, SessionId, Timestamp};
 use kestrel_protocol::request::Outcome;
 use kestrel_protocol::state_machine::{Authority, Mode, NoEvents};

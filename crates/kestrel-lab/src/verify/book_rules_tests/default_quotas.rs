@@ -1,8 +1,8 @@
 //! The quotas that a cluster without any gets when it is upgraded.
 
 use kestrel_book::RejectReason;
+use kestrel_protocol::admin::QuorumChange;
 use kestrel_protocol::crypto::{Ed25519Verifier, Signer};
-use kestrel_protocol::engine::QuorumChange;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::quota::{Quotas, UNLIMITED};
 

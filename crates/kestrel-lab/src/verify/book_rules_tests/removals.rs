@@ -4,7 +4,7 @@ use kestrel_book::{
     ExtendedOperation, MarketOperation, REACHABLE_SCAN_ORDERS_MAX, RejectReason,
     SMALL_REMOVAL_ORDERS_MAX, compute_removal_budget,
 };
-use kestrel_protocol::engine::QuorumChange;
+use kestrel_protocol::admin::QuorumChange;
 use kestrel_protocol::ids::ReplicaId;
 
 use super::*;

@@ -1,6 +1,6 @@
 //! A firm's share of large sweeps.
 
-use kestrel_protocol::engine::work::{STALL_CHARGE_MIN_US, STALL_WINDOW_US};
+use kestrel_engine::work::{STALL_CHARGE_MIN_US, STALL_WINDOW_US};
 
 use super::*;
 

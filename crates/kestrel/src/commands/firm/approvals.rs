@@ -10,11 +10,11 @@ use kestrel_book::{
     ExtendedOperation, MarketOperation, Operation, OperationResult, RejectReason, Request, Symbol,
 };
 use kestrel_config::format_public_key;
-use kestrel_protocol::codec;
-use kestrel_protocol::crypto::Digest;
-use kestrel_protocol::engine::{
+use kestrel_protocol::admin::{
     AdminError, AdminOperation, AdminResult, QuorumChange, SignatureEvidence,
 };
+use kestrel_protocol::codec;
+use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::quota::{Quotas, Resource};
 

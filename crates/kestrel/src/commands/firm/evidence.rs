@@ -1,9 +1,9 @@
 //! Finds a client's invalid signature in the final history of the firm's own replica.
 
 use anyhow::{Context, ensure};
+use kestrel_protocol::admin::SignatureEvidence;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::PublicKey;
-use kestrel_protocol::engine::SignatureEvidence;
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::firm_keys::ConfigurationTracker;
 use kestrel_protocol::ids::{ClientId, Sequence};

@@ -7,7 +7,7 @@ use kestrel_book::{
     ClientInfo, KillSwitch, MarketOperation, OperationResult, OrderLister, PAGE_STARTS_MAX,
     SessionInfo,
 };
-use kestrel_protocol::engine::{AdminOperation, AdminResult, ClientStatus, ListedClient};
+use kestrel_protocol::admin::{AdminOperation, AdminResult, ClientStatus, ListedClient};
 use kestrel_protocol::ids::{ClientId, Epoch, RequestNumber, SessionId};
 use serde::Serialize;
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail, ensure};
 use kestrel_config::{ClusterConfig, FirmAddresses};
+use kestrel_protocol::admin::{AdminOperation, AdminResult, LimitChanges, QuorumChange};
 use kestrel_protocol::cluster::Member;
-use kestrel_protocol::engine::{AdminOperation, AdminResult, LimitChanges, QuorumChange};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::membership::Seat;
 use kestrel_protocol::status::ReplicaState;

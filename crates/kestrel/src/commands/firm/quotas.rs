@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Context, bail};
-use kestrel_protocol::engine::{AdminOperation, AdminResult};
+use kestrel_protocol::admin::{AdminOperation, AdminResult};
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::quota::{Resource, UNLIMITED};
 use serde_json::json;

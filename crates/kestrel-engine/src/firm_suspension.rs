@@ -1,0 +1,81 @@
+//! Suspending a firm without its consent, and canceling the orders of its clients.
+
+use super::clients::ClientIndex;
+use super::execution::Executor;
+use super::{AdminError, AdminResult};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
+use kestrel_protocol::state_machine::{EventSink, StateMachine};
+
+impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+    /// Iterates over the clients of `firm` other than its own key, in order of registration.
+    fn iter_firm_clients(&self, firm: ReplicaId) -> impl Iterator<Item = ClientIndex> {
+        let clients = &self.state.clients;
+        let indexes = (0..clients.get_count() as u32).map(ClientIndex);
+        indexes.filter(move |index| {
+            let registration = &clients[*index].registration;
+            registration.firm == firm && !registration.is_firm_key()
+        })
+    }
+
+    /// Returns whether a quorum has suspended the key of `firm`. A key that only waits for its configuration is not.
+    fn is_firm_suspended(&self, firm: ReplicaId) -> bool {
+        let index = self.state.clients.find_index(ClientId::from_firm(firm));
+        index.is_some_and(|index| self.state.clients[index].state.is_suspended)
+            && self.state.configuration.joining_firm != Some(firm)
+    }
+
+    /// Returns whether the suspension of `firm` is in effect, or why it cannot be applied.
+    pub(super) fn check_firm_suspension(&self, firm: ReplicaId) -> Result<bool, AdminError> {
+        let configuration = &self.state.configuration;
+        if firm.to_index() >= configuration.firms.len() {
+            return Err(AdminError::UnknownFirm);
+        }
+        if configuration.joining_firm == Some(firm) {
+            return Err(AdminError::ConfigurationPending(configuration.number));
+        }
+
+        let unrevoked_count = self.state.clients.get_firm_usage(firm).clients;
+        Ok(self.is_firm_suspended(firm) && unrevoked_count == 0)
+    }
+
+    pub(super) fn suspend_firm(&mut self, firm: ReplicaId) {
+        let index = self.get_firm_index(firm);
+        self.update_client(index, |state| state.is_suspended = true);
+        self.publish_client(index);
+        self.state.approvals.remove_firm(firm, self.undo);
+
+        for client in Vec::from_iter(self.iter_firm_clients(firm)) {
+            self.revoke_key(client);
+            if self.state.configuration.rules_version >= RulesVersion::V3 {
+                let id = self.state.clients[client].registration.id;
+                self.state.state_machine.cancel_all_orders(firm, id);
+            }
+        }
+    }
+
+    pub(super) fn list_suspended_clients(
+        &self,
+        firm: ReplicaId,
+        start: ClientId,
+    ) -> Result<AdminResult, AdminError> {
+        if self.is_firm_suspended(firm) {
+            Ok(self.state.list_clients(firm, start))
+        } else {
+            Err(AdminError::FirmNotSuspended)
+        }
+    }
+
+    /// Returns `client` if any firm may execute `operation` for it.
+    pub(super) fn find_suspended_client(
+        &self,
+        client: ClientId,
+        operation: &[u8],
+    ) -> Option<ClientIndex> {
+        let index = self.state.clients.find_index(client)?;
+        let registration = &self.state.clients[index].registration;
+        let is_allowed = registration.is_revoked
+            && self.is_firm_suspended(registration.firm)
+            && S::is_client_cancellation(operation);
+        is_allowed.then_some(index)
+    }
+}

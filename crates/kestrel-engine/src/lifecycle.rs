@@ -1,0 +1,152 @@
+//! Opens and closes sessions.
+//!
+//! The epoch that an `Open` must exceed never decreases for one session id: it is the session's own while the session
+//! exists, and otherwise the highest of the client's closed sessions. A replayed request of a closed session therefore
+//! matches no later session, although nothing is kept per closed session.
+
+use std::ops::RangeInclusive;
+
+use super::clients::ClientIndex;
+use super::execution::Executor;
+use super::sessions::{Session, SessionIndex};
+use super::undo::Change;
+use kestrel_protocol::admin::{CLOSED_SESSIONS_MAX, ClientStatus};
+use kestrel_protocol::ids::{Epoch, RequestNumber, SessionId};
+use kestrel_protocol::request::{Request, SessionError};
+use kestrel_protocol::state_machine::{EventSink, StateMachine};
+
+impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+    #[inline(always)]
+    pub(super) fn check_client_is_active(&self, client: ClientIndex) -> Result<(), SessionError> {
+        match self.state.clients[client].get_status() {
+            ClientStatus::Active => Ok(()),
+            ClientStatus::Revoked => Err(SessionError::Revoked),
+            ClientStatus::Suspended => Err(SessionError::Suspended),
+        }
+    }
+
+    pub(super) fn open_session(
+        &mut self,
+        client: ClientIndex,
+        existing: Option<SessionIndex>,
+        request: &Request<'_>,
+        nonce: u64,
+    ) -> Result<SessionIndex, SessionError> {
+        self.check_client_is_active(client)?;
+        let Some(index) = existing else {
+            return self.create_session(client, request, nonce);
+        };
+
+        let session = &self.state.sessions[index];
+        if session.epoch.0.checked_add(1) == Some(request.epoch.0) {
+            self.advance_epoch(index, nonce);
+        } else if (session.epoch, session.nonce) != (request.epoch, nonce) {
+            return Err(SessionError::WrongEpoch {
+                current: session.epoch,
+            });
+        }
+        Ok(index)
+    }
+
+    fn create_session(
+        &mut self,
+        client: ClientIndex,
+        request: &Request<'_>,
+        nonce: u64,
+    ) -> Result<SessionIndex, SessionError> {
+        let client_state = &self.state.clients[client].state;
+        let current = client_state.closed_epoch;
+        if current.0.checked_add(1) != Some(request.epoch.0) {
+            return Err(SessionError::WrongEpoch { current });
+        }
+        self.state.check_session_capacity(client, request.session)?;
+
+        let session = Session::new(
+            client,
+            request.session,
+            request.epoch,
+            nonce,
+            client_state.closed_number,
+        );
+        self.undo.record_change(Change::SessionCreated);
+        Ok(self.state.push_session(session))
+    }
+
+    /// The epoch of the session must be below `u32::MAX`.
+    fn advance_epoch(&mut self, index: SessionIndex, nonce: u64) {
+        let session = &mut self.state.sessions[index];
+        self.undo.record_change(Change::SessionReopened {
+            session: index,
+            previous_nonce: session.nonce,
+        });
+        session.epoch.0 += 1;
+        session.nonce = nonce;
+    }
+
+    /// Shuts out every request that `client` has signed for its existing sessions. Their cached outcomes stay.
+    pub(super) fn advance_all_epochs(&mut self, client: ClientIndex) {
+        for id in self.state.clients[client].session_ids.clone() {
+            let index = self.state.sessions.get_index(client, id);
+            let Session { epoch, nonce, .. } = self.state.sessions[index];
+            if epoch.0 < u32::MAX {
+                self.advance_epoch(index, nonce);
+            }
+        }
+    }
+
+    /// Returns the refusal of a request in `epoch` whose session does not exist.
+    #[cold]
+    pub(super) fn explain_missing_session(
+        &self,
+        client: ClientIndex,
+        epoch: Epoch,
+    ) -> SessionError {
+        let client = &self.state.clients[client];
+        let current = client.state.closed_epoch;
+        if !(Epoch(1)..=current).contains(&epoch) {
+            SessionError::WrongEpoch { current }
+        } else if client.registration.is_revoked {
+            SessionError::Revoked
+        } else {
+            SessionError::Closed
+        }
+    }
+
+    /// Removes the session with its cached outcomes. It changes the index of another session.
+    pub(super) fn close_session(&mut self, index: SessionIndex) {
+        let session = &self.state.sessions[index];
+        let Session { client, epoch, .. } = *session;
+        let last_number = RequestNumber(session.get_next_number().0 - 1);
+        self.acknowledge_outcomes(client, index, last_number);
+        self.update_client(client, |state| {
+            state.closed_epoch = state.closed_epoch.max(epoch);
+            state.closed_number = state.closed_number.max(last_number);
+        });
+
+        self.state.sessions.swap_with_last(index);
+        let session = Box::new(self.state.pop_session());
+        self.undo
+            .record_change(Change::SessionClosed(index, session));
+    }
+
+    /// Closes up to [`CLOSED_SESSIONS_MAX`] sessions of `client` with the lowest of `ids`, and returns their number.
+    pub(super) fn close_sessions(
+        &mut self,
+        client: ClientIndex,
+        ids: RangeInclusive<SessionId>,
+    ) -> u32 {
+        let existing_ids = self.state.clients[client]
+            .session_ids
+            .range(ids.start()..)
+            .copied();
+        let closed_ids = Vec::from_iter(
+            existing_ids
+                .take_while(|id| id <= ids.end())
+                .take(CLOSED_SESSIONS_MAX),
+        );
+        for id in &closed_ids {
+            self.close_session(self.state.sessions.get_index(client, *id));
+        }
+        closed_ids.len() as u32
+    }
+}

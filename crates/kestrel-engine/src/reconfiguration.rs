@@ -1,0 +1,133 @@
+//! Changes of members and of limits, each of which begins a new configuration (rule M1).
+
+use super::configuration::Configuration;
+use super::execution::Executor;
+use super::undo::Change;
+use super::{AdminError, LimitChanges, QuorumChange};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, View};
+use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, Seat};
+use kestrel_protocol::state_machine::{EventSink, StateMachine};
+
+impl Configuration {
+    /// Allows one change at a time, so that the members of a started configuration differ from the next in one seat.
+    fn check_changeable(&self) -> Result<(), AdminError> {
+        if self.started_number < self.number {
+            Err(AdminError::ConfigurationPending(self.number))
+        } else if self.number == CONFIGURATION_NUMBER_MAX {
+            Err(AdminError::TooManyConfigurations)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns whether `firm` already has `seat`, or why it cannot get it.
+    pub(super) fn check_seat(&self, firm: ReplicaId, seat: &Seat) -> Result<bool, AdminError> {
+        let current = self.firms.get(firm.to_index());
+        if current.ok_or(AdminError::UnknownFirm)?.seat == *seat {
+            return Ok(true);
+        }
+        self.check_changeable()?;
+
+        let keys = [seat.member.replica_key, seat.member.firm_key];
+        if keys.iter().any(|key| key.has_small_order()) {
+            return Err(AdminError::WeakKey);
+        }
+        for (other, entry) in (0..).map(ReplicaId).zip(&self.firms) {
+            let member = &entry.seat.member;
+            if other != firm
+                && (keys.contains(&member.replica_key) || keys.contains(&member.firm_key))
+            {
+                return Err(AdminError::KeyInUse(other));
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether `changes` are in effect, or why they cannot be applied.
+    pub(super) fn check_limit_changes(&self, changes: &LimitChanges) -> Result<bool, AdminError> {
+        if changes.apply_to(&self.limits)? == self.limits {
+            return Ok(true);
+        }
+        self.check_changeable().map(|()| false)
+    }
+}
+
+impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+    /// Gives `firm` a checked `seat`. Replicas authenticate by their final state, so the previous firm key can still
+    /// get an envelope ordered. The firm's requests are therefore refused until the new configuration has started.
+    pub(super) fn replace_seat(&mut self, firm: ReplicaId, seat: Seat) {
+        let previous = self.state.configuration.firms[firm.to_index()].seat;
+        let has_new_firm_key = previous.member.firm_key != seat.member.firm_key;
+        self.update_configuration(|configuration| {
+            configuration.number += 1;
+            configuration.firms[firm.to_index()].seat = seat;
+            configuration.joining_firm = has_new_firm_key.then_some(firm);
+        });
+        if !has_new_firm_key {
+            return;
+        }
+
+        let index = self.get_firm_index(firm);
+        self.state.clients[index].registration.key = seat.member.firm_key;
+        let previous_key = Box::new(previous.member.firm_key);
+        self.undo
+            .record_change(Change::ClientKeyReplaced(index, previous_key));
+        self.update_client(index, |state| state.is_suspended = true);
+        self.state.approvals.remove_firm(firm, self.undo);
+        self.publish_client(index);
+    }
+
+    pub(super) fn change_limits(&mut self, changes: &LimitChanges) -> Result<(), AdminError> {
+        let limits = changes.apply_to(&self.state.configuration.limits)?;
+        self.update_configuration(|configuration| {
+            configuration.number += 1;
+            configuration.limits = limits;
+        });
+        Ok(())
+    }
+
+    /// Handles the empty batch that starts `view`. Returns whether it starts a configuration.
+    #[cold]
+    pub(super) fn start_view(&mut self, view: View) -> bool {
+        let configuration = &self.state.configuration;
+        if configuration.started_number == configuration.number
+            || view.get_configuration_number() < configuration.number
+        {
+            return false;
+        }
+
+        if let Some(firm) = configuration.joining_firm {
+            let index = self.get_firm_index(firm);
+            while self.close_sessions(index, SessionId(0)..=SessionId(u32::MAX)) > 0 {}
+            self.update_client(index, |state| state.is_suspended = false);
+            if self.state.configuration.rules_version >= RulesVersion::V3 {
+                self.discard_signature_evidence(firm);
+            }
+            self.publish_client(index);
+        }
+        self.update_configuration(|configuration| {
+            configuration.started_number = configuration.number;
+            configuration.joining_firm = None;
+        });
+        true
+    }
+
+    /// Keeps the envelopes of `firm`'s previous key, and the approvals that rest on them, from suspending its new key.
+    fn discard_signature_evidence(&mut self, firm: ReplicaId) {
+        let sequence = self.state.counters.point.sequence;
+        self.update_client(self.get_firm_index(firm), |state| {
+            state.reinstated_sequence = sequence
+        });
+        let suspension = QuorumChange::Suspend(ClientId::from_firm(firm)).compute_digest();
+        for approver in self.cluster.iter_replicas() {
+            self.state
+                .approvals
+                .remove_approval(approver, suspension, self.undo);
+        }
+    }
+
+    pub(super) fn get_firm_index(&self, firm: ReplicaId) -> super::ClientIndex {
+        let index = self.state.clients.find_index(ClientId::from_firm(firm));
+        index.expect("the genesis registers each firm's key")
+    }
+}

@@ -1,0 +1,280 @@
+//! Commit proofs (rule O5), and moving the engine onto certified, final or transferred histories.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::chain::BatchResult;
+use super::collector::remove_through;
+use super::{Consensus, Notice};
+use crate::batch_tree::PathError;
+use crate::effect::{Effect, Event, LedgerTask, Suspicion};
+use crate::executor::ExecutionResult;
+use crate::node::Rejection;
+use crate::node::outbox::Outbox;
+use crate::quorum_check::QuorumCheck;
+use kestrel_protocol::batch::Batch;
+use kestrel_protocol::checkpoint::StableCheckpoint;
+use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::message::consensus::{CommitProof, LocalCommit, Stored};
+use kestrel_protocol::message::peer::Progress;
+use kestrel_protocol::record::Record;
+use kestrel_protocol::signed::Signed;
+
+/// No request waits for a commit proof, and each covers its whole prefix. So at most one is verified per this interval.
+const PROOF_INTERVAL_MIN: Duration = Duration::from_millis(2);
+
+impl Consensus {
+    /// Counts a local commit whose signer the link has authenticated.
+    pub fn handle_local_commit(
+        &mut self,
+        local_commit: Signed<LocalCommit>,
+    ) -> Result<(), Rejection> {
+        let statement = local_commit.body.0;
+        self.check_view(statement.view)?;
+        self.current.local_commits.insert(
+            &self.identity.cluster,
+            statement.point.sequence,
+            local_commit,
+        );
+        Ok(())
+    }
+
+    /// Verifies and applies a peer's proofs, other than that of its checkpoint.
+    pub fn handle_progress(
+        &mut self,
+        progress: Progress,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        if let Some(certificate) = progress.timeout_certificate {
+            self.handle_timeout_certificate(certificate, outbox)?;
+        }
+        if let Some(certificate) = progress.certificate {
+            self.handle_certificate(certificate)?;
+        }
+
+        if let Some(proof) = progress.commit_proof
+            && proof.body.0.point.sequence > self.get_proven_sequence()
+        {
+            if !self.is_commit_proof_valid(&proof) {
+                return Err(Rejection::InvalidSignature);
+            }
+            self.pending_proof = Some(proof);
+        }
+        Ok(())
+    }
+
+    /// Verifies the proof of a history that is longer than the final one (rule M5).
+    pub(super) fn is_commit_proof_valid(&self, proof: &CommitProof) -> bool {
+        !self.is_proof_superseded(proof, proof.body.0.view.get_configuration_number())
+            && proof.is_valid(&self.identity.cluster)
+    }
+
+    /// Returns the highest sequence that this replica knows to be final, whether or not it holds the batches.
+    pub fn get_proven_sequence(&self) -> Sequence {
+        let pending_sequence = self
+            .pending_proof
+            .as_ref()
+            .map(|proof| proof.body.0.point.sequence);
+        pending_sequence
+            .unwrap_or_default()
+            .max(self.get_final_sequence())
+    }
+
+    /// Returns when the next commit proof may be assembled, if a quorum of local commits waits for that time.
+    pub fn get_proof_deadline(&self, now: Duration) -> Option<Duration> {
+        self.current.local_commits.get_highest_candidate()?;
+        Some(self.current.next_proof_at).filter(|deadline| *deadline > now)
+    }
+
+    /// Finalizes the highest proven history that is held. Returns whether the final sequence advanced.
+    pub(super) fn advance_finality(&mut self, outbox: &mut Outbox) -> bool {
+        let previous_sequence = self.get_final_sequence();
+        let is_usable =
+            |local_commit: &LocalCommit| self.chain.tree.contains(&local_commit.0.point);
+        let local_commits = &mut self.current.local_commits;
+        if outbox.now.monotonic >= self.current.next_proof_at
+            && let Some(quorum) = local_commits.begin_verification(
+                &self.identity.cluster,
+                self.identity.id,
+                is_usable,
+            )
+        {
+            self.current.next_proof_at = outbox.now.monotonic + PROOF_INTERVAL_MIN;
+            outbox
+                .effects
+                .push(Effect::VerifyQuorum(QuorumCheck::LocalCommits(quorum)));
+        }
+        let assembled = local_commits.take_verified();
+
+        for proof in [self.pending_proof.take(), assembled].into_iter().flatten() {
+            if let Some(unusable) = self.finalize_history(proof, outbox) {
+                self.pending_proof = Some(unusable);
+            }
+        }
+        self.get_final_sequence() > previous_sequence
+    }
+
+    /// Makes the history of a verified proof final. Returns the proof if batches are missing.
+    pub(super) fn finalize_history(
+        &mut self,
+        proof: CommitProof,
+        outbox: &mut Outbox,
+    ) -> Option<CommitProof> {
+        let statement = proof.body.0;
+        if statement.point.sequence <= self.get_final_sequence() {
+            return None;
+        }
+        let path = match self.chain.find_path(statement.point) {
+            Ok(path) => path,
+            Err(PathError::Missing(_)) => return Some(proof),
+            Err(PathError::Conflicting) => {
+                self.report_divergence(statement.point.sequence, outbox);
+                return None;
+            }
+        };
+
+        self.issue_path(&path, outbox);
+        self.log.append(Record::Committed(proof.clone()), outbox);
+        let run = self.chain.finalize(path, proof);
+        self.settle_batches(outbox);
+        self.discard_final_messages();
+
+        outbox.submit_ledger_task(LedgerTask::Finalize(run));
+        self.notices.push_back(Notice::Finalized(statement.view));
+        None
+    }
+
+    /// Rule O10: applies the history that the latest `notices` of all replicas cover, if they are of the current view.
+    pub fn apply_unanimous(
+        &mut self,
+        notices: impl Iterator<Item = Option<Stored>>,
+        outbox: &mut Outbox,
+    ) {
+        let get_sequence = |notice: Option<Stored>| {
+            let notice = notice.filter(|notice| {
+                notice.view == self.get_view() && self.chain.is_issued(&notice.point)
+            });
+            notice.map_or(Sequence(0), |notice| notice.point.sequence)
+        };
+        let sequence = notices.map(get_sequence).min().unwrap_or_default();
+        self.chain.apply_unanimous(sequence, outbox);
+    }
+
+    /// Publishes the clients of the batches that are final and executed, and compares their results with the proofs.
+    fn settle_batches(&mut self, outbox: &mut Outbox) {
+        while let Some(settled) = self.chain.take_settled_batch() {
+            if settled.has_diverged {
+                return self.report_divergence(settled.sequence, outbox);
+            }
+            self.directory
+                .publish_clients(&self.identity, settled.changed_clients);
+            if let Some(configuration) = settled.changed_configuration {
+                self.final_configuration = configuration;
+            }
+        }
+    }
+
+    fn discard_final_messages(&mut self) {
+        let final_sequence = self.get_final_sequence();
+        self.current.local_commits.discard_through(final_sequence);
+        remove_through(&mut self.current.orders, final_sequence);
+    }
+
+    /// Stores and issues `path`, which begins after the final history. Batches that conflict with it are rolled back.
+    pub(super) fn issue_path(&mut self, path: &[Arc<Batch>], outbox: &mut Outbox) {
+        let issued_count = path.partition_point(|batch| self.chain.is_issued(&batch.get_point()));
+        let Some(first_new) = path.get(issued_count) else {
+            return;
+        };
+
+        let batch_count = self.chain.roll_back(first_new.parent.sequence, outbox);
+        if batch_count > 0 {
+            self.replies.discard_after(first_new.parent.sequence);
+            outbox.report_event(Event::RolledBack { batch_count });
+        }
+        for batch in &path[issued_count..] {
+            self.store_batch(batch, outbox);
+            self.issue_batch(Arc::clone(batch), outbox);
+        }
+    }
+
+    /// Executes the voted chain again after a restart or a state transfer.
+    pub(super) fn restore_voted_chain(&mut self, outbox: &mut Outbox) {
+        if !self.is_voted_chain_unissued() {
+            return;
+        }
+        match self.chain.find_path(self.get_tip()) {
+            Ok(path) => self.issue_path(&path, outbox),
+            Err(PathError::Missing(_)) => {}
+            Err(PathError::Conflicting) => self.halt_view(Suspicion::Equivocation, outbox),
+        }
+    }
+
+    pub(super) fn is_voted_chain_unissued(&self) -> bool {
+        self.is_active()
+            && !self.current.is_halted
+            && self.get_tip().sequence > self.get_final_sequence()
+            && !self.chain.is_issued(&self.get_tip())
+    }
+
+    pub fn handle_executed(&mut self, result: ExecutionResult, outbox: &mut Outbox) {
+        match result {
+            ExecutionResult::ExecutedBatch { point, execution } => {
+                let results_digest = execution.results_digest;
+                self.replies
+                    .store_results(&point, results_digest, execution.replies);
+                self.chain.store_result(
+                    &point,
+                    BatchResult {
+                        results_digest,
+                        changed_clients: execution.changed_clients,
+                        changed_configuration: execution.changed_configuration,
+                    },
+                );
+                self.settle_batches(outbox);
+            }
+            ExecutionResult::InstalledCheckpoint {
+                checkpoint,
+                snapshot,
+                timestamp,
+                configuration,
+            } => {
+                let sequence = checkpoint.manifest.point.sequence;
+                let Some(timestamp) = timestamp else {
+                    return self.report_divergence(sequence, outbox);
+                };
+                self.chain.finish_install(timestamp);
+                self.final_configuration = configuration;
+                outbox.submit_ledger_task(LedgerTask::Install {
+                    checkpoint,
+                    snapshot,
+                });
+                outbox.report_event(Event::StateTransferFinished(sequence));
+            }
+        }
+    }
+
+    /// Replaces the state with a checkpoint whose proof and chunks have been verified (rule K3).
+    ///
+    /// # Panics
+    /// If the checkpoint is not past the final history, or another one is being installed.
+    pub fn install_checkpoint(
+        &mut self,
+        checkpoint: Arc<StableCheckpoint>,
+        snapshot: Vec<u8>,
+        outbox: &mut Outbox,
+    ) {
+        assert!(
+            checkpoint.manifest.point.sequence > self.get_final_sequence()
+                && !self.chain.is_installing()
+        );
+        self.chain.begin_install(
+            checkpoint,
+            snapshot,
+            self.identity.cluster.get_limits(),
+            outbox,
+        );
+        self.replies = Default::default();
+        self.discard_final_messages();
+    }
+}

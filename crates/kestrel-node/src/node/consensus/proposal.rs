@@ -1,0 +1,352 @@
+//! Making and receiving proposals (rule O2), and the evidence that two of them conflict (rule O7).
+//!
+//! The link has authenticated the primary, so an order's signature is verified only when it is needed as evidence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Consensus;
+use super::replies::ProposalTraces;
+use crate::admission::AdmittedSubmission;
+use crate::effect::{Event, LedgerTask, Suspicion};
+use crate::node::Rejection;
+use crate::node::outbox::{Outbox, Target};
+use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
+use kestrel_protocol::crypto::Mac;
+use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::message::consensus::{Equivocation, Order, Statement};
+use kestrel_protocol::message::peer::{PeerMessage, Proposal, ProposalAnnotations};
+use kestrel_protocol::signed::Signed;
+use kestrel_protocol::trace::Trace;
+
+/// The primary pauses once its tip is this much later than its certificate. Batch time then stops during an outage,
+/// which the application sees as one step, and not as time in which its clients were silent.
+const UNCERTIFIED_TIME_MAX_US: u64 = 1_500_000;
+
+/// Orders and bytes of batches that may wait for a vote, in speculation windows. Past either limit all are
+/// dropped, and fetched again later.
+const ORDER_WINDOWS_MAX: usize = 8;
+const UNSTORED_WINDOWS_MAX: usize = 4;
+
+pub(super) struct ReceivedOrder {
+    pub order: Signed<Order>,
+    /// This replica's MAC of each envelope. Empty if the batch did not come with the order.
+    pub macs: Vec<Mac>,
+    pub has_valid_macs: bool,
+    pub traces: ProposalTraces,
+}
+
+impl ReceivedOrder {
+    fn from_header(order: Signed<Order>) -> Self {
+        Self {
+            order,
+            macs: Vec::new(),
+            has_valid_macs: false,
+            traces: ProposalTraces::default(),
+        }
+    }
+}
+
+impl Consensus {
+    /// Returns whether this replica is the primary, and may extend the chain by `envelope_bytes` of envelopes.
+    pub fn can_propose(&self, envelope_bytes: usize, outbox: &Outbox) -> bool {
+        self.is_primary()
+            && self.current.suspicion.is_none()
+            && self.can_vote_on_proposals()
+            && self.can_extend_chain(envelope_bytes + BATCH_OVERHEAD_BYTES)
+            && !self.is_congested(outbox)
+            && !self.awaits_certificate(outbox)
+    }
+
+    /// Returns whether batch time may advance only after a certificate of the batches that are in flight.
+    fn awaits_certificate(&self, outbox: &Outbox) -> bool {
+        if self.get_tip() == self.get_certified().point {
+            return false;
+        }
+        let rule = self.create_timestamp_rule(&self.get_tip(), outbox);
+        rule.parent.0.saturating_sub(rule.certified.0) > UNCERTIFIED_TIME_MAX_US
+            || rule.needs_clock_check(rule.choose_timestamp())
+    }
+
+    /// Returns whether the next proposal is a [`BatchKind::ClockCheck`], which holds no envelope.
+    pub fn needs_clock_check(&self, outbox: &Outbox) -> bool {
+        let rule = self.create_timestamp_rule(&self.get_tip(), outbox);
+        rule.needs_clock_check(rule.choose_timestamp())
+    }
+
+    /// Closes a batch of verified `submissions`, sends it and votes for it.
+    ///
+    /// # Panics
+    /// Unless [`Self::can_propose`], or if [`Self::needs_clock_check`] and `submissions` is not empty.
+    pub fn propose(
+        &mut self,
+        submissions: Vec<AdmittedSubmission>,
+        traces: Vec<(ClientId, Trace)>,
+        outbox: &mut Outbox,
+    ) {
+        assert!(
+            self.can_propose(0, outbox),
+            "the caller has checked can_propose"
+        );
+        let collect_macs = |backup: ReplicaId| {
+            let macs = submissions
+                .iter()
+                .map(|admitted| admitted.submission.macs[backup.to_index()]);
+            (backup, macs.collect::<Vec<_>>())
+        };
+        let backup_macs: Vec<_> = self.identity.iter_peers().map(collect_macs).collect();
+
+        let mut local = ProposalAnnotations::default();
+        if submissions.iter().any(|admitted| admitted.is_copied) {
+            let get_firm =
+                |admitted: &AdmittedSubmission| admitted.is_copied.then_some(admitted.account.firm);
+            local.copying_firms = submissions.iter().map(get_firm).collect();
+        }
+
+        let parent = self.get_tip();
+        let rule = self.create_timestamp_rule(&parent, outbox);
+        let (timestamp, kind) = match rule.choose_timestamp() {
+            time if rule.needs_clock_check(time) => {
+                assert!(submissions.is_empty(), "a clock check holds no envelope");
+                (rule.parent, BatchKind::ClockCheck(time))
+            }
+            time => (time, BatchKind::PROPOSED),
+        };
+        let batch = Arc::new(Batch::from(BatchContent {
+            parent,
+            timestamp,
+            kind,
+            envelopes: submissions
+                .into_iter()
+                .map(|admitted| admitted.submission.envelope)
+                .collect(),
+        }));
+        let order = self.identity.sign(Order {
+            view: self.get_view(),
+            parent,
+            batch_digest: batch.get_digest(),
+        });
+        for (backup, macs) in backup_macs {
+            let proposal = Proposal {
+                order,
+                batch: Arc::clone(&batch),
+                macs,
+                traces: traces.clone(),
+                local: local.clone(),
+            };
+            self.send_in_view(Target::One(backup), PeerMessage::Proposal(proposal), outbox);
+        }
+
+        let traces = ProposalTraces {
+            traces,
+            received_at: outbox.now.monotonic,
+        };
+        self.current.orders.insert(
+            batch.get_sequence(),
+            ReceivedOrder {
+                order,
+                macs: Vec::new(),
+                has_valid_macs: false,
+                traces,
+            },
+        );
+        self.chain.tree.insert(Arc::clone(&batch));
+        self.cast_vote(batch, outbox);
+        // The vote shares the packets of the proposal.
+        self.sign_votes(outbox);
+    }
+
+    pub fn handle_proposal(
+        &mut self,
+        sender: ReplicaId,
+        proposal: Proposal,
+        received_at: Duration,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        let Proposal {
+            order,
+            batch,
+            macs,
+            traces,
+            local,
+        } = proposal;
+        self.check_order_sender(sender, &order)?;
+        if batch.parent != order.body.parent
+            || batch.get_digest() != order.body.batch_digest
+            || macs.len() != batch.envelopes.len()
+            || traces.len() > batch.envelopes.len()
+            || !self.is_within_size_limit(&batch)
+        {
+            self.halt_view(Suspicion::InvalidProposal, outbox);
+            return Err(Rejection::Malformed(
+                "a proposal is too large, or does not match its order",
+            ));
+        }
+
+        if self.admit_order(order, outbox)? {
+            let traces = ProposalTraces {
+                traces,
+                received_at,
+            };
+            self.current.orders.insert(
+                batch.get_sequence(),
+                ReceivedOrder {
+                    order,
+                    macs,
+                    has_valid_macs: local.has_valid_macs,
+                    traces,
+                },
+            );
+            self.chain.tree.insert(batch);
+            self.vote_on_held_batches(outbox);
+        }
+        Ok(())
+    }
+
+    /// Handles the primary's repetition of its latest order.
+    pub fn handle_repeated_order(
+        &mut self,
+        sender: ReplicaId,
+        order: Signed<Order>,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        self.check_order_sender(sender, &order)?;
+        if self.admit_order(order, outbox)? {
+            let entry = self.current.orders.entry(order.body.parent.sequence.next());
+            entry.or_insert(ReceivedOrder::from_header(order));
+        }
+        Ok(())
+    }
+
+    fn check_order_sender(
+        &self,
+        sender: ReplicaId,
+        order: &Signed<Order>,
+    ) -> Result<(), Rejection> {
+        self.check_view(order.body.view)?;
+        if sender == self.get_primary() && order.signer == sender {
+            Ok(())
+        } else {
+            Err(Rejection::WrongSender)
+        }
+    }
+
+    /// Returns whether the primary's `order` is to be kept.
+    fn admit_order(
+        &mut self,
+        order: Signed<Order>,
+        outbox: &mut Outbox,
+    ) -> Result<bool, Rejection> {
+        if let Some(held) = self.find_conflicting_order(&order.body) {
+            self.halt_view(Suspicion::Equivocation, outbox);
+            self.publish_equivocation(
+                Equivocation {
+                    first: held,
+                    second: order,
+                },
+                outbox,
+            )?;
+            return Ok(false);
+        }
+
+        self.limit_unstored_batches();
+        Ok(order.body.parent.sequence >= self.get_final_sequence())
+    }
+
+    /// Returns a held order that conflicts with `order`, unless the view is halted already.
+    pub fn find_conflicting_order(&self, order: &Order) -> Option<Signed<Order>> {
+        let first = order.parent.sequence;
+        let neighbours = self.current.orders.range(first..=first.next().next());
+        let mut held_orders = neighbours
+            .map(|(_, held)| held.order)
+            .filter(|_| !self.current.is_halted);
+        held_orders.find(|held| held.body.conflicts_with(order))
+    }
+
+    /// Handles a backup's order that conflicts with `held`, the one that this replica has received.
+    pub fn handle_conflicting_order(
+        &mut self,
+        held: Signed<Order>,
+        order: Signed<Order>,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        if !held.is_valid(&self.identity.cluster) {
+            self.halt_view(Suspicion::InvalidProposal, outbox);
+            return Ok(());
+        }
+
+        // The sender has not verified the order either, so an invalid signature is not held against it.
+        let result = self.publish_equivocation(
+            Equivocation {
+                first: held,
+                second: order,
+            },
+            outbox,
+        );
+        result.map_err(|_| Rejection::Malformed("a forwarded order is not signed by the primary"))
+    }
+
+    pub fn handle_equivocation(
+        &mut self,
+        evidence: Equivocation,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        self.check_view(evidence.first.body.view)?;
+        if self.current.is_halted {
+            Ok(())
+        } else {
+            self.publish_equivocation(evidence, outbox)
+        }
+    }
+
+    /// Returns this replica's order for the sequence of `vote`, if the two differ.
+    pub fn find_differing_order(&self, vote: &Statement) -> Option<Signed<Order>> {
+        let held = self.current.orders.get(&vote.point.sequence)?;
+        let is_on_own_chain = self.chain.is_issued(&vote.point);
+        (!is_on_own_chain && held.order.body.compute_point() != vote.point).then_some(held.order)
+    }
+
+    /// Stops voting in the current view and times it out.
+    pub fn halt_view(&mut self, reason: Suspicion, outbox: &mut Outbox) {
+        if !self.current.is_halted && self.is_voting() {
+            let view = self.get_view();
+            outbox.report_event(Event::Halted { view, reason });
+        }
+        self.current.is_halted = true;
+        self.suspect_view(reason, outbox);
+    }
+
+    pub(super) fn is_within_size_limit(&self, batch: &Batch) -> bool {
+        batch.get_size()
+            <= self.identity.cluster.get_limits().batch_bytes_max + BATCH_OVERHEAD_BYTES
+    }
+
+    pub(super) fn limit_unstored_batches(&mut self) {
+        let limits = self.identity.cluster.get_limits();
+        if self.current.orders.len() > ORDER_WINDOWS_MAX * limits.speculation_window as usize
+            || self.chain.tree.get_unstored_bytes()
+                > UNSTORED_WINDOWS_MAX * limits.speculation_bytes_max
+        {
+            self.current.orders.clear();
+            self.chain.tree.drop_unstored();
+        }
+    }
+
+    fn publish_equivocation(
+        &mut self,
+        evidence: Equivocation,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        if !evidence.is_valid(&self.identity.cluster) {
+            return Err(Rejection::InvalidSignature);
+        }
+
+        outbox.send(
+            Target::Others,
+            PeerMessage::Equivocation(Box::new(evidence)),
+        );
+        outbox.submit_ledger_task(LedgerTask::StoreEvidence(Box::new(evidence)));
+        self.halt_view(Suspicion::Equivocation, outbox);
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! When to fetch missing batches and proofs, and from which peer (rule O8). `serve` is the other side.
+
+use std::time::Duration;
+
+use super::detector::Observation;
+use super::outbox::{Outbox, Target};
+use super::peers::Peer;
+use super::{Rejection, Timing};
+use kestrel_protocol::client::ReplicaSet;
+use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
+use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::message::peer::PeerMessage;
+
+/// Unanswered fetches per peer whose answers are still accepted.
+const UNANSWERED_COUNT_MAX: u8 = 4;
+/// During a state transfer the fetches only look for a newer checkpoint, and are this many timeouts apart.
+const TRANSFER_TIMEOUT_FACTOR: u32 = 4;
+
+/// The rest of the node's state that decides what is worth fetching.
+pub(super) struct FetchConditions {
+    pub silence_timeout: Duration,
+    /// The sequence of the stored checkpoint that lacks a proof.
+    pub unstable_sequence: Option<Sequence>,
+    pub is_transferring: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    /// When to ask the next peer. `None` while nothing is missing.
+    fetch_at: Option<Duration>,
+    /// The issued sequence when `fetch_at` was set. Progress past it means that no fetch is needed yet.
+    issued_sequence: Sequence,
+    /// The peer that was asked last, and whether its answer is outstanding.
+    peer: ReplicaId,
+    is_outstanding: bool,
+    unanswered_counts: [u8; REPLICA_COUNT_MAX],
+    /// Set by a state transfer, and extended while runs keep arriving. Transferring each newer checkpoint in turn
+    /// would never end if a transfer takes longer than the checkpoint interval.
+    prefers_log_until: Duration,
+    /// The peers that have supplied runs since then. Liars alone could supply them too slowly to ever catch up.
+    log_sources: ReplicaSet,
+}
+
+/// Returns whether `peer` was, one heartbeat ago, ahead of where this replica is now.
+fn is_peer_ahead(peer: &Peer, observation: Observation<'_>, conditions: &FetchConditions) -> bool {
+    let consensus = observation.consensus;
+    let claimed = &peer.previous_heartbeat;
+    let can_use_certificate = (claimed.certificate_rank.view == consensus.get_view()
+        || consensus.is_fenced())
+        && !consensus.has_left_view();
+
+    claimed.view > consensus.get_view()
+        || claimed.final_sequence > consensus.get_final_sequence()
+        || (can_use_certificate && claimed.certificate_rank > consensus.get_certified().get_rank())
+        || conditions.unstable_sequence == Some(claimed.stable_sequence)
+}
+
+impl Fetcher {
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.fetch_at
+    }
+
+    pub fn prefers_log(&self, now: Duration) -> bool {
+        now < self.prefers_log_until
+    }
+
+    pub fn prefer_log_until(&mut self, time: Duration) {
+        self.prefers_log_until = time;
+        self.log_sources = ReplicaSet::default();
+    }
+
+    /// Returns how many peers have supplied runs since the preference was last extended.
+    pub fn add_log_source(&mut self, peer: ReplicaId) -> usize {
+        self.log_sources.insert(peer);
+        self.log_sources.get_count()
+    }
+
+    /// Fetches nothing until the next [`Self::poll`].
+    pub fn suspend(&mut self) {
+        self.fetch_at = None;
+        self.is_outstanding = false;
+    }
+
+    pub fn poll(
+        &mut self,
+        observation: Observation<'_>,
+        conditions: &FetchConditions,
+        timing: &Timing,
+        outbox: &mut Outbox,
+    ) {
+        let Observation {
+            now,
+            consensus,
+            peers,
+        } = observation;
+        let missing_points = consensus.find_missing_points();
+        let is_any_peer_useful = !missing_points.is_empty() || consensus.has_unheld_quorum();
+        let sources = peers.iter_others().filter(|(_, peer)| {
+            (is_any_peer_useful || is_peer_ahead(peer, observation, conditions))
+                && peer.is_reachable(now, conditions.silence_timeout)
+        });
+        // Taking the peers in turn limits a liar to one timeout per round.
+        let Some(source) = sources
+            .map(|(id, _)| id)
+            .min_by_key(|id| (*id <= self.peer, *id))
+        else {
+            return self.suspend();
+        };
+
+        let issued_sequence = consensus.get_chain().get_issued_point().sequence;
+        let has_progressed =
+            std::mem::replace(&mut self.issued_sequence, issued_sequence) != issued_sequence;
+        if self.fetch_at.is_none() || (has_progressed && !self.is_outstanding) {
+            // In a running view the batch is usually still on its way from the primary.
+            let delay = if consensus.is_active() {
+                timing.fetch_delay + peers.get_round_trip()
+            } else {
+                Duration::ZERO
+            };
+            self.fetch_at = Some(now + delay);
+        }
+        if self.fetch_at.is_some_and(|fetch_at| now < fetch_at) {
+            return;
+        }
+
+        let timeout_factor = if conditions.is_transferring {
+            TRANSFER_TIMEOUT_FACTOR
+        } else {
+            1
+        };
+        self.fetch_at = Some(now + timeout_factor * timing.get_fetch_timeout(peers));
+        self.peer = source;
+        self.is_outstanding = true;
+        let unanswered_count = &mut self.unanswered_counts[source.to_index()];
+        *unanswered_count = UNANSWERED_COUNT_MAX.min(*unanswered_count + 1);
+
+        let request = PeerMessage::Fetch {
+            final_sequence: consensus.get_final_sequence(),
+            target: consensus
+                .find_missing_report_point(source)
+                .or(missing_points.first().copied()),
+            prefers_log: self.prefers_log(now),
+        };
+        outbox.send(Target::One(source), request);
+    }
+
+    /// Accepts a `History` or a `CheckpointOffer` only as the answer to a fetch.
+    pub fn admit_answer(&mut self, sender: ReplicaId) -> Result<(), Rejection> {
+        let unanswered_count = &mut self.unanswered_counts[sender.to_index()];
+        *unanswered_count = unanswered_count
+            .checked_sub(1)
+            .ok_or(Rejection::Unsolicited)?;
+        Ok(())
+    }
+
+    /// Lets the next fetch leave at `next_fetch_at`, if `sender`'s answer was the outstanding one.
+    pub fn note_answer(
+        &mut self,
+        sender: ReplicaId,
+        next_fetch_at: Duration,
+        issued_sequence: Sequence,
+    ) {
+        if sender == self.peer && self.is_outstanding {
+            self.fetch_at = Some(next_fetch_at);
+            self.issued_sequence = issued_sequence;
+            self.is_outstanding = false;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Times the primary on one forwarded envelope (rules F2 and F3).
+
+use std::time::Duration;
+
+use super::ordered::OrderedEnvelope;
+use super::pacing::BATCH_BYTES_TARGET;
+use super::queue::{CLIENT_BYTES_MAX, PROMOTED_BYTES};
+use crate::admission::AdmittedSubmission;
+use kestrel_protocol::envelope::ENVELOPE_BYTES_MAX;
+use kestrel_protocol::nonce::is_successor;
+
+/// After a stall, the primary can close one batch before it reads the forward.
+const OVERTAKING_COUNT_MIN: u32 = 2;
+/// An ordinary stall is shorter than this many lateness limits.
+const STALL_LIMIT_FACTOR: u32 = 8;
+/// This many forwards of one envelope promote all that a correct primary can have queued before it.
+const BACKLOG_ANSWER_COUNT_MAX: usize = CLIENT_BYTES_MAX / PROMOTED_BYTES + 1;
+
+/// Why the time since the previous poll may not be the primary's fault.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Excuse {
+    /// The primary cannot propose, or this replica takes no part in the view.
+    Unobservable,
+    /// This replica lacks batches that a quorum holds. The time counts toward censorship once it has them.
+    BehindQuorum,
+    /// This replica's speculation window is full. A lying primary can keep it so, so the time counts toward censorship.
+    FullWindow,
+    /// The executors are behind, so a correct primary closes no batch.
+    Execution,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lateness {
+    /// Other batches have overtaken the envelope, or it has waited longer than any ordinary stall lasts.
+    Selective,
+    /// It has been answered, and the primary has proposed nothing meanwhile.
+    Stall,
+}
+
+pub(super) struct ForwardedEnvelope {
+    pub admitted: AdmittedSubmission,
+    /// How many earlier forwards of this envelope its client's backlog has answered.
+    pub backlog_answer_count: usize,
+    pub sent_at: Duration,
+    pub is_repeated: bool,
+    /// Set once it has been entered as evidence.
+    pub lateness: Option<Lateness>,
+    /// The size of the envelopes that have been ordered since the forward and count toward its answer.
+    pub client_bytes: usize,
+    pub is_answered: bool,
+    pub is_ordered: bool,
+    observed_wait: Duration,
+    /// The part of `observed_wait` with [`Excuse::Execution`].
+    execution_wait: Duration,
+    /// The time with [`Excuse::BehindQuorum`] or [`Excuse::FullWindow`], which `observed_wait` excludes.
+    lagging_wait: Duration,
+    /// The size of the batches that the primary has closed after it had the forward.
+    later_bytes: usize,
+    /// How many of those should have held the envelope.
+    overtaking_count: u32,
+}
+
+impl ForwardedEnvelope {
+    pub fn new(admitted: AdmittedSubmission, backlog_answer_count: usize, now: Duration) -> Self {
+        Self {
+            admitted,
+            backlog_answer_count,
+            sent_at: now,
+            is_repeated: false,
+            lateness: None,
+            client_bytes: 0,
+            is_answered: false,
+            is_ordered: false,
+            observed_wait: Duration::ZERO,
+            execution_wait: Duration::ZERO,
+            lagging_wait: Duration::ZERO,
+            later_bytes: 0,
+            overtaking_count: 0,
+        }
+    }
+
+    pub fn add_wait(&mut self, duration: Duration, excuse: Option<Excuse>) {
+        match excuse {
+            None | Some(Excuse::Execution) => self.observed_wait += duration,
+            Some(Excuse::BehindQuorum | Excuse::FullWindow) => self.lagging_wait += duration,
+            Some(Excuse::Unobservable) => {}
+        }
+        if excuse == Some(Excuse::Execution) {
+            self.execution_wait += duration;
+        }
+    }
+
+    /// A correct primary can fill batches of up to `promoted_bytes_max` in total with earlier forwards.
+    pub fn note_batch(
+        &mut self,
+        envelopes: &[OrderedEnvelope<'_>],
+        batch_bytes: usize,
+        lateness_limit: Duration,
+        promoted_bytes_max: usize,
+    ) {
+        let forwarded = &self.admitted.submission.envelope;
+        for &OrderedEnvelope {
+            envelope,
+            is_replay,
+        } in envelopes
+        {
+            if envelope.get_client() != forwarded.get_client() {
+                continue;
+            }
+            let is_forwarded = envelope.get_digest() == forwarded.get_digest();
+            let is_backlog = !is_replay
+                && self.backlog_answer_count < BACKLOG_ANSWER_COUNT_MAX
+                && !is_successor(envelope.get_header().nonce, forwarded.get_header().nonce);
+            if is_forwarded || is_backlog {
+                self.client_bytes += envelope.get_size();
+                self.is_answered |= is_forwarded || self.client_bytes >= PROMOTED_BYTES;
+            }
+        }
+
+        if !self.is_answered && self.observed_wait >= lateness_limit / 2 {
+            self.later_bytes += batch_bytes;
+            let has_capacity = batch_bytes + ENVELOPE_BYTES_MAX <= BATCH_BYTES_TARGET;
+            self.overtaking_count +=
+                u32::from(has_capacity || self.later_bytes > promoted_bytes_max);
+        }
+    }
+
+    /// Returns the wait that counts against the primary.
+    pub fn get_wait(&self) -> Duration {
+        if self.overtaking_count >= OVERTAKING_COUNT_MIN {
+            self.observed_wait
+        } else {
+            self.observed_wait - self.execution_wait
+        }
+    }
+
+    /// Rule F2. `excuse` is the one that applies now.
+    pub fn is_censored(&self, timeout: Duration, excuse: Option<Excuse>) -> bool {
+        excuse != Some(Excuse::BehindQuorum) && self.get_wait() + self.lagging_wait >= timeout
+    }
+
+    /// Returns `None` if the envelope is punctual so far, or if the kind of its lateness is still open.
+    pub fn find_lateness(&self, lateness_limit: Duration) -> Option<Lateness> {
+        let wait = self.get_wait();
+        if wait < lateness_limit {
+            None
+        } else if self.overtaking_count >= OVERTAKING_COUNT_MIN
+            || wait >= STALL_LIMIT_FACTOR * lateness_limit
+        {
+            Some(Lateness::Selective)
+        } else {
+            self.is_answered.then_some(Lateness::Stall)
+        }
+    }
+}

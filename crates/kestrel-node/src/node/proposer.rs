@@ -1,0 +1,282 @@
+//! The primary's side of ordering: admitting envelopes to its queue, and closing batches.
+
+use std::time::Duration;
+
+use super::Rejection;
+use super::consensus::Consensus;
+use super::flood_limit::{FloodLimit, OrderedBytes};
+use super::mac_reports::MacReports;
+use super::ordered::OrderedEnvelopes;
+use super::outbox::Outbox;
+use super::queue::{FairQueue, PROMOTED_BYTES};
+use super::quota::LogQuotas;
+use super::watch::{FORWARD_BURST, FORWARD_BYTES_PER_SECOND, FORWARD_COST_MIN};
+use crate::admission::{AdmittedSubmission, LogAccount};
+use crate::effect::Event;
+use kestrel_protocol::client::ReplicaSet;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::directory::ClientDirectory;
+use kestrel_protocol::envelope::Submission;
+use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, View};
+use kestrel_protocol::message::client::{Overload, ToClient};
+use kestrel_protocol::token_bucket::{TokenBucket, compute_byte_cost};
+use kestrel_protocol::trace::{Stage, Trace};
+
+/// The primary accepts this multiple of the burst that a correct backup allows itself. That covers the forwards which
+/// the backup has yet to charge, and those that the network delivers together.
+const FORWARD_BURST_FACTOR: u32 = 8;
+/// A client is paused for the time that each of its throttled envelopes takes at this rate.
+const THROTTLED_BYTES_PER_SECOND: u64 = 2 << 20;
+/// Traces per batch.
+const TRACE_COUNT_MAX: usize = 16;
+
+/// The state of one term as primary.
+pub(super) struct Proposer {
+    /// The latest view that the queued envelopes are meant for.
+    view: View,
+    queue: FairQueue,
+    quotas: LogQuotas,
+    mac_reports: MacReports,
+    flood_limit: FloodLimit,
+    /// Indexed by replica id.
+    forward_budgets: Vec<TokenBucket>,
+}
+
+impl Proposer {
+    pub fn new(cluster: &Cluster) -> Self {
+        Self {
+            view: View(0),
+            queue: FairQueue::new(cluster),
+            quotas: LogQuotas::new(cluster),
+            mac_reports: MacReports::default(),
+            flood_limit: FloodLimit::default(),
+            forward_budgets: vec![TokenBucket::default(); cluster.get_replica_count()],
+        }
+    }
+
+    pub fn get_view(&self) -> View {
+        self.view
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.get_queued_bytes()
+    }
+
+    pub fn compute_batch_bytes_max(&self, fault_limit: usize) -> usize {
+        self.queue.compute_batch_bytes_max(fault_limit)
+    }
+
+    /// Queues a verified envelope for `view`, or tells its client why not.
+    pub fn enqueue_submission(
+        &mut self,
+        submission: AdmittedSubmission,
+        view: View,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        let now = outbox.now.monotonic;
+        let client = submission.get_client();
+        self.view = self.view.max(view);
+
+        let cause = if !self.queue.has_capacity(client, &submission.account) {
+            Overload::QueueFull
+        } else if !self.quotas.has_credit(&submission, now) {
+            Overload::LogQuota
+        } else {
+            self.quotas
+                .charge(client, &submission.account, submission.get_size(), now);
+            self.queue.push(submission);
+            return Ok(());
+        };
+
+        let envelope_digest = submission.submission.envelope.get_digest();
+        outbox.report_event(Event::RefusedEnvelope);
+        outbox.send_to_client(
+            client,
+            ToClient::RetryLater {
+                envelope_digest,
+                cause,
+            },
+        );
+        Err(cause.into())
+    }
+
+    pub fn charge_reply(
+        &mut self,
+        client: ClientId,
+        account: &LogAccount,
+        reply_bytes: usize,
+        now: Duration,
+    ) {
+        self.quotas.charge_reply(client, account, reply_bytes, now);
+    }
+
+    /// Rule A2: charges the clients whose envelopes have made the backups verify signatures.
+    pub fn handle_invalid_macs(
+        &mut self,
+        sender: ReplicaId,
+        envelope_counts: &[(ClientId, u16)],
+        unavailable: ReplicaSet,
+        cluster: &Cluster,
+        directory: &ClientDirectory,
+        now: Duration,
+    ) {
+        for &(client, envelope_count) in envelope_counts {
+            if let Some(entry) = directory.get_entry(client) {
+                let count = self.mac_reports.add_report(
+                    sender,
+                    client,
+                    envelope_count,
+                    unavailable,
+                    cluster,
+                );
+                let account = LogAccount::from_profile(&entry.profile, false);
+                self.quotas
+                    .charge_invalid_macs(client, &account, count, now);
+            }
+        }
+    }
+
+    /// Rule F6: pauses the clients of [`kestrel_engine::Execution::throttled_envelopes`]. A forward overrides the pause,
+    /// so the backups need not know of it.
+    pub fn pause_clients(&mut self, throttled_envelopes: &[(ClientId, usize)], now: Duration) {
+        for &(client, byte_count) in throttled_envelopes {
+            let duration = compute_byte_cost(byte_count, THROTTLED_BYTES_PER_SECOND);
+            self.queue.pause_client(client, duration, now);
+        }
+    }
+
+    pub fn get_resume_deadline(&self) -> Option<Duration> {
+        self.queue.get_resume_deadline()
+    }
+
+    pub fn resume_clients(&mut self, now: Duration) {
+        self.queue.resume_clients(now);
+    }
+
+    /// Rule F2: puts a forwarded envelope into the next batch, at the expense of the backup that has sent it.
+    pub fn handle_forward(
+        &mut self,
+        forward: Forward,
+        view: View,
+        cluster: &Cluster,
+        directory: &ClientDirectory,
+        ordered: &OrderedEnvelopes,
+        now: Duration,
+    ) -> Result<(), Rejection> {
+        let Forward {
+            sender,
+            mut submission,
+            checked_sequence,
+        } = forward;
+        let client = submission.envelope.get_client();
+        let digest = submission.envelope.get_digest();
+        if ordered
+            .find_sequence(&digest)
+            .is_some_and(|sequence| sequence > checked_sequence)
+        {
+            return Ok(());
+        }
+
+        let budget = &mut self.forward_budgets[sender.to_index()];
+        if budget.get_debt(now) >= FORWARD_BURST_FACTOR * FORWARD_BURST
+            || !self.queue.can_promote(sender)
+        {
+            return Err(Rejection::RateLimited);
+        }
+        let promoted_bytes = self.queue.promote(sender, &submission.envelope, ordered);
+        // A correct backup charges itself at least this once it sees the answer, and so is never refused.
+        let byte_count = promoted_bytes
+            .unwrap_or(submission.envelope.get_size())
+            .min(PROMOTED_BYTES);
+        budget.charge(
+            now,
+            compute_byte_cost(byte_count, FORWARD_BYTES_PER_SECOND).max(FORWARD_COST_MIN),
+        );
+        if promoted_bytes.is_some() {
+            return Ok(());
+        }
+
+        submission.check_format(cluster)?;
+        let profile = directory
+            .get_entry(client)
+            .ok_or(Rejection::UnknownClient(client))?
+            .profile;
+        Submission::verify_all(
+            cluster,
+            &mut [(&mut submission, cluster.get_client_key(&profile, view))],
+        );
+        // The backup has not verified the signature either, so it is not held against it.
+        if !submission.is_verified() {
+            return Err(Rejection::Malformed(
+                "a forwarded envelope has an invalid signature",
+            ));
+        }
+        self.mac_reports.exempt_envelope(client);
+        self.queue.push_promoted(
+            sender,
+            AdmittedSubmission {
+                view: self.view,
+                account: LogAccount::from_profile(
+                    &profile,
+                    ordered.is_replay(&submission.envelope),
+                ),
+                submission,
+                is_copied: false,
+                trace: None,
+            },
+        );
+        Ok(())
+    }
+
+    /// Proposes up to `bytes_max` of the queued envelopes, or the clock check that must precede them.
+    pub fn close_batch(
+        &mut self,
+        bytes_max: usize,
+        cluster: &Cluster,
+        consensus: &mut Consensus,
+        outbox: &mut Outbox,
+    ) {
+        if consensus.needs_clock_check(outbox) {
+            return consensus.propose(Vec::new(), Vec::new(), outbox);
+        }
+
+        let mut taken = self.queue.take_batch(bytes_max);
+        // Rule M7: an envelope can have been verified under the firm key of another configuration.
+        let number = consensus.get_view().get_configuration_number();
+        taken.retain(|admitted| {
+            let firm_key = cluster.find_firm_key(admitted.get_client(), number);
+            firm_key.is_none_or(|key| admitted.submission.is_verified_under(&key))
+        });
+        self.limit_flood(&taken, outbox.now.monotonic);
+
+        let mut traces = Vec::new();
+        for admitted in &taken {
+            if let Some(times) = admitted.trace.filter(|_| traces.len() < TRACE_COUNT_MAX) {
+                let mut trace = Trace::new(admitted.submission.envelope.get_header().nonce);
+                trace.set_interval(Stage::Authentication, times.received_at, times.verified_at);
+                trace.set_interval(Stage::BatchWait, times.verified_at, outbox.now.monotonic);
+                traces.push((admitted.get_client(), trace));
+            }
+        }
+
+        consensus.propose(taken, traces, outbox);
+    }
+
+    fn limit_flood(&mut self, batch: &[AdmittedSubmission], now: Duration) {
+        let envelopes = batch.iter().map(|admitted| OrderedBytes {
+            client: admitted.get_client(),
+            byte_count: admitted.get_size(),
+            queued_bytes: self.queue.get_client_bytes(admitted.get_client()),
+        });
+        if let Some((client, duration)) = self.flood_limit.charge_batch(envelopes, now) {
+            self.queue.pause_client(client, duration, now);
+        }
+    }
+}
+
+/// A watched envelope that `sender` has not seen in the batches up to `checked_sequence`.
+pub(super) struct Forward {
+    pub sender: ReplicaId,
+    pub submission: Submission,
+    pub checked_sequence: Sequence,
+}
