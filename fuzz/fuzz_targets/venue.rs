@@ -15,7 +15,7 @@ use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_engine::{Engine};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
-use kestrel_protocol::membership::Seat;
+use kestrel_protocol::membership::MemberEntry;
 use kestrel_protocol::quota::{Quotas, Resource};
 use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::state_machine::{Mode, NoEvents};
@@ -131,7 +131,7 @@ fn encode_trading_operations() -> Vec<Vec<u8>> {
 }
 
 fn encode_administration() -> Vec<Vec<u8>> {
-    let seat = Seat {
+    let member_entry = MemberEntry {
         member: Member {
             replica_key: SimulatedKey::new(8).get_public_key(),
             firm_key: SimulatedKey::new(9).get_public_key(),
@@ -153,7 +153,7 @@ fn encode_administration() -> Vec<Vec<u8>> {
             round: 0,
             change: QuorumChange::SetMember {
                 firm: ReplicaId(1),
-                seat,
+                member_entry,
             },
             evidence: None,
         },

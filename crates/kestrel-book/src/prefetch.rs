@@ -182,7 +182,7 @@ impl Store {
             .removals
             .iter()
             .filter_map(|&slot| self.orders.get(slot))
-            .for_each(|it| self.prefetch_neighbours(it));
+            .for_each(|slot| self.prefetch_neighbours(slot));
         for chain in &chains.entries {
             self.prefetch_last_order(chain.level);
             self.orders.prefetch(
@@ -191,8 +191,8 @@ impl Store {
                     .map_or(NO_SLOT, |session| session.orders.last),
             );
             let listing = self.listings.get(chain.listing);
-            if let Some(level) =
-                listing.and_then(|it| it.get_best_within(chain.maker_side, chain.limit_rank))
+            if let Some(level) = listing
+                .and_then(|listing| listing.get_best_within(chain.maker_side, chain.limit_rank))
             {
                 self.levels.prefetch(level);
                 chains.makers.push(level);

@@ -255,7 +255,10 @@ impl Store {
         let Some(mut scan) = self.snapshot_scan.take() else {
             return;
         };
-        for &slot in slots.iter().filter(|it| scan.remaining_slots.contains(it)) {
+        for &slot in slots
+            .iter()
+            .filter(|slot| scan.remaining_slots.contains(slot))
+        {
             let images = &mut scan.images;
             let (word, bit) = (
                 &mut images.saved_slots[(slot / u64::BITS) as usize],

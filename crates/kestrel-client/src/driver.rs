@@ -456,7 +456,7 @@ impl Driver {
                 .slots
                 .iter()
                 .enumerate()
-                .filter_map(|(index, it)| Some(Reverse((it.deadline?, index))));
+                .filter_map(|(index, entry)| Some(Reverse((entry.deadline?, index))));
             self.deadlines = current.collect();
         }
         has_delivered

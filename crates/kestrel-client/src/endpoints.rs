@@ -141,7 +141,7 @@ impl ResolvedEndpoints {
         }
         let firm = self.cluster.find_firm(client)?;
         Some(
-            self.cluster.get_latest_membership().seats[firm.to_index()]
+            self.cluster.get_latest_membership().entries[firm.to_index()]
                 .member
                 .firm_key,
         )

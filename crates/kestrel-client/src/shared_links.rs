@@ -76,7 +76,7 @@ impl SharedLinks {
         let number = cluster.get_configuration_number();
         let previous_number = std::mem::replace(&mut self.configuration_number, number);
         for index in 0..self.dialers.len() {
-            let find_member = |number| Some(cluster.get_membership(number)?.seats[index].member);
+            let find_member = |number| Some(cluster.get_membership(number)?.entries[index].member);
             if number != previous_number && find_member(number) != find_member(previous_number) {
                 self.dialers[index]
                     .set_target(Target::from_replica(cluster, ReplicaId(index as u16)));

@@ -167,7 +167,7 @@ async fn result_that_the_application_did_not_receive_survives_a_restart() {
     let recovered: Vec<_> = session
         .get_recovered()
         .iter()
-        .map(|it| (it.number.0, it.position.unwrap().0))
+        .map(|response| (response.number.0, response.position.unwrap().0))
         .collect();
     assert_eq!(recovered, [(3, 2), (4, 3), (5, 4)]);
 
@@ -177,7 +177,7 @@ async fn result_that_the_application_did_not_receive_survives_a_restart() {
         session
             .take_unclaimed()
             .iter()
-            .map(|it| it.number.0)
+            .map(|response| response.number.0)
             .collect::<Vec<_>>(),
         [6]
     );

@@ -24,7 +24,7 @@ impl Address {
         let is_name = !host.is_empty()
             && host
                 .bytes()
-                .all(|it| it.is_ascii_alphanumeric() || b"-._".contains(&it));
+                .all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte));
         if !is_name && host.parse::<Ipv6Addr>().is_err() {
             return Err(format!(
                 "host {host:?} is neither a host name nor an IP address"

@@ -262,13 +262,13 @@ impl ClusterConfig {
 
     /// Returns the public keys of `replica` in the latest known configuration, or an error that names the valid ids.
     pub fn get_member(&self, replica: ReplicaId) -> Result<Member, ConfigError> {
-        let seats = &self.cluster.get_latest_membership().seats;
-        seats
+        let entries = &self.cluster.get_latest_membership().entries;
+        entries
             .get(replica.to_index())
-            .map(|seat| seat.member)
+            .map(|member_entry| member_entry.member)
             .ok_or(ConfigError::UnknownReplica {
                 id: replica.0,
-                replica_count: seats.len(),
+                replica_count: entries.len(),
             })
     }
 }

@@ -12,8 +12,8 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::membership::{
-    CONFIGURATION_PROOF_BYTES_MAX, ConfigurationProof, Membership, SEAT_ADDRESSES_BYTES_MAX,
-    SeatAddresses,
+    CONFIGURATION_PROOF_BYTES_MAX, ConfigurationProof, MEMBER_ADDRESSES_BYTES_MAX, MemberAddresses,
+    Membership,
 };
 
 use crate::address::Address;
@@ -167,7 +167,7 @@ impl FirmAddresses {
     }
 
     fn from_membership(membership: &Membership, firm: ReplicaId) -> Option<Self> {
-        let text = membership.seats.get(firm.to_index())?.addresses;
+        let text = membership.entries.get(firm.to_index())?.addresses;
         let mut addresses = text.split(',').map(|text| text.parse().ok());
         Some(Self {
             replica: addresses.next()??,
@@ -175,12 +175,12 @@ impl FirmAddresses {
         })
     }
 
-    pub fn to_seat_addresses(&self) -> Result<SeatAddresses, String> {
+    pub fn to_member_addresses(&self) -> Result<MemberAddresses, String> {
         let addresses = std::iter::once(&self.replica).chain(&self.relays);
         let text = Vec::from_iter(addresses.map(Address::to_string)).join(",");
-        SeatAddresses::from(&text).map_err(|_| {
+        MemberAddresses::from(&text).map_err(|_| {
             format!(
-                "the addresses of the replica and its relays take {} bytes; at most {SEAT_ADDRESSES_BYTES_MAX} fit in an approval",
+                "the addresses of the replica and its relays take {} bytes; at most {MEMBER_ADDRESSES_BYTES_MAX} fit in an approval",
                 text.len()
             )
         })

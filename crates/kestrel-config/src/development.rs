@@ -150,7 +150,7 @@ fn write_cluster(
     mut initialize_data: impl FnMut(&Arc<Cluster>, ReplicaId, &Path) -> Result<(), BoxedError>,
 ) -> Result<ClusterConfig, ConfigError> {
     let generate_key = |path: PathBuf| -> Result<PublicKey, _> {
-        generate_key_file(&path).map(|it| it.get_public_key())
+        generate_key_file(&path).map(|key| key.get_public_key())
     };
     let mut file = ClusterFile {
         version: CLUSTER_FILE_VERSION,

@@ -70,7 +70,7 @@ pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result
         let line_number = 1 + text
             .bytes()
             .take(error.span().unwrap_or(0..0).start)
-            .filter(|it| *it == b'\n')
+            .filter(|byte| *byte == b'\n')
             .count();
         ConfigError::from_reason(path, format!("line {line_number}: {}", error.message()))
     })
@@ -112,7 +112,7 @@ pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
 pub(crate) fn create_directories(path: &Path) -> Result<(), ConfigError> {
     let missing_paths: Vec<_> = path
         .ancestors()
-        .take_while(|it| !it.as_os_str().is_empty() && !it.exists())
+        .take_while(|ancestor| !ancestor.as_os_str().is_empty() && !ancestor.exists())
         .collect();
     std::fs::create_dir_all(path)
         .and_then(|()| {

@@ -1,7 +1,7 @@
 //! Executes a firm's [`AdminOperation`]s.
 
 use super::clients::{ClientIndex, Registration};
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use super::undo::Change;
 use super::{AdminError, AdminOperation, AdminResult};
 use kestrel_protocol::codec;
@@ -14,7 +14,7 @@ fn compute_operation_digest(operation: &[u8]) -> Digest {
     Digest::from_parts(Domain::Approval, &[operation])
 }
 
-impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
+impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
     /// Executes the encoded [`AdminOperation`] that `sender` sent in `session`.
     #[cold]
     pub(super) fn administer(

@@ -61,7 +61,7 @@ impl Approvals {
         let has_approved = |firm: &ReplicaId| {
             self.pending[firm.to_index()]
                 .get(operation)
-                .is_some_and(|it| now <= *it)
+                .is_some_and(|expiry| now <= *expiry)
         };
         (0..self.pending.len() as u16)
             .map(ReplicaId)

@@ -6,7 +6,7 @@
 
 use super::State;
 use super::clients::ClientIndex;
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use super::sessions::SessionIndex;
 use kestrel_protocol::admin::REFUSAL_DELAY_US;
 use kestrel_protocol::ids::{ReplicaId, SessionId};
@@ -26,7 +26,7 @@ const CACHED_OUTCOME_MEAN_BYTES: u64 = 64;
 const CACHED_BYTES_MIN: u64 = 64 << 10;
 
 /// What happens to a session's next request.
-pub(super) enum Admission {
+pub(super) enum RequestDecision {
     Execute,
     Defer,
     Throttle,
@@ -127,7 +127,7 @@ impl<S: StateMachine> State<S> {
     }
 }
 
-impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     /// Decides on `request`, which is the next of `session`.
     #[inline(always)]
     pub(super) fn admit_request(
@@ -135,13 +135,13 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         client: ClientIndex,
         session: SessionIndex,
         request: &Request<'_>,
-    ) -> Admission {
+    ) -> RequestDecision {
         let state = &self.state;
         let session_window = state.configuration.limits.session_window as usize;
         if state.sessions[session].get_cached_count() >= session_window
             || !self.replies.has_budget()
         {
-            return Admission::Defer;
+            return RequestDecision::Defer;
         }
         if let Some(limit) = state.find_reached_cache_limit(client, |limit| limit) {
             return self.admit_at_limit(client, session, request, limit);
@@ -159,9 +159,9 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         session: SessionIndex,
         request: &Request<'_>,
         limit: ReachedLimit,
-    ) -> Admission {
+    ) -> RequestDecision {
         if self.state.configuration.has_initial_rules() {
-            return Admission::Defer;
+            return RequestDecision::Defer;
         }
 
         let now = self.state.counters.timestamp;
@@ -187,9 +187,9 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         if has_reserve && is_exempt {
             self.admit_work(client, request)
         } else if has_reserve && is_overdue {
-            Admission::Refuse(limit)
+            RequestDecision::Refuse(limit)
         } else {
-            Admission::Defer
+            RequestDecision::Defer
         }
     }
 }

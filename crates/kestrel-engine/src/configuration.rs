@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use kestrel_protocol::cluster::{Genesis, Limits};
 use kestrel_protocol::ids::{ReplicaId, RulesVersion};
-use kestrel_protocol::membership::{Membership, Seat};
+use kestrel_protocol::membership::{MemberEntry, Membership};
 use kestrel_protocol::quota::Quotas;
 
 /// Begins as the [`Genesis`], and changes only through ordered batches.
@@ -28,7 +28,7 @@ pub struct Configuration {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirmConfiguration {
-    pub seat: Seat,
+    pub member_entry: MemberEntry,
     /// They apply from rules version 2 on.
     pub quotas: Quotas,
 }
@@ -43,8 +43,8 @@ pub struct ConfigurationState {
 
 impl Configuration {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let create_firm = |seat: &Seat| FirmConfiguration {
-            seat: *seat,
+        let create_firm = |member_entry: &MemberEntry| FirmConfiguration {
+            member_entry: *member_entry,
             quotas: genesis.quotas.unwrap_or(Quotas::UNLIMITED),
         };
         Self {
@@ -54,7 +54,7 @@ impl Configuration {
             rules_version: RulesVersion::INITIAL,
             limits: genesis.limits,
             firms: Membership::from_genesis(genesis)
-                .seats
+                .entries
                 .iter()
                 .map(create_firm)
                 .collect(),
@@ -65,7 +65,7 @@ impl Configuration {
         ConfigurationState {
             membership: Arc::new(Membership {
                 number: self.number,
-                seats: self.firms.iter().map(|firm| firm.seat).collect(),
+                entries: self.firms.iter().map(|firm| firm.member_entry).collect(),
                 limits: self.limits,
             }),
             started_number: self.started_number,

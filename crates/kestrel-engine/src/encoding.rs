@@ -54,7 +54,9 @@ fn read_frequent_content<'a>(input: &'a [u8], request: &mut Request<'a>) -> Opti
     };
     request.action = match reader.read_byte()? {
         EXECUTE_TAG => {
-            let length = reader.read_byte().filter(|it| *it <= SHORT_LENGTH_MAX)?;
+            let length = reader
+                .read_byte()
+                .filter(|length| *length <= SHORT_LENGTH_MAX)?;
             Action::Execute(reader.read_bytes(length.into())?)
         }
         ACKNOWLEDGE_TAG => Action::Acknowledge,
@@ -112,7 +114,7 @@ mod tests {
     fn requests_and_their_mutations_decode_as_in_the_codec() {
         for shift in 0..64 {
             let [session, epoch, number, acknowledged] =
-                [0, 1, 9, 30].map(|it| u64::MAX >> ((shift + it) % 64));
+                [0, 1, 9, 30].map(|offset| u64::MAX >> ((shift + offset) % 64));
             let request = Request {
                 session: SessionId(session as u32),
                 epoch: Epoch(epoch as u32),

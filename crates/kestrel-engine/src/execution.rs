@@ -58,7 +58,7 @@ const EMPTY_STEP: Step<'_> = Step {
 };
 
 /// Executes the requests of one batch.
-pub(super) struct Executor<'a, S: StateMachine, E> {
+pub(super) struct BatchExecution<'a, S: StateMachine, E> {
     pub cluster: &'a Cluster,
     pub state: &'a mut State<S>,
     pub undo: &'a mut UndoLog,
@@ -102,7 +102,7 @@ impl<S: StateMachine> Engine<S> {
         self.undo.begin_batch(&self.state);
         self.reply_writer.begin_batch();
         events.begin_batch(batch.get_sequence());
-        let mut executor = Executor {
+        let mut executor = BatchExecution {
             cluster: &self.cluster,
             state: &mut self.state,
             undo: &mut self.undo,
@@ -148,7 +148,7 @@ impl<S: StateMachine> Engine<S> {
     }
 }
 
-impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
+impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
     fn advance_application_time(&mut self) {
         if !self.state.configuration.has_initial_rules() {
             let context = self

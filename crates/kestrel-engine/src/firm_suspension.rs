@@ -1,12 +1,12 @@
 //! Suspending a firm without its consent, and canceling the orders of its clients.
 
 use super::clients::ClientIndex;
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use super::{AdminError, AdminResult};
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
-impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     /// Iterates over the clients of `firm` other than its own key, in order of registration.
     fn iter_firm_clients(&self, firm: ReplicaId) -> impl Iterator<Item = ClientIndex> {
         let clients = &self.state.clients;

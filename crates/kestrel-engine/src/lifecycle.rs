@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 
 use super::clients::ClientIndex;
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use super::sessions::{Session, SessionIndex};
 use super::undo::Change;
 use kestrel_protocol::admin::{CLOSED_SESSIONS_MAX, ClientStatus};
@@ -15,7 +15,7 @@ use kestrel_protocol::ids::{Epoch, RequestNumber, SessionId};
 use kestrel_protocol::request::{Request, SessionError};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
-impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     #[inline(always)]
     pub(super) fn check_client_is_active(&self, client: ClientIndex) -> Result<(), SessionError> {
         match self.state.clients[client].get_status() {

@@ -162,7 +162,12 @@ impl<S: StateMachine> ExecutionPipeline<S> {
     ) -> Option<Execution> {
         let clients = &engine.state.clients;
         let find_firm = |id| Some(clients[clients.find_index(id)?].registration.firm);
-        let firms = Vec::from_iter(batch.envelopes.iter().map(|it| find_firm(it.get_client())));
+        let firms = Vec::from_iter(
+            batch
+                .envelopes
+                .iter()
+                .map(|envelope| find_firm(envelope.get_client())),
+        );
         let context = engine.state.create_batch_context(batch.timestamp);
 
         let stage = self.session_stage.take();
@@ -270,7 +275,11 @@ impl<'a, S: StateMachine, E: EventSink> OperationStage<'a, S, E> {
         self.state_machine.begin_batch(&self.context, self.events);
 
         let mut request = EMPTY_REQUEST;
-        let mut later_bytes: usize = batch.envelopes.iter().map(|it| it.get_body().len()).sum();
+        let mut later_bytes: usize = batch
+            .envelopes
+            .iter()
+            .map(|envelope| envelope.get_body().len())
+            .sum();
         for (envelope, firm) in batch.envelopes.iter().zip(firms) {
             let (client, mut remainder) = (envelope.get_client(), &envelope.get_body()[..]);
             later_bytes -= remainder.len();

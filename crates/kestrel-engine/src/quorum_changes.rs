@@ -1,14 +1,14 @@
 //! The changes of the engine's own state that need the approval of a quorum of firms.
 
 use super::clients::ClientIndex;
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use super::{AdminError, AdminOperation, AdminResult, QuorumChange, SignatureEvidence};
 use kestrel_protocol::crypto::{Domain, SignatureCheck};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::quota::Resource;
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
-impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     /// Refuses an approval of a change that is in effect, because it would count toward a later repetition.
     pub(super) fn approve_change(
         &mut self,
@@ -46,7 +46,9 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
                 self.advance_all_epochs(index);
                 self.publish_client(index);
             }
-            QuorumChange::SetMember { firm, seat } => self.replace_seat(firm, seat),
+            QuorumChange::SetMember { firm, member_entry } => {
+                self.replace_member_entry(firm, member_entry)
+            }
             QuorumChange::SetLimits(changes) => self.change_limits(&changes)?,
             QuorumChange::SuspendFirm(firm) => self.suspend_firm(firm),
         }
@@ -85,9 +87,10 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
                     .state
                     .is_suspended
             }
-            QuorumChange::SetMember { firm, seat } => {
-                self.state.configuration.check_seat(firm, &seat)?
-            }
+            QuorumChange::SetMember { firm, member_entry } => self
+                .state
+                .configuration
+                .check_member_entry(firm, &member_entry)?,
             QuorumChange::SetLimits(changes) => {
                 self.state.configuration.check_limit_changes(&changes)?
             }

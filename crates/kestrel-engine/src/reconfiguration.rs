@@ -1,15 +1,15 @@
 //! Changes of members and of limits, each of which begins a new configuration (rule M1).
 
 use super::configuration::Configuration;
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use super::undo::Change;
 use super::{AdminError, LimitChanges, QuorumChange};
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, View};
-use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, Seat};
+use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, MemberEntry};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
 impl Configuration {
-    /// Allows one change at a time, so that the members of a started configuration differ from the next in one seat.
+    /// Allows one change at a time, so that the members of a started configuration differ from the next in one entry.
     fn check_changeable(&self) -> Result<(), AdminError> {
         if self.started_number < self.number {
             Err(AdminError::ConfigurationPending(self.number))
@@ -20,20 +20,27 @@ impl Configuration {
         }
     }
 
-    /// Returns whether `firm` already has `seat`, or why it cannot get it.
-    pub(super) fn check_seat(&self, firm: ReplicaId, seat: &Seat) -> Result<bool, AdminError> {
+    /// Returns whether `firm` already has `member_entry`, or why it cannot get it.
+    pub(super) fn check_member_entry(
+        &self,
+        firm: ReplicaId,
+        member_entry: &MemberEntry,
+    ) -> Result<bool, AdminError> {
         let current = self.firms.get(firm.to_index());
-        if current.ok_or(AdminError::UnknownFirm)?.seat == *seat {
+        if current.ok_or(AdminError::UnknownFirm)?.member_entry == *member_entry {
             return Ok(true);
         }
         self.check_changeable()?;
 
-        let keys = [seat.member.replica_key, seat.member.firm_key];
+        let keys = [
+            member_entry.member.replica_key,
+            member_entry.member.firm_key,
+        ];
         if keys.iter().any(|key| key.has_small_order()) {
             return Err(AdminError::WeakKey);
         }
         for (other, entry) in (0..).map(ReplicaId).zip(&self.firms) {
-            let member = &entry.seat.member;
+            let member = &entry.member_entry.member;
             if other != firm
                 && (keys.contains(&member.replica_key) || keys.contains(&member.firm_key))
             {
@@ -52,15 +59,15 @@ impl Configuration {
     }
 }
 
-impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
-    /// Gives `firm` a checked `seat`. Replicas authenticate by their final state, so the previous firm key can still
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
+    /// Gives `firm` a checked `member_entry`. Replicas authenticate by their final state, so the previous firm key can still
     /// get an envelope ordered. The firm's requests are therefore refused until the new configuration has started.
-    pub(super) fn replace_seat(&mut self, firm: ReplicaId, seat: Seat) {
-        let previous = self.state.configuration.firms[firm.to_index()].seat;
-        let has_new_firm_key = previous.member.firm_key != seat.member.firm_key;
+    pub(super) fn replace_member_entry(&mut self, firm: ReplicaId, member_entry: MemberEntry) {
+        let previous = self.state.configuration.firms[firm.to_index()].member_entry;
+        let has_new_firm_key = previous.member.firm_key != member_entry.member.firm_key;
         self.update_configuration(|configuration| {
             configuration.number += 1;
-            configuration.firms[firm.to_index()].seat = seat;
+            configuration.firms[firm.to_index()].member_entry = member_entry;
             configuration.joining_firm = has_new_firm_key.then_some(firm);
         });
         if !has_new_firm_key {
@@ -68,7 +75,7 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         }
 
         let index = self.get_firm_index(firm);
-        self.state.clients[index].registration.key = seat.member.firm_key;
+        self.state.clients[index].registration.key = member_entry.member.firm_key;
         let previous_key = Box::new(previous.member.firm_key);
         self.undo
             .record_change(Change::ClientKeyReplaced(index, previous_key));

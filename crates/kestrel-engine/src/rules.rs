@@ -4,10 +4,10 @@
 //! or `acknowledged_through`. A replayed request therefore changes no session.
 
 use super::cache::RequestIdentity;
-use super::capacity::Admission;
+use super::capacity::RequestDecision;
 use super::clients::ClientIndex;
 use super::encoding::ACKNOWLEDGED_TAG;
-use super::execution::{Executor, Step};
+use super::execution::{BatchExecution, Step};
 use super::sessions::SessionIndex;
 use super::{AdminOperation, AdminResult};
 
@@ -16,7 +16,7 @@ use kestrel_protocol::ids::RequestNumber;
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Outcome, SessionError};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
-impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
+impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
     /// Executes one request, and writes exactly one outcome.
     #[inline]
     pub(super) fn execute_request(&mut self, step: &Step<'a>) {
@@ -89,13 +89,15 @@ impl<'a, S: StateMachine, E: EventSink> Executor<'a, S, E> {
 
         let offset = self.replies.get_offset();
         match self.admit_request(client, session, request) {
-            Admission::Execute => self.perform_action(step, client),
-            Admission::Refuse(limit) => self.replies.write_outcome(&Outcome::OverLimit(limit)),
-            Admission::Defer => {
+            RequestDecision::Execute => self.perform_action(step, client),
+            RequestDecision::Refuse(limit) => {
+                self.replies.write_outcome(&Outcome::OverLimit(limit))
+            }
+            RequestDecision::Defer => {
                 self.replies.write_outcome(&Outcome::RetryLater);
                 return Ok(());
             }
-            Admission::Throttle => {
+            RequestDecision::Throttle => {
                 self.throttle_request(step);
                 return Ok(());
             }

@@ -1,7 +1,7 @@
 //! What a batch changes before its requests execute: the rules version, and the effects of a timestamp that steps back.
 
 use super::configuration::Configuration;
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use super::undo::Change;
 use super::work::BatchWork;
 use kestrel_protocol::batch::{Batch, BatchKind};
@@ -9,7 +9,7 @@ use kestrel_protocol::ids::{RulesVersion, Timestamp};
 use kestrel_protocol::quota::{QuotaHolder, Quotas, Resource, UNLIMITED};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
-impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     /// Advances the counters to `batch`, and returns whether a checkpoint is due after it.
     pub(super) fn begin_batch(&mut self, batch: &Batch) -> bool {
         if let Some(version) = batch.kind.get_rules_version()

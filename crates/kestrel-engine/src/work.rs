@@ -6,9 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::capacity::Admission;
+use super::capacity::RequestDecision;
 use super::clients::ClientIndex;
-use super::execution::Executor;
+use super::execution::BatchExecution;
 use kestrel_protocol::admin::REFUSAL_DELAY_US;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::cluster::REPLICA_COUNT_MAX;
@@ -157,30 +157,38 @@ impl BatchWork {
     }
 }
 
-impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     /// Decides on `request`, for whose outcome there is room.
     #[inline(always)]
-    pub(super) fn admit_work(&mut self, client: ClientIndex, request: &Request<'_>) -> Admission {
+    pub(super) fn admit_work(
+        &mut self,
+        client: ClientIndex,
+        request: &Request<'_>,
+    ) -> RequestDecision {
         if self.work.firm_mask == 0 {
-            return Admission::Execute;
+            return RequestDecision::Execute;
         }
         self.admit_work_beside_debt(client, request)
     }
 
     #[inline(never)]
-    fn admit_work_beside_debt(&mut self, index: ClientIndex, request: &Request<'_>) -> Admission {
+    fn admit_work_beside_debt(
+        &mut self,
+        index: ClientIndex,
+        request: &Request<'_>,
+    ) -> RequestDecision {
         let client = &self.state.clients[index];
         let firm_index = client.registration.firm.to_index();
         if self.work.firm_mask >> firm_index & 1 == 0 {
-            return Admission::Execute;
+            return RequestDecision::Execute;
         }
 
         let now = self.state.counters.timestamp;
         let firm = self.state.work_shares.firms[firm_index];
         let excess_us = firm.get_stall_excess_us(now, self.state.configuration.rules_version);
         match self.classify_request(index, request) {
-            WorkClass::Ordinary => return Admission::Execute,
-            _ if !self.work.is_contended => return Admission::Throttle,
+            WorkClass::Ordinary => return RequestDecision::Execute,
+            _ if !self.work.is_contended => return RequestDecision::Throttle,
             WorkClass::Stalling if excess_us > 0 => {
                 return self.admit_after_stall(index, &firm, excess_us);
             }
@@ -194,9 +202,9 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
             FIRM_DEBT_BURST_US
         };
         if firm_debt.get_remaining_us(now) < debt_max_us {
-            Admission::Execute
+            RequestDecision::Execute
         } else {
-            Admission::Throttle
+            RequestDecision::Throttle
         }
     }
 
@@ -218,18 +226,18 @@ impl<S: StateMachine, E: EventSink> Executor<'_, S, E> {
         client: ClientIndex,
         firm: &FirmWork,
         excess_us: u64,
-    ) -> Admission {
+    ) -> RequestDecision {
         let now = self.state.counters.timestamp;
         let throttled_since = self.state.clients[client].state.work.throttled_since;
         let Some(since) = throttled_since.filter(|since| *since >= firm.stalled_at) else {
             self.update_client(client, |state| state.work.throttled_since = Some(now));
-            return Admission::Throttle;
+            return RequestDecision::Throttle;
         };
 
         if now.0.saturating_sub(since.0) < REFUSAL_DELAY_US {
-            return Admission::Throttle;
+            return RequestDecision::Throttle;
         }
-        Admission::Refuse(ReachedLimit::WorkShare(excess_us.div_ceil(1000)))
+        RequestDecision::Refuse(ReachedLimit::WorkShare(excess_us.div_ceil(1000)))
     }
 
     /// Charges `client` for a request that has executed.

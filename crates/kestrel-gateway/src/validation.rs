@@ -89,7 +89,7 @@ pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Ou
     let definition = find_message(message.get_type());
     let mut required_tags = REQUIRED_HEADER_TAGS
         .iter()
-        .chain(definition.map_or(&[][..], |it| it.required_tags));
+        .chain(definition.map_or(&[][..], |definition| definition.required_tags));
     if let Some(&tag) = required_tags.find(|&&tag| message.get_value(tag).is_none()) {
         return Err((Violation::MissingTag, Some(tag)));
     } else if let Some(&(tag, _)) = fields.iter().find(|(_, value)| value.is_empty()) {
@@ -101,7 +101,10 @@ pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Ou
         let violation = match find_field(tag) {
             None => Violation::InvalidTag,
             Some(_) if is_body && definition.is_none() => continue,
-            Some(field) if is_body && definition.is_some_and(|it| !it.allows_field(field)) => {
+            Some(field)
+                if is_body
+                    && definition.is_some_and(|definition| !definition.allows_field(field)) =>
+            {
                 Violation::UnexpectedTag
             }
             Some(_) if std::mem::replace(&mut is_seen[tag as usize], true) => {
@@ -138,7 +141,7 @@ fn check_field(
     };
     let (mut entry_count, mut seen_mask) = (0, 0u64);
     while let Some(&(member, value)) = fields.first()
-        && let Some(index) = field.group_members.iter().position(|&it| it == member)
+        && let Some(index) = field.group_members.iter().position(|&tag| tag == member)
     {
         if member == delimiter {
             (entry_count, seen_mask) = (entry_count + 1, 0);

@@ -85,7 +85,7 @@ impl<'a> Dictionary<'a> {
             return (
                 enumeration.clone(),
                 others
-                    .filter(|it| is_checked && !enumeration.contains(it))
+                    .filter(|value| is_checked && !enumeration.contains(value))
                     .collect(),
             );
         }
@@ -119,8 +119,8 @@ impl<'a> Dictionary<'a> {
         let names = required
             .filter(|name| name != last)
             .chain(enclosing.iter().copied());
-        let fields = names.fold(Fields::default(), |it, name| {
-            it.add_value(self.get_tag(name), self.list_values(name).0[0])
+        let fields = names.fold(Fields::default(), |fields, name| {
+            fields.add_value(self.get_tag(name), self.list_values(name).0[0])
         });
         validate_fields(definition, fields.add_value(self.get_tag(last), value))
     }
@@ -158,7 +158,7 @@ fn validation_agrees_with_the_dictionary() {
     let sections = document
         .root_element()
         .children()
-        .filter(|it| ["header", "trailer"].contains(&it.tag_name().name()));
+        .filter(|section| ["header", "trailer"].contains(&section.tag_name().name()));
     let envelope_names: Vec<_> = sections
         .flat_map(|section| dictionary.list_paths(section))
         .flatten()
@@ -167,7 +167,7 @@ fn validation_agrees_with_the_dictionary() {
     let is_served = |node: &&Node<'_, '_>| {
         "0 1 2 3 4 5 A D F G H q"
             .split(' ')
-            .any(|it| node.attribute("msgtype") == Some(it))
+            .any(|message_type| node.attribute("msgtype") == Some(message_type))
     };
     let (mut differences, mut check_count) = (Vec::new(), 0);
     for &definition in messages.values().filter(is_served) {

@@ -185,7 +185,7 @@ fn run_script(script: &str, chunk_bytes: usize) -> Result<(), String> {
     list_commands(script).try_for_each(|line| {
         runner
             .run_line(&line, chunk_bytes)
-            .map_err(|it| format!("{line:?}: {it}"))
+            .map_err(|error| format!("{line:?}: {error}"))
     })
 }
 
@@ -199,7 +199,7 @@ fn run_directory(directory: &Path) {
     let run_file = |path| {
         [usize::MAX, 1]
             .iter()
-            .try_for_each(|&it| run_script(&fs::read_to_string(path).unwrap(), it))
+            .try_for_each(|&variant| run_script(&fs::read_to_string(path).unwrap(), variant))
     };
     let failures: Vec<_> = paths
         .iter()

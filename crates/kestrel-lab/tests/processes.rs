@@ -167,9 +167,10 @@ fn log_names_a_wrong_clock_and_a_hung_disk() {
 
 #[test]
 fn killed_primary_is_replaced() {
-    let (is_suspected, _) = run_with_faulty_primary(&[Suspicion::Unreachable], |it, primary| {
-        it.kill_replicas(&[primary])
-    });
+    let (is_suspected, _) =
+        run_with_faulty_primary(&[Suspicion::Unreachable], |cluster, primary| {
+            cluster.kill_replicas(&[primary])
+        });
     assert!(is_suspected);
 }
 

@@ -39,7 +39,7 @@ pub(crate) fn list_firm_keys(cluster: &Cluster, firm: ReplicaId) -> Vec<PublicKe
     let numbers = (0..=cluster.get_configuration_number()).rev();
     let memberships = numbers.filter_map(|number| cluster.get_membership(number));
     let mut keys = Vec::from_iter(
-        memberships.map(|membership| membership.seats[firm.to_index()].member.firm_key),
+        memberships.map(|membership| membership.entries[firm.to_index()].member.firm_key),
     );
     keys.dedup();
     keys

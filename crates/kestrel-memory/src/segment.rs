@@ -44,7 +44,7 @@ pub(crate) fn take_segment() -> NonNull<u8> {
         .lock()
         .unwrap_or_else(PoisonError::into_inner)
         .as_ref()
-        .and_then(|it| it.try_recv().ok());
+        .and_then(|receiver| receiver.try_recv().ok());
     reserved.unwrap_or_else(allocate_segment).0
 }
 

@@ -208,7 +208,7 @@ pub enum Event {
     Fenced,
     Rejoined(View),
     EnteredConfiguration(u64),
-    /// This configuration gives the replica's seat to another key. The process must stop.
+    /// This configuration gives this replica's id to another key. The process must stop.
     Evicted(u64),
     /// This replica cannot vote, for a cause on its own machine.
     Impaired(Impairment),

@@ -23,7 +23,7 @@ pub enum Domain {
     History = 4,
     ReplyBody = 5,
     Results = 6,
-    Order = 7,
+    ProposalHeader = 7,
     Vote = 8,
     LocalCommit = 9,
     Timeout = 10,

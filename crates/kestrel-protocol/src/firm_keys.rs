@@ -17,7 +17,7 @@ impl Cluster {
         let mut firms = self.iter_replicas();
         let firm = firms.find(|firm| ClientId::from_firm(*firm) == client)?;
         Some(
-            self.get_membership(number)?.seats[firm.to_index()]
+            self.get_membership(number)?.entries[firm.to_index()]
                 .member
                 .firm_key,
         )

@@ -14,19 +14,19 @@ use crate::signed::{Quorum, Signable};
 /// The highest configuration number. It bounds the chain, and keeps every view exact as a JSON number.
 pub const CONFIGURATION_NUMBER_MAX: u64 = 4096;
 /// What remains of `OPERATION_BYTES_MAX` in the approval of a member.
-pub const SEAT_ADDRESSES_BYTES_MAX: usize = 112;
-/// Largest encoded [`ConfigurationProof`], with `REPLICA_COUNT_MAX` seats.
+pub const MEMBER_ADDRESSES_BYTES_MAX: usize = 112;
+/// Largest encoded [`ConfigurationProof`], with `REPLICA_COUNT_MAX` entries.
 pub const CONFIGURATION_PROOF_BYTES_MAX: usize = 10 << 10;
 
 /// `HOST:PORT` of a replica and then of each of its firm's relays, separated by commas.
-pub type SeatAddresses = ArrayString<SEAT_ADDRESSES_BYTES_MAX>;
+pub type MemberAddresses = ArrayString<MEMBER_ADDRESSES_BYTES_MAX>;
 
 /// The member that holds one replica id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct MemberEntry {
     pub member: Member,
     /// Empty until a change names them, because the genesis holds no addresses. Those in `cluster.toml` then apply.
-    pub addresses: SeatAddresses,
+    pub addresses: MemberAddresses,
 }
 
 /// The part of a configuration that clients and replicas need without executing the log.
@@ -34,26 +34,26 @@ pub struct Seat {
 pub struct Membership {
     pub number: u64,
     /// Indexed by [`ReplicaId`].
-    pub seats: Vec<Seat>,
+    pub entries: Vec<MemberEntry>,
     pub limits: Limits,
 }
 
 impl Membership {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        let create_seat = |member: &Member| Seat {
+        let create_member_entry = |member: &Member| MemberEntry {
             member: *member,
-            addresses: SeatAddresses::new(),
+            addresses: MemberAddresses::new(),
         };
         Self {
             number: 0,
-            seats: genesis.members.iter().map(create_seat).collect(),
+            entries: genesis.members.iter().map(create_member_entry).collect(),
             limits: genesis.limits,
         }
     }
 
     pub fn get_replica_key(&self, replica: ReplicaId) -> Option<&PublicKey> {
-        let seat = self.seats.get(replica.to_index())?;
-        Some(&seat.member.replica_key)
+        let member_entry = self.entries.get(replica.to_index())?;
+        Some(&member_entry.member.replica_key)
     }
 
     pub fn to_vote(&self) -> ConfigurationVote {
@@ -91,7 +91,7 @@ impl ConfigurationProof {
     /// Returns whether a quorum of the known predecessor has signed the configuration.
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
         self.membership.number <= CONFIGURATION_NUMBER_MAX
-            && self.membership.seats.len() == cluster.get_replica_count()
+            && self.membership.entries.len() == cluster.get_replica_count()
             && self.votes.body == self.membership.to_vote()
             && self.votes.is_valid(cluster)
     }

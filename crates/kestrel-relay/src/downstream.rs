@@ -131,7 +131,7 @@ impl Downstream {
         while self.replies.evict_oldest(replica) {}
     }
 
-    /// Forgets what the previous holder of the seat `replica` has sent.
+    /// Forgets what the previous holder of `replica` has sent.
     pub fn forget_replica(&mut self, replica: ReplicaId) {
         self.replies.remove_sender(replica);
         self.distrusted.remove(replica);

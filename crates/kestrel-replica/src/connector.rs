@@ -41,10 +41,12 @@ pub struct Connector {
 
 fn create_identity(cluster: &Cluster, key: &Arc<SecretKey>) -> Identity {
     let membership = cluster.get_latest_membership();
-    let seats = membership.seats.iter();
+    let entries = membership.entries.iter();
     Identity::Replica {
         key: Arc::clone(key),
-        replica_keys: seats.map(|seat| seat.member.replica_key).collect(),
+        replica_keys: entries
+            .map(|member_entry| member_entry.member.replica_key)
+            .collect(),
     }
 }
 

@@ -25,7 +25,9 @@ pub enum ServerError {
         "this replica's results or state differ from a quorum's at sequence {0}; check its version and hardware"
     )]
     Diverged(Sequence),
-    #[error("this replica's key has been evicted: configuration {0} gives its seat to another key")]
+    #[error(
+        "this replica's key has been evicted: configuration {0} gives its replica id to another key"
+    )]
     Evicted(u64),
     #[error("thread {0} panicked")]
     Panicked(String),

@@ -53,7 +53,7 @@ pub fn log_event(event: &Event) {
         ),
         Event::Fenced => tracing::warn!(
             event = name,
-            "fenced: a peer holds a message of this replica that its disk lacks, or its seat has changed keys"
+            "fenced: a peer holds a message of this replica that its disk lacks, or its replica id has changed keys"
         ),
         Event::Rejoined(view) => tracing::info!(event = name, view = view.0, "rejoined"),
         Event::EnteredConfiguration(number) => tracing::info!(

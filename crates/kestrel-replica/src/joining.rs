@@ -1,4 +1,4 @@
-//! Learns, before a replica starts, whether its key holds its seat.
+//! Learns, before a replica starts, whether its key holds its replica id.
 
 use std::sync::Arc;
 use std::thread;
@@ -30,8 +30,8 @@ pub fn load_config(
     Ok(config)
 }
 
-/// Returns the seat that `key` has held in any known configuration.
-fn find_seat(cluster: &Cluster, key: &PublicKey) -> Option<ReplicaId> {
+/// Returns the replica id that `key` has held in any known configuration.
+fn find_replica_id(cluster: &Cluster, key: &PublicKey) -> Option<ReplicaId> {
     let mut memberships = (0..).map_while(|number| cluster.get_membership(number));
     memberships.find_map(|membership| {
         let mut replicas = cluster.iter_replicas();
@@ -39,9 +39,9 @@ fn find_seat(cluster: &Cluster, key: &PublicKey) -> Option<ReplicaId> {
     })
 }
 
-/// Fetches configurations until the latest one gives seat `id` to the key in `directory`. It fails if the key has been
-/// evicted, and returns at once if it belongs to another seat, for which the caller has its own error.
-pub fn wait_for_seat(
+/// Fetches configurations until the latest one gives `id` to the key in `directory`. It fails if the key has been
+/// evicted, and returns at once if it belongs to another replica id, for which the caller has its own error.
+pub fn wait_for_membership(
     directory: &ClusterDirectory,
     config: &mut ClusterConfig,
     id: ReplicaId,
@@ -59,7 +59,7 @@ pub fn wait_for_seat(
 
     let mut warning_time = Instant::now();
     while cluster.get_replica_key(id) != Some(key) {
-        if find_seat(&cluster, &key).is_some_and(|seat| seat != id) {
+        if find_replica_id(&cluster, &key).is_some_and(|replica_id| replica_id != id) {
             break;
         }
         if source.fetch_chain(&[], FETCH_TIMEOUT) {
@@ -67,7 +67,7 @@ pub fn wait_for_seat(
         }
 
         let configuration_number = cluster.get_configuration_number();
-        if find_seat(&cluster, &key).is_some() {
+        if find_replica_id(&cluster, &key).is_some() {
             return Err(ServerError::Evicted(configuration_number));
         }
         if Instant::now() >= warning_time {

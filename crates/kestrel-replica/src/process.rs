@@ -24,7 +24,7 @@ pub fn run<S: StateMachine>(
     settings: &ReplicaSettings,
 ) -> Result<(), ServerError> {
     let mut config = joining::load_config(directory, id)?;
-    joining::wait_for_seat(directory, &mut config, id)?;
+    joining::wait_for_membership(directory, &mut config, id)?;
     let options = ServerOptions::from_config(directory, config, id, settings)?;
 
     let pid_path = directory.get_pid_path(id);

@@ -165,14 +165,16 @@ impl ResultChecker {
     /// proof makes its batches final.
     fn is_proof_credible(&self, proof: &CommitProof) -> bool {
         let state = self.replayer.engine.get_configuration();
-        // Evicted keys can also sign another chain of configurations. The state can be one approved seat ahead.
+        // Evicted keys can also sign another chain of configurations. The state can be one approved member change ahead.
         let is_chain_replayed = || {
             self.cluster
                 .get_membership(state.started_number)
                 .is_some_and(|membership| {
-                    let pairs = membership.seats.iter().zip(&state.firms);
+                    let pairs = membership.entries.iter().zip(&state.firms);
                     let changed_count = pairs
-                        .filter(|(seat, firm)| seat.member != firm.seat.member)
+                        .filter(|(member_entry, firm)| {
+                            member_entry.member != firm.member_entry.member
+                        })
                         .count();
                     changed_count as u64 <= state.number - state.started_number
                 })

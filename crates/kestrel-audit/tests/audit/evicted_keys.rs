@@ -102,13 +102,13 @@ fn receipt_of_evicted_keys_is_valid_only_if_the_logs_confirm_it() {
 #[test]
 fn firm_key_stays_valid_in_a_log_that_begins_between_its_replacement_and_the_next_configuration() {
     let mut venue = Venue::create(BatchKind::PROPOSED);
-    let mut seat = venue.config.cluster.get_latest_membership().seats[0];
-    seat.member.firm_key = SecretKey::from_seed(&[9; 32]).get_public_key();
+    let mut member_entry = venue.config.cluster.get_latest_membership().entries[0];
+    member_entry.member.firm_key = SecretKey::from_seed(&[9; 32]).get_public_key();
     let approval = codec::encode(&AdminOperation::ApproveChange {
         round: 0,
         change: QuorumChange::SetMember {
             firm: ReplicaId(0),
-            seat,
+            member_entry,
         },
         evidence: None,
     });

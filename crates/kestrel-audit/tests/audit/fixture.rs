@@ -47,7 +47,7 @@ pub struct Venue {
     pub timestamp: Timestamp,
     /// The kind of the next batch.
     pub kind: BatchKind,
-    /// The configuration that signs the next batch. Configuration `N` has replaced the keys of the first `N` seats.
+    /// The configuration that signs the next batch. Configuration `N` has replaced the keys of the first `N` replica ids.
     pub configuration_number: u64,
     engine: Engine<Book>,
     storage: Opened<Book>,
@@ -245,13 +245,14 @@ impl Venue {
         Quorum { body, signatures }
     }
 
-    /// Replaces the key of the next seat in the chain of configurations.
+    /// Replaces the key of the next replica id in the chain of configurations.
     pub fn evict_member(&mut self) {
-        let (cluster, seat) = (&self.config.cluster, self.configuration_number as usize);
-        let key = kestrel_config::generate_key_file(&self.get_path(&format!("new-{seat}.key")));
+        let (cluster, replica_id) = (&self.config.cluster, self.configuration_number as usize);
+        let key =
+            kestrel_config::generate_key_file(&self.get_path(&format!("new-{replica_id}.key")));
         let mut membership = Membership::clone(&cluster.get_latest_membership());
         membership.number += 1;
-        membership.seats[seat].member.replica_key = key.unwrap().get_public_key();
+        membership.entries[replica_id].member.replica_key = key.unwrap().get_public_key();
         let proof = ConfigurationProof {
             votes: self.sign_quorum(membership.to_vote()),
             membership: Arc::new(membership),

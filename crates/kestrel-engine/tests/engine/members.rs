@@ -16,7 +16,7 @@ use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, SecretKey, Signature,
 use kestrel_protocol::ids::{Epoch, ReplicaId, SessionId, View};
 use kestrel_protocol::membership::{
     CONFIGURATION_NUMBER_MAX, CONFIGURATION_PROOF_BYTES_MAX, ChainError, ConfigurationProof,
-    Membership, SEAT_ADDRESSES_BYTES_MAX, Seat, SeatAddresses,
+    MEMBER_ADDRESSES_BYTES_MAX, MemberAddresses, MemberEntry, Membership,
 };
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Outcome, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
@@ -29,16 +29,16 @@ fn create_usable_key(seed: u8) -> PublicKey {
 }
 
 fn create_change(firm: u16, replica_key: PublicKey, firm_key: PublicKey) -> QuorumChange {
-    let seat = Seat {
+    let member_entry = MemberEntry {
         member: Member {
             replica_key,
             firm_key,
         },
-        addresses: SeatAddresses::from(&"a".repeat(SEAT_ADDRESSES_BYTES_MAX)).unwrap(),
+        addresses: MemberAddresses::from(&"a".repeat(MEMBER_ADDRESSES_BYTES_MAX)).unwrap(),
     };
     QuorumChange::SetMember {
         firm: ReplicaId(firm),
-        seat,
+        member_entry,
     }
 }
 
@@ -318,7 +318,7 @@ fn create_signing_cluster() -> Cluster {
     Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap()
 }
 
-/// Returns configuration `number`, which gives seat 0 the key of `new_seed`, signed for seats 0 to 2 by `signer_seeds`.
+/// Returns configuration `number`, which gives replica id 0 the key of `new_seed`, signed for replica ids 0 to 2 by `signer_seeds`.
 fn create_proof(
     cluster: &Cluster,
     number: u64,
@@ -327,7 +327,7 @@ fn create_proof(
 ) -> ConfigurationProof {
     let mut membership = Membership::from_genesis(&cluster.genesis);
     membership.number = number;
-    membership.seats[0].member.replica_key = create_usable_key(new_seed);
+    membership.entries[0].member.replica_key = create_usable_key(new_seed);
     let body = membership.to_vote();
     let sign = |(id, seed): (ReplicaId, &u8)| {
         let signed = Signed::sign(body, cluster, id, &SecretKey::from_seed(&[*seed; 32]));
@@ -392,12 +392,12 @@ fn forged_configuration_does_not_extend_the_chain() {
 
 #[test]
 fn proof_of_the_largest_cluster_fits_its_limit() {
-    let QuorumChange::SetMember { seat, .. } = create_replacement() else {
+    let QuorumChange::SetMember { member_entry, .. } = create_replacement() else {
         unreachable!("the change replaces a member");
     };
     let membership = Membership {
         number: CONFIGURATION_NUMBER_MAX,
-        seats: vec![seat; REPLICA_COUNT_MAX],
+        entries: vec![member_entry; REPLICA_COUNT_MAX],
         limits: Limits::default(),
     };
     let signatures = vec![(ReplicaId(0), Signature([0; 64])); 2 * REPLICA_COUNT_MAX / 3 + 1];

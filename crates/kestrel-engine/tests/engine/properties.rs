@@ -33,8 +33,9 @@ fn rollback_and_restore_equal_straight_execution() {
                 generator.generate_batch(&speculative),
                 create_snapshot(&speculative),
             );
-            let execution = speculative
-                .execute_with_outcomes(&batch, &mut NoEvents, |it| generator.observe_outcome(it));
+            let execution = speculative.execute_with_outcomes(&batch, &mut NoEvents, |outcome| {
+                generator.observe_outcome(outcome)
+            });
             uncommitted.push((batch, execution, snapshot));
             let index = generator.random.gen_range(0..uncommitted.len());
             match generator.random.gen_range(0..6) {
@@ -154,9 +155,11 @@ fn damaged_snapshots_never_panic() {
         Generator::new(0),
     );
     for _ in 0..20 {
-        engine.execute_with_outcomes(&generator.generate_batch(&engine), &mut NoEvents, |it| {
-            generator.observe_outcome(it)
-        });
+        engine.execute_with_outcomes(
+            &generator.generate_batch(&engine),
+            &mut NoEvents,
+            |outcome| generator.observe_outcome(outcome),
+        );
     }
     let snapshot = create_snapshot(&engine);
     assert!(
@@ -189,8 +192,9 @@ fn histories_under_the_initial_rules_keep_their_results_and_snapshots() {
         for _ in 0..150 {
             generator.has_initial_rules = true;
             let batch = generator.generate_batch(&engine);
-            let execution = engine
-                .execute_with_outcomes(&batch, &mut NoEvents, |it| generator.observe_outcome(it));
+            let execution = engine.execute_with_outcomes(&batch, &mut NoEvents, |outcome| {
+                generator.observe_outcome(outcome)
+            });
             let state = (
                 digest,
                 execution.results_digest,

@@ -233,9 +233,13 @@ fn changes_of_log_quotas_are_published_in_the_profiles() {
     let mut fixture = Fixture::new(Limits::default());
     let list_changes = |fixture: &Fixture| {
         let profiles = fixture.execution.changed_clients.iter();
-        Vec::from_iter(
-            profiles.map(|it| (it.id, it.log_bytes_per_second, it.firm_log_bytes_per_second)),
-        )
+        Vec::from_iter(profiles.map(|profile| {
+            (
+                profile.id,
+                profile.log_bytes_per_second,
+                profile.firm_log_bytes_per_second,
+            )
+        }))
     };
     let create_change = |value| QuorumChange::SetQuota {
         firm: ReplicaId(0),

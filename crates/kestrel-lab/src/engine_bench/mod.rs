@@ -179,7 +179,9 @@ fn time_batches(
     while durations.len() * request_count < arguments.requests as usize {
         let take_batch = |_| Arc::new(source.take_timed_batch(request_count, request_count as u64));
         for batch in Vec::from_iter((0..group_batch_count).map(take_batch)) {
-            if let Some((engine, pipeline)) = stages.as_mut().and_then(|it| it.predecessor.as_mut())
+            if let Some((engine, pipeline)) = stages
+                .as_mut()
+                .and_then(|stages| stages.predecessor.as_mut())
             {
                 pipeline.execute_batch(engine, &batch, &mut NoEvents);
                 commit_earlier_batch(engine, &batch);

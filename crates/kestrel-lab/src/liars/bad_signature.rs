@@ -29,8 +29,8 @@ impl Liar for SignatureCorrupter {
             }
             Outbound::Peer(_, message) if context.random.gen_bool(self.peer_probability) => {
                 match message {
-                    PeerMessage::Proposal(Proposal { order, .. })
-                    | PeerMessage::OrderHeader(order) => Some(&mut order.signature),
+                    PeerMessage::Proposal(Proposal { header, .. })
+                    | PeerMessage::ProposalHeader(header) => Some(&mut header.signature),
                     PeerMessage::Vote(vote) => Some(&mut vote.signature),
                     PeerMessage::LocalCommit(local_commit) => Some(&mut local_commit.signature),
                     PeerMessage::Timeout { timeout, .. } => Some(&mut timeout.signature),

@@ -50,14 +50,14 @@ impl Censor {
             .genesis
             .clients
             .first()
-            .is_some_and(|it| it.id == envelope.get_client());
+            .is_some_and(|victim| victim.id == envelope.get_client());
         match self.victim {
             Victim::Client => is_first_client,
             Victim::Session => {
                 is_first_client
                     && envelope
                         .iter_requests()
-                        .any(|it| it.session == SessionId(0))
+                        .any(|request| request.session == SessionId(0))
             }
             Victim::Cancels => envelope.iter_requests().any(is_cancel),
         }

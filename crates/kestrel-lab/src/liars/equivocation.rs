@@ -31,7 +31,7 @@ impl Liar for Equivocator {
         if matches!(&message, PeerMessage::Vote(vote) if fork.replaces_point(&vote.body.0.point)) {
             return;
         }
-        let message = fork.rewrite_order(context, message, |context, content| {
+        let message = fork.rewrite_header(context, message, |context, content| {
             if fork_index > 0 && !content.envelopes.is_empty() {
                 content.timestamp =
                     Timestamp(content.timestamp.0.saturating_add(fork_index as u64));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::checkpoint::CheckpointVote;
 use kestrel_protocol::ids::{Sequence, View};
-use kestrel_protocol::message::consensus::{LocalCommit, Order, Statement, Timeout, Vote};
+use kestrel_protocol::message::consensus::{LocalCommit, ProposalHeader, Statement, Timeout, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
 
@@ -31,7 +31,7 @@ fn generate_message(context: &mut LiarContext, view: View) -> PeerMessage {
     match context.random.gen_range(0..10) {
         0 => PeerMessage::Vote(context.sign(Vote(statement))),
         1 => PeerMessage::LocalCommit(context.sign(LocalCommit(statement))),
-        2 => PeerMessage::OrderHeader(context.sign(Order {
+        2 => PeerMessage::ProposalHeader(context.sign(ProposalHeader {
             view,
             parent: point,
             batch_digest: point.digest,

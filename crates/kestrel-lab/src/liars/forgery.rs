@@ -129,7 +129,7 @@ impl Liar for Forger {
         };
         let message = self
             .fork
-            .rewrite_order(context, message, |context, content| {
+            .rewrite_header(context, message, |context, content| {
                 edit_batch(self.forgery, &mut self.old_envelopes, context, content);
             });
         context.send_to_peer(recipient, message);

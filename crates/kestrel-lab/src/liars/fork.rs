@@ -1,11 +1,11 @@
-//! Rewrites a primary's orders into another well-formed chain, for the misbehaviours that change batches.
+//! Rewrites a primary's proposals into another well-formed chain, for the misbehaviours that change batches.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_protocol::batch::{Batch, BatchContent, HistoryPoint};
 use kestrel_protocol::crypto::Mac;
-use kestrel_protocol::message::consensus::Order;
+use kestrel_protocol::message::consensus::ProposalHeader;
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 
 use super::LiarContext;
@@ -21,8 +21,8 @@ pub(super) struct Fork {
 }
 
 impl Fork {
-    /// Returns the order on this chain that corresponds to `message`. `edit` runs once for each real batch.
-    pub fn rewrite_order(
+    /// Returns the header on this chain that corresponds to `message`. `edit` runs once for each real batch.
+    pub fn rewrite_header(
         &mut self,
         context: &mut LiarContext,
         message: PeerMessage,
@@ -30,7 +30,7 @@ impl Fork {
     ) -> PeerMessage {
         match message {
             PeerMessage::Proposal(Proposal {
-                order,
+                header,
                 batch: real,
                 macs,
                 traces,
@@ -41,7 +41,7 @@ impl Fork {
                     content.parent = self
                         .substitutes
                         .get(&real.parent)
-                        .map_or(real.parent, |it| it.get_point());
+                        .map_or(real.parent, |batch| batch.get_point());
                     edit(context, &mut content);
                     self.substitutes
                         .insert(real.get_point(), Arc::new(content.into()));
@@ -54,7 +54,7 @@ impl Fork {
                     macs.get(
                         real.envelopes
                             .iter()
-                            .position(|it| it == envelope)
+                            .position(|other| other == envelope)
                             .unwrap_or(0),
                     )
                     .copied()
@@ -65,18 +65,18 @@ impl Fork {
                     .map(|envelope| find_mac(envelope).unwrap_or_default())
                     .collect();
                 PeerMessage::Proposal(Proposal {
-                    order: context.sign(create_order(order.body, &batch)),
+                    header: context.sign(create_header(header.body, &batch)),
                     batch,
                     macs,
                     traces,
                     local: Default::default(),
                 })
             }
-            PeerMessage::OrderHeader(order) if order.signer == context.id => {
-                let substitute = self.substitutes.get(&order.body.compute_point());
-                PeerMessage::OrderHeader(
-                    substitute.map_or(order, |it| context.sign(create_order(order.body, it))),
-                )
+            PeerMessage::ProposalHeader(header) if header.signer == context.id => {
+                let substitute = self.substitutes.get(&header.body.compute_point());
+                PeerMessage::ProposalHeader(substitute.map_or(header, |batch| {
+                    context.sign(create_header(header.body, batch))
+                }))
             }
             other => other,
         }
@@ -90,8 +90,8 @@ impl Fork {
     }
 }
 
-fn create_order(real: Order, substitute: &Batch) -> Order {
-    Order {
+fn create_header(real: ProposalHeader, substitute: &Batch) -> ProposalHeader {
+    ProposalHeader {
         view: real.view,
         parent: substitute.parent,
         batch_digest: substitute.get_digest(),

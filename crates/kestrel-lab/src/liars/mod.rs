@@ -148,7 +148,7 @@ pub enum Misbehaviour {
     Equivocation,
     /// As primary, order a different chain at every backup.
     ForkEveryBackup,
-    /// As primary, send no orders to one backup.
+    /// As primary, send no proposals to one backup.
     SkippedBackup,
     /// As primary, drop the envelopes of the first genesis client.
     Censorship,

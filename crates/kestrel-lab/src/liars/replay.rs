@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use super::{Inbound, Liar, LiarContext, Outbound, match_heartbeat};
 
 const OLD_MESSAGE_COUNT_MAX: usize = 128;
-/// One in this many votes, local commits, orders and replies is kept. Every rarer message is.
+/// One in this many votes, local commits, proposals and replies is kept. Every rarer message is.
 const FREQUENT_SAMPLE_PERIOD: u32 = 32;
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
-//! A primary that never sends its orders to one backup.
+//! A primary that never sends its proposals to one backup.
 
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::message::peer::PeerMessage::{NewView, OrderHeader, Proposal};
+use kestrel_protocol::message::peer::PeerMessage::{NewView, Proposal, ProposalHeader};
 
 use super::{Liar, LiarContext, Outbound};
 
@@ -12,7 +12,7 @@ pub(super) struct BackupSkipper {
 impl Liar for BackupSkipper {
     fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
         match message {
-            Outbound::Peer(recipient, Proposal(_) | OrderHeader(_) | NewView(_))
+            Outbound::Peer(recipient, Proposal(_) | ProposalHeader(_) | NewView(_))
                 if recipient == self.victim => {}
             other => context.send_message(other),
         }

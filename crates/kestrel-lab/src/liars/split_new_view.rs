@@ -35,8 +35,10 @@ impl Liar for NewViewSplitter {
             .view_changes
             .values()
             .chain(&real.view_changes)
-            .filter(|it| it.body.view == view);
-        let mut candidates: BTreeMap<_, _> = known.map(|it| (it.signer, it.clone())).collect();
+            .filter(|view_change| view_change.body.view == view);
+        let mut candidates: BTreeMap<_, _> = known
+            .map(|view_change| (view_change.signer, view_change.clone()))
+            .collect();
         let report = match candidates.values().choose(&mut context.random) {
             Some(copied) if context.random.r#gen() => copied.body.report.clone(),
             _ => Report {

@@ -18,7 +18,7 @@ impl Liar for WildClock {
         };
         let message = self
             .fork
-            .rewrite_order(context, message, |context, content| {
+            .rewrite_header(context, message, |context, content| {
                 let (wall_us, skew_max_us) = (
                     context.now.wall.0,
                     context.cluster.get_limits().clock_skew_max_us,

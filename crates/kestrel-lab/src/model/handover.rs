@@ -1,6 +1,6 @@
 //! The change of configuration at n = 4 (rules M2 to M4).
 //!
-//! `ViewChangeModel` covers the change itself, because a replaced seat acts like a replica that loses its disk between
+//! `ViewChangeModel` covers the change itself, because a replaced member acts like a replica that loses its disk between
 //! two views. That model assumes that a replica which has reported in a view never votes in an earlier one. This one checks
 //! the assumption where the views jump: a replica enters the new configuration, loses its disk and rejoins.
 

@@ -81,7 +81,7 @@ fn explore<M: Model>(model: &mut M) -> Result<usize, Violation> {
     while let Some(state) = states.get(index).cloned() {
         if !model.is_safe(&state) {
             let path = std::iter::successors(Some(&state), |child| {
-                parent_indexes[*child].map(|it: usize| &states[it])
+                parent_indexes[*child].map(|parent: usize| &states[parent])
             });
             let mut steps: Vec<_> = path.map(|step| model.describe_state(step)).collect();
             steps.reverse();

@@ -43,7 +43,7 @@ impl Model for RejoinModel {
         let has_certificate = |view: &u8| {
             state
                 .iter()
-                .filter(|it| it.timed_out_views >> view & 1 == 1)
+                .filter(|replica| replica.timed_out_views >> view & 1 == 1)
                 .count()
                 > self.fault_limit
         };

@@ -59,8 +59,8 @@ impl State {
                 histories.describe(certified.history),
                 histories.describe(tip),
             );
-            let confirmed = replica.confirmed.map_or(String::new(), |it| {
-                format!(" confirmed {}", histories.describe(it))
+            let confirmed = replica.confirmed.map_or(String::new(), |statement| {
+                format!(" confirmed {}", histories.describe(statement))
             });
             let forgotten = replica.forgotten_tip.map_or(String::new(), |tip| {
                 format!(" forgot {}", histories.describe(tip))

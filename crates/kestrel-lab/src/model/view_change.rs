@@ -245,8 +245,9 @@ impl ViewChangeModel {
             let is_stored = count(&|replica| {
                 has_stored(replica) || self.histories.is_prefix(history, replica.chain.tip)
             }) > 0;
-            let commit_count = count(&|it| {
-                it.local_commit
+            let commit_count = count(&|replica| {
+                replica
+                    .local_commit
                     .is_some_and(|covering| self.histories.is_prefix(history, covering))
             });
 
@@ -315,8 +316,8 @@ impl ViewChangeModel {
         let reports: Vec<_> = state
             .replicas
             .iter()
-            .filter(|it| it.fenced_in.is_none())
-            .map(|it| it.chain)
+            .filter(|replica| replica.fenced_in.is_none())
+            .map(|replica| replica.chain)
             .collect();
         let mut start_histories = BTreeSet::new();
         let mut has_unavailable_start = false;
@@ -330,7 +331,7 @@ impl ViewChangeModel {
         let mut replicas = state
             .replicas
             .clone()
-            .map(|it| ReplicaState::new(it.chain, it.fenced_in));
+            .map(|replica| ReplicaState::new(replica.chain, replica.fenced_in));
         replicas.sort();
         // A certificate of a lower view than every correct report's counts for as little as the genesis certificate.
         let lowest_view = reports
@@ -339,8 +340,9 @@ impl ViewChangeModel {
             .min()
             .filter(|_| self.flaw.is_none());
         let mut certificates = state.certificates.clone();
-        certificates.retain(|it| {
-            it.history == GENESIS || lowest_view.is_none_or(|lowest| it.view >= lowest)
+        certificates.retain(|certificate| {
+            certificate.history == GENESIS
+                || lowest_view.is_none_or(|lowest| certificate.view >= lowest)
         });
         let next = State {
             view,
@@ -366,10 +368,10 @@ impl ViewChangeModel {
             if self.flaw == Some(Flaw::RankByLength) {
                 let longest = reports
                     .iter()
-                    .map(|it| it.certificate.body.0)
-                    .max_by_key(|it| (it.point.sequence, it.view));
-                reports.retain(|it| {
-                    longest.is_some_and(|longest| longest.view == it.certificate.body.0.view)
+                    .map(|report| report.certificate.body.0)
+                    .max_by_key(|statement| (statement.point.sequence, statement.view));
+                reports.retain(|report| {
+                    longest.is_some_and(|longest| longest.view == report.certificate.body.0.view)
                 });
             }
             histories.get_id(&select_start_base(&reports.iter().collect::<Vec<_>>(), 1))

@@ -173,11 +173,11 @@ impl ReferenceBook {
                 } else {
                     possible_quantity -= u128::from(maker.open_quantity);
                 }
-                let is_hopeless = !is_skipped
+                let is_unfillable = !is_skipped
                     && order_count > ORDINARY_ORDER_COUNT as u64
                     && total_count as u64 <= limit
                     && possible_quantity < required_quantity;
-                if quantity >= required_quantity || is_hopeless {
+                if quantity >= required_quantity || is_unfillable {
                     return units;
                 }
             }

@@ -98,14 +98,14 @@ impl ClientEffects<'_> {
                 number,
                 outcome,
             } => {
-                let recovered = FinalOutcome::from_outcome(&outcome).map(|it| {
+                let recovered = FinalOutcome::from_outcome(&outcome).map(|outcome| {
                     (
                         RequestKey {
                             client,
                             session,
                             number,
                         },
-                        it,
+                        outcome,
                     )
                 });
                 require!(
@@ -330,7 +330,7 @@ impl ClientMachine {
             };
             for (message, replica) in messages
                 .iter()
-                .flat_map(|it| recipients.iter().map(move |id| (it, id)))
+                .flat_map(|envelope| recipients.iter().map(move |id| (envelope, id)))
             {
                 let payload = Payload::ToReplica(message.clone());
                 context.send_to_replica(

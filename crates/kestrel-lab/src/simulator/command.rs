@@ -127,9 +127,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 *offset < seed_count && !is_stopped.load(Ordering::Relaxed)
             });
             scope.spawn(move || {
-                offsets.all(|it| {
+                offsets.all(|offset| {
                     sender
-                        .send(run_one_seed(arguments.seed.wrapping_add(it), arguments))
+                        .send(run_one_seed(arguments.seed.wrapping_add(offset), arguments))
                         .is_ok()
                 })
             });

@@ -43,7 +43,7 @@ pub struct Configuration {
     pub has_late_client: bool,
     /// Each gets a second node with its own disk, after the first `replica_count` nodes, and counts as faulty.
     pub twins: Vec<ReplicaId>,
-    /// The seat that each configuration after the first gives to a new node, which follows the twins. It adds a quorum
+    /// The replica id that each configuration after the first gives to a new node, which follows the twins. It adds a quorum
     /// of firms as the last clients.
     pub replacements: Vec<ReplicaId>,
     /// Makes a random run draw `replacements`.

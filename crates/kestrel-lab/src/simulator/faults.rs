@@ -56,8 +56,8 @@ pub enum Fault {
 const BLOCKABLE_KINDS: [MessageKind; 16] = {
     use MessageKind::*;
     [
-        Order,
-        Order,
+        Proposal,
+        Proposal,
         Vote,
         Vote,
         LocalCommit,
@@ -276,7 +276,7 @@ impl FaultInjector {
             Fault::SlowNode => *target == victim,
             Fault::PartialClient => [(source, target), (target, source)]
                 .iter()
-                .any(|it| *it.0 == client && side.contains(it.1)),
+                .any(|link| *link.0 == client && side.contains(link.1)),
             _ => side.contains(target),
         };
         let pairs = endpoints
@@ -323,14 +323,16 @@ impl FaultInjector {
         let is_allowed = |node: &usize| {
             let counts_faulty = fault != Fault::WipedDisk || !self.may_exceed_fault_limit;
             let count_with = |is_counted: &dyn Fn(&super::node::Machine) -> bool| {
-                let machines = world.nodes.iter().map(|it| &it.machine);
+                let machines = world.nodes.iter().map(|node| &node.machine);
                 let ids = machines
-                    .filter(|it| it.index == *node || is_counted(it))
-                    .map(|it| it.id);
+                    .filter(|machine| machine.index == *node || is_counted(machine))
+                    .map(|machine| machine.id);
                 std::collections::BTreeSet::from_iter(ids).len()
             };
-            let lost_count = count_with(&|it| {
-                it.is_wiped || it.is_disk_damaged || (counts_faulty && it.is_faulty(&world.context))
+            let lost_count = count_with(&|machine| {
+                machine.is_wiped
+                    || machine.is_disk_damaged
+                    || (counts_faulty && machine.is_faulty(&world.context))
             });
             lost_count <= world.context.cluster.get_fault_limit()
         };
@@ -345,7 +347,8 @@ impl FaultInjector {
             Fault::OldDisk => {
                 let Some(image) = self.old_images.remove(&node) else {
                     self.old_images.extend(
-                        (0..world.get_node_count()).map(|it| (it, world.get_disk(it).copy_image())),
+                        (0..world.get_node_count())
+                            .map(|node| (node, world.get_disk(node).copy_image())),
                     );
                     return Ok(());
                 };

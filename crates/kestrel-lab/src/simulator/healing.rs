@@ -78,7 +78,7 @@ impl World {
         let correct_clients = self.clients.iter().filter(|machine| !machine.is_exempt);
         let mut goals = Goals {
             sessions: correct_clients
-                .flat_map(|it| self.iter_sessions().map(|session| (it.index, session)))
+                .flat_map(|client| self.iter_sessions().map(|session| (client.index, session)))
                 .collect(),
             requests: Vec::new(),
             final_sequence: None,
@@ -139,8 +139,8 @@ impl World {
             .get_or_insert(self.context.agreement.get_binding_sequence());
         goals.nodes.retain(|node| {
             let status = self.get_status(*node);
-            let has_caught_up = status.is_some_and(|it| {
-                it.state == ReplicaState::Active && it.final_sequence >= sequence
+            let has_caught_up = status.is_some_and(|status| {
+                status.state == ReplicaState::Active && status.final_sequence >= sequence
             });
             let machine = &self.nodes[*node].machine;
             !has_caught_up

@@ -125,7 +125,7 @@ pub(super) fn corrupt_message(
     };
     let lie = match misbehaviour {
         ClientMisbehaviour::NoAcknowledgements
-            if real.iter_requests().any(|it| it.number.0 > 0) =>
+            if real.iter_requests().any(|request| request.number.0 > 0) =>
         {
             return vec![create_submit(header, exceed_window(real, context), context)];
         }

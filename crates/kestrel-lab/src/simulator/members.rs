@@ -10,7 +10,7 @@ use kestrel_protocol::cluster::{Cluster, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
-use kestrel_protocol::membership::{Seat, SeatAddresses};
+use kestrel_protocol::membership::{MemberAddresses, MemberEntry};
 
 use super::check::{CheckResult, require};
 use super::context::{Context, create_client_key};
@@ -49,16 +49,16 @@ impl Context {
         }
 
         let firm = self.configuration.replacements[number as usize];
-        let seat = Seat {
+        let member_entry = MemberEntry {
             member: Member {
                 replica_key: create_member_key(firm, number + 1).get_public_key(),
                 firm_key: create_client_key(ClientId::from_firm(firm)).get_public_key(),
             },
-            addresses: SeatAddresses::new(),
+            addresses: MemberAddresses::new(),
         };
         codec::encode(&AdminOperation::ApproveChange {
             round: 0,
-            change: QuorumChange::SetMember { firm, seat },
+            change: QuorumChange::SetMember { firm, member_entry },
             evidence: None,
         })
     }
@@ -69,7 +69,7 @@ impl Machine {
         create_member_key(self.id, self.joining_number)
     }
 
-    /// Returns whether the latest configuration that `cluster` knows gives this machine's key its seat.
+    /// Returns whether the latest configuration that `cluster` knows gives this machine's key its replica id.
     pub fn is_member_of(&self, cluster: &Cluster) -> bool {
         cluster.get_replica_key(self.id) == Some(self.create_key().get_public_key())
     }

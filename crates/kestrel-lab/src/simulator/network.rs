@@ -25,7 +25,7 @@ pub enum Payload {
 /// Groups the messages that have one role, so that a fault or a script can drop them together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MessageKind {
-    Order,
+    Proposal,
     Vote,
     LocalCommit,
     Timeout,
@@ -46,8 +46,8 @@ impl Payload {
     pub fn get_kind(&self) -> MessageKind {
         use PeerMessage as Peer;
         match self {
-            Self::Peer(Peer::Proposal(_) | Peer::OrderHeader(_) | Peer::Equivocation(_)) => {
-                MessageKind::Order
+            Self::Peer(Peer::Proposal(_) | Peer::ProposalHeader(_) | Peer::Equivocation(_)) => {
+                MessageKind::Proposal
             }
             Self::Peer(Peer::Vote(_) | Peer::Stored(_)) => MessageKind::Vote,
             Self::Peer(Peer::LocalCommit(_)) | Self::ToClient(ToClient::LocalCommit(_), _) => {

@@ -76,11 +76,11 @@ impl From<Violation> for Stop {
 pub(super) struct Machine {
     pub index: usize,
     pub id: ReplicaId,
-    /// The configuration in which its key gets the seat.
+    /// The configuration in which its key gets the replica id.
     pub joining_number: u64,
     /// What its latest process knows.
     pub cluster: Arc<Cluster>,
-    /// It has joined later and has signed from an old disk. The faults of its seat's earlier holders are not its own.
+    /// It has joined later and has signed from an old disk. The faults of its replica id's earlier holders are not its own.
     pub has_lied_after_joining: bool,
     pub disk: SimulatedDisk,
     pub clock_offset_us: i64,
@@ -227,7 +227,7 @@ impl Node {
             ),
             (
                 self.get_status()
-                    .is_some_and(|it| it.state == ReplicaState::ChangingView),
+                    .is_some_and(|status| status.state == ReplicaState::ChangingView),
                 Counter::CrashInViewChange,
             ),
             (

@@ -85,7 +85,7 @@ pub fn run_seed(
             .history
             .requests
             .iter()
-            .filter(|it| it.completion.is_some())
+            .filter(|command| command.completion.is_some())
             .count(),
         coverage: world.context.coverage,
     }
@@ -137,7 +137,9 @@ fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> Check
         .any(|node| node.machine.is_wiped || node.machine.is_disk_damaged);
     let machines = world.nodes.iter().map(|node| &node.machine);
     let lost_count = machines
-        .filter(|it| it.is_wiped || it.is_disk_damaged || it.is_faulty(&world.context))
+        .filter(|machine| {
+            machine.is_wiped || machine.is_disk_damaged || machine.is_faulty(&world.context)
+        })
         .count();
     if (has_lost_disk && lost_count > world.context.cluster.get_fault_limit())
         || random.gen_ratio(1, 3)

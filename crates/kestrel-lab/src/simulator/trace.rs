@@ -61,11 +61,11 @@ impl Display for Brief<'_, Record> {
 impl Display for Brief<'_, PeerMessage> {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         match self.0 {
-            PeerMessage::Proposal(Proposal { order, batch, .. }) => {
+            PeerMessage::Proposal(Proposal { header, batch, .. }) => {
                 write!(
                     formatter,
                     "Proposal v{} {}",
-                    order.body.view,
+                    header.body.view,
                     Brief(&**batch)
                 )
             }
@@ -88,18 +88,18 @@ impl Display for Brief<'_, PeerMessage> {
                 let batches: Vec<_> = history
                     .batches
                     .iter()
-                    .map(|it| Brief(&it.get_point()).to_string())
+                    .map(|batch| Brief(&batch.get_point()).to_string())
                     .collect();
                 let certificate = history
                     .progress
                     .certificate
                     .as_ref()
-                    .map(|it| Brief(&it.body.0).to_string());
+                    .map(|statement| Brief(&statement.body.0).to_string());
                 let proof = history
                     .progress
                     .commit_proof
                     .as_ref()
-                    .map(|it| Brief(&it.body.0).to_string());
+                    .map(|statement| Brief(&statement.body.0).to_string());
                 write!(
                     formatter,
                     "History runs {runs:?} batches {batches:?} certificate {certificate:?} proof {proof:?}"
@@ -121,7 +121,7 @@ impl Display for Brief<'_, Packet> {
                 let envelope = &submission.envelope;
                 let requests: Vec<_> = envelope
                     .iter_requests()
-                    .map(|it| (it.session.0, it.number.0))
+                    .map(|request| (request.session.0, request.number.0))
                     .collect();
                 write!(
                     formatter,

@@ -132,8 +132,8 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     }
     let failed_names: Vec<_> = records
         .iter()
-        .filter(|it| it.error.is_some())
-        .map(|it| it.name.clone())
+        .filter(|outcome| outcome.error.is_some())
+        .map(|outcome| outcome.name.clone())
         .collect();
     write_results(
         &runs_path.map_or(Ok(records), |path| read_records(&[path]))?,

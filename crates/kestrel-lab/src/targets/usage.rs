@@ -72,7 +72,7 @@ fn count_bytes(directory: &Path) -> u64 {
         .into_iter()
         .flatten()
         .flatten()
-        .filter(|it| it.file_name() != "archive");
+        .filter(|entry| entry.file_name() != "archive");
     let count_entry = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => count_bytes(&entry.path()),
         metadata => metadata.map_or(0, |metadata| metadata.blocks() * BYTES_PER_BLOCK),

@@ -204,7 +204,9 @@ impl Registry {
                 resource.check_quota(value).is_ok()
                     && firm.is_some_and(|firm| firm.quotas[resource] != value)
             }
-            QuorumChange::SetMember { firm, seat } => self.is_seat_valid(firm, &seat),
+            QuorumChange::SetMember { firm, member_entry } => {
+                self.is_member_entry_valid(firm, &member_entry)
+            }
             QuorumChange::SetLimits(changes) => self.are_limits_valid(&changes),
             QuorumChange::SuspendFirm(firm) => self.can_suspend_firm(firm),
             QuorumChange::Reinstate(client) => self
@@ -245,7 +247,9 @@ impl Registry {
                 self.book_changes
                     .push(BookChange::SetQuotas(QuotaHolder::Firm(firm), *quotas));
             }
-            QuorumChange::SetMember { firm, seat } => self.set_seat(firm, seat),
+            QuorumChange::SetMember { firm, member_entry } => {
+                self.set_member_entry(firm, member_entry)
+            }
             QuorumChange::SetLimits(changes) => self.set_limits(&changes),
             QuorumChange::SuspendFirm(firm) => self.suspend_firm(firm, rules_version),
             QuorumChange::Suspend(client) => self.get_client(client).is_suspended = true,

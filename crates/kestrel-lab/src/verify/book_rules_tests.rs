@@ -325,7 +325,7 @@ fn sweep_is_atomic_and_under_rules_version_2_refuses_the_firms_next_large_sweep(
     );
     let order_count = venue.ledger.get_state_machine().get_order_count();
     assert_eq!(order_count as u64, sweep_count + 100);
-    let repaid_at = Timestamp(venue.timestamp.0 + 2 * STALL_WORK_UNITS * 50);
+    let refill_deadline = Timestamp(venue.timestamp.0 + 2 * STALL_WORK_UNITS * 50);
 
     let small_sweep = venue.create_buy(100);
     let answers = venue.execute_contended(COLLEAGUE, &[small_sweep, sweep, create_cancel(1)]);
@@ -336,7 +336,7 @@ fn sweep_is_atomic_and_under_rules_version_2_refuses_the_firms_next_large_sweep(
         [Answer::Refused, Answer::Executed]
     );
 
-    venue.timestamp = repaid_at;
+    venue.timestamp = refill_deadline;
     assert_eq!(
         venue.execute_contended(FLOODER, &[sweep]),
         [Answer::Executed]

@@ -3,14 +3,14 @@
 use kestrel_protocol::admin::{LimitChanges, QuorumChange};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence, View};
-use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, Membership, Seat};
+use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, MemberEntry, Membership};
 
 use super::approvals::Subject;
 use super::registry::{BookChange, Registry};
 
 pub(super) struct Members {
     number: u64,
-    seats: Vec<Seat>,
+    entries: Vec<MemberEntry>,
     is_started: bool,
     /// The firm whose new key waits for the start of the configuration.
     joining_firm: Option<ReplicaId>,
@@ -20,7 +20,7 @@ impl Members {
     pub fn new(cluster: &Cluster) -> Self {
         Self {
             number: 0,
-            seats: Membership::from_genesis(&cluster.genesis).seats,
+            entries: Membership::from_genesis(&cluster.genesis).entries,
             is_started: true,
             joining_firm: None,
         }
@@ -37,17 +37,26 @@ impl Members {
 }
 
 impl Registry {
-    pub fn is_seat_valid(&self, firm: ReplicaId, seat: &Seat) -> bool {
-        let list_keys = |seat: &Seat| [seat.member.replica_key, seat.member.firm_key];
-        let seats = &self.members.seats;
-        let mut other_keys = (0..seats.len())
+    pub fn is_member_entry_valid(&self, firm: ReplicaId, member_entry: &MemberEntry) -> bool {
+        let list_keys = |member_entry: &MemberEntry| {
+            [
+                member_entry.member.replica_key,
+                member_entry.member.firm_key,
+            ]
+        };
+        let entries = &self.members.entries;
+        let mut other_keys = (0..entries.len())
             .filter(|index| *index != firm.to_index())
-            .flat_map(|index| list_keys(&seats[index]));
+            .flat_map(|index| list_keys(&entries[index]));
 
         self.members.can_change()
-            && seats.get(firm.to_index()).is_some_and(|held| held != seat)
-            && !list_keys(seat).iter().any(|key| key.has_small_order())
-            && !other_keys.any(|key| list_keys(seat).contains(&key))
+            && entries
+                .get(firm.to_index())
+                .is_some_and(|held| held != member_entry)
+            && !list_keys(member_entry)
+                .iter()
+                .any(|key| key.has_small_order())
+            && !other_keys.any(|key| list_keys(member_entry).contains(&key))
     }
 
     pub fn are_limits_valid(&self, changes: &LimitChanges) -> bool {
@@ -55,14 +64,14 @@ impl Registry {
         self.members.can_change() && limits.is_ok_and(|limits| limits != self.limits)
     }
 
-    pub fn set_seat(&mut self, firm: ReplicaId, seat: Seat) {
+    pub fn set_member_entry(&mut self, firm: ReplicaId, member_entry: MemberEntry) {
         self.members.begin_change();
-        let previous = std::mem::replace(&mut self.members.seats[firm.to_index()], seat);
-        if previous.member.firm_key != seat.member.firm_key {
+        let previous = std::mem::replace(&mut self.members.entries[firm.to_index()], member_entry);
+        if previous.member.firm_key != member_entry.member.firm_key {
             self.members.joining_firm = Some(firm);
             self.approvals.remove_firm(firm);
             let client = self.get_client(ClientId::from_firm(firm));
-            client.key = seat.member.firm_key;
+            client.key = member_entry.member.firm_key;
             client.is_suspended = true;
         }
     }

@@ -17,7 +17,7 @@ use kestrel_protocol::quota::{QuotaHolder, Quotas};
 use kestrel_protocol::state_machine::WorkClass;
 
 use super::final_order::FinalOrder;
-use super::registry::Admission;
+use super::registry::RequestDecision;
 use super::sessions::{AdmittedRequest, BookEffect, Execution, SessionRules, Step, create_book};
 use super::work::WorkRules;
 use crate::reference_book::ReferenceBook;
@@ -270,8 +270,9 @@ impl PartitionedBook {
                 let outputs = outputs
                     .iter()
                     .map(|output| output.recv().expect("a partition answers each chunk"));
-                let (mut results, counts): (Vec<_>, Vec<_>) =
-                    outputs.map(|it| (it.0.into_iter(), it.1)).unzip();
+                let (mut results, counts): (Vec<_>, Vec<_>) = outputs
+                    .map(|output| (output.0.into_iter(), output.1))
+                    .unzip();
                 order_counts = counts;
                 for (request, partition) in requests.iter().zip(partitions) {
                     let PartitionResult {
@@ -283,7 +284,7 @@ impl PartitionedBook {
                         .expect("each request has a result");
                     let context = &request.context;
                     if work_rules.decide_admission(request.conditions, context, class)
-                        != Admission::Admitted
+                        != RequestDecision::Admitted
                     {
                         return Err(NotSeparable);
                     }
@@ -424,7 +425,7 @@ mod tests {
             let mut result_count = 0;
             let mut partitioned = PartitionedBook::new(&cluster, &configuration, 3);
             let result = partitioned.execute_chunks(
-                requests.chunks(2).map(|it| Ok(it.to_vec())),
+                requests.chunks(2).map(|chunk| Ok(chunk.to_vec())),
                 &mut |execution| {
                     assert_eq!(
                         execution.result,

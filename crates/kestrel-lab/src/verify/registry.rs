@@ -210,7 +210,7 @@ impl Registry {
         &mut self,
         context: &Context,
         request: &Request<'_>,
-        admit_work: impl FnOnce() -> Admission,
+        admit_work: impl FnOnce() -> RequestDecision,
     ) -> bool {
         if let Action::Open { .. } = request.action {
             self.open_session(context, request.epoch);
@@ -264,20 +264,20 @@ impl Registry {
             cached_count,
             &mut client.blocked_since,
         );
-        if admission == Admission::Admitted {
+        if admission == RequestDecision::Admitted {
             admission = admit_work();
         }
-        if admission != Admission::Deferred {
+        if admission != RequestDecision::Deferred {
             session.last_number += 1;
             client.unacknowledged_count += 1;
             firm.unacknowledged_count += 1;
         }
-        admission == Admission::Admitted
+        admission == RequestDecision::Admitted
     }
 }
 
 #[derive(PartialEq)]
-pub(super) enum Admission {
+pub(super) enum RequestDecision {
     Admitted,
     Deferred,
     Refused,
@@ -291,13 +291,13 @@ fn decide_admission(
     caches: [(u64, u64); 2],
     session_cached_count: u64,
     blocked_since: &mut Option<Timestamp>,
-) -> Admission {
+) -> RequestDecision {
     if caches.iter().all(|(count, limit)| count < limit) {
         *blocked_since = None;
-        return Admission::Admitted;
+        return RequestDecision::Admitted;
     }
     if context.rules_version == RulesVersion::INITIAL {
-        return Admission::Deferred;
+        return RequestDecision::Deferred;
     }
 
     let is_cancellation = |bytes| {
@@ -311,16 +311,16 @@ fn decide_admission(
         || request.action == Action::Void
         || matches!(request.action, Action::Execute(bytes) if is_cancellation(bytes));
     let admission = if is_exempt {
-        Admission::Admitted
+        RequestDecision::Admitted
     } else if blocked_since
         .get_or_insert(context.timestamp)
         .0
         .abs_diff(context.timestamp.0)
         >= REFUSAL_DELAY_US
     {
-        Admission::Refused
+        RequestDecision::Refused
     } else {
-        Admission::Deferred
+        RequestDecision::Deferred
     };
 
     let has_reserve = caches
@@ -329,6 +329,6 @@ fn decide_admission(
     if has_reserve || session_cached_count == 0 {
         admission
     } else {
-        Admission::Deferred
+        RequestDecision::Deferred
     }
 }

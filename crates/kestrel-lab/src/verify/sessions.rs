@@ -15,7 +15,7 @@ use kestrel_protocol::request::{Action, Request};
 use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context, WorkClass};
 use serde::{Deserialize, Serialize};
 
-use super::registry::{Admission, BookChange, Registry};
+use super::registry::{BookChange, Registry, RequestDecision};
 use super::work::{BatchConditions, ContentionTracker, WorkRules};
 use crate::reference_book::{EventHandler, ReferenceBook};
 
@@ -116,8 +116,8 @@ pub(super) trait StepHandler {
 
     fn begin_batch(&mut self, _batch: &BatchContext) {}
 
-    fn admit_step(&mut self, _step: &Step<'_>) -> Admission {
-        Admission::Admitted
+    fn admit_step(&mut self, _step: &Step<'_>) -> RequestDecision {
+        RequestDecision::Admitted
     }
 
     fn execute_step(&mut self, step: Step<'_>, effect: Option<BookEffect<'_>>);
@@ -249,7 +249,7 @@ impl SessionRules {
             _ => None,
         };
         let admit_work =
-            || (step.as_ref()).map_or(Admission::Admitted, |step| handler.admit_step(step));
+            || (step.as_ref()).map_or(RequestDecision::Admitted, |step| handler.admit_step(step));
         if !self.registry.admit_request(&context, request, admit_work) {
             return;
         }
@@ -382,7 +382,7 @@ impl StepHandler for BookHandler<'_> {
             .begin_batch(batch, &mut create_event_logger(&mut self.client_log));
     }
 
-    fn admit_step(&mut self, step: &Step<'_>) -> Admission {
+    fn admit_step(&mut self, step: &Step<'_>) -> RequestDecision {
         let (conditions, context, class) = match step {
             Step::Request(request) => (
                 request.conditions,

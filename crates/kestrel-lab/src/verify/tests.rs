@@ -209,114 +209,123 @@ fn correct_history_passes() {
 
 #[test]
 fn wrong_results_are_caught() {
-    assert_violations(&[Violation::WrongResult], |it| {
-        it.get_completion(0).filled_quantity = 5
+    assert_violations(&[Violation::WrongResult], |scenario| {
+        scenario.get_completion(0).filled_quantity = 5
     });
-    assert_violations(&[Violation::WrongResult], |it| {
-        it.get_completion(3).open_quantity = 0
+    assert_violations(&[Violation::WrongResult], |scenario| {
+        scenario.get_completion(3).open_quantity = 0
     });
-    assert_violations(&[Violation::WrongResult], |it| {
-        it.get_completion(1).is_accepted = false
+    assert_violations(&[Violation::WrongResult], |scenario| {
+        scenario.get_completion(1).is_accepted = false
     });
 }
 
 #[test]
 fn reordered_request_is_caught() {
-    assert_violations(&[Violation::WrongPosition], |it| it.requests.swap(2, 4));
-    assert_violations(&[Violation::WrongPosition], |it| {
-        it.files[0][3].client_order_id = 99
+    assert_violations(&[Violation::WrongPosition], |scenario| {
+        scenario.requests.swap(2, 4)
+    });
+    assert_violations(&[Violation::WrongPosition], |scenario| {
+        scenario.files[0][3].client_order_id = 99
     });
 }
 
 #[test]
 fn lost_request_is_caught() {
-    assert_violations(&[Violation::MissingRequest], |it| drop(it.requests.pop()));
+    assert_violations(&[Violation::MissingRequest], |scenario| {
+        drop(scenario.requests.pop())
+    });
 }
 
 #[test]
 fn real_time_violation_is_exact_within_a_file() {
-    assert_violations(&[], |it| it.files[0][1].sent_ns = 1500);
+    assert_violations(&[], |scenario| scenario.files[0][1].sent_ns = 1500);
     let delay_first_send = |sent_ns| {
-        move |it: &mut Scenario| {
-            it.clock_error_ns = 1_000_000;
-            it.files[0][1].sent_ns = sent_ns;
-            it.get_completion(1).completed_ns = 9000;
+        move |scenario: &mut Scenario| {
+            scenario.clock_error_ns = 1_000_000;
+            scenario.files[0][1].sent_ns = sent_ns;
+            scenario.get_completion(1).completed_ns = 9000;
         }
     };
     assert_violations(&[], delay_first_send(2500));
     assert_violations(&[Violation::RealTimeOrder], delay_first_send(2501));
-    assert_violations(&[Violation::RealTimeOrder], |it| {
-        it.get_completion(3).completed_ns = 3999
+    assert_violations(&[Violation::RealTimeOrder], |scenario| {
+        scenario.get_completion(3).completed_ns = 3999
     });
 }
 
 #[test]
 fn real_time_check_between_files_allows_the_clock_error() {
     for (clock_error_ns, expected) in [(100, &[][..]), (99, &[Violation::RealTimeOrder])] {
-        assert_violations(expected, |it| {
-            it.get_completion(1).completed_ns = 9000;
+        assert_violations(expected, |scenario| {
+            scenario.get_completion(1).completed_ns = 9000;
             let row = Row {
                 sent_ns: 2600,
-                ..it.files[0].remove(1)
+                ..scenario.files[0].remove(1)
             };
-            it.files.push(vec![row]);
-            it.clock_error_ns = clock_error_ns;
+            scenario.files.push(vec![row]);
+            scenario.clock_error_ns = clock_error_ns;
         });
     }
 }
 
 #[test]
 fn unanswered_request_takes_part_in_the_real_time_check() {
-    assert_violations(&[Violation::RealTimeOrder], |it| {
-        it.files[0][2] = Row {
+    assert_violations(&[Violation::RealTimeOrder], |scenario| {
+        scenario.files[0][2] = Row {
             sent_ns: 4501,
             status: Status::Unanswered,
-            ..it.files[0][2]
+            ..scenario.files[0][2]
         }
     });
 }
 
 #[test]
 fn session_order_violation_is_caught() {
-    assert_violations(&[Violation::SessionOrder], |it| {
-        it.files[0][2].sent_ns = 1999
+    assert_violations(&[Violation::SessionOrder], |scenario| {
+        scenario.files[0][2].sent_ns = 1999
     });
 }
 
 #[test]
 fn position_claimed_twice_is_caught() {
-    assert_violations(&[Violation::SharedPosition], |it| {
-        it.files[0].extend_from_within(..1)
+    assert_violations(&[Violation::SharedPosition], |scenario| {
+        scenario.files[0].extend_from_within(..1)
     });
 }
 
 #[test]
 fn repeated_and_forged_executions_are_caught() {
-    assert_violations(&[Violation::ExtraExecution], |it| {
-        it.requests.push(encode_order(0, 1, 2, 10))
+    assert_violations(&[Violation::ExtraExecution], |scenario| {
+        scenario.requests.push(encode_order(0, 1, 2, 10))
     });
-    assert_violations(&[Violation::ExtraExecution], |it| _ = it.files[0].remove(2));
+    assert_violations(&[Violation::ExtraExecution], |scenario| {
+        _ = scenario.files[0].remove(2)
+    });
 }
 
 #[test]
 fn refused_request_must_not_execute_and_unanswered_one_may() {
-    assert_violations(&[Violation::RefusedButExecuted], |it| {
-        it.files[0][3].status = Status::Refused
+    assert_violations(&[Violation::RefusedButExecuted], |scenario| {
+        scenario.files[0][3].status = Status::Refused
     });
-    let verdict = assert_violations(&[], |it| it.files[0][3].status = Status::Unanswered);
+    let verdict = assert_violations(&[], |scenario| {
+        scenario.files[0][3].status = Status::Unanswered
+    });
     assert_eq!(verdict.executed_unanswered_count, 1);
 }
 
 #[test]
 fn refused_id_may_execute_in_a_later_run() {
-    let verdict = assert_violations(&[], |it| {
-        it.files[0].push(Row {
+    let verdict = assert_violations(&[], |scenario| {
+        scenario.files[0].push(Row {
             session: 0,
             client_order_id: 11,
             sent_ns: 9000,
             status: Status::Refused,
         });
-        it.requests
+        scenario
+            .requests
             .extend([encode_open(0, 2), encode_order(0, 2, 2, 11)]);
     });
     assert_eq!(verdict.executed_count, 5);
@@ -324,10 +333,12 @@ fn refused_id_may_execute_in_a_later_run() {
 
 #[test]
 fn stale_epoch_unopened_session_and_full_window_do_not_execute() {
-    let verdict = assert_violations(&[], |it| {
-        it.requests
+    let verdict = assert_violations(&[], |scenario| {
+        scenario
+            .requests
             .extend([encode_order(1, 1, 4, 23), encode_order(2, 1, 1, 30)]);
-        it.requests
+        scenario
+            .requests
             .extend([encode_open(0, 2), encode_order(0, 1, 2, 11)]);
     });
     assert_eq!(verdict.executed_count, 4);
@@ -376,7 +387,7 @@ fn scan_runs(cluster: &Cluster, runs: &[FinalRun]) -> Scan {
 fn conflicting_final_orders_are_caught_and_a_prefix_is_not() {
     let cluster = create_cluster();
     let [full, prefix, fork] = [&[1, 2, 3][..], &[1, 2], &[1, 9, 3]]
-        .map(|it| scan_runs(&cluster, &create_runs(&cluster, it, 0)));
+        .map(|batches| scan_runs(&cluster, &create_runs(&cluster, batches, 0)));
     assert_eq!(
         (full.find_conflict(&prefix), full.find_conflict(&fork)),
         (None, Some(2))

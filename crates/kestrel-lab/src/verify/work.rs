@@ -11,7 +11,7 @@ use kestrel_protocol::batch::Batch;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::state_machine::{Context, FREE_WORK_UNITS, STALL_WORK_UNITS, WorkClass};
 
-use super::registry::Admission;
+use super::registry::RequestDecision;
 
 /// What the shares depend on in one batch, apart from the work of its requests.
 #[derive(Clone, Copy, Default)]
@@ -54,7 +54,7 @@ impl ContentionTracker {
 #[derive(Clone, Copy, Default)]
 struct Stall {
     began_us: u64,
-    repaid_us: u64,
+    refill_deadline_us: u64,
 }
 
 /// Each debt is kept as the time at which it is repaid.
@@ -91,29 +91,31 @@ impl WorkRules {
         conditions: BatchConditions,
         context: &Context,
         class: WorkClass,
-    ) -> Admission {
+    ) -> RequestDecision {
         self.set_conditions(conditions);
         if class == WorkClass::Ordinary {
-            return Admission::Admitted;
+            return RequestDecision::Admitted;
         }
 
         let now_us = context.timestamp.0;
         let stall = self.stalls.get(&context.firm).copied().unwrap_or_default();
         let window_us = STALL_WINDOW_US * u64::from(context.rules_version >= RulesVersion::V3);
-        let exceeds_share = stall.repaid_us.saturating_sub(now_us) > window_us;
+        let exceeds_share = stall.refill_deadline_us.saturating_sub(now_us) > window_us;
         if conditions.is_contended && class == WorkClass::Stalling && exceeds_share {
             let since_us = self.throttled_since_us.entry(context.client).or_default();
             if *since_us < stall.began_us {
                 *since_us = now_us;
             }
             return if now_us - *since_us >= REFUSAL_DELAY_US {
-                Admission::Refused
+                RequestDecision::Refused
             } else {
-                Admission::Deferred
+                RequestDecision::Deferred
             };
         }
 
-        let get_debt = |repaid_us: Option<&u64>| repaid_us.unwrap_or(&0).saturating_sub(now_us);
+        let get_debt = |refill_deadline_us: Option<&u64>| {
+            refill_deadline_us.unwrap_or(&0).saturating_sub(now_us)
+        };
         let firm_debt = get_debt(self.firm_debts.get(&get_firm_key(context)));
         let client_debt = get_debt(self.client_debts.get(&context.client));
         let is_throttled = if conditions.is_contended {
@@ -123,9 +125,9 @@ impl WorkRules {
             self.lone_units >= LONE_BATCH_WORK_UNITS
         };
         if is_throttled {
-            Admission::Deferred
+            RequestDecision::Deferred
         } else {
-            Admission::Admitted
+            RequestDecision::Admitted
         }
     }
 
@@ -140,8 +142,8 @@ impl WorkRules {
         }
 
         let now_us = context.timestamp.0;
-        let add_debt = |repaid_us: &mut u64, duration_us: u64| {
-            *repaid_us = now_us.max(*repaid_us).saturating_add(duration_us);
+        let add_debt = |refill_deadline_us: &mut u64, duration_us: u64| {
+            *refill_deadline_us = now_us.max(*refill_deadline_us).saturating_add(duration_us);
         };
         let shared_units = units.min(STALL_WORK_UNITS);
         let firm_debt = self.firm_debts.entry(get_firm_key(context)).or_default();
@@ -158,7 +160,7 @@ impl WorkRules {
                 RulesVersion::V2 => (units - STALL_WORK_UNITS) * V2_STALL_US_PER_WORK_UNIT,
                 _ => STALL_CHARGE_MIN_US.max(units),
             };
-            add_debt(&mut stall.repaid_us, duration_us);
+            add_debt(&mut stall.refill_deadline_us, duration_us);
         }
     }
 }

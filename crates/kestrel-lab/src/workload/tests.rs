@@ -63,18 +63,20 @@ fn reference_flow_has_the_documented_mix() {
     assert!(timed.is_sorted_by_key(|request| request.time_ns));
     assert_near(get_share(&timed, is_resting), 0.45, 0.01);
     assert_near(
-        get_share(&timed, |it| {
-            matches!(it.operation, Operation::Cancel { .. })
+        get_share(&timed, |request| {
+            matches!(request.operation, Operation::Cancel { .. })
         }),
         0.43,
         0.01,
     );
     assert_near(
-        get_share(&timed, |it| matches!(it.operation, Operation::Replace(_))),
+        get_share(&timed, |request| {
+            matches!(request.operation, Operation::Replace(_))
+        }),
         0.10,
         0.01,
     );
-    assert_near(get_share(&timed, |it| it.session < 2), 0.6, 0.01);
+    assert_near(get_share(&timed, |request| request.session < 2), 0.6, 0.01);
     let ages_ns = list_cancel_ages_ns(&timed).into_iter().flatten();
     let quick_cancel_share =
         ages_ns.filter(|age_ns| *age_ns < 1_000_000).count() as f64 / timed.len() as f64;
@@ -304,8 +306,8 @@ fn each_sweep_of_a_flood_fills_a_whole_queue_despite_refusals() {
 #[test]
 fn bursts_have_ten_times_the_rate() {
     let (_, timed) = generate_requests(Workload::Bursts, 1, 10);
-    let burst_share = get_share(&timed, |it| {
-        it.time_ns % BURST_PERIOD_NS >= BURST_PERIOD_NS - BURST_DURATION_NS
+    let burst_share = get_share(&timed, |request| {
+        request.time_ns % BURST_PERIOD_NS >= BURST_PERIOD_NS - BURST_DURATION_NS
     });
     assert_near(burst_share, 200.0 / 1180.0, 0.01);
 }
@@ -343,7 +345,7 @@ fn trace_is_split_by_key_and_sorted_by_time() {
     let timed: Vec<_> = traces[0]
         .timed
         .iter()
-        .map(|it| (it.time_ns, it.operation.get_client_order_id()))
+        .map(|request| (request.time_ns, request.operation.get_client_order_id()))
         .collect();
     assert_eq!(
         timed,

@@ -119,7 +119,7 @@ pub fn read_trace(input: impl BufRead, client_count: u32) -> anyhow::Result<Vec<
         let session = table
             .parse_required::<Quantity>(SESSION)
             .ok()
-            .and_then(|it| u32::try_from(it.0).ok());
+            .and_then(|quantity| u32::try_from(quantity.0).ok());
         let session = session.ok_or_else(|| {
             table.describe_error(SESSION, "expected an integer from 0 to 4294967295")
         })?;

@@ -132,7 +132,8 @@ fn random_histories_agree_on_regular_and_irregular_batches() {
                     kind,
                     envelopes: envelopes.to_vec(),
                 });
-                let is_regular = engines.compare_batch(batch, |it| generator.observe_outcome(it));
+                let is_regular =
+                    engines.compare_batch(batch, |outcome| generator.observe_outcome(outcome));
                 batch_counts[usize::from(is_regular)] += 1;
                 if !is_regular {
                     engines.end_backoff();

@@ -14,7 +14,7 @@ use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{Position, ReplicaId, Timestamp, View, WritePosition};
-use kestrel_protocol::message::consensus::{Order, Statement, Timeout, ViewChange, Vote};
+use kestrel_protocol::message::consensus::{ProposalHeader, Statement, Timeout, ViewChange, Vote};
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
@@ -224,13 +224,13 @@ fn promise_checker_catches_contradictions() {
     assert_violation(fixture.send_message(empty_report), Property::NoEquivocation);
 
     let [first, second] = fixture.batches.clone().map(|batch| {
-        let order = fixture.sign(Order {
+        let header = fixture.sign(ProposalHeader {
             view: View(0),
             parent: batch.parent,
             batch_digest: batch.get_digest(),
         });
         PeerMessage::Proposal(Proposal {
-            order,
+            header,
             batch,
             macs: Vec::new(),
             traces: Vec::new(),

@@ -30,11 +30,14 @@ const FIRST_VIEW: View = View::from_configuration(1);
 
 /// Approves a new firm key for [`FIRM`], whose replica stays.
 fn approve_firm_key(world: &mut World) {
-    let mut seat = world.get_cluster().get_latest_membership().seats[FIRM.to_index()];
-    seat.member.firm_key = SimulatedKey::new(u64::MAX).get_public_key();
+    let mut member_entry = world.get_cluster().get_latest_membership().entries[FIRM.to_index()];
+    member_entry.member.firm_key = SimulatedKey::new(u64::MAX).get_public_key();
     let approval = codec::encode(&AdminOperation::ApproveChange {
         round: 0,
-        change: QuorumChange::SetMember { firm: FIRM, seat },
+        change: QuorumChange::SetMember {
+            firm: FIRM,
+            member_entry,
+        },
         evidence: None,
     });
     for firm in (0..5).map(ReplicaId) {

@@ -68,12 +68,12 @@ fn backups_that_answer_only_replicas_or_only_some_clients_leave_the_commit_path(
     for first_ignored_client in [0, 1] {
         run_scenario(|world| {
             let liars = Vec::from_iter(list_last_backups(world).into_iter().map(Endpoint::Node));
-            drop_packets(world, move |it| {
-                if it.target >= Endpoint::Client(first_ignored_client) {
-                    liars.contains(&it.source)
+            drop_packets(world, move |packet| {
+                if packet.target >= Endpoint::Client(first_ignored_client) {
+                    liars.contains(&packet.source)
                 } else {
                     // This leaves the client that they answer only the fast path.
-                    is_to_client(it) && it.payload.get_kind() == MessageKind::LocalCommit
+                    is_to_client(packet) && packet.payload.get_kind() == MessageKind::LocalCommit
                 }
             });
             for client in 0..2 {

@@ -79,8 +79,8 @@ fn fork_across_the_whole_window_is_rolled_back_with_bounded_messages() {
                 world.get_synced_state(backup).report.batch_digests.len(),
                 256
             );
-            let messages = record_packets(world, |it| {
-                matches!(it.payload, Payload::Peer(PeerMessage::NewView(_)))
+            let messages = record_packets(world, |packet| {
+                matches!(packet.payload, Payload::Peer(PeerMessage::NewView(_)))
             });
             world.wait_until("the next view is active", |world| {
                 world.get_view() > view && world.is_active(backup)

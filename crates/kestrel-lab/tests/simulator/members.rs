@@ -25,11 +25,13 @@ const SEED_COUNT: u64 = 60;
 /// The longest time that a request may take during a change.
 const GAP_MAX: Duration = to_duration(250);
 
-fn replace_seats(seats: &[u16]) -> impl Fn(&mut Configuration) {
-    move |configuration| configuration.replacements = seats.iter().copied().map(ReplicaId).collect()
+fn replace_replicas(replica_ids: &[u16]) -> impl Fn(&mut Configuration) {
+    move |configuration| {
+        configuration.replacements = replica_ids.iter().copied().map(ReplicaId).collect()
+    }
 }
 
-fn replace_every_seat(configuration: &mut Configuration) {
+fn replace_every_replica(configuration: &mut Configuration) {
     configuration.replacements =
         Vec::from_iter((0..configuration.replica_count as u16).map(ReplicaId));
 }
@@ -79,9 +81,9 @@ fn forge_quorum<T: Signable + Copy>(cluster: &Cluster, body: T) -> Quorum<T> {
 
 #[test]
 fn requests_keep_completing_while_a_member_is_replaced() {
-    // The seats include the current primary's, and that of the primary of the new configuration's first view.
-    for seat in 0..4 {
-        run_configured_scenario(replace_seats(&[seat]), |world| {
+    // The replica ids include the current primary's, and that of the primary of the new configuration's first view.
+    for replica_id in 0..4 {
+        run_configured_scenario(replace_replicas(&[replica_id]), |world| {
             assert!(world.get_primary() < 4);
             world.approve_replacement();
             while !world.is_active(world.get_joining_node(1)) {
@@ -89,7 +91,7 @@ fn requests_keep_completing_while_a_member_is_replaced() {
                 complete_requests(world, 1)?;
                 assert!(world.get_time() - start_time < GAP_MAX);
             }
-            assert!(!world.is_running(seat.into()));
+            assert!(!world.is_running(replica_id.into()));
             assert_eq!(world.get_known_configuration(Endpoint::Client(0)), 1);
             Ok(())
         });
@@ -98,7 +100,7 @@ fn requests_keep_completing_while_a_member_is_replaced() {
 
 #[test]
 fn cluster_survives_f_further_failures_after_it_has_evicted_a_liar() {
-    run_configured_scenario(replace_seats(&[0]), |world| {
+    run_configured_scenario(replace_replicas(&[0]), |world| {
         world.make_node_lie(0, &[Misbehaviour::Equivocation, Misbehaviour::WrongResults]);
         world.set_load(LOAD_INTERVAL);
         replace_members(world, 1..=1)?;
@@ -113,7 +115,7 @@ fn cluster_survives_f_further_failures_after_it_has_evicted_a_liar() {
 
 #[test]
 fn request_that_completes_on_the_fast_path_after_the_approval_survives_the_change() {
-    run_configured_scenario(replace_seats(&[2]), |world| {
+    run_configured_scenario(replace_replicas(&[2]), |world| {
         approve_without_handover(world)?;
         drop_packets(world, |packet| {
             is_configuration_vote(packet) || is_vote(packet)
@@ -132,7 +134,7 @@ fn request_that_completes_on_the_fast_path_after_the_approval_survives_the_chang
 #[test]
 fn replica_and_client_that_missed_the_replacement_of_all_others_catch_up() {
     let replace_others = |configuration: &mut Configuration| {
-        replace_every_seat(configuration);
+        replace_every_replica(configuration);
         configuration.replacements.remove(0);
     };
     for replica_count in [7, 10] {
@@ -167,8 +169,8 @@ fn replica_that_lost_its_disk_stays_fenced_until_the_approved_configuration_star
 }
 
 #[test]
-fn new_key_on_an_old_disk_of_its_seat_is_fenced() {
-    run_configured_scenario(replace_seats(&[2]), |world| {
+fn new_key_on_an_old_disk_of_its_replica_id_is_fenced() {
+    run_configured_scenario(replace_replicas(&[2]), |world| {
         let image = world.get_disk(2).copy_image();
         world
             .get_disk(world.get_joining_node(1))
@@ -182,7 +184,7 @@ fn new_key_on_an_old_disk_of_its_seat_is_fenced() {
 
 #[test]
 fn commit_proof_of_evicted_keys_does_not_keep_a_restarted_replica_from_voting() {
-    run_configured_scenario(replace_every_seat, |world| {
+    run_configured_scenario(replace_every_replica, |world| {
         let replica_count = world.get_cluster().get_replica_count() as u64;
         replace_members(world, 1..=replica_count)?;
         let liar = world.get_joining_node(1);
@@ -215,7 +217,7 @@ fn commit_proof_of_evicted_keys_does_not_keep_a_restarted_replica_from_voting() 
 
 #[test]
 fn checkpoint_proof_of_evicted_keys_stops_no_replica() {
-    run_configured_scenario(replace_every_seat, |world| {
+    run_configured_scenario(replace_every_replica, |world| {
         let replica_count = world.get_cluster().get_replica_count() as u64;
         replace_members(world, 1..=replica_count)?;
         let liar = world.get_joining_node(1);

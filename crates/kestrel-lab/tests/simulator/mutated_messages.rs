@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lab::simulator::{CheckResult, Counter, Crash, Payload, World};
 use kestrel_protocol::codec;
-use kestrel_protocol::message::consensus::Order;
+use kestrel_protocol::message::consensus::ProposalHeader;
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -42,14 +42,14 @@ fn mutate_message(message: &PeerMessage, random: &mut SmallRng) -> Option<PeerMe
 fn sign_again(world: &World, liar: usize, message: &mut PeerMessage) {
     match message {
         PeerMessage::Proposal(proposal) => {
-            let order = Order {
+            let header = ProposalHeader {
                 parent: proposal.batch.parent,
                 batch_digest: proposal.batch.get_digest(),
-                ..proposal.order.body
+                ..proposal.header.body
             };
-            proposal.order = world.sign_as(liar, order);
+            proposal.header = world.sign_as(liar, header);
         }
-        PeerMessage::OrderHeader(order) => *order = world.sign_as(liar, order.body),
+        PeerMessage::ProposalHeader(header) => *header = world.sign_as(liar, header.body),
         PeerMessage::Vote(vote) => *vote = world.sign_as(liar, vote.body),
         PeerMessage::Stored(stored) => *stored = world.sign_as(liar, stored.body),
         PeerMessage::LocalCommit(commit) => *commit = world.sign_as(liar, commit.body),

@@ -177,7 +177,7 @@ fn primary_that_orders_far_past_a_quota_is_replaced() {
         world.mark_faulty(primary);
         drop_packets(world, move |packet| {
             packet.source == Endpoint::Node(primary)
-                && packet.payload.get_kind() == MessageKind::Order
+                && packet.payload.get_kind() == MessageKind::Proposal
         });
 
         let envelope = create_submission(world, FLOODER, 0, create_filler()).envelope;

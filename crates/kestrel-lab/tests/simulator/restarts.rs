@@ -53,7 +53,7 @@ fn bare_quorum_with_the_last_primary_finishes_an_interrupted_view_change() {
                 world
                     .get_synced_state(*node)
                     .confirmed
-                    .is_some_and(|it| it.view == view)
+                    .is_some_and(|status| status.view == view)
             })
         })?;
         crash_all_nodes(world)?;
@@ -83,18 +83,18 @@ fn restarted_replicas_count_their_own_stored_votes() {
         );
         world.submit_request(0);
         let nodes = 0..world.get_node_count();
-        world.wait_until("all have voted", |it| {
+        world.wait_until("all have voted", |world| {
             nodes
                 .clone()
-                .all(|node| it.get_synced_state(node).tip.sequence == sequence)
+                .all(|node| world.get_synced_state(node).tip.sequence == sequence)
         })?;
         crash_all_nodes(world)?;
         drop_packets(world, |packet| {
             packet.payload.get_kind() == MessageKind::Timeout
         });
         (0..world.get_cluster().get_quorum_size()).try_for_each(|node| world.start_node(node))?;
-        world.wait_until("the stored votes make the batch final", |it| {
-            get_running_status(it, 0).final_sequence == sequence
+        world.wait_until("the stored votes make the batch final", |world| {
+            get_running_status(world, 0).final_sequence == sequence
         })?;
         assert_eq!(world.get_view(), view);
         Ok(())
@@ -106,8 +106,8 @@ fn primary_that_restarts_after_sending_an_unstored_batch_never_proposes_in_that_
     run_scenario(|world| {
         let (primary, view) = (world.get_primary(), world.get_view());
         let image = world.get_disk(primary).copy_image();
-        world.set_interceptor(|it| {
-            if it.payload.get_kind() == MessageKind::Order {
+        world.set_interceptor(|packet| {
+            if packet.payload.get_kind() == MessageKind::Proposal {
                 Verdict::Hold
             } else {
                 Verdict::Deliver

@@ -14,7 +14,7 @@ use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::message::client::ToReplica;
-use kestrel_protocol::message::consensus::Order;
+use kestrel_protocol::message::consensus::ProposalHeader;
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::status::ReplicaStatus;
 
@@ -149,13 +149,13 @@ pub fn create_next_batch(world: &World, timestamp: Timestamp) -> BatchContent {
 pub fn inject_proposal(world: &mut World, nodes: &[usize], content: BatchContent) -> HistoryPoint {
     let primary = world.get_primary();
     let batch = Arc::new(Batch::from(content));
-    let order = Order {
+    let header = ProposalHeader {
         view: world.get_view(),
         parent: batch.parent,
         batch_digest: batch.get_digest(),
     };
     let proposal = Proposal {
-        order: world.sign_as(primary, order),
+        header: world.sign_as(primary, header),
         // The backups fall back on the signatures.
         macs: vec![Mac::default(); batch.envelopes.len()],
         batch,
@@ -166,7 +166,7 @@ pub fn inject_proposal(world: &mut World, nodes: &[usize], content: BatchContent
     for node in nodes {
         world.inject_message(primary, *node, PeerMessage::Proposal(proposal.clone()));
     }
-    order.compute_point()
+    header.compute_point()
 }
 
 pub fn list_backups(world: &World) -> Vec<usize> {

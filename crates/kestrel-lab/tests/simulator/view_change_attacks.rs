@@ -11,7 +11,7 @@ use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::ids::{ReplicaId, View};
 use kestrel_protocol::message::client::ToReplica;
 use kestrel_protocol::message::consensus::{
-    Certificate, Order, Report, Statement, ViewChange, Vote,
+    Certificate, ProposalHeader, Report, Statement, ViewChange, Vote,
 };
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::signed::Signed;
@@ -67,8 +67,8 @@ fn take_votes(world: &mut World) -> Vec<Signed<Vote>> {
         .into_iter()
         .filter_map(get_peer_message);
     messages
-        .filter_map(|it| {
-            if let PeerMessage::Vote(vote) = it {
+        .filter_map(|packet| {
+            if let PeerMessage::Vote(vote) = packet {
                 Some(vote)
             } else {
                 None
@@ -90,7 +90,7 @@ fn certify_fork(
         // Retries would make history `b` as long as `a`.
         MessageKind::Submission if std::mem::replace(&mut is_b_sent, true) => Verdict::Drop,
         MessageKind::Vote if is_among(packet.source, &group_a) => Verdict::Hold,
-        MessageKind::Order if is_among(packet.target, &group_a) => Verdict::Drop,
+        MessageKind::Proposal if is_among(packet.target, &group_a) => Verdict::Drop,
         MessageKind::ViewChange if is_among(packet.source, &group_a[1..]) => Verdict::Drop,
         MessageKind::Vote | MessageKind::History => Verdict::Drop,
         _ => Verdict::Deliver,
@@ -113,9 +113,9 @@ fn certify_fork(
             kind: BatchKind::PROPOSED,
             envelopes,
         }));
-        let order = world.sign_as(
+        let header = world.sign_as(
             primary,
-            Order {
+            ProposalHeader {
                 view: roles.view,
                 parent,
                 batch_digest: batch.get_digest(),
@@ -123,7 +123,7 @@ fn certify_fork(
         );
         for &node in &roles.group_a {
             let request = PeerMessage::Proposal(Proposal {
-                order,
+                header,
                 batch: Arc::clone(&batch),
                 macs: vec![submission.macs[node]],
                 traces: Vec::new(),
@@ -138,8 +138,10 @@ fn certify_fork(
     votes.retain(|vote| vote.body.0.point == parent);
     let body = votes[0].body;
     votes.extend(roles.liars.iter().map(|liar| world.sign_as(*liar, body)));
-    let signatures: std::collections::BTreeMap<ReplicaId, _> =
-        votes.iter().map(|it| (it.signer, it.signature)).collect();
+    let signatures: std::collections::BTreeMap<ReplicaId, _> = votes
+        .iter()
+        .map(|vote| (vote.signer, vote.signature))
+        .collect();
     let certificate = Certificate {
         body,
         signatures: signatures.into_iter().collect(),
@@ -257,7 +259,8 @@ fn run_attack(
         world.get_cluster().get_fault_limit(),
     );
     let is_from_second_view = |report: &Report| {
-        report.certificate.body.0.view > roles.view && report.iter_points().any(|it| it == selected)
+        report.certificate.body.0.view > roles.view
+            && report.iter_points().any(|point| point == selected)
     };
     assert!(reports.iter().any(is_from_second_view));
     Ok((certificate, reports))
@@ -331,7 +334,7 @@ fn confirm_two_views(world: &mut World, roles: &Roles) -> Result<HistoryPoint, V
             world
                 .get_synced_state(witness)
                 .confirmed
-                .filter(|it| it.view == view)
+                .filter(|status| status.view == view)
         };
         world.wait_until("the start history is confirmed", |world| {
             get_confirmed(world).is_some()
@@ -376,7 +379,7 @@ fn earlier_confirmed_history_stays_available() {
             },
         );
         world.run_for(to_duration(5))?;
-        let is_served = |message| matches!(message, PeerMessage::History(it) if it.batches.iter().any(|batch| batch.get_point() == first_confirmed));
+        let is_served = |message| matches!(message, PeerMessage::History(history) if history.batches.iter().any(|batch| batch.get_point() == first_confirmed));
         assert!(
             world
                 .take_held_packets()
@@ -428,9 +431,9 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
             envelopes: Vec::new(),
         };
         let batch = Arc::new(Batch::from(content));
-        let order = world.sign_as(
+        let header = world.sign_as(
             primary,
-            Order {
+            ProposalHeader {
                 view,
                 parent: prefix,
                 batch_digest: batch.get_digest(),
@@ -447,7 +450,7 @@ fn new_view_cannot_be_certified_for_a_prefix_of_its_start_history() {
                     primary,
                     node,
                     PeerMessage::Proposal(Proposal {
-                        order,
+                        header,
                         batch,
                         macs: Vec::new(),
                         traces: Vec::new(),

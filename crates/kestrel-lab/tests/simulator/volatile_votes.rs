@@ -24,7 +24,7 @@ fn erase_certified_batch(world: &mut World) -> Result<Certificate, Violation> {
     world.mark_faulty(primary);
     world.set_interceptor(|packet| match packet.payload.get_kind() {
         MessageKind::Vote => Verdict::Hold,
-        MessageKind::Timeout | MessageKind::Order => Verdict::Drop,
+        MessageKind::Timeout | MessageKind::Proposal => Verdict::Drop,
         _ => Verdict::Deliver,
     });
     let images = Vec::from_iter(

@@ -66,7 +66,7 @@ impl Checkpoints {
     pub fn handle_stored(&mut self, manifest: Manifest, outbox: &mut Outbox) {
         if manifest.point.sequence > self.get_stable_sequence() {
             self.unstable = Some(manifest);
-            // An evicted key may have caused the ban of its seat.
+            // An evicted key may have caused the ban of its replica id.
             self.votes.clear_bans();
             self.send_vote(outbox);
         }

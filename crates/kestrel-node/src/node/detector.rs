@@ -328,7 +328,7 @@ impl FailureDetector {
         self.productive_view = view;
     }
 
-    /// Forgets the failures of the previous holder of the seat `id`.
+    /// Forgets the failures of the previous holder of `id`.
     pub fn reset_record(&mut self, id: ReplicaId) {
         self.records[id.to_index()] = ReplicaRecord::default();
     }

@@ -29,8 +29,8 @@ pub(super) struct OrderedBytes {
 /// Only one client at a time can exceed all others together, so it follows one.
 #[derive(Default)]
 pub(super) struct FloodLimit {
-    debtor: Option<ClientId>,
-    repaid_at: Duration,
+    throttled_client: Option<ClientId>,
+    refill_deadline: Duration,
     /// The client and the time of the latest envelope.
     latest_envelope: Option<(ClientId, Duration)>,
     contended_until: Duration,
@@ -44,18 +44,18 @@ impl FloodLimit {
         now: Duration,
     ) -> Option<(ClientId, Duration)> {
         let has_backlog = |envelope: &OrderedBytes| envelope.queued_bytes >= BACKLOG_BYTES_MIN;
-        if self.repaid_at <= now {
+        if self.refill_deadline <= now {
             let backlogs = envelopes.clone().filter(has_backlog);
             let largest = backlogs.max_by_key(|envelope| envelope.queued_bytes);
-            self.debtor = largest.map(|envelope| envelope.client);
-            self.repaid_at = now;
+            self.throttled_client = largest.map(|envelope| envelope.client);
+            self.refill_deadline = now;
         }
 
         let mut own_bytes = 0;
         let mut other_bytes = 0;
         for envelope in envelopes {
             self.note_envelope(envelope.client, now);
-            if Some(envelope.client) != self.debtor {
+            if Some(envelope.client) != self.throttled_client {
                 other_bytes += envelope.byte_count;
             } else if has_backlog(&envelope) {
                 own_bytes += envelope.byte_count;
@@ -64,14 +64,14 @@ impl FloodLimit {
 
         let cost = compute_byte_cost(own_bytes, EXCESS_BYTES_PER_SECOND);
         let credit = compute_byte_cost(other_bytes, EXCESS_BYTES_PER_SECOND);
-        let mut debt = (self.repaid_at - now + cost).saturating_sub(credit);
+        let mut debt = (self.refill_deadline - now + cost).saturating_sub(credit);
         if now >= self.contended_until {
             debt = debt.min(EXCESS_BURST);
         }
-        self.repaid_at = now + debt;
+        self.refill_deadline = now + debt;
 
         let pause = debt.saturating_sub(EXCESS_BURST).min(cost);
-        (self.debtor.filter(|_| !pause.is_zero())).map(|client| (client, pause))
+        (self.throttled_client.filter(|_| !pause.is_zero())).map(|client| (client, pause))
     }
 
     fn note_envelope(&mut self, client: ClientId, now: Duration) {

@@ -18,7 +18,7 @@ const BACKLOG_ANSWER_COUNT_MAX: usize = CLIENT_BYTES_MAX / PROMOTED_BYTES + 1;
 
 /// Why the time since the previous poll may not be the primary's fault.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Excuse {
+pub(super) enum ExclusionReason {
     /// The primary cannot propose, or this replica takes no part in the view.
     Unobservable,
     /// This replica lacks batches that a quorum holds. The time counts toward censorship once it has them.
@@ -50,9 +50,9 @@ pub(super) struct ForwardedEnvelope {
     pub is_answered: bool,
     pub is_ordered: bool,
     observed_wait: Duration,
-    /// The part of `observed_wait` with [`Excuse::Execution`].
+    /// The part of `observed_wait` with [`ExclusionReason::Execution`].
     execution_wait: Duration,
-    /// The time with [`Excuse::BehindQuorum`] or [`Excuse::FullWindow`], which `observed_wait` excludes.
+    /// The time with [`ExclusionReason::BehindQuorum`] or [`ExclusionReason::FullWindow`], which `observed_wait` excludes.
     lagging_wait: Duration,
     /// The size of the batches that the primary has closed after it had the forward.
     later_bytes: usize,
@@ -79,13 +79,15 @@ impl ForwardedEnvelope {
         }
     }
 
-    pub fn add_wait(&mut self, duration: Duration, excuse: Option<Excuse>) {
-        match excuse {
-            None | Some(Excuse::Execution) => self.observed_wait += duration,
-            Some(Excuse::BehindQuorum | Excuse::FullWindow) => self.lagging_wait += duration,
-            Some(Excuse::Unobservable) => {}
+    pub fn add_wait(&mut self, duration: Duration, exclusion_reason: Option<ExclusionReason>) {
+        match exclusion_reason {
+            None | Some(ExclusionReason::Execution) => self.observed_wait += duration,
+            Some(ExclusionReason::BehindQuorum | ExclusionReason::FullWindow) => {
+                self.lagging_wait += duration
+            }
+            Some(ExclusionReason::Unobservable) => {}
         }
-        if excuse == Some(Excuse::Execution) {
+        if exclusion_reason == Some(ExclusionReason::Execution) {
             self.execution_wait += duration;
         }
     }
@@ -134,9 +136,14 @@ impl ForwardedEnvelope {
         }
     }
 
-    /// Rule F2. `excuse` is the one that applies now.
-    pub fn is_censored(&self, timeout: Duration, excuse: Option<Excuse>) -> bool {
-        excuse != Some(Excuse::BehindQuorum) && self.get_wait() + self.lagging_wait >= timeout
+    /// Rule F2. `exclusion_reason` is the one that applies now.
+    pub fn is_censored(
+        &self,
+        timeout: Duration,
+        exclusion_reason: Option<ExclusionReason>,
+    ) -> bool {
+        exclusion_reason != Some(ExclusionReason::BehindQuorum)
+            && self.get_wait() + self.lagging_wait >= timeout
     }
 
     /// Returns `None` if the envelope is punctual so far, or if the kind of its lateness is still open.

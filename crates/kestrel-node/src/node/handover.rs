@@ -37,7 +37,7 @@ impl Node {
             let is_expected = |vote: &ConfigurationVote| Some(*vote) == expected;
             let votes = &mut self.handover.votes;
             if let Some(votes) = votes.take_quorum(cluster, self.identity.id, is_expected) {
-                // It fails only if this replica's own key is not the seat's, and a peer then sends the proof.
+                // It fails only if this replica's own key is not the one in the configuration, and a peer then sends the proof.
                 _ = cluster.add_configuration(&ConfigurationProof { membership, votes });
             }
         }

@@ -11,7 +11,7 @@ use crate::effect::Event;
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::ids::{ClientId, ReplicaId, View};
-use kestrel_protocol::message::consensus::{Order, ViewChange, Vote};
+use kestrel_protocol::message::consensus::{ProposalHeader, ViewChange, Vote};
 use kestrel_protocol::message::peer::{
     History, INVALID_MAC_CLIENT_COUNT_MAX, LatestMessages, PeerMessage, Progress, StartupAnswer,
 };
@@ -72,7 +72,7 @@ impl Node {
             PeerMessage::CompactProposal(_) | PeerMessage::MissingCopies(_) => {
                 return Err(Rejection::Unsolicited);
             }
-            PeerMessage::OrderHeader(order) => self.handle_order_header(sender, order)?,
+            PeerMessage::ProposalHeader(header) => self.handle_proposal_header(sender, header)?,
             PeerMessage::Vote(vote) => self.handle_vote(sender, vote)?,
             PeerMessage::Stored(stored) => {
                 self.check_statement(sender, &stored, stored.body.view)?;
@@ -188,36 +188,36 @@ impl Node {
         self.peers.note_vote(vote);
         self.consensus.handle_vote(vote)?;
 
-        // Rule O7: the voter compares this replica's order with its own.
-        if let Some(order) = self.consensus.find_differing_order(&vote.body.0) {
+        // Rule O7: the voter compares this replica's header with its own.
+        if let Some(header) = self.consensus.find_differing_header(&vote.body.0) {
             self.peers
                 .charge_request(sender, self.outbox.now.monotonic)?;
             self.outbox
-                .send(Target::One(sender), PeerMessage::OrderHeader(order));
+                .send(Target::One(sender), PeerMessage::ProposalHeader(header));
         }
         Ok(())
     }
 
-    /// Handles the primary's repetition of its latest order, or a backup's answer to a vote that differs from its own.
-    fn handle_order_header(
+    /// Handles the primary's repetition of its latest header, or a backup's answer to a vote that differs from its own.
+    fn handle_proposal_header(
         &mut self,
         sender: ReplicaId,
-        order: Signed<Order>,
+        header: Signed<ProposalHeader>,
     ) -> Result<(), Rejection> {
         if sender == self.consensus.get_primary() {
             return self
                 .consensus
-                .handle_repeated_order(sender, order, &mut self.outbox);
+                .handle_repeated_header(sender, header, &mut self.outbox);
         }
 
-        self.consensus.check_view(order.body.view)?;
-        let Some(held) = self.consensus.find_conflicting_order(&order.body) else {
+        self.consensus.check_view(header.body.view)?;
+        let Some(held) = self.consensus.find_conflicting_header(&header.body) else {
             return Ok(());
         };
         self.peers
             .charge_request(sender, self.outbox.now.monotonic)?;
         self.consensus
-            .handle_conflicting_order(held, order, &mut self.outbox)
+            .handle_conflicting_header(held, header, &mut self.outbox)
     }
 
     fn handle_forward(&mut self, forward: Forward) -> Result<(), Rejection> {

@@ -139,7 +139,7 @@ impl Peers {
         }
     }
 
-    /// Forgets everything about the previous holder of the seat `id`.
+    /// Forgets everything about the previous holder of `id`.
     pub fn reset_peer(&mut self, id: ReplicaId) {
         *self.get_peer_mut(id) = Peer::default();
     }

@@ -7,7 +7,7 @@ use super::Node;
 use super::consensus::{EndedView, Notice};
 use super::detector::Observation;
 use super::fetch::FetchConditions;
-use super::forward::Excuse;
+use super::forward::ExclusionReason;
 use super::pacing::{BACKLOG_BATCH_BYTES_MAX, UNEXECUTED_COUNT_MAX};
 use super::proposer::Proposer;
 use super::quota::{CHARGED_REPLY_BYTES_MIN, QuotaAuditor};
@@ -309,24 +309,24 @@ impl Node {
         self.timing.forward_delay + self.peers.get_round_trip()
     }
 
-    /// Only a quorum's votes show that this replica lags. The primary's own orders would let a liar stop the watches.
-    fn find_excuse(&self) -> Option<Excuse> {
+    /// Only a quorum's votes show that this replica lags. The primary's own proposals would let a liar stop the watches.
+    fn find_exclusion_reason(&self) -> Option<ExclusionReason> {
         let consensus = &self.consensus;
         let lag = if consensus.is_behind_quorum() {
-            Some(Excuse::BehindQuorum)
+            Some(ExclusionReason::BehindQuorum)
         } else {
             let batch_bytes =
                 BACKLOG_BATCH_BYTES_MAX.min(self.identity.cluster.get_limits().batch_bytes_max);
-            (!consensus.can_vote_on_batch(batch_bytes)).then_some(Excuse::FullWindow)
+            (!consensus.can_vote_on_batch(batch_bytes)).then_some(ExclusionReason::FullWindow)
         };
         let is_executing = consensus.get_chain().get_unexecuted_count() > UNEXECUTED_COUNT_MAX;
         if !consensus.is_active()
             || consensus.get_suspicion().is_some()
             || (is_executing && lag.is_some())
         {
-            return Some(Excuse::Unobservable);
+            return Some(ExclusionReason::Unobservable);
         }
-        lag.or(is_executing.then_some(Excuse::Execution))
+        lag.or(is_executing.then_some(ExclusionReason::Execution))
     }
 
     pub(super) fn poll_suspicion(&mut self) {
@@ -348,7 +348,7 @@ impl Node {
             let conditions = WatchConditions {
                 view: consensus.get_view(),
                 checked_sequence: consensus.get_chain().get_issued_point().sequence,
-                excuse: self.find_excuse(),
+                exclusion_reason: self.find_exclusion_reason(),
                 quota_auditor: &self.quota_auditor,
                 forward_delay: self.get_forward_delay(),
                 lateness_limit: self.detector.get_lateness_limit(&self.peers),

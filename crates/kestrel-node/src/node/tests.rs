@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::consensus::Collector;
-use super::forward::{Excuse, ForwardedEnvelope};
+use super::forward::{ExclusionReason, ForwardedEnvelope};
 use super::ordered::OrderedEnvelopes;
 use super::pacing::BATCH_BYTES_TARGET;
 use super::queue::FairQueue;
@@ -17,7 +17,7 @@ use kestrel_protocol::crypto::{Digest, Ed25519Verifier, SecretKey, Signature, Si
 use kestrel_protocol::envelope::{ENVELOPE_OVERHEAD_BYTES, Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, Timestamp, View};
 use kestrel_protocol::message::consensus::{
-    Certificate, NewView, Order, Report, Statement, Timeout, ViewChange, Vote,
+    Certificate, NewView, ProposalHeader, Report, Statement, Timeout, ViewChange, Vote,
 };
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::{Quorum, Signed};
@@ -126,15 +126,15 @@ fn selection_ignores_votes_of_an_earlier_view() {
 
 #[test]
 fn orders_conflict_at_the_same_and_at_adjacent_sequences() {
-    let create_order = |view, parent, letter| Order {
+    let create_header = |view, parent, letter| ProposalHeader {
         view: View(view),
         parent: to_point(parent),
         batch_digest: to_digests(letter)[0],
     };
-    assert!(create_order(0, "a", "b").conflicts_with(&create_order(0, "a", "c")));
-    assert!(create_order(0, "a", "b").conflicts_with(&create_order(0, "ax", "c")));
-    assert!(!create_order(0, "a", "b").conflicts_with(&create_order(0, "ab", "c")));
-    assert!(!create_order(0, "a", "b").conflicts_with(&create_order(1, "a", "c")));
+    assert!(create_header(0, "a", "b").conflicts_with(&create_header(0, "a", "c")));
+    assert!(create_header(0, "a", "b").conflicts_with(&create_header(0, "ax", "c")));
+    assert!(!create_header(0, "a", "b").conflicts_with(&create_header(0, "ab", "c")));
+    assert!(!create_header(0, "a", "b").conflicts_with(&create_header(1, "a", "c")));
 }
 
 #[test]
@@ -462,12 +462,12 @@ fn repeated_nonces_do_not_overtake_the_answer_to_a_forward() {
 #[test]
 fn primary_that_keeps_a_backup_lagging_cannot_hide_censorship() {
     let timeout = Duration::from_millis(400);
-    for excuse in [Excuse::FullWindow, Excuse::BehindQuorum] {
+    for exclusion_reason in [ExclusionReason::FullWindow, ExclusionReason::BehindQuorum] {
         let submission = create_submission(0, 0, 1 << 10);
         let mut watch = ForwardedEnvelope::new(submission, 0, Duration::ZERO);
-        watch.add_wait(timeout, Some(excuse));
+        watch.add_wait(timeout, Some(exclusion_reason));
         assert!(watch.find_lateness(timeout / 50).is_none());
-        assert!(watch.is_censored(timeout, Some(Excuse::FullWindow)));
-        assert!(!watch.is_censored(timeout, Some(Excuse::BehindQuorum)));
+        assert!(watch.is_censored(timeout, Some(ExclusionReason::FullWindow)));
+        assert!(!watch.is_censored(timeout, Some(ExclusionReason::BehindQuorum)));
     }
 }

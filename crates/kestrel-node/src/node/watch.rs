@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::Rejection;
 use super::evidence::{DelayEvidence, StallEvidence};
-use super::forward::{Excuse, ForwardedEnvelope, Lateness};
+use super::forward::{ExclusionReason, ForwardedEnvelope, Lateness};
 use super::ordered::{OrderedEnvelope, OrderedEnvelopes};
 use super::outbox::{Outbox, Target};
 use super::queue::{PROMOTED_BYTES, SENDER_PROMOTED_BYTES_MAX};
@@ -45,7 +45,7 @@ pub(super) struct WatchConditions<'a> {
     pub view: View,
     /// The latest batch that the watches have been compared with.
     pub checked_sequence: Sequence,
-    pub excuse: Option<Excuse>,
+    pub exclusion_reason: Option<ExclusionReason>,
     pub quota_auditor: &'a QuotaAuditor,
     pub forward_delay: Duration,
     pub lateness_limit: Duration,
@@ -193,7 +193,10 @@ impl Watcher {
         let mut forwarded = std::mem::take(&mut self.forwarded);
         forwarded.retain_mut(|watch| {
             if !watch.is_answered {
-                watch.add_wait(interval.min(OBSERVED_INTERVAL_MAX), conditions.excuse);
+                watch.add_wait(
+                    interval.min(OBSERVED_INTERVAL_MAX),
+                    conditions.exclusion_reason,
+                );
             }
             self.poll_forwarded(watch, conditions, &mut suspicion, outbox)
         });
@@ -317,7 +320,7 @@ impl Watcher {
             return false;
         }
 
-        if watch.is_censored(conditions.censorship_timeout, conditions.excuse) {
+        if watch.is_censored(conditions.censorship_timeout, conditions.exclusion_reason) {
             if self.verify_submission(&mut watch.admitted.submission, conditions.view) {
                 *suspicion = Some(Suspicion::Censorship);
             }

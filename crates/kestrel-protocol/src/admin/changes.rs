@@ -7,7 +7,7 @@ use crate::cluster::{Limits, check_limits};
 use crate::crypto::{Digest, Domain, Signature};
 use crate::envelope::Envelope;
 use crate::ids::{ClientId, ReplicaId, Sequence};
-use crate::membership::Seat;
+use crate::membership::MemberEntry;
 use crate::quota::Resource;
 
 /// The order of the variants is part of the stored formats.
@@ -24,7 +24,10 @@ pub enum QuorumChange {
     /// Ends a suspension. The client must resume its sessions, so that no request from before executes late.
     Reinstate(ClientId),
     /// Replaces the keys and the addresses of `firm`, in a new configuration.
-    SetMember { firm: ReplicaId, seat: Seat },
+    SetMember {
+        firm: ReplicaId,
+        member_entry: MemberEntry,
+    },
     /// Replaces limits, in a new configuration.
     SetLimits(LimitChanges),
     /// Suspends a firm's key, withdraws its approvals, revokes all its clients and atomically cancels their orders.

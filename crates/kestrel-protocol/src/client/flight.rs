@@ -63,7 +63,7 @@ impl Flight {
         let sent = live.or_else(|| {
             self.superseded
                 .remove(&index)
-                .inspect(|it| self.superseded_bytes -= it.get_size())
+                .inspect(|flight| self.superseded_bytes -= flight.get_size())
         })?;
         self.indexes.remove(&sent.submission.envelope.get_digest());
         self.receipt_count -= usize::from(sent.needs_receipt());

@@ -121,7 +121,7 @@ fn derive_mac_key(
     client: ClientId,
     key: &dyn Signer,
 ) -> MacKey {
-    let member = &membership.seats[replica.to_index()].member;
+    let member = &membership.entries[replica.to_index()].member;
     // A replica with a low-order key has no secret. It counts as one of the liars.
     let secret = key
         .derive_shared_secret(&member.replica_key)

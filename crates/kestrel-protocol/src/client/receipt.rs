@@ -268,7 +268,7 @@ impl ReceiptParts {
         let matching = self.0.iter().filter_map(|parts| {
             parts
                 .iter()
-                .rfind(|it| it.local_commit.body.0 == *statement)
+                .rfind(|entry| entry.local_commit.body.0 == *statement)
         });
         let parts: Vec<_> = matching.take(cluster.get_quorum_size()).collect();
         (parts.len() == cluster.get_quorum_size()).then(|| Receipt {

@@ -361,9 +361,9 @@ impl SessionTable {
         if entry.number == Entry::CONTROL {
             session.needs_control = true;
         } else if entry.number < session.cursor
-            && session
-                .get_slot(entry.number)
-                .is_some_and(|it| it.envelope == envelope && it.early_result.is_none())
+            && session.get_slot(entry.number).is_some_and(|pending| {
+                pending.envelope == envelope && pending.early_result.is_none()
+            })
         {
             session.rewind_to(number);
         } else {

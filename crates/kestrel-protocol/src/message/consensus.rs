@@ -20,7 +20,7 @@ pub struct Rank {
 pub struct Statement {
     pub view: View,
     pub point: HistoryPoint,
-    /// In a local commit, [`compute_results_digest`] of the last batch. A vote covers the order alone, and holds
+    /// In a local commit, [`compute_results_digest`] of the last batch. A vote covers the header alone, and holds
     /// zeros here, except one that release 0.1.0 signed.
     pub results_digest: Digest,
 }
@@ -41,34 +41,34 @@ pub fn compute_results_digest(reply_digests: &[(ClientId, Digest)]) -> Digest {
 
 /// The primary's proposal of one batch. It is never counted as a vote (rule O2).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Order {
+pub struct ProposalHeader {
     pub view: View,
     pub parent: HistoryPoint,
     pub batch_digest: Digest,
 }
 
-impl Order {
+impl ProposalHeader {
     pub fn compute_point(&self) -> HistoryPoint {
         self.parent.extend(&self.batch_digest)
     }
 
-    /// Returns whether the two orders are of one view and name different histories of the same length.
+    /// Returns whether the two proposals are of one view and name different histories of the same length.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let other_points = [other.parent, other.compute_point()];
         let differs = |point: &HistoryPoint| {
             other_points
                 .iter()
-                .any(|it| it.sequence == point.sequence && it != point)
+                .any(|other| other.sequence == point.sequence && other != point)
         };
         self.view == other.view && [self.parent, self.compute_point()].iter().any(differs)
     }
 }
 
-/// Two conflicting orders of one primary. Anyone can check it with the public keys.
+/// Two conflicting proposals of one primary. Anyone can check it with the public keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Equivocation {
-    pub first: Signed<Order>,
-    pub second: Signed<Order>,
+    pub first: Signed<ProposalHeader>,
+    pub second: Signed<ProposalHeader>,
 }
 
 impl Equivocation {
@@ -77,7 +77,7 @@ impl Equivocation {
         self.first.body.conflicts_with(&self.second.body)
             && [self.first, self.second]
                 .iter()
-                .all(|order| order.signer == primary && order.is_valid(cluster))
+                .all(|header| header.signer == primary && header.is_valid(cluster))
     }
 }
 
@@ -199,8 +199,8 @@ pub struct NewView {
     pub view_changes: Vec<Signed<ViewChange>>,
 }
 
-impl Signable for Order {
-    const DOMAIN: Domain = Domain::Order;
+impl Signable for ProposalHeader {
+    const DOMAIN: Domain = Domain::ProposalHeader;
 
     fn get_view(&self) -> Option<View> {
         Some(self.view)

@@ -61,25 +61,25 @@ impl PendingProposal {
             })
             .unzip();
         let CompactProposal {
-            order,
+            header,
             timestamp,
             kind,
             ..
         } = self.compact;
         let batch = Batch::from(BatchContent {
-            parent: order.body.parent,
+            parent: header.body.parent,
             timestamp,
             kind,
             envelopes,
         });
         // A client can send the primary and a backup different envelopes, so this is no evidence against the primary.
-        if batch.get_digest() != order.body.batch_digest {
+        if batch.get_digest() != header.body.batch_digest {
             self.wrong_batch = Some(batch);
             self.request_at = self.request_at.map(|_| self.received_at);
             return None;
         }
         Some(Proposal {
-            order,
+            header,
             batch: Arc::new(batch),
             macs,
             traces: mem::take(&mut self.compact.traces),
@@ -96,7 +96,7 @@ impl PendingProposal {
         let firms: ReplicaSet = clients
             .filter_map(|client| Some(entries.get(&client)?.profile.firm))
             .collect();
-        let batch_digest = self.compact.order.body.batch_digest;
+        let batch_digest = self.compact.header.body.batch_digest;
         (
             self.sender,
             MissingCopies {
@@ -139,7 +139,7 @@ impl ProposalAssembler {
     /// Ends the wait for a proposal that has arrived whole, and reports the firms whose copies differ from it.
     pub fn note_whole_proposal(&mut self, sender: ReplicaId, proposal: &Proposal) {
         let is_answered = |pending: &PendingProposal| {
-            pending.sender == sender && pending.compact.order == proposal.order
+            pending.sender == sender && pending.compact.header == proposal.header
         };
         let index = self.pending.iter().position(is_answered);
         if let Some(pending) = index.and_then(|index| self.pending.remove(index))

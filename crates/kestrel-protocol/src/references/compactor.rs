@@ -52,7 +52,7 @@ impl ProposalCompactor {
                     }
                 });
         let compact = CompactProposal {
-            order: proposal.order,
+            header: proposal.header,
             timestamp: proposal.batch.timestamp,
             kind: proposal.batch.kind,
             entries: entries.collect(),
@@ -79,7 +79,7 @@ impl ProposalCompactor {
         }
         let mut recent = self.recent.iter();
         let index = recent
-            .rposition(|proposal| proposal.order.body.batch_digest == missing.batch_digest)?;
+            .rposition(|proposal| proposal.header.body.batch_digest == missing.batch_digest)?;
         self.recent.remove(index)
     }
 }

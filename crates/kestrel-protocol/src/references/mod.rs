@@ -22,7 +22,7 @@ use crate::crypto::{Digest, Mac};
 use crate::envelope::{Envelope, Submission};
 use crate::ids::{ClientId, ReplicaId, Timestamp, View};
 use crate::message::client::{SubmitHints, ToReplica};
-use crate::message::consensus::Order;
+use crate::message::consensus::ProposalHeader;
 use crate::signed::Signed;
 use crate::trace::Trace;
 
@@ -59,7 +59,7 @@ pub enum ProposalEntry {
 /// A [`crate::message::peer::Proposal`] with at least one reference.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CompactProposal {
-    pub order: Signed<Order>,
+    pub header: Signed<ProposalHeader>,
     pub timestamp: Timestamp,
     pub kind: BatchKind,
     #[serde(deserialize_with = "codec::deserialize_bounded::<_, _, ENTRY_COUNT_MAX>")]

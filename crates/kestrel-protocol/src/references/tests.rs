@@ -44,13 +44,13 @@ fn create_proposal(nonce: u64) -> Proposal {
         kind: BatchKind::PROPOSED,
         envelopes,
     });
-    let body = Order {
+    let body = ProposalHeader {
         view: View(0),
         parent,
         batch_digest: batch.get_digest(),
     };
     Proposal {
-        order: Signed {
+        header: Signed {
             body,
             signer: PRIMARY,
             signature: Signature([0; 64]),

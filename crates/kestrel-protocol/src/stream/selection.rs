@@ -192,7 +192,10 @@ impl Selection {
     }
 
     fn enable_all_sources(&mut self, sources: &mut [Source], now: Duration) {
-        for source in sources.iter_mut().filter(|it| it.get_detail().is_none()) {
+        for source in sources
+            .iter_mut()
+            .filter(|source| source.get_detail().is_none())
+        {
             source.set_detail(Some(Detail::Events));
         }
         self.state = State::Hedging {

@@ -58,7 +58,7 @@ pub(super) struct Source {
     /// `None` if a request is due at once.
     request_time: Option<Duration>,
     unanswered_count: u32,
-    /// The seat has a new key, which has had no request yet. So a response can only be a queued one of the evicted key.
+    /// The replica has a new key, which has had no request yet. So a response can only be a queued one of the evicted key.
     is_replaced: bool,
 }
 
@@ -70,7 +70,7 @@ impl Source {
         }
     }
 
-    /// Discards everything that the seat's evicted key has stated.
+    /// Discards everything that the replica's evicted key has stated.
     pub fn replace_key(&mut self) {
         *self = Self {
             detail: self.detail,

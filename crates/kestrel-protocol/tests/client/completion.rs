@@ -270,7 +270,7 @@ fn altering_any_byte_of_a_receipt_outside_the_client_signature_is_detected() {
     let encoded = receipt.encode();
     let signature_start = encoded
         .windows(64)
-        .position(|it| it == receipt.envelope.get_signature().0)
+        .position(|byte| byte == receipt.envelope.get_signature().0)
         .unwrap();
     for index in
         (0..encoded.len()).filter(|index| !(signature_start..signature_start + 64).contains(index))
@@ -279,7 +279,7 @@ fn altering_any_byte_of_a_receipt_outside_the_client_signature_is_detected() {
         altered[index] ^= 1;
         assert!(
             Receipt::decode(&altered)
-                .and_then(|it| it.verify(&harness.cluster).map(drop))
+                .and_then(|receipt| receipt.verify(&harness.cluster).map(drop))
                 .is_err(),
             "byte {index}"
         );

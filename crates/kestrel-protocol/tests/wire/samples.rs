@@ -11,7 +11,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Mac, PublicKey, Signature};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
 use kestrel_protocol::ids::*;
-use kestrel_protocol::membership::{ConfigurationProof, Membership, Seat};
+use kestrel_protocol::membership::{ConfigurationProof, MemberEntry, Membership};
 use kestrel_protocol::message::client::{
     Attach, AttachError, FromReplica, Overload, ReceiptPart, ReplyHeader, RouteId, ToClient,
     ToReplica,
@@ -119,7 +119,7 @@ fn create_report() -> Report {
 fn create_peer_messages() -> Vec<PeerMessage> {
     let configuration = create_configuration_proof();
     let (batch, timeouts) = (create_batch(), create_quorum(Timeout(VIEW)));
-    let order = sign(Order {
+    let header = sign(ProposalHeader {
         view: VIEW,
         parent: POINT,
         batch_digest: batch.get_digest(),
@@ -156,14 +156,14 @@ fn create_peer_messages() -> Vec<PeerMessage> {
     };
     vec![
         PeerMessage::Proposal(Proposal {
-            order,
+            header,
             batch: batch.clone(),
             macs: vec![MAC],
             traces: vec![(CLIENT, create_trace())],
             local: Default::default(),
         }),
         PeerMessage::CompactProposal(CompactProposal {
-            order,
+            header,
             timestamp: batch.timestamp,
             kind: batch.kind,
             entries: vec![
@@ -177,13 +177,13 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             firms: ReplicaSet::from_replica(REPLICA),
         }),
         PeerMessage::InvalidMacs(vec![(CLIENT, 2)]),
-        PeerMessage::OrderHeader(order),
+        PeerMessage::ProposalHeader(header),
         PeerMessage::Vote(vote),
         PeerMessage::Stored(stored),
         PeerMessage::LocalCommit(local_commit),
         PeerMessage::Equivocation(Box::new(Equivocation {
-            first: order,
-            second: order,
+            first: header,
+            second: header,
         })),
         PeerMessage::Timeout {
             timeout: sign(Timeout(VIEW.next())),
@@ -256,7 +256,7 @@ fn create_configuration_proof() -> ConfigurationProof {
         signing: [0x51; 32],
         exchange: [0xec; 32],
     };
-    let seat = Seat {
+    let member_entry = MemberEntry {
         member: Member {
             replica_key: key,
             firm_key: key,
@@ -265,7 +265,7 @@ fn create_configuration_proof() -> ConfigurationProof {
     };
     let membership = Membership {
         number: 1,
-        seats: vec![seat],
+        entries: vec![member_entry],
         limits: Limits::default(),
     };
     ConfigurationProof {

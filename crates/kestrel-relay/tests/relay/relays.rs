@@ -216,7 +216,7 @@ pub fn start_faulty_relay(
                 forward_frames(
                     client_link,
                     relay_link,
-                    fault.filter(|it| *it == Fault::Replay),
+                    fault.filter(|fault| *fault == Fault::Replay),
                     &mut requests,
                 );
                 forward_frames(relay_link, client_link, fault, &mut replies);

@@ -6,7 +6,7 @@ use std::time::Instant;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{Digest, SecretKey};
 use kestrel_protocol::ids::ReplicaId;
-use kestrel_protocol::message::consensus::{Equivocation, Order};
+use kestrel_protocol::message::consensus::{Equivocation, ProposalHeader};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::Signed;
 use kestrel_replica::{MessageFilter, Traffic};
@@ -48,13 +48,13 @@ impl MessageFilter for LateEvidence {
             let view = timeout.body.0;
             let primary = self.cluster.get_primary(view);
             let [first, second] = [1, 2].map(|byte| {
-                let order = Order {
+                let header = ProposalHeader {
                     view,
                     parent: self.cluster.get_genesis_point(),
                     batch_digest: Digest([byte; 32]),
                 };
                 Signed::sign(
-                    order,
+                    header,
                     &self.cluster,
                     primary,
                     &self.keys[primary.to_index()],

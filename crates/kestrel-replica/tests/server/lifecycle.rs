@@ -86,7 +86,7 @@ fn full_disk_stops_the_replica_with_its_cause() {
     fixture.servers[0] = None;
     let result = fixture
         .start_server(0, |options| options.storage.free_bytes_min = u64::MAX)
-        .and_then(|it| it.wait());
+        .and_then(|server| server.wait());
     assert!(
         matches!(&result, Err(ServerError::Storage(error)) if error.to_string().contains("free")),
         "{result:?}"

@@ -155,7 +155,7 @@ fn run_case(directory: &Path, seconds: f64, description: &str) -> io::Result<()>
     let parse_setting = |field: &str| {
         field
             .split_once('=')
-            .and_then(|(key, it)| Some((key.into(), it.parse().ok()?)))
+            .and_then(|(key, value)| Some((key.into(), value.parse().ok()?)))
     };
     let settings = fields
         .map(parse_setting)

@@ -43,7 +43,7 @@ impl Stream {
     fn iter_ranges(&self) -> impl Iterator<Item = SequenceRange> {
         self.open_file
             .iter()
-            .map(|it| it.range)
+            .map(|file| file.range)
             .chain(self.pending_run.iter().map(SequenceRange::from_run))
     }
 }
@@ -132,7 +132,7 @@ impl Archive {
         let is_full = stream
             .open_file
             .as_ref()
-            .is_some_and(|it| it.length >= self.store.options.archive_file_bytes);
+            .is_some_and(|file| file.length >= self.store.options.archive_file_bytes);
         if !is_consecutive || is_full {
             self.seal_file(source)?;
         } else if stream.pending_bytes + size > self.store.options.archive_block_bytes {

@@ -188,7 +188,7 @@ impl Store {
             .into_iter()
             .map(Sequence);
         sequences
-            .filter(|it| Some(*it) != kept)
-            .try_for_each(|it| self.remove_file(&format_proof_path(directory, it)))
+            .filter(|sequence| Some(*sequence) != kept)
+            .try_for_each(|sequence| self.remove_file(&format_proof_path(directory, sequence)))
     }
 }

@@ -22,15 +22,15 @@ use crate::peers::{LAST_SEQUENCE, create_rebuilt_node, create_source, run_backfi
 fn create_store(disk: &SimulatedDisk, evicted_count: u64) -> Store {
     const NEW_KEY_INDEX: u64 = 50;
     let cluster = create_cluster("storage");
-    for seat in 0..evicted_count {
+    for replica_id in 0..evicted_count {
         let mut membership = Membership::clone(&cluster.get_latest_membership());
         membership.number += 1;
-        membership.seats[seat as usize].member.replica_key =
-            SimulatedKey::new(NEW_KEY_INDEX + seat).get_public_key();
+        membership.entries[replica_id as usize].member.replica_key =
+            SimulatedKey::new(NEW_KEY_INDEX + replica_id).get_public_key();
 
         let body = membership.to_vote();
         let sign = |index: u64| {
-            let key = SimulatedKey::new(index + NEW_KEY_INDEX * u64::from(index < seat));
+            let key = SimulatedKey::new(index + NEW_KEY_INDEX * u64::from(index < replica_id));
             let id = ReplicaId(index as u16);
             (id, Signed::sign(body, &cluster, id, &key).signature)
         };

@@ -11,7 +11,7 @@ use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
-use kestrel_protocol::message::consensus::{Equivocation, Order};
+use kestrel_protocol::message::consensus::{Equivocation, ProposalHeader};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::Signed;
 
@@ -314,13 +314,13 @@ fn evidence_is_durable_and_limited_per_replica() {
     {
         let primary = CLUSTER.get_primary(view);
         let [first, second] = [1, 2].map(|byte| {
-            let order = Order {
+            let header = ProposalHeader {
                 view,
                 parent: get_point(0),
                 batch_digest: Digest([byte; 32]),
             };
             Signed::sign(
-                order,
+                header,
                 &CLUSTER,
                 primary,
                 &SimulatedKey::new(primary.0.into()),

@@ -270,7 +270,7 @@ fn evict_first_replica(cluster: &Cluster) {
     let create_key = |index| SecretKey::from_seed(&[index; 32]);
     let mut membership = Membership::from_genesis(&cluster.genesis);
     membership.number = 1;
-    membership.seats[0].member.replica_key = create_key(8).get_public_key();
+    membership.entries[0].member.replica_key = create_key(8).get_public_key();
     let body = membership.to_vote();
     let signatures = (cluster.iter_replicas().take(cluster.get_quorum_size()))
         .map(|id| {

@@ -83,11 +83,11 @@ fn print_levels(symbol: Symbol, depth: &Depth) -> anyhow::Result<()> {
     }
     let to_cells = |level: Option<&DepthLevel>| {
         level
-            .map(|it| {
+            .map(|level| {
                 [
-                    it.price.to_string(),
-                    it.quantity.to_string(),
-                    it.order_count.to_string(),
+                    level.price.to_string(),
+                    level.quantity.to_string(),
+                    level.order_count.to_string(),
                 ]
             })
             .unwrap_or_default()

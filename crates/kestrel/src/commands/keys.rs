@@ -71,7 +71,7 @@ struct FirmFile {
 
 pub fn read_firm_file(path: &Path) -> anyhow::Result<ReplicaEntry> {
     ensure!(
-        path.extension().is_none_or(|it| it != "key"),
+        path.extension().is_none_or(|extension| extension != "key"),
         "{} is a private key, not a public file",
         path.display()
     );

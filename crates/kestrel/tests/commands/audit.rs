@@ -11,7 +11,7 @@ use kestrel_protocol::crypto::{Digest, Signature, Signer};
 
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ReplicaId, View};
-use kestrel_protocol::message::consensus::{CommitProof, Equivocation, Order};
+use kestrel_protocol::message::consensus::{CommitProof, Equivocation, ProposalHeader};
 use kestrel_protocol::signed::{Signable, Signed};
 
 use serde::{Deserialize, Serialize};
@@ -404,7 +404,7 @@ fn verify_checks_csv_files_receipts_and_evidence() {
     let parent = fixture.load_config().cluster.get_genesis_point();
     let sign_order = |byte, signer| {
         exported.sign(
-            Order {
+            ProposalHeader {
                 view: View(1),
                 parent,
                 batch_digest: Digest([byte; 32]),

@@ -15,7 +15,7 @@ use crate::operations::Load;
 
 /// A cluster whose members change.
 struct Venue {
-    /// Indexed by replica id: the directory that holds the seat's current keys.
+    /// Indexed by replica id: the directory that holds the replica's current keys.
     directories: Vec<String>,
     joined_replicas: Vec<Process>,
     fixture: Fixture,
@@ -74,7 +74,7 @@ impl Venue {
         assert_contains(&output, ": applied");
     }
 
-    /// Gives seat `id` to new keys at `address`, and waits until the new member votes.
+    /// Gives replica id `id` to new keys at `address`, and waits until the new member votes.
     fn replace_member(&mut self, id: usize, address: &str) {
         let directory = self.create_member(id, address);
         let evicted_process_id = self.fixture.read_process_id(id as u16);
@@ -113,7 +113,7 @@ impl Venue {
         });
     }
 
-    /// Every seat moves except the first. A party with the first file needs one address at which a member answers.
+    /// Every replica moves except the first. A party with the first file needs one address at which a member answers.
     fn choose_address(&self, id: usize) -> String {
         if id == 0 {
             self.get_address(id)

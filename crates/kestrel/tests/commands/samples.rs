@@ -14,7 +14,7 @@ use kestrel_config::{Address, ClusterFile, find_free_ports};
 use kestrel_gateway::message::Header;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ReplicaId, Timestamp, View};
-use kestrel_protocol::message::consensus::{Equivocation, Order};
+use kestrel_protocol::message::consensus::{Equivocation, ProposalHeader};
 use kestrel_protocol::signed::Signed;
 use kestrel_storage::{RealDisk, StorageOptions, Store};
 
@@ -84,12 +84,12 @@ fn store_evidence(fixture: &Fixture) {
         (fixture.get_directory(), fixture.load_config(), ReplicaId(1));
     let key = directory.load_replica_key(&config, primary).unwrap();
     let [first, second] = [1, 2].map(|byte| {
-        let order = Order {
+        let header = ProposalHeader {
             view: View(1),
             parent: config.cluster.get_genesis_point(),
             batch_digest: Digest([byte; 32]),
         };
-        Signed::sign(order, &config.cluster, primary, &key)
+        Signed::sign(header, &config.cluster, primary, &key)
     });
     let disk = Arc::new(RealDisk::new(directory.get_data_directory(ReplicaId(0))));
     let store = Store::new(
@@ -142,9 +142,9 @@ fn extract_sample() -> Fixture {
         ClusterFile::read(&path).unwrap(),
         find_free_ports(4).unwrap(),
     );
-    file.replicas
-        .iter_mut()
-        .for_each(|it| it.address = Address::new("127.0.0.1", base_port + it.id.0).unwrap());
+    file.replicas.iter_mut().for_each(|replica| {
+        replica.address = Address::new("127.0.0.1", base_port + replica.id.0).unwrap()
+    });
     fs::write(path, file.to_toml().unwrap()).unwrap();
     fixture
 }

@@ -225,7 +225,12 @@ async fn upgrade_keeps_unacknowledged_results() {
     for ((_, id), expected) in sessions {
         let session = client.open_session(id, Acknowledgement::Explicit).await;
         let recovered: CachedResults = (session.unwrap().get_recovered().iter())
-            .map(|it| (it.number, (it.position.unwrap().0, it.result.clone())))
+            .map(|outcome| {
+                (
+                    outcome.number,
+                    (outcome.position.unwrap().0, outcome.result.clone()),
+                )
+            })
             .collect();
         assert_eq!(recovered, expected, "session {id}");
     }
@@ -316,7 +321,7 @@ fn upgrade_after_a_kill_finalizes_the_released_batches_and_verifies() {
     let positions = fixture.read_columns("history.csv", "position");
     let last_position = positions
         .iter()
-        .filter_map(|it| it.parse::<u64>().ok())
+        .filter_map(|word| word.parse::<u64>().ok())
         .max();
     let count_executed = |fixture: &Fixture, replica| {
         let (engine, _) = replay_history(fixture, ReplicaId(replica), |_| ());

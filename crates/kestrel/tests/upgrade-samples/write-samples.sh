@@ -84,7 +84,7 @@ write_killed_sample() {
   grep --quiet --ignore-case 'missing_\?request' verdict.json && write_archive killed
 }
 
-# Gives seat 6 new keys at the same address.
+# Gives replica id 6 new keys at the same address.
 replace_member() {
   kestrel keys firm --dir new-6 --id 6 --address "127.0.0.1:$((base_port + 6))"
   for firm in 0 1 2 3 4; do

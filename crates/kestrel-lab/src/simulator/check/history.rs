@@ -106,41 +106,42 @@ pub fn replay_batches<'a>(
     let mut book = ReferenceBook::new(BookConfiguration::default());
     let mut executed = Vec::new();
     for batch in batches {
-        engine.execute_with_outcomes(batch, &mut NoEvents, |it: &RequestOutcome<'_>| {
-            match (it.applied, it.outcome) {
-                (
-                    Some(Applied {
-                        context,
+        engine.execute_with_outcomes(batch, &mut NoEvents, |outcome: &RequestOutcome<'_>| match (
+            outcome.applied,
+            outcome.outcome,
+        ) {
+            (
+                Some(Applied {
+                    context,
+                    operation,
+                    result,
+                }),
+                _,
+            ) if context.authority == Authority::Client => {
+                executed.push(ExecutedRequest {
+                    key: RequestKey {
+                        client: outcome.client,
+                        session: outcome.request.session,
+                        number: outcome.request.number,
+                    },
+                    epoch: outcome.request.epoch,
+                    operation: operation.to_vec(),
+                    timestamp: batch.timestamp,
+                    position: context.position,
+                    result: result.to_vec(),
+                    reference_result: codec::encode(&book.execute_encoded(
+                        &context,
                         operation,
-                        result,
-                    }),
-                    _,
-                ) if context.authority == Authority::Client => {
-                    executed.push(ExecutedRequest {
-                        key: RequestKey {
-                            client: it.client,
-                            session: it.request.session,
-                            number: it.request.number,
-                        },
-                        epoch: it.request.epoch,
-                        operation: operation.to_vec(),
-                        timestamp: batch.timestamp,
-                        position: context.position,
-                        result: result.to_vec(),
-                        reference_result: codec::encode(&book.execute_encoded(
-                            &context,
-                            operation,
-                            &mut |_, _| {},
-                        )),
-                    });
-                }
-                (_, Outcome::Executed { .. }) => coverage.increment(Counter::CachedOutcome),
-                (_, Outcome::OutOfOrder { .. }) => coverage.increment(Counter::OutOfOrder),
-                (_, Outcome::Unbound(_)) => coverage.increment(Counter::UnboundOutcome),
-                (_, Outcome::RetryLater) => coverage.increment(Counter::RetryLaterOutcome),
-                (_, Outcome::Refused(_)) => coverage.increment(Counter::RefusedOutcome),
-                _ => {}
+                        &mut |_, _| {},
+                    )),
+                });
             }
+            (_, Outcome::Executed { .. }) => coverage.increment(Counter::CachedOutcome),
+            (_, Outcome::OutOfOrder { .. }) => coverage.increment(Counter::OutOfOrder),
+            (_, Outcome::Unbound(_)) => coverage.increment(Counter::UnboundOutcome),
+            (_, Outcome::RetryLater) => coverage.increment(Counter::RetryLaterOutcome),
+            (_, Outcome::Refused(_)) => coverage.increment(Counter::RefusedOutcome),
+            _ => {}
         });
     }
     executed
@@ -213,7 +214,7 @@ impl ClientHistory {
         let submissions: BTreeMap<_, _> = self
             .requests
             .iter()
-            .map(|it| ((it.key, it.epoch), it))
+            .map(|command| ((command.key, command.epoch), command))
             .collect();
         let mut earliest_later_completion = u64::MAX;
         for request in executed

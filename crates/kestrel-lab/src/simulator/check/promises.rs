@@ -49,7 +49,7 @@ pub struct PromiseChecker {
     unsynced_records: VecDeque<Record>,
     synced_position: WritePosition,
     final_sequence: Sequence,
-    orders: SignedChains,
+    proposals: SignedChains,
     /// Votes, local commits and confirm votes of one view lie on one chain, unless another one has been certified.
     endorsements: SignedChains,
     /// The first confirm vote of each view that has been synced.
@@ -74,7 +74,7 @@ impl PromiseChecker {
             unsynced_records: VecDeque::new(),
             synced_position: WritePosition(0),
             final_sequence: Sequence(0),
-            orders: SignedChains::default(),
+            proposals: SignedChains::default(),
             endorsements: SignedChains::default(),
             confirmed_points: BTreeMap::new(),
 
@@ -203,10 +203,10 @@ impl PromiseChecker {
         tree: &AgreementChecker,
     ) -> CheckResult {
         match message {
-            PeerMessage::Proposal(Proposal { order, .. }) => {
-                let (view, point) = (order.body.view, order.body.compute_point());
-                self.check_view(view, "an order")?;
-                let result = self.orders.extend(view, point, tree);
+            PeerMessage::Proposal(Proposal { header, .. }) => {
+                let (view, point) = (header.body.view, header.body.compute_point());
+                self.check_view(view, "a header")?;
+                let result = self.proposals.extend(view, point, tree);
                 require!(
                     result.is_ok(),
                     NoEquivocation,

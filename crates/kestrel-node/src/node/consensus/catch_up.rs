@@ -28,7 +28,7 @@ impl Consensus {
                 .map(|certificate| certificate.body.0.point),
             self.pending_proof.as_ref().map(|proof| proof.body.0.point),
             self.is_voted_chain_unissued().then_some(self.get_tip()),
-            self.find_next_order()
+            self.find_next_header()
                 .filter(|point| point.sequence.0 <= order_limit && self.can_vote_on_proposals()),
         ];
 

@@ -58,7 +58,7 @@ impl Consensus {
             outbox.send(Target::Others, PeerMessage::Configuration(Box::new(proof)));
         }
 
-        // Rule M4: this disk lacks what another key has promised for the seat.
+        // Rule M4: this disk lacks what another key has promised for the replica id.
         let previous_number = self.get_view().get_configuration_number();
         if cluster.is_replaced_after(self.identity.id, previous_number) && !self.is_fenced() {
             self.set_fence(outbox);
@@ -67,7 +67,7 @@ impl Consensus {
         self.check_own_key(outbox);
     }
 
-    /// Stops this replica if the latest known configuration gives its seat to another key.
+    /// Stops this replica if the latest known configuration gives its replica id to another key.
     pub(super) fn check_own_key(&mut self, outbox: &mut Outbox) {
         let cluster = &self.identity.cluster;
         if cluster.get_replica_key(self.identity.id) != Some(self.identity.key.get_public_key()) {

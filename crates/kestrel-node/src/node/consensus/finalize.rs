@@ -177,7 +177,7 @@ impl Consensus {
     fn discard_final_messages(&mut self) {
         let final_sequence = self.get_final_sequence();
         self.current.local_commits.discard_through(final_sequence);
-        remove_through(&mut self.current.orders, final_sequence);
+        remove_through(&mut self.current.proposals, final_sequence);
     }
 
     /// Stores and issues `path`, which begins after the final history. Batches that conflict with it are rolled back.

@@ -91,7 +91,7 @@ struct ViewState {
     /// The sequence of the certificate with which this process became active in the view.
     activation_sequence: Sequence,
     suspicion: Option<Suspicion>,
-    orders: BTreeMap<Sequence, proposal::ReceivedOrder>,
+    proposals: BTreeMap<Sequence, proposal::ReceivedProposal>,
     votes: Collector<Vote>,
     local_commits: Collector<LocalCommit>,
     /// No commit proof is assembled before this time.
@@ -122,7 +122,7 @@ pub(super) struct Consensus {
     participation: Participation,
     final_configuration: ConfigurationState,
 
-    /// The view that this process started in. An earlier process may have sent orders and votes in it that the log
+    /// The view that this process started in. An earlier process may have sent proposals and votes in it that the log
     /// lacks (rules O2 and O3).
     start_view: View,
     current: ViewState,
@@ -322,7 +322,7 @@ impl Consensus {
     pub fn has_unfinished_work(&self) -> bool {
         !self.is_active()
             || self.get_tip().sequence > self.get_final_sequence()
-            || !self.current.orders.is_empty()
+            || !self.current.proposals.is_empty()
     }
 
     pub fn check_view(&self, actual: View) -> Result<(), Rejection> {

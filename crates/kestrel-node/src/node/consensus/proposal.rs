@@ -1,6 +1,6 @@
 //! Making and receiving proposals (rule O2), and the evidence that two of them conflict (rule O7).
 //!
-//! The link has authenticated the primary, so an order's signature is verified only when it is needed as evidence.
+//! The link has authenticated the primary, so a header's signature is verified only when it is needed as evidence.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::node::outbox::{Outbox, Target};
 use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::message::consensus::{Equivocation, Order, Statement};
+use kestrel_protocol::message::consensus::{Equivocation, ProposalHeader, Statement};
 use kestrel_protocol::message::peer::{PeerMessage, Proposal, ProposalAnnotations};
 use kestrel_protocol::signed::Signed;
 use kestrel_protocol::trace::Trace;
@@ -23,23 +23,23 @@ use kestrel_protocol::trace::Trace;
 /// which the application sees as one step, and not as time in which its clients were silent.
 const UNCERTIFIED_TIME_MAX_US: u64 = 1_500_000;
 
-/// Orders and bytes of batches that may wait for a vote, in speculation windows. Past either limit all are
+/// Headers and bytes of batches that may wait for a vote, in speculation windows. Past either limit all are
 /// dropped, and fetched again later.
-const ORDER_WINDOWS_MAX: usize = 8;
+const PROPOSAL_WINDOWS_MAX: usize = 8;
 const UNSTORED_WINDOWS_MAX: usize = 4;
 
-pub(super) struct ReceivedOrder {
-    pub order: Signed<Order>,
-    /// This replica's MAC of each envelope. Empty if the batch did not come with the order.
+pub(super) struct ReceivedProposal {
+    pub header: Signed<ProposalHeader>,
+    /// This replica's MAC of each envelope. Empty if the batch did not come with the header.
     pub macs: Vec<Mac>,
     pub has_valid_macs: bool,
     pub traces: ProposalTraces,
 }
 
-impl ReceivedOrder {
-    fn from_header(order: Signed<Order>) -> Self {
+impl ReceivedProposal {
+    fn from_header(header: Signed<ProposalHeader>) -> Self {
         Self {
-            order,
+            header,
             macs: Vec::new(),
             has_valid_macs: false,
             traces: ProposalTraces::default(),
@@ -121,14 +121,14 @@ impl Consensus {
                 .map(|admitted| admitted.submission.envelope)
                 .collect(),
         }));
-        let order = self.identity.sign(Order {
+        let header = self.identity.sign(ProposalHeader {
             view: self.get_view(),
             parent,
             batch_digest: batch.get_digest(),
         });
         for (backup, macs) in backup_macs {
             let proposal = Proposal {
-                order,
+                header,
                 batch: Arc::clone(&batch),
                 macs,
                 traces: traces.clone(),
@@ -141,10 +141,10 @@ impl Consensus {
             traces,
             received_at: outbox.now.monotonic,
         };
-        self.current.orders.insert(
+        self.current.proposals.insert(
             batch.get_sequence(),
-            ReceivedOrder {
-                order,
+            ReceivedProposal {
+                header,
                 macs: Vec::new(),
                 has_valid_macs: false,
                 traces,
@@ -164,34 +164,34 @@ impl Consensus {
         outbox: &mut Outbox,
     ) -> Result<(), Rejection> {
         let Proposal {
-            order,
+            header,
             batch,
             macs,
             traces,
             local,
         } = proposal;
-        self.check_order_sender(sender, &order)?;
-        if batch.parent != order.body.parent
-            || batch.get_digest() != order.body.batch_digest
+        self.check_header_sender(sender, &header)?;
+        if batch.parent != header.body.parent
+            || batch.get_digest() != header.body.batch_digest
             || macs.len() != batch.envelopes.len()
             || traces.len() > batch.envelopes.len()
             || !self.is_within_size_limit(&batch)
         {
             self.halt_view(Suspicion::InvalidProposal, outbox);
             return Err(Rejection::Malformed(
-                "a proposal is too large, or does not match its order",
+                "a proposal is too large, or does not match its header",
             ));
         }
 
-        if self.admit_order(order, outbox)? {
+        if self.admit_header(header, outbox)? {
             let traces = ProposalTraces {
                 traces,
                 received_at,
             };
-            self.current.orders.insert(
+            self.current.proposals.insert(
                 batch.get_sequence(),
-                ReceivedOrder {
-                    order,
+                ReceivedProposal {
+                    header,
                     macs,
                     has_valid_macs: local.has_valid_macs,
                     traces,
@@ -203,46 +203,49 @@ impl Consensus {
         Ok(())
     }
 
-    /// Handles the primary's repetition of its latest order.
-    pub fn handle_repeated_order(
+    /// Handles the primary's repetition of its latest header.
+    pub fn handle_repeated_header(
         &mut self,
         sender: ReplicaId,
-        order: Signed<Order>,
+        header: Signed<ProposalHeader>,
         outbox: &mut Outbox,
     ) -> Result<(), Rejection> {
-        self.check_order_sender(sender, &order)?;
-        if self.admit_order(order, outbox)? {
-            let entry = self.current.orders.entry(order.body.parent.sequence.next());
-            entry.or_insert(ReceivedOrder::from_header(order));
+        self.check_header_sender(sender, &header)?;
+        if self.admit_header(header, outbox)? {
+            let entry = self
+                .current
+                .proposals
+                .entry(header.body.parent.sequence.next());
+            entry.or_insert(ReceivedProposal::from_header(header));
         }
         Ok(())
     }
 
-    fn check_order_sender(
+    fn check_header_sender(
         &self,
         sender: ReplicaId,
-        order: &Signed<Order>,
+        header: &Signed<ProposalHeader>,
     ) -> Result<(), Rejection> {
-        self.check_view(order.body.view)?;
-        if sender == self.get_primary() && order.signer == sender {
+        self.check_view(header.body.view)?;
+        if sender == self.get_primary() && header.signer == sender {
             Ok(())
         } else {
             Err(Rejection::WrongSender)
         }
     }
 
-    /// Returns whether the primary's `order` is to be kept.
-    fn admit_order(
+    /// Returns whether the primary's `header` is to be kept.
+    fn admit_header(
         &mut self,
-        order: Signed<Order>,
+        header: Signed<ProposalHeader>,
         outbox: &mut Outbox,
     ) -> Result<bool, Rejection> {
-        if let Some(held) = self.find_conflicting_order(&order.body) {
+        if let Some(held) = self.find_conflicting_header(&header.body) {
             self.halt_view(Suspicion::Equivocation, outbox);
             self.publish_equivocation(
                 Equivocation {
                     first: held,
-                    second: order,
+                    second: header,
                 },
                 outbox,
             )?;
@@ -250,24 +253,27 @@ impl Consensus {
         }
 
         self.limit_unstored_batches();
-        Ok(order.body.parent.sequence >= self.get_final_sequence())
+        Ok(header.body.parent.sequence >= self.get_final_sequence())
     }
 
-    /// Returns a held order that conflicts with `order`, unless the view is halted already.
-    pub fn find_conflicting_order(&self, order: &Order) -> Option<Signed<Order>> {
-        let first = order.parent.sequence;
-        let neighbours = self.current.orders.range(first..=first.next().next());
-        let mut held_orders = neighbours
-            .map(|(_, held)| held.order)
+    /// Returns a held header that conflicts with `header`, unless the view is halted already.
+    pub fn find_conflicting_header(
+        &self,
+        header: &ProposalHeader,
+    ) -> Option<Signed<ProposalHeader>> {
+        let first = header.parent.sequence;
+        let neighbours = self.current.proposals.range(first..=first.next().next());
+        let mut held_proposals = neighbours
+            .map(|(_, held)| held.header)
             .filter(|_| !self.current.is_halted);
-        held_orders.find(|held| held.body.conflicts_with(order))
+        held_proposals.find(|held| held.body.conflicts_with(header))
     }
 
-    /// Handles a backup's order that conflicts with `held`, the one that this replica has received.
-    pub fn handle_conflicting_order(
+    /// Handles a backup's header that conflicts with `held`, the one that this replica has received.
+    pub fn handle_conflicting_header(
         &mut self,
-        held: Signed<Order>,
-        order: Signed<Order>,
+        held: Signed<ProposalHeader>,
+        header: Signed<ProposalHeader>,
         outbox: &mut Outbox,
     ) -> Result<(), Rejection> {
         if !held.is_valid(&self.identity.cluster) {
@@ -275,15 +281,15 @@ impl Consensus {
             return Ok(());
         }
 
-        // The sender has not verified the order either, so an invalid signature is not held against it.
+        // The sender has not verified the header either, so an invalid signature is not held against it.
         let result = self.publish_equivocation(
             Equivocation {
                 first: held,
-                second: order,
+                second: header,
             },
             outbox,
         );
-        result.map_err(|_| Rejection::Malformed("a forwarded order is not signed by the primary"))
+        result.map_err(|_| Rejection::Malformed("a forwarded header is not signed by the primary"))
     }
 
     pub fn handle_equivocation(
@@ -299,11 +305,11 @@ impl Consensus {
         }
     }
 
-    /// Returns this replica's order for the sequence of `vote`, if the two differ.
-    pub fn find_differing_order(&self, vote: &Statement) -> Option<Signed<Order>> {
-        let held = self.current.orders.get(&vote.point.sequence)?;
+    /// Returns this replica's header for the sequence of `vote`, if the two differ.
+    pub fn find_differing_header(&self, vote: &Statement) -> Option<Signed<ProposalHeader>> {
+        let held = self.current.proposals.get(&vote.point.sequence)?;
         let is_on_own_chain = self.chain.is_issued(&vote.point);
-        (!is_on_own_chain && held.order.body.compute_point() != vote.point).then_some(held.order)
+        (!is_on_own_chain && held.header.body.compute_point() != vote.point).then_some(held.header)
     }
 
     /// Stops voting in the current view and times it out.
@@ -323,11 +329,11 @@ impl Consensus {
 
     pub(super) fn limit_unstored_batches(&mut self) {
         let limits = self.identity.cluster.get_limits();
-        if self.current.orders.len() > ORDER_WINDOWS_MAX * limits.speculation_window as usize
+        if self.current.proposals.len() > PROPOSAL_WINDOWS_MAX * limits.speculation_window as usize
             || self.chain.tree.get_unstored_bytes()
                 > UNSTORED_WINDOWS_MAX * limits.speculation_bytes_max
         {
-            self.current.orders.clear();
+            self.current.proposals.clear();
             self.chain.tree.drop_unstored();
         }
     }

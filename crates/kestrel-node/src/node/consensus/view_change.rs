@@ -358,11 +358,15 @@ impl Consensus {
         }
         if let Some(held) = self
             .current
-            .orders
+            .proposals
             .get(&tip.sequence)
             .filter(|_| self.is_primary())
         {
-            self.send_in_view(Target::Others, PeerMessage::OrderHeader(held.order), outbox);
+            self.send_in_view(
+                Target::Others,
+                PeerMessage::ProposalHeader(held.header),
+                outbox,
+            );
         }
 
         let confirmed = self

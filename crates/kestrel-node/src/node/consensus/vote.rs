@@ -50,20 +50,23 @@ impl Consensus {
         self.can_vote_on_proposals() && self.can_extend_chain(batch_bytes)
     }
 
-    /// Returns the history of the first order past the voted chain.
-    pub fn find_next_order(&self) -> Option<HistoryPoint> {
-        let mut later_orders = self.current.orders.range(self.get_tip().sequence.next()..);
-        later_orders
+    /// Returns the history of the first header past the voted chain.
+    pub fn find_next_header(&self) -> Option<HistoryPoint> {
+        let mut later_proposals = self
+            .current
+            .proposals
+            .range(self.get_tip().sequence.next()..);
+        later_proposals
             .next()
-            .map(|(_, received)| received.order.body.compute_point())
+            .map(|(_, received)| received.header.body.compute_point())
     }
 
-    /// Extends the voted chain toward the pending certificate, and then along the primary's orders.
+    /// Extends the voted chain toward the pending certificate, and then along the primary's proposals.
     pub(super) fn vote_on_held_batches(&mut self, outbox: &mut Outbox) {
         self.vote_on_certified_batches(outbox);
 
         while self.can_vote_on_proposals()
-            && let Some(ordered) = self.find_next_order()
+            && let Some(ordered) = self.find_next_header()
         {
             let path = match self.chain.tree.find_path(self.get_tip(), ordered) {
                 Ok(path) => path,
@@ -135,9 +138,9 @@ impl Consensus {
 
     /// Rules A2 and M7: each envelope needs a valid MAC for this replica or, failing that, a valid signature.
     fn authenticate_envelopes(&self, batch: &Batch, outbox: &mut Outbox) -> Verdict {
-        let received = self.current.orders.get(&batch.get_sequence());
+        let received = self.current.proposals.get(&batch.get_sequence());
         if received.is_some_and(|received| {
-            received.has_valid_macs && received.order.body.batch_digest == batch.get_digest()
+            received.has_valid_macs && received.header.body.batch_digest == batch.get_digest()
         }) {
             return Verdict::Valid;
         }
@@ -200,7 +203,7 @@ impl Consensus {
             outbox,
         );
 
-        let received = self.current.orders.get_mut(&batch.get_sequence());
+        let received = self.current.proposals.get_mut(&batch.get_sequence());
         let traces = received.map(|received| std::mem::take(&mut received.traces));
         self.replies.push_vote(
             header,

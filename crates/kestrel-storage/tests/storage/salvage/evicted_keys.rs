@@ -13,14 +13,14 @@ use kestrel_storage::{Disk, RecoveryOptions, RecoveryPlan, StorageError, Store};
 
 use crate::fixture::create_options;
 
-const EVICTED_SEATS: [u16; 3] = [4, 5, 6];
+const EVICTED_IDS: [u16; 3] = [4, 5, 6];
 const LOAD_INTERVAL: Option<Duration> = Some(Duration::from_millis(2));
 
-fn start_world(seed: u64, replaced_seats: &[u16]) -> World {
+fn start_world(seed: u64, replaced_ids: &[u16]) -> World {
     let mut configuration = Configuration::new(7);
     configuration.seed = seed;
     configuration.limits.checkpoint_chunk_bytes = 256;
-    configuration.replacements = replaced_seats.iter().copied().map(ReplicaId).collect();
+    configuration.replacements = replaced_ids.iter().copied().map(ReplicaId).collect();
     World::start(configuration).unwrap()
 }
 
@@ -34,23 +34,23 @@ fn run_load_and_cut_power(world: &mut World, duration: Duration) {
     }
 }
 
-/// Returns the node and the key that hold `seat` in the latest configuration.
-fn get_member(world: &World, seat: u16) -> (usize, SimulatedKey) {
-    let index = EVICTED_SEATS.iter().position(|other| *other == seat);
+/// Returns the node and the key that hold `replica_id` in the latest configuration.
+fn get_member(world: &World, replica_id: u16) -> (usize, SimulatedKey) {
+    let index = EVICTED_IDS.iter().position(|other| *other == replica_id);
     let number = index.map_or(0, |index| index as u64 + 1);
-    let node = index.map_or(seat.into(), |_| world.get_joining_node(number));
-    let key = SimulatedKey::new(1 << 40 | number << 16 | u64::from(seat));
+    let node = index.map_or(replica_id.into(), |_| world.get_joining_node(number));
+    let key = SimulatedKey::new(1 << 40 | number << 16 | u64::from(replica_id));
     (node, key)
 }
 
 /// Returns a store that knows only the genesis, like a new process.
-fn create_store(world: &World, disk: &SimulatedDisk, seat: u16) -> Store {
+fn create_store(world: &World, disk: &SimulatedDisk, replica_id: u16) -> Store {
     let known = world.get_cluster();
     let cluster = Cluster::new(known.genesis.clone(), known.verifier.clone()).unwrap();
     Store::new(
         Arc::new(disk.clone()),
         Arc::new(cluster),
-        ReplicaId(seat),
+        ReplicaId(replica_id),
         create_options(disk.get_operation_count()),
     )
 }
@@ -91,8 +91,8 @@ struct Venue {
 
 impl Venue {
     fn create() -> Self {
-        let mut world = start_world(1, &EVICTED_SEATS);
-        replace_members(&mut world, EVICTED_SEATS.len() as u64);
+        let mut world = start_world(1, &EVICTED_IDS);
+        replace_members(&mut world, EVICTED_IDS.len() as u64);
         run_load_and_cut_power(&mut world, Duration::from_millis(300));
         Self {
             world,
@@ -100,8 +100,8 @@ impl Venue {
         }
     }
 
-    fn get_disk(&self, seat: u16) -> &SimulatedDisk {
-        self.world.get_disk(get_member(&self.world, seat).0)
+    fn get_disk(&self, replica_id: u16) -> &SimulatedDisk {
+        self.world.get_disk(get_member(&self.world, replica_id).0)
     }
 
     /// Returns a time after the end of every history.
@@ -109,9 +109,9 @@ impl Venue {
         Timestamp(self.world.get_wall_time().0 + 10_000_000)
     }
 
-    fn write_salvage_file(&self, disk: &SimulatedDisk, seat: u16) {
-        let key = get_member(&self.world, seat).1;
-        create_store(&self.world, disk, seat)
+    fn write_salvage_file(&self, disk: &SimulatedDisk, replica_id: u16) {
+        let key = get_member(&self.world, replica_id).1;
+        create_store(&self.world, disk, replica_id)
             .write_salvage_file(self.salvage_disk.clone(), &[], &key, self.get_time())
             .unwrap();
     }
@@ -131,7 +131,8 @@ impl Venue {
         let store = create_store(&self.world, self.get_disk(3), 3);
         let final_sequence = store.read_final_runs().unwrap().last_sequence;
         assert!(final_sequence > Sequence(100));
-        (0..7).for_each(|seat| self.write_salvage_file(self.get_disk(seat), seat));
+        (0..7)
+            .for_each(|replica_id| self.write_salvage_file(self.get_disk(replica_id), replica_id));
         let expected = self.plan_recovery().unwrap().report;
         assert_eq!(expected.losses, []);
         assert!(expected.final_sequence >= final_sequence);
@@ -158,7 +159,7 @@ fn checkpoint_of_evicted_keys_does_not_replace_the_final_history() {
 fn commit_proofs_of_evicted_keys_do_not_replace_a_history_that_is_replayed_from_genesis() {
     let (venue, forged_world) = (Venue::create(), forge_history());
     remove_files(forged_world.get_disk(0), "checkpoints/");
-    (0..7).for_each(|seat| remove_files(venue.get_disk(seat), "checkpoints/"));
+    (0..7).for_each(|replica_id| remove_files(venue.get_disk(replica_id), "checkpoints/"));
     venue.check_forgery(&forged_world);
 }
 

@@ -54,7 +54,7 @@ pub enum ChangeKind {
     SuspendFirm,
     /// End the suspension of the keys of firms
     ReinstateFirm,
-    /// Give a seat the keys and the addresses in a file from `kestrel keys firm`
+    /// Give a replica id the keys and the addresses in a file from `kestrel keys firm`
     Member,
     /// Replace limits of the cluster, each given as NAME=VALUE
     Limits,
@@ -132,12 +132,12 @@ impl Display for Change {
             Self::Engine(QuorumChange::Reinstate(client)) => {
                 write!(formatter, "reinstate {client}")
             }
-            Self::Engine(QuorumChange::SetMember { firm, seat }) => {
-                let key = format_public_key(&seat.member.replica_key);
+            Self::Engine(QuorumChange::SetMember { firm, member_entry }) => {
+                let key = format_public_key(&member_entry.member.replica_key);
                 write!(
                     formatter,
                     "member {firm} with replica key {key:.16} at {}",
-                    seat.addresses
+                    member_entry.addresses
                 )
             }
             Self::Engine(QuorumChange::SuspendFirm(firm)) => {
@@ -197,7 +197,7 @@ impl ChangeArguments {
             ChangeKind::Member => match &self.values[..] {
                 [path] => vec![Change::Engine(read_member_change(Path::new(path))?)],
                 _ => exit_with_usage_error(
-                    "member takes one firm file, because one seat changes at a time",
+                    "member takes one firm file, because one member changes at a time",
                 ),
             },
             ChangeKind::Limits => {
@@ -289,8 +289,8 @@ pub fn approve_changes(arguments: &ChangeArguments) -> anyhow::Result<()> {
                 send_approval(connection, &AdminOperation::Approve { round, operation })
             }
             Change::Engine(change) => {
-                if let QuorumChange::SetMember { firm, seat } = &change {
-                    check_member_change(&connection.config, *firm, seat)?;
+                if let QuorumChange::SetMember { firm, member_entry } = &change {
+                    check_member_change(&connection.config, *firm, member_entry)?;
                 }
                 let evidence = collect_evidence(arguments, connection, change)?;
                 let approval = AdminOperation::ApproveChange {

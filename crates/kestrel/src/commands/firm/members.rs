@@ -9,7 +9,7 @@ use kestrel_config::{ClusterConfig, FirmAddresses};
 use kestrel_protocol::admin::{AdminOperation, AdminResult, LimitChanges, QuorumChange};
 use kestrel_protocol::cluster::Member;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::membership::Seat;
+use kestrel_protocol::membership::MemberEntry;
 use kestrel_protocol::status::ReplicaState;
 
 use super::{cancel_orders, execute_admin_operation};
@@ -22,7 +22,7 @@ use crate::connection::Connection;
 const ACTIVE_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Returns the change that gives the seat in the firm file at `path` its keys and addresses.
+/// Returns the change that gives the replica id in the firm file at `path` its keys and addresses.
 pub fn read_member_change(path: &Path) -> anyhow::Result<QuorumChange> {
     let entry = read_firm_file(path)?;
     let addresses = FirmAddresses {
@@ -30,7 +30,7 @@ pub fn read_member_change(path: &Path) -> anyhow::Result<QuorumChange> {
         relays: entry.relays,
     };
     let addresses = addresses
-        .to_seat_addresses()
+        .to_member_addresses()
         .map_err(|reason| anyhow!("{} is invalid: {reason}", path.display()))?;
 
     let member = Member {
@@ -39,7 +39,7 @@ pub fn read_member_change(path: &Path) -> anyhow::Result<QuorumChange> {
     };
     Ok(QuorumChange::SetMember {
         firm: entry.id,
-        seat: Seat { member, addresses },
+        member_entry: MemberEntry { member, addresses },
     })
 }
 
@@ -58,12 +58,12 @@ pub fn format_limit_changes(changes: &LimitChanges) -> String {
 pub fn check_member_change(
     config: &ClusterConfig,
     firm: ReplicaId,
-    seat: &Seat,
+    member_entry: &MemberEntry,
 ) -> anyhow::Result<()> {
     let deadline = Instant::now() + ACTIVE_TIMEOUT;
     loop {
         let status = ClusterStatus::query_replicas(config, STATUS_TIMEOUT);
-        let new_address = seat.addresses.split(',').next();
+        let new_address = member_entry.addresses.split(',').next();
         for (other, address) in (0..).map(ReplicaId).zip(&status.addresses) {
             ensure!(
                 other == firm || new_address != Some(&address.to_string()),
@@ -73,7 +73,7 @@ pub fn check_member_change(
 
         let active_replicas = status.iter_replicas_in(ReplicaState::Active);
         let active_count = active_replicas.filter(|replica| *replica != firm).count();
-        let keeps_key = config.get_member(firm)?.replica_key == seat.member.replica_key;
+        let keeps_key = config.get_member(firm)?.replica_key == member_entry.member.replica_key;
         if keeps_key || active_count >= status.quorum_size {
             return Ok(());
         }

@@ -240,7 +240,7 @@ fn killed_gateway_neither_loses_nor_doubles_an_order() {
     );
     let names: BTreeSet<_> = messages
         .iter()
-        .filter_map(|it| it.split('|').find(|field| field.starts_with("11=")))
+        .filter_map(|message| message.split('|').find(|field| field.starts_with("11=")))
         .collect();
     assert_eq!(names.len(), messages.len());
     trader
