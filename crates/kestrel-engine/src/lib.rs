@@ -53,6 +53,7 @@ use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::crypto::{Digest, PublicKey};
 use kestrel_protocol::ids::{ClientId, Position, Timestamp};
 use kestrel_protocol::message::client::ReplyBody;
+use kestrel_protocol::nonce::ProcessSet;
 use kestrel_protocol::request::{Outcome, Request};
 use kestrel_protocol::state_machine::{BatchContext, Context, EventSink, Mode, StateMachine};
 
@@ -87,6 +88,8 @@ pub struct ClientReply {
     /// [`ReplyBody::compute_digest`] of `body`.
     pub digest: Digest,
     pub needs_receipt: bool,
+    /// The senders of the envelopes.
+    pub processes: ProcessSet,
 }
 
 /// One request of a batch, as [`Engine::execute_with_outcomes`] reports it.

@@ -11,6 +11,7 @@ use kestrel_protocol::crypto::{Digest, Domain};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::ReplyBody;
+use kestrel_protocol::nonce::ProcessSet;
 use kestrel_protocol::request::Outcome;
 
 /// Outcome bytes that each byte of an envelope pays for. The smallest envelope thus affords the largest result.
@@ -132,9 +133,11 @@ impl ReplyWriter {
         for entries in self.envelopes.chunk_by(|left, right| left.0 == right.0) {
             let start = bodies.len();
             let mut needs_receipt = false;
+            let mut processes = ProcessSet::default();
             for (_, index, range) in entries {
                 let envelope = &batch.envelopes[*index];
                 needs_receipt |= envelope.get_header().needs_receipt;
+                processes.insert_nonce(envelope.get_header().nonce);
                 bodies.extend_from_slice(&envelope.get_digest().0);
                 bodies.extend_from_slice(&(range.len() as u32).to_le_bytes());
                 bodies.extend_from_slice(&self.outcomes[range.clone()]);
@@ -146,6 +149,7 @@ impl ReplyWriter {
                 digest: Digest::from_buffer(Domain::ReplyBody, &mut bodies, start),
                 body: ReplyBody(Bytes::new()),
                 needs_receipt,
+                processes,
             });
         }
 

@@ -15,6 +15,8 @@ use crate::ids::{ClientId, View};
 const COUNTER_BITS: u32 = 20;
 /// Keeps apart the processes that share a key. The remaining 24 bits of the view repeat after four years of rotation.
 const SERIES_BITS: u32 = 20;
+/// The low bits of a series, which a process keeps for its lifetime.
+const PROCESS_MASK: u64 = (u64::BITS as u64 - 1) << COUNTER_BITS;
 const VIEW_SHIFT: u32 = SERIES_BITS + COUNTER_BITS;
 /// Ranges of nonces that a filter holds for one client. Past half of this, it closes the gap before a nonce instead
 /// of adding a range. Past all of it, the envelopes of further series count as new each time.
@@ -30,10 +32,33 @@ pub fn is_successor(nonce: u64, earlier_nonce: u64) -> bool {
     nonce >> COUNTER_BITS == earlier_nonce >> COUNTER_BITS && nonce > earlier_nonce
 }
 
+/// Some of the processes that share a key, as a filter of their nonces. One process in 64 is a false positive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProcessSet(u64);
+
+impl ProcessSet {
+    pub const ALL: Self = Self(u64::MAX);
+
+    /// Returns the set of the process that has drawn `nonce`.
+    pub fn from_nonce(nonce: u64) -> Self {
+        Self(1 << ((nonce & PROCESS_MASK) >> COUNTER_BITS))
+    }
+
+    pub fn insert_nonce(&mut self, nonce: u64) {
+        self.0 |= Self::from_nonce(nonce).0;
+    }
+
+    pub fn intersects(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+}
+
 /// Numbers the envelopes of one client process.
 #[derive(Default)]
 pub struct NonceGenerator {
     next_nonce: u64,
+    /// The bits of `PROCESS_MASK` in the first nonce.
+    process_bits: Option<u64>,
 }
 
 impl NonceGenerator {
@@ -42,6 +67,7 @@ impl NonceGenerator {
         let mut nonce = self.next_nonce;
         if compute_view_distance(nonce, view) != 0 || nonce.trailing_zeros() >= COUNTER_BITS {
             nonce = view.0 << VIEW_SHIFT | (random >> (u64::BITS - SERIES_BITS)) << COUNTER_BITS;
+            nonce = nonce & !PROCESS_MASK | *self.process_bits.get_or_insert(nonce & PROCESS_MASK);
         }
         self.next_nonce = nonce.wrapping_add(1);
         nonce
@@ -140,6 +166,16 @@ mod tests {
             assert!(!filter.is_replay(header) && filter.insert(header));
             assert!(filter.is_replay(header) && !filter.insert(header));
         }
+    }
+
+    #[test]
+    fn process_is_recognized_in_later_views() {
+        let mut generator = NonceGenerator::default();
+        let first = generator.generate_nonce(VIEW, 0);
+        let later = generator.generate_nonce(VIEW.next(), u64::MAX);
+        let other = NonceGenerator::default().generate_nonce(VIEW, u64::MAX);
+        let [first, later, other] = [first, later, other].map(ProcessSet::from_nonce);
+        assert!(first == later && !first.intersects(other));
     }
 
     #[test]

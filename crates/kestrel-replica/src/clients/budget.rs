@@ -8,23 +8,61 @@ use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::token_bucket::compute_byte_cost;
 use mio::Token;
 
+use super::recipients::CopyKind;
+
 /// The rate at which one firm's messages are copied to its links. Further copies are dropped. The replies to 2,000,000
 /// requests/s take a quarter of it.
 const FIRM_BYTES_PER_SECOND: u64 = 128 << 20;
+/// The log quota pays for one copy of a reply. A duplicate counts as this multiple of its size.
+const DUPLICATE_FACTOR: usize = 8;
+/// What a duplicate counts as if it needs a write of its own: 8,000 system calls per second.
+const DUPLICATE_WRITE_BYTES: usize = 16 << 10;
+/// The rate for duplicates to links that have not asked for them: 1 MiB or 500 writes per second.
+const UNREQUESTED_BYTES_PER_SECOND: u64 = 8 << 20;
+/// A link with this many unsent bytes gets only the first copy of a message that it has asked for.
+pub const DUPLICATE_UNSENT_BYTES_MAX: usize = 256 << 10;
 /// Unsent bytes on all links of one thread.
 const UNSENT_BYTES_MAX: usize = 32 << 20;
 
-/// A firm has a budget for each, so that its subscriptions never displace its replies.
+/// A firm has a budget for each, so that neither its subscriptions nor its idle links displace its replies.
 #[derive(Clone, Copy)]
 pub enum TrafficClass {
     Answers,
     Streams,
+    UnrequestedDuplicates,
+}
+
+/// What one copy of a frame is charged as.
+#[derive(Clone, Copy)]
+pub struct CopyCost {
+    class: TrafficClass,
+    cost: Duration,
+}
+
+impl CopyCost {
+    pub fn new(class: TrafficClass, kind: CopyKind, frame_bytes: usize, needs_write: bool) -> Self {
+        let duplicate_bytes =
+            DUPLICATE_FACTOR * frame_bytes + usize::from(needs_write) * DUPLICATE_WRITE_BYTES;
+        let (class, byte_count, bytes_per_second) = match (kind.is_duplicate, kind.is_requested) {
+            (false, _) => (class, frame_bytes, FIRM_BYTES_PER_SECOND),
+            (true, true) => (class, duplicate_bytes, FIRM_BYTES_PER_SECOND),
+            (true, false) => (
+                TrafficClass::UnrequestedDuplicates,
+                duplicate_bytes,
+                UNREQUESTED_BYTES_PER_SECOND,
+            ),
+        };
+        Self {
+            class,
+            cost: compute_byte_cost(byte_count, bytes_per_second),
+        }
+    }
 }
 
 /// One client's part of [`OutputBudgets`].
 pub struct ClientUsage {
     pub firm: ReplicaId,
-    by_class: [KeyUsage; 2],
+    by_class: [KeyUsage; 3],
 }
 
 impl ClientUsage {
@@ -37,25 +75,13 @@ impl ClientUsage {
 }
 
 #[derive(Default)]
-pub struct OutputBudgets([[FirmAccount<30>; 2]; REPLICA_COUNT_MAX]);
+pub struct OutputBudgets([[FirmAccount<30>; 3]; REPLICA_COUNT_MAX]);
 
 impl OutputBudgets {
-    pub fn has_credit(&self, client: &ClientUsage, class: TrafficClass, now: Duration) -> bool {
-        let account = &self.0[client.firm.to_index()][class as usize];
-        account.has_credit(&client.by_class[class as usize], Duration::ZERO, now)
-    }
-
-    /// Charges one copy of `byte_count` bytes if `client` has credit, and returns whether it did.
-    pub fn try_charge(
-        &mut self,
-        client: &mut ClientUsage,
-        class: TrafficClass,
-        byte_count: usize,
-        now: Duration,
-    ) -> bool {
-        let cost = compute_byte_cost(byte_count, FIRM_BYTES_PER_SECOND);
-        let account = &mut self.0[client.firm.to_index()][class as usize];
-        account.try_charge(&mut client.by_class[class as usize], cost, now)
+    /// Charges one copy if `client` has credit, and returns whether it did.
+    pub fn try_charge(&mut self, client: &mut ClientUsage, copy: CopyCost, now: Duration) -> bool {
+        let account = &mut self.0[client.firm.to_index()][copy.class as usize];
+        account.try_charge(&mut client.by_class[copy.class as usize], copy.cost, now)
     }
 }
 
@@ -100,15 +126,21 @@ mod tests {
             ClientUsage::new(ReplicaId(1)),
         );
 
+        let kind = CopyKind {
+            is_duplicate: false,
+            is_requested: true,
+        };
+        let compute_cost =
+            |byte_count| CopyCost::new(TrafficClass::Answers, kind, byte_count, true);
         let mut copied_bytes = 0;
         for now in (0..1000).step_by(10).map(Duration::from_millis) {
             for key in &mut keys {
-                while budgets.try_charge(key, TrafficClass::Answers, REPLY_BYTES, now) {
+                while budgets.try_charge(key, compute_cost(REPLY_BYTES), now) {
                     copied_bytes += REPLY_BYTES;
                 }
             }
-            assert!(budgets.try_charge(&mut sibling, TrafficClass::Answers, 100, now));
-            assert!(budgets.try_charge(&mut rival, TrafficClass::Answers, REPLY_BYTES, now));
+            assert!(budgets.try_charge(&mut sibling, compute_cost(100), now));
+            assert!(budgets.try_charge(&mut rival, compute_cost(REPLY_BYTES), now));
         }
         assert!(
             (120 << 20..140 << 20).contains(&copied_bytes),

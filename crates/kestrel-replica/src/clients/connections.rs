@@ -11,6 +11,7 @@ use kestrel_node::admission::Admission;
 use kestrel_protocol::admin::ClientStatus;
 use kestrel_protocol::crypto::{MacKey, PublicKey};
 use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
+use kestrel_protocol::envelope::EnvelopeHeader;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{Attach, AttachError, ReplyHeader, RouteId};
@@ -18,13 +19,14 @@ use kestrel_protocol::message::client::{Attach, AttachError, ReplyHeader, RouteI
 use kestrel_stream::LinkId;
 use kestrel_transport::{ConnectionOwner, Link, LinkLimits};
 use mio::{Registry, Token};
+use smallvec::SmallVec;
 
 use super::budget::{ClientUsage, OutputBudgets};
+use super::recipients::Attachment;
 use crate::mailbox::WAKE_TOKEN;
 use crate::metrics::Metrics;
 
-/// Links of one thread that one client may be attached to directly, through one relay, and through all relays. Each
-/// gets a copy of the client's messages.
+/// Links of one thread that one client may be attached to directly, through one relay, and through all relays.
 const DIRECT_LINK_COUNT_MAX: usize = 64;
 const RELAY_LINK_COUNT_MAX: usize = 4;
 const RELAYED_LINK_COUNT_MAX: usize = 64;
@@ -68,7 +70,7 @@ pub struct AttachedClient {
     pub mac_key: MacKey,
     /// The bytes of the client's messages, over all its links.
     pub(super) usage: ClientUsage,
-    pub(super) links: Vec<(Token, RouteId)>,
+    pub(super) links: SmallVec<[Attachment; 1]>,
 }
 
 pub struct Connections {
@@ -94,7 +96,7 @@ impl AttachedClient {
         let count_links = |is_counted: &dyn Fn(RouteId) -> bool| {
             self.links
                 .iter()
-                .filter(|(_, route)| is_counted(*route))
+                .filter(|attachment| is_counted(attachment.route))
                 .count()
         };
         let route_count = count_links(&|other| other == route);
@@ -191,7 +193,7 @@ impl Connections {
             key: profile.key,
             mac_key,
             usage: ClientUsage::new(profile.firm),
-            links: Vec::new(),
+            links: SmallVec::new(),
         };
         let attached = self
             .clients
@@ -201,7 +203,7 @@ impl Connections {
         {
             return Err(AttachError::TooManyLinks);
         }
-        attached.links.push((token, attach.route));
+        attached.links.push(Attachment::new(token, attach.route));
         connection.clients.insert(attach.client);
         connection.link.set_limits(LinkLimits::SERVER_END);
         if profile.status != ClientStatus::Revoked {
@@ -223,7 +225,7 @@ impl Connections {
         if self.clients.get(&client).is_some_and(is_replaced)
             && let Some(attached) = self.clients.remove(&client)
         {
-            for (token, _) in attached.links {
+            for Attachment { token, .. } in attached.links {
                 self.close(token, &"the key of its client has been replaced");
             }
         }
@@ -236,7 +238,9 @@ impl Connections {
             .is_some_and(|connection| connection.clients.remove(&client))
             && let Some(attached) = self.clients.get_mut(&client)
         {
-            attached.links.retain(|(other, _)| *other != token);
+            attached
+                .links
+                .retain(|attachment| attachment.token != token);
         }
     }
 
@@ -246,8 +250,16 @@ impl Connections {
         attached
             .links
             .iter()
-            .any(|(other, _)| *other == token)
+            .any(|attachment| attachment.token == token)
             .then_some(attached)
+    }
+
+    /// Notes that the envelope of `header` has arrived on the link `token`. Returns its firm, if its client is attached there.
+    pub fn note_envelope(&mut self, token: Token, header: &EnvelopeHeader) -> Option<ReplicaId> {
+        let attached = self.clients.get_mut(&header.client)?;
+        let attachment = attached.links.iter_mut().find(|link| link.token == token)?;
+        attachment.processes.insert_nonce(header.nonce);
+        Some(attached.usage.firm)
     }
 
     /// Closes the links that have had no client for too long, and forgets the clients that have left.

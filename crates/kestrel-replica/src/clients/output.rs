@@ -7,12 +7,13 @@ use kestrel_node::effect::ClientMessages;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, View};
 use kestrel_protocol::message::client::{FromReplica, ReplyHeader, ToClient};
-
+use kestrel_protocol::nonce::ProcessSet;
 use kestrel_protocol::trace::Stage;
 use mio::Token;
 
-use super::budget::{TrafficClass, select_links_to_close};
+use super::budget::{CopyCost, DUPLICATE_UNSENT_BYTES_MAX, TrafficClass, select_links_to_close};
 use super::connections::Connections;
+use super::recipients::{Recipients, select_attachments};
 
 /// The links are flushed, and their unsent bytes are limited, at the latest when this much has been queued.
 const UNFLUSHED_BYTES_MAX: usize = 4 << 20;
@@ -20,6 +21,7 @@ const UNFLUSHED_BYTES_MAX: usize = 4 << 20;
 impl Connections {
     pub fn queue_messages(&mut self, output: &ClientMessages, now: Duration) {
         for (client, trace) in &output.traces {
+            let processes = ProcessSet::from_nonce(trace.nonce);
             let mut trace = Box::new(trace.clone());
             trace.set_interval(Stage::ReplySend, output.released_at, now);
             self.queue_frame(
@@ -29,7 +31,7 @@ impl Connections {
                     trace,
                 },
                 None,
-                None,
+                Recipients::Processes(processes),
                 now,
             );
         }
@@ -47,7 +49,7 @@ impl Connections {
         }
     }
 
-    /// Queues the node's or the streams' `message` on the link `only_token`, or on every link that `client` is attached to.
+    /// Queues the node's or the streams' `message` on the link `only_token`, or on those links of `client` that it is for.
     pub fn queue_for_client(
         &mut self,
         client: ClientId,
@@ -62,6 +64,13 @@ impl Connections {
         if only_token.is_none() {
             self.admission.note_message(client, message, now);
         }
+        let recipients = match (only_token, message) {
+            (Some(token), _) => Recipients::Link(token),
+            (None, ToClient::Reply(reply)) => Recipients::Processes(reply.processes),
+            (None, ToClient::LocalCommit(_)) => Recipients::Uncommitted,
+            (None, ToClient::View(_)) => Recipients::All,
+            (None, _) => Recipients::Processes(ProcessSet::ALL),
+        };
 
         if let ToClient::Reply(reply) = message {
             let frame = FromReplica::Reply {
@@ -69,7 +78,7 @@ impl Connections {
                 body: &reply.body.0,
                 mac,
             };
-            self.queue_frame(client, &frame, Some(reply.header), only_token, now);
+            self.queue_frame(client, &frame, Some(reply.header), recipients, now);
         } else {
             self.queue_frame(
                 client,
@@ -79,7 +88,7 @@ impl Connections {
                     mac,
                 },
                 None,
-                only_token,
+                recipients,
                 now,
             );
         }
@@ -90,7 +99,7 @@ impl Connections {
         client: ClientId,
         frame: &FromReplica<'_>,
         header: Option<ReplyHeader>,
-        only_token: Option<Token>,
+        recipients: Recipients,
         now: Duration,
     ) {
         let class = match frame {
@@ -100,28 +109,41 @@ impl Connections {
             } => TrafficClass::Streams,
             _ => TrafficClass::Answers,
         };
-        let attached = self.clients.get_mut(&client);
-        let Some(attached) =
-            attached.filter(|attached| self.budgets.has_credit(&attached.usage, class, now))
-        else {
+        let Some(attached) = self.clients.get_mut(&client) else {
             return;
         };
         self.frame.clear();
         codec::encode_into(frame, &mut self.frame);
 
         let mut failures = Vec::new();
-        let tokens = attached.links.iter().map(|(token, _)| *token);
-        for token in tokens.filter(|token| only_token.is_none_or(|only| only == *token)) {
-            if !self
-                .budgets
-                .try_charge(&mut attached.usage, class, self.frame.len(), now)
-            {
-                break;
-            }
+        for (attachment, kind) in select_attachments(&mut attached.links, recipients) {
+            let token = attachment.token;
             let connection = self
                 .links
                 .get_mut(&token)
                 .expect("closing a link detaches its clients");
+            let is_blocked = (kind.is_duplicate || !kind.is_requested)
+                && connection.link.get_unsent_bytes() > DUPLICATE_UNSENT_BYTES_MAX
+                && self.blocked.contains(&token);
+            let cost = CopyCost::new(class, kind, self.frame.len(), !connection.is_unflushed);
+            // The rate of views bounds their announcements, and each local commit follows a reply that has been charged.
+            let is_free = matches!(recipients, Recipients::All | Recipients::Uncommitted);
+            if !is_free && (is_blocked || !self.budgets.try_charge(&mut attached.usage, cost, now))
+            {
+                continue;
+            }
+
+            if let Some(header) = header {
+                attachment.uncommitted_rank = Some(header.get_rank());
+            } else if let FromReplica::Message {
+                message: ToClient::LocalCommit(rank),
+                ..
+            } = frame
+            {
+                attachment
+                    .uncommitted_rank
+                    .take_if(|reply_rank| *reply_rank <= *rank);
+            }
             let mut result = Ok(());
             if let Some(header) = header.filter(|header| connection.reply_header != Some(*header)) {
                 connection.reply_header = Some(header);

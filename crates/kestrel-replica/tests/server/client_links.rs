@@ -13,6 +13,7 @@ use kestrel_protocol::message::client::{
     Attach, AttachError, FromReplica, RouteId, ToClient, ToReplica,
 };
 use kestrel_protocol::request::{Action, Request};
+use kestrel_protocol::status::ReplicaState;
 use kestrel_transport::{Dialer, Link, LinkError, Target};
 use mio::{Events, Poll, Token};
 
@@ -409,4 +410,51 @@ async fn large_reply_is_copied_to_only_a_few_of_its_clients_links() {
             .get_order_result()
             .is_ok()
     );
+}
+
+#[test]
+fn answers_go_only_to_the_process_that_has_sent_the_envelope() {
+    let fixture = Fixture::start(|options| options.client_thread_count = 1);
+    let mut links = Vec::from_iter((0..3).map(|_| RawClient::connect(&fixture)));
+    links.iter_mut().for_each(RawClient::attach);
+    let is_local_commit = |frame: &FromReplica| {
+        matches!(
+            frame,
+            FromReplica::Message {
+                message: ToClient::LocalCommit(_),
+                ..
+            }
+        )
+    };
+    let count_answers = |link: &mut RawClient| {
+        let answer_count = Cell::new(0);
+        link.send(&ToReplica::StatusRequest);
+        link.receive(|frame| {
+            let is_answer = is_local_commit(frame) || matches!(frame, FromReplica::Reply { .. });
+            answer_count.set(answer_count.get() + usize::from(is_answer));
+            matches!(frame, FromReplica::Status(_))
+        })
+        .unwrap();
+        answer_count.get()
+    };
+    let complete_envelope = |link: &mut RawClient, nonce| {
+        link.send(&ToReplica::Submit {
+            view: fixture.get_server(REPLICA.0).get_status().view,
+            hints: Default::default(),
+            submission: link.create_acknowledgement(nonce),
+        });
+        link.receive(is_local_commit).unwrap();
+    };
+
+    wait_until("a view is active", || {
+        let status = fixture.get_server(REPLICA.0).get_status();
+        status.view > View(0) && status.state == ReplicaState::Active
+    });
+    for (series, link) in (0..).zip(&mut links) {
+        count_answers(link);
+        complete_envelope(link, series << 20);
+    }
+    links.iter_mut().for_each(|link| _ = count_answers(link));
+    complete_envelope(&mut links[0], 1);
+    assert_eq!(Vec::from_iter(links.iter_mut().map(count_answers)), [0; 3]);
 }

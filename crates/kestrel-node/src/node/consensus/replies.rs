@@ -207,6 +207,7 @@ impl ReplyQueue {
                         header,
                         body: reply.body,
                         body_digest: reply.digest,
+                        processes: reply.processes,
                     }),
                 )
             }));
