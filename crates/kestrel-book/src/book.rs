@@ -265,6 +265,9 @@ impl Book {
             ExtendedOperation::SetNote { session, note, .. } => {
                 self.write_note(context, *session, note)
             }
+            &ExtendedOperation::SetSessionName { session, name, .. } => {
+                self.set_session_name(context, session, name)
+            }
             ExtendedOperation::Market(operation) => self.execute_market_operation(call, operation),
             ExtendedOperation::Mark(value) => {
                 call.emit_event(Audience::Client(client), || EventKind::Marker(*value));

@@ -29,6 +29,7 @@ mod quotas;
 mod replaces;
 mod request;
 mod result;
+mod session_names;
 mod snapshot;
 mod snapshot_scan;
 mod spans;
@@ -77,6 +78,7 @@ pub use request::{
     TaggedOperation,
 };
 pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, RestingOrder};
+pub use session_names::{NameClaim, SESSION_NAMES_PER_FIRM_MAX, SessionName};
 pub use tag::{ClientTag, TagTooLong};
 pub use time_in_force::TimeInForce;
 pub use transfers::create_transfer_note;

@@ -168,10 +168,11 @@ impl Book {
         }
     }
 
-    /// Removes the limits, the lease and the notes of a revoked client. Its orders stay.
+    /// Removes the limits, the lease and the notes of a revoked client, and releases its session names. Its orders stay.
     pub(crate) fn free_client(&mut self, firm: ReplicaId, client: ClientId) {
         self.set_limits(client, None);
         self.set_lease(client, None);
+        self.release_session_names(firm, client, None);
         self.release_client_controls(firm, client);
 
         let keys = (firm, client, SessionId(0))..=(firm, client, SessionId(u32::MAX));

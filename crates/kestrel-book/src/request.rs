@@ -4,7 +4,9 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Annotation, ClientOrderId, ClientTag, MarketOperation, Operation, Quantity};
+use crate::{
+    Annotation, ClientOrderId, ClientTag, MarketOperation, Operation, Quantity, SessionName,
+};
 
 /// Resting orders with a tag, over all clients of one firm. Each takes 64 bytes, plus its tag above 24 bytes.
 pub const TAGGED_ORDERS_PER_FIRM_MAX: u32 = 3_000_000;
@@ -38,8 +40,10 @@ impl Request {
         {
             return None;
         }
-        if matches!(operation, ExtendedOperation::TransferOrder { .. })
-            && rules_version < RulesVersion::V3
+        if matches!(
+            operation,
+            ExtendedOperation::TransferOrder { .. } | ExtendedOperation::SetSessionName { .. }
+        ) && rules_version < RulesVersion::V3
         {
             return None;
         }
@@ -120,6 +124,13 @@ pub enum ExtendedOperation {
         previous_client: ClientId,
         client_order_id: ClientOrderId,
     },
+    /// Claims `name` for `session` instead of its previous name, unless another client of the firm holds it. The result is
+    /// the name's [`crate::NameClaim`] in both cases. `None` releases the session's name. It needs rules version 3.
+    SetSessionName {
+        term: u64,
+        session: SessionId,
+        name: Option<SessionName>,
+    },
 }
 
 impl ExtendedOperation {
@@ -135,6 +146,7 @@ impl ExtendedOperation {
             | Self::AttachTag { term, .. }
             | Self::AcquireLease { term, .. }
             | Self::RenewLease { term, .. }
+            | Self::SetSessionName { term, .. }
             | Self::SetNote { term, .. } => Some(term),
             _ => None,
         }

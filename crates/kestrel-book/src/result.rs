@@ -4,8 +4,8 @@ use kestrel_protocol::ids::{Position, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientInfo, ClientOrderId, ClientTag, Lease, ListedOrder, MarketInfo, Price, Quantity,
-    SessionInfo, Side, Symbol, SymbolInfo, TaggedResult,
+    ClientInfo, ClientOrderId, ClientTag, Lease, ListedOrder, MarketInfo, NameClaim, Price,
+    Quantity, SessionInfo, Side, Symbol, SymbolInfo, TaggedResult,
 };
 
 /// The result of one [`crate::Operation`].
@@ -53,6 +53,8 @@ pub enum OperationResult {
     },
     /// `RenewSessionLease` found the lease still armed. Before rules version 3, that result was `Applied` too.
     SessionLeaseExtended,
+    /// The holder of the name after `SetSessionName`, which may be another client.
+    NameClaim(Box<NameClaim>),
 }
 
 impl OperationResult {
@@ -201,6 +203,8 @@ pub enum RejectReason {
     /// It is checked after `TickSize`.
     #[error("the symbol has a band and no reference price yet, so it accepts only limit orders")]
     NoReferencePrice,
+    #[error("the firm holds {} session names", crate::SESSION_NAMES_PER_FIRM_MAX)]
+    SessionNameLimit,
 }
 
 /// An order in the book.

@@ -8,7 +8,8 @@
 //!    bits each, then post-only and self-trade prevention), the successors in both lists as `u32`, and those three
 //!    values. Integers are little-endian. A free slot is the descriptor 0 alone.
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
-//! 4. From version 2 on: the leases, the notes, the annotations and the short sales by ascending slot, the lists of
+//! 4. From version 2 on: the leases, the notes, the session names (from version 3 on),
+//!    the annotations and the short sales by ascending slot, the lists of
 //!    expiries, and the state of the venue.
 //! 5. From version 3 on: the removal debt.
 //!
@@ -105,6 +106,9 @@ fn encode_parts(store: &Store) -> EncodedParts {
 
     parts.has_extension = true;
     parts.leases = codec::encode(&(&store.leases.leases, &store.leases.notes));
+    if store.rules_version >= RulesVersion::V3 {
+        codec::encode_into(&store.session_names.list_claims(), &mut parts.leases);
+    }
     store.write_expiry_heads(&mut parts.expiry_heads);
     store
         .market
@@ -124,6 +128,11 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
             "a note's firm is out of range",
         )?;
         store.set_note(key, Some(note));
+    }
+    if store.rules_version >= RulesVersion::V3 {
+        for (key, claim) in codec::decode_prefix::<Vec<_>>(input)? {
+            store.session_names.set_claim(key, Some(claim));
+        }
     }
 
     for _ in 0..codec::decode_prefix::<usize>(input)? {

@@ -13,6 +13,7 @@ use crate::annotations::Annotations;
 use crate::firm_counts::{Container, FirmCounts, FirmIndex, OverflowCounts};
 use crate::leases::Leases;
 use crate::market::{Expiries, Market};
+use crate::session_names::SessionNames;
 use crate::snapshot_scan::SnapshotScan;
 use crate::spans::Spans;
 use crate::{
@@ -248,6 +249,7 @@ pub struct Store {
     pub spans: Spans,
     pub annotations: Annotations,
     pub leases: Leases,
+    pub session_names: SessionNames,
     pub expiries: Expiries,
     pub market: Market,
     /// The orders that requests have removed from the backlog ahead of the batches' budgets.

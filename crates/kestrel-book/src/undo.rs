@@ -10,6 +10,7 @@ use crate::book::Book;
 use crate::firm_counts::FirmIndex;
 use crate::leases::NoteKey;
 use crate::market::{Expiry, MarketChange};
+use crate::session_names::{NameClaim, NameKey};
 use crate::store::{LEVEL_LIST, LevelKey, Links, Order, OrderFlags, Owner, Store};
 use crate::{
     Annotation, ClientLimits, ClientOrderId, ClientTag, Lease, SelfTradePrevention, Symbol,
@@ -58,6 +59,7 @@ enum OwningEntry {
     Annotation(Slot, Option<Annotation>),
     Lease(ClientId, Option<Lease>),
     Note(NoteKey, Option<ClientTag>),
+    NameClaim(NameKey, Option<NameClaim>),
     Market(MarketChange),
 }
 
@@ -67,6 +69,7 @@ impl OwningEntry {
             Self::Annotation(slot, annotation) => drop(store.set_annotation(slot, annotation)),
             Self::Lease(client, lease) => drop(store.leases.set_lease(client, lease)),
             Self::Note(key, note) => drop(store.set_note(key, note)),
+            Self::NameClaim(key, claim) => _ = store.session_names.set_claim(key, claim),
             Self::Market(change) => drop(store.market.apply_change(change)),
         }
     }
@@ -288,6 +291,12 @@ impl Book {
         let previous = self.store.set_note(key, note);
         self.undo_log
             .record_owning(OwningEntry::Note(key, previous));
+    }
+
+    pub(crate) fn set_name_claim(&mut self, key: NameKey, claim: Option<NameClaim>) {
+        let previous = self.store.session_names.set_claim(key, claim);
+        self.undo_log
+            .record_owning(OwningEntry::NameClaim(key, previous));
     }
 
     pub(crate) fn add_listing(&mut self, symbol: Symbol) -> Slot {

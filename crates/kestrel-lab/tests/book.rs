@@ -16,6 +16,8 @@ mod pipeline;
 mod protections;
 #[path = "book/quotas.rs"]
 mod quotas;
+#[path = "book/session_names.rs"]
+mod session_names;
 #[path = "book/snapshot_steps.rs"]
 mod snapshot_steps;
 #[path = "book/transfers.rs"]

@@ -48,6 +48,7 @@ pub(crate) fn visit_result_tags(
         | OperationResult::SessionLeaseExtended
         | OperationResult::PageStarts(_)
         | OperationResult::Lease(_)
+        | OperationResult::NameClaim(_)
         | OperationResult::Note(_)
         | OperationResult::Market(_)
         | OperationResult::Symbols { .. }

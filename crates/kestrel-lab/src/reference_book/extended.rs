@@ -14,6 +14,7 @@ use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timest
 use kestrel_protocol::quota::QuotaHolder;
 use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
+use super::session_names::SessionNames;
 use super::venue::Expiry;
 use super::{EventHandler, Order, OrderKey, ReferenceBook, require};
 
@@ -24,6 +25,7 @@ pub(super) struct Extension {
     order_counts: HashMap<ReplicaId, u32>,
     leases: HashMap<ClientId, Lease>,
     notes: HashMap<ReplicaId, HashMap<(ClientId, SessionId), ClientTag>>,
+    session_names: HashMap<ReplicaId, SessionNames>,
     tag_bytes: HashMap<ReplicaId, HashMap<ClientId, u64>>,
 }
 
@@ -74,6 +76,10 @@ impl Extension {
 
     pub fn remove_client(&mut self, firm: ReplicaId, client: ClientId) {
         self.leases.remove(&client);
+        self.session_names
+            .entry(firm)
+            .or_default()
+            .release_client(client);
         let notes = self.notes.entry(firm).or_default();
         for key in Vec::from_iter(notes.keys().copied().filter(|key| key.0 == client)) {
             self.set_note(firm, key, ClientTag::default());
@@ -435,6 +441,10 @@ impl ReferenceBook {
                     RejectReason::NoteLimit,
                 )?;
                 self.extension.set_note(context.firm, key, note);
+            }
+            ExtendedOperation::SetSessionName { session, name, .. } => {
+                let names = self.extension.session_names.entry(context.firm);
+                return names.or_default().set_name(context, session, name);
             }
             ExtendedOperation::Market(operation) => {
                 return self.execute_market_operation(context, &operation, emit);

@@ -9,6 +9,7 @@ mod extended;
 mod matching;
 mod queries;
 mod quotas;
+mod session_names;
 #[cfg(test)]
 mod tests;
 mod transfers;
