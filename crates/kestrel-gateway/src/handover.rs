@@ -169,7 +169,7 @@ fn close_old_orders(
     new_client: ClientId,
 ) -> Result<(), GatewayError> {
     let mut link = BlockingLink::open(link)?;
-    retire_old_key(store, &mut link, new_client)?;
+    let term = retire_old_key(store, &mut link, new_client)?;
     apply_events(store, indexes, &mut link)?;
 
     let mut ids = store.list_sessions();
@@ -187,15 +187,27 @@ fn close_old_orders(
             link.execute_operation(id, &cancel)?
         {}
     }
-    apply_events(store, indexes, &mut link)
+    apply_events(store, indexes, &mut link)?;
+
+    let create_release = |session| {
+        ExtendedOperation::SetSessionName {
+            term,
+            session,
+            name: None,
+        }
+        .encode()
+    };
+    let releases = Vec::from_iter(store.list_sessions().into_iter().map(create_release));
+    link.execute_operations(CONTROL_SESSION, &releases)
+        .map(drop)
 }
 
-/// Ends the term of the old key's gateway, keeps its standbys from taking over, and applies its notes.
+/// Ends the term of the old key's gateway, keeps its standbys from taking over, and applies its notes. Returns the new term.
 fn retire_old_key(
     store: &mut Store,
     link: &mut BlockingLink<impl ClusterLink>,
     new_client: ClientId,
-) -> Result<(), GatewayError> {
+) -> Result<u64, GatewayError> {
     // An acquisition of the previous process may still execute, and then this one is refused.
     let term = loop {
         let lease = link.read_lease()?;
@@ -226,7 +238,7 @@ fn retire_old_key(
                 .apply_note(note.as_ref(), control_epoch, now);
         }
     }
-    Ok(())
+    Ok(term)
 }
 
 pub fn apply_events(

@@ -31,6 +31,8 @@ pub enum GatewayState {
     Refused,
     /// Another gateway has moved the sessions to a replacement key.
     KeyReplaced,
+    /// Other keys of the firm own the CompIDs of all sessions.
+    SessionsInUse,
     /// A sync of the journal hangs.
     DiskStalled,
     Stopping,

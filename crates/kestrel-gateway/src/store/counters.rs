@@ -1,7 +1,7 @@
 //! The fixed-size part of a session's state. Every record of the session holds it whole.
 
 use kestrel_client::Cursor;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::session::SequenceDay;
@@ -19,6 +19,8 @@ pub struct Decisions {
     pub day_reset_time: Timestamp,
     /// When a request was last refused for a temporary cause. It increases with each such refusal.
     pub refusal_time: Timestamp,
+    /// The [`kestrel_book::NameClaim::position`] under which the state has last served the session.
+    pub claim_position: Option<Position>,
 }
 
 impl Decisions {

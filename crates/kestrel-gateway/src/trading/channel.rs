@@ -19,6 +19,7 @@ use super::control::{ControlSession, SessionOpener, is_lasting_refusal};
 use super::disconnect::DisconnectState;
 use super::note::NoteWriter;
 use super::orders::{OrderEntry, OrderIndex, PendingRequest, SessionOrders};
+use super::ownership::Ownership;
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
 use crate::link::ClusterLink;
@@ -59,6 +60,7 @@ struct SubmitPosition {
 pub struct Channel {
     /// `None` for a stored session that the configuration no longer has. Its reports wait for its return.
     pub config: Option<SessionConfig>,
+    pub ownership: Ownership,
     pub index: OrderIndex,
     pub opener: SessionOpener,
     phase: Phase,
@@ -79,9 +81,10 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(config: Option<SessionConfig>, store: &SessionStore) -> Self {
+    pub fn new(store: &SessionStore) -> Self {
         Self {
-            config,
+            config: None,
+            ownership: Ownership::default(),
             index: OrderIndex::build(store),
             opener: SessionOpener::new(store.id),
             phase: Phase::Fencing,
@@ -164,6 +167,19 @@ impl Channel {
         (self.opener.is_open() || is_absent) && self.in_flight_keys.is_empty()
     }
 
+    /// Claims the session's name if it lacks it. A removed session releases its name once no order of it can trade.
+    pub fn maintain_name(&mut self, store: &SessionStore, control: &mut ControlSession, term: u64) {
+        let may_release = self.is_ready()
+            && !self.index.has_open_orders()
+            && store.count_rows(Table::Requests) == 0;
+        if let Some(operation) = self
+            .ownership
+            .take_due_operation(term, store.id, may_release)
+        {
+            control.queue_operation(operation);
+        }
+    }
+
     /// Begins the listing or the wait for a marker, if the session is fenced.
     pub fn advance_recovery(
         &mut self,
@@ -177,7 +193,10 @@ impl Channel {
         if matches!(self.phase, Phase::Draining(cursor) if recovery.cursor >= cursor) {
             self.resume_requests(store);
         }
-        if !matches!(self.phase, Phase::Fencing) || !self.fence_session(store, link) {
+        if !matches!(self.phase, Phase::Fencing)
+            || self.ownership.lacks_name()
+            || !self.fence_session(store, link)
+        {
             return;
         }
 

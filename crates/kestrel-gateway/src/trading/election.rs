@@ -5,7 +5,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_book::{ClientTag, ExtendedOperation, Lease, OperationResult};
+use kestrel_book::{ClientTag, ExtendedOperation, Lease, OperationResult, RejectReason};
 use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Position;
@@ -13,6 +13,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
+use super::ownership::OwnershipProbe;
 use crate::link::{ClusterLink, LinkEvent};
 use crate::store::{Header, Lineage};
 use crate::{GatewayError, Store};
@@ -117,6 +118,9 @@ enum Step {
         read_time: Duration,
     },
     Reading,
+    /// The next claim of the [`OwnershipProbe`] is due.
+    Probing(ExtendedOperation),
+    Claiming,
     /// The lease may be acquired once the header is durable, so that a restart recognizes it.
     Persisting(Lease),
     Acquiring {
@@ -148,10 +152,11 @@ pub struct Election {
     has_waiting_logon: bool,
     /// The client that has replaced the key, as of the latest read.
     successor: Option<ClientId>,
+    pub probe: OwnershipProbe,
 }
 
 impl Election {
-    pub fn new(client: ClientId, takeover_timeout: Duration) -> Self {
+    pub fn new(client: ClientId, takeover_timeout: Duration, probe: OwnershipProbe) -> Self {
         Self {
             client,
             takeover_timeout,
@@ -164,12 +169,14 @@ impl Election {
             has_seen_renewal: false,
             has_waiting_logon: false,
             successor: None,
+            probe,
         }
     }
 
     /// Returns whether another gateway is known to be running.
     pub fn is_standby(&self) -> bool {
         self.is_key_replaced()
+            || self.probe.is_every_name_denied()
             || self.has_seen_renewal
                 && self.silent_time < self.takeover_timeout / 2
                 && !self.is_lease_released()
@@ -211,6 +218,7 @@ impl Election {
             Step::Idle { read_time } if link.get_time() >= *read_time => {
                 (ExtendedOperation::GetLease, Step::Reading)
             }
+            Step::Probing(claim) => (claim.clone(), Step::Claiming),
             Step::Persisting(lease) if header.lineage == durable_header.lineage => {
                 let was_retired = is_retired_lease(lease);
                 (
@@ -258,6 +266,8 @@ impl Election {
                     (Step::Reading, OperationResult::Lease(lease)) => {
                         self.handle_lease(*lease, now, store, random)?;
                     }
+                    (Step::Claiming, OperationResult::Rejected(RejectReason::StaleLease)) => {}
+                    (Step::Claiming, result) => self.handle_claim(&result, now),
                     (Step::Acquiring { was_retired }, OperationResult::Lease(lease)) => {
                         return Ok(Some(begin_term(
                             &lease,
@@ -275,6 +285,15 @@ impl Election {
         Ok(None)
     }
 
+    fn handle_claim(&mut self, result: &OperationResult, now: Duration) {
+        self.probe
+            .handle_result(result, self.client, now + self.takeover_timeout);
+        if self.probe.is_every_name_denied() {
+            let read_time = now + READ_INTERVAL;
+            self.step = Step::Idle { read_time };
+        }
+    }
+
     fn handle_lease(
         &mut self,
         lease: Lease,
@@ -290,6 +309,17 @@ impl Election {
             if previous_successor.is_none() {
                 tracing::error!(client = %self.client, %successor, "the key has been replaced; this gateway refuses logons until it is restarted with the successor as its client");
             }
+            let read_time = now + READ_INTERVAL;
+            self.step = Step::Idle { read_time };
+            return Ok(());
+        }
+
+        if lease.term > 0 || store.header.client.is_some() {
+            self.probe = OwnershipProbe::default();
+        } else if let Some(claim) = self.probe.create_claim() {
+            self.step = Step::Probing(claim);
+            return Ok(());
+        } else if self.probe.delays_acquisition(now) {
             let read_time = now + READ_INTERVAL;
             self.step = Step::Idle { read_time };
             return Ok(());

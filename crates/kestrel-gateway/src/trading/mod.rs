@@ -15,6 +15,7 @@ mod leader;
 mod names;
 mod note;
 mod orders;
+mod ownership;
 mod rebuild;
 mod refusal;
 mod rejections;
@@ -45,6 +46,7 @@ pub use self::note::SessionNote;
 pub use self::orders::{
     NameHash, OrderEntry, OrderIndex, OrderStatus, PendingRequest, Retirement, SessionOrders,
 };
+use self::ownership::OwnershipProbe;
 pub use self::reports::{CancelRejection, ORDER_CANCEL_REJECT, format_update};
 use self::requests::Request;
 pub use self::updates::{UpdateKey, derive_change, get_event_session};
@@ -57,7 +59,7 @@ use crate::store::{Header, SessionStore};
 use crate::{Application, GatewayConfig, GatewayError, GatewayState, SessionConfig, Store};
 
 enum Role {
-    Candidate(Election),
+    Candidate(Box<Election>),
     Leader(Box<Leader>),
     /// The disk hangs, so the gateway sends nothing to the cluster.
     Stalled,
@@ -66,6 +68,7 @@ enum Role {
 pub struct Trading<L> {
     link: L,
     client: ClientId,
+    comp_id: String,
     takeover_timeout: Duration,
     sessions: Vec<SessionConfig>,
     role: Role,
@@ -78,14 +81,16 @@ impl<L: ClusterLink> Trading<L> {
     /// `seed` must differ between processes.
     pub fn new(config: &GatewayConfig, link: L, seed: u64) -> Self {
         let takeover_timeout = Duration::from_secs(config.takeover_seconds.into());
+        let probe = OwnershipProbe::new(&config.comp_id, &config.sessions);
         Self {
             access_monitor: AccessMonitor::new(link.get_time()),
             venue: Venue::default(),
             link,
             client: config.client,
+            comp_id: config.comp_id.clone(),
             takeover_timeout,
             sessions: config.sessions.clone(),
-            role: Role::Candidate(Election::new(config.client, takeover_timeout)),
+            role: Role::Candidate(Election::new(config.client, takeover_timeout, probe).into()),
             random: StdRng::seed_from_u64(seed),
         }
     }
@@ -103,7 +108,8 @@ impl<L: ClusterLink> Trading<L> {
                 }
                 if let Some(term) = term {
                     let marker_seed = self.random.r#gen();
-                    let leader = Leader::new(&term, &self.sessions, marker_seed, store, &self.link);
+                    let mut leader = Leader::new(&term, marker_seed, store, &self.link);
+                    leader.set_sessions(&self.comp_id, &self.sessions, store);
                     self.role = Role::Leader(leader.into());
                     self.link.set_public_subscription(true);
                 }
@@ -130,7 +136,9 @@ impl<L: ClusterLink> Trading<L> {
     fn begin_election(&mut self) {
         self.link.set_subscription(None);
         self.link.set_public_subscription(false);
-        self.role = Role::Candidate(Election::new(self.client, self.takeover_timeout));
+        let probe = OwnershipProbe::new(&self.comp_id, &self.sessions);
+        self.role =
+            Role::Candidate(Election::new(self.client, self.takeover_timeout, probe).into());
     }
 
     fn update_access(&mut self) {
@@ -190,18 +198,18 @@ impl<L: ClusterLink> Application for Trading<L> {
     fn get_readiness(&self, store: &Store, id: SessionId) -> Readiness {
         let session = store.find_session(id);
         let has_note = session.is_some_and(|session| session.coverage.last_number > 0);
-        match &self.role {
-            Role::Candidate(election) if election.is_standby() => Readiness::Standby,
-            Role::Stalled => Readiness::Standby,
-            Role::Leader(leader)
-                if leader
-                    .find_channel(id)
-                    .is_some_and(|channel| channel.is_verified) =>
-            {
-                Readiness::Ready
+        let channel = match &self.role {
+            Role::Candidate(election) if !election.is_standby() => None,
+            Role::Candidate(_) | Role::Stalled => return Readiness::Standby,
+            Role::Leader(leader) => leader.find_channel(id),
+        };
+        match (channel, self.venue.get_access()) {
+            (Some(channel), _) if channel.is_verified => Readiness::Ready,
+            (Some(channel), _) if channel.ownership.is_denied() => Readiness::Standby,
+            (_, Access::Refused(error)) => Readiness::Refused(error),
+            (Some(channel), _) if has_note && !channel.ownership.lacks_name() => {
+                Readiness::Unverified
             }
-            _ if let Access::Refused(error) = self.venue.get_access() => Readiness::Refused(error),
-            Role::Leader(_) if has_note => Readiness::Unverified,
             _ => Readiness::Unknown,
         }
     }
@@ -256,20 +264,28 @@ impl<L: ClusterLink> Application for Trading<L> {
             (Role::Candidate(election), _) if election.is_key_replaced() => {
                 GatewayState::KeyReplaced
             }
+            (Role::Candidate(election), _) if election.probe.is_every_name_denied() => {
+                GatewayState::SessionsInUse
+            }
             (Role::Candidate(election), _) if election.is_lease_released() => {
                 GatewayState::LeaseReleased
             }
             (Role::Candidate(election), _) if election.is_standby() => GatewayState::Standby,
             _ if self.may_be_deposed() => GatewayState::NoQuorum,
             (Role::Leader(leader), _) if leader.has_verified_session() => GatewayState::Active,
+            (Role::Leader(leader), _) if leader.has_denied_session() => GatewayState::SessionsInUse,
             _ => GatewayState::Starting,
         }
     }
 
     fn set_sessions(&mut self, sessions: &[SessionConfig], store: &mut Store) {
         self.sessions = sessions.to_vec();
-        if let Role::Leader(leader) = &mut self.role {
-            leader.set_sessions(sessions, store);
+        match &mut self.role {
+            Role::Candidate(election) => {
+                election.probe = OwnershipProbe::new(&self.comp_id, sessions)
+            }
+            Role::Leader(leader) => leader.set_sessions(&self.comp_id, sessions, store),
+            Role::Stalled => {}
         }
     }
 

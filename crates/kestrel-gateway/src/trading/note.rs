@@ -104,6 +104,10 @@ impl SessionStore {
                 self.declare_refusals_lost(note.decisions.refusal_time);
             }
             self.counters.decisions = note.decisions;
+            // An older copy must find out by itself that another holder has had the name since.
+            if self.counters.is_tracked {
+                self.counters.decisions.claim_position = known.claim_position;
+            }
         }
         self.skip_numbers(note.reserved_outgoing);
         if self.counters.has_skipped_numbers && note.may_lack_refusals(control_epoch) {

@@ -95,7 +95,7 @@ pub struct Cluster {
     pub executions: Vec<(ClientId, Request, OperationResult)>,
     /// The events before this index are no longer served.
     pub first_event_index: usize,
-    pub revoked_clients: BTreeSet<ClientId>,
+    revoked_clients: BTreeSet<ClientId>,
     pub suspended_clients: BTreeSet<ClientId>,
     /// Opening one of these fails.
     pub refused_sessions: BTreeSet<SessionId>,
@@ -251,6 +251,12 @@ impl Cluster {
             .entry((client, session))
             .or_default()
             .link_index = usize::MAX;
+    }
+
+    /// As in the engine, the book forgets the client's lease and notes, and releases its session names.
+    pub fn revoke_client(&mut self, client: ClientId) {
+        self.revoked_clients.insert(client);
+        self.book.release_client(ReplicaId(0), client);
     }
 
     /// Ends all suspensions. As in the engine, that shuts out the clients' earlier requests.

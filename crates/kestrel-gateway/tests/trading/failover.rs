@@ -11,11 +11,11 @@ use crate::cluster::Pace;
 use crate::recovery::{BUY, lose_directory, restart_gateway, start_with_orders};
 use crate::world::{ALPHA, BETA, CLIENT, World, get_session_id};
 
-const NEW_CLIENT: ClientId = ClientId(1);
+pub const NEW_CLIENT: ClientId = ClientId(1);
 /// A standby has taken over after this time.
-const TAKEOVER_DURATION: Duration = Duration::from_secs(10);
+pub const TAKEOVER_DURATION: Duration = Duration::from_secs(10);
 
-fn get_states(world: &World) -> [&'static str; 2] {
+pub fn get_states(world: &World) -> [&'static str; 2] {
     [0, 1].map(|index| world.hosts[index].get_state().map_or("stopped", Into::into))
 }
 
@@ -146,7 +146,7 @@ fn copy_that_has_run_in_a_suspension_enters_no_refused_order_under_the_next_key(
         world.expect_message("35=j|379=X|380=4");
     });
     world.settle();
-    world.get_cluster().revoked_clients.insert(CLIENT);
+    world.get_cluster().revoke_client(CLIENT);
     world.hosts[0].config.client = NEW_CLIENT;
     restart_gateway(&mut world);
     world.log_on(ALPHA, false);
@@ -252,7 +252,7 @@ fn key_change_at_any_step_of_a_takeover_loses_no_fill() {
         world.run_for(Duration::from_millis(20 * step_count));
         world.kill_gateway(0);
         if is_revoked {
-            world.get_cluster().revoked_clients.insert(CLIENT);
+            world.get_cluster().revoke_client(CLIENT);
             let cancel = codec::encode(&Operation::CancelClientOrders);
             world.administer(Authority::Firm(Default::default()), &cancel);
         }

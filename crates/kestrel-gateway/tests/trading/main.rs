@@ -9,6 +9,7 @@ mod faults;
 mod fields;
 mod history;
 mod matrices;
+mod ownership;
 mod protections;
 mod recovery;
 mod refusals;

@@ -8,6 +8,7 @@ use kestrel_gateway::message::FixTime;
 use kestrel_protocol::ids::SessionId;
 
 use crate::cluster::Pace;
+use crate::failover::TAKEOVER_DURATION;
 use crate::world::{ALPHA, BETA, CLIENT, World, get_session_id};
 
 pub const BUY: &str = "55=X|54=1|40=2|44=10";
@@ -211,11 +212,14 @@ fn lost_directory_and_another_key_execute_no_retransmission() {
     lose_directory(&mut world);
     world.advance_clock();
 
-    // The new key has no record of the session, so the gateway asks for the trader's messages from 1.
     world.traders[ALPHA].last_received = 0;
-    world.log_on(ALPHA, false);
-    world.expect_message("35=j|379=done");
-    world.expect_message("35=j|379=rest");
+    assert!(!world.try_log_on(ALPHA, 0, false));
+
+    // The revocation frees the session, whose earlier MsgSeqNums the gateway must not request.
+    world.get_cluster().revoke_client(CLIENT);
+    world.run_for(TAKEOVER_DURATION);
+    assert!(!world.try_log_on(ALPHA, 0, false));
+    world.log_on(ALPHA, true);
     assert_eq!(world.count_entries(), 2);
 }
 

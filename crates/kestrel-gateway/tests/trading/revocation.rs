@@ -28,7 +28,7 @@ fn stop_before_a_fill() -> World {
 #[test]
 fn successor_reports_the_last_fills_once_the_old_orders_are_canceled() {
     let mut world = stop_before_a_fill();
-    world.get_cluster().revoked_clients.insert(CLIENT);
+    world.get_cluster().revoke_client(CLIENT);
     assert!(matches!(
         world.start_gateway(0),
         Err(GatewayError::RevokedOrdersRest(CLIENT))
@@ -50,7 +50,7 @@ fn successor_flags_the_fills_that_a_standby_of_the_revoked_key_has_reported() {
     assert!(world.try_log_on(ALPHA, 1, true));
     world.expect_message("150=F|14=60");
     world.kill_gateway(1);
-    world.get_cluster().revoked_clients.insert(CLIENT);
+    world.get_cluster().revoke_client(CLIENT);
     world.administer(FIRM, &codec::encode(&Operation::CancelClientOrders));
 
     world.start_gateway(0).unwrap();

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kestrel_client::{ClientId, SessionId};
-use kestrel_gateway::message::FixTime;
 
 use crate::failover::restore_copy_after;
 use crate::recovery::{BUY, start_with_orders};
@@ -96,26 +95,6 @@ fn refusal_waits_while_a_quota_refuses_the_control_session() {
 
     world.get_cluster().refused_sessions.clear();
     wait_for_refusal(&mut world);
-}
-
-#[test]
-fn empty_directory_under_a_new_key_enters_no_resend_from_before_its_first_logon() {
-    let mut world = World::start();
-    let original_time = FixTime(world.traders[ALPHA].now);
-    world.send_message(&format!("D 11=X|{BUY}|38=1"));
-    world.expect_message("150=0");
-
-    world.hosts[1].config.client = NEW_CLIENT;
-    world.start_gateway(1).unwrap();
-    assert!(world.try_log_on(ALPHA, 1, true));
-    for fields in [
-        format!("11=X|{BUY}|38=1|60={original_time}"),
-        format!("122={original_time}|11=X|{BUY}|38=1"),
-    ] {
-        world.send_message(&format!("D 97=Y|{fields}"));
-        world.expect_message("35=j|379=X|380=0");
-    }
-    assert_eq!(world.count_entries(), 1);
 }
 
 #[test]

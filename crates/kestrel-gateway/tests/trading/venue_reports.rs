@@ -140,7 +140,8 @@ fn refusals_get_unused_execution_ids_under_another_key_without_the_state() {
 
         world.kill_gateway(0);
         world.hosts[0].disk.wipe();
-        world.hosts[0].config.client = client;
+        let old_client = std::mem::replace(&mut world.hosts[0].config.client, client);
+        world.get_cluster().revoke_client(old_client);
         world.start_gateway(0).unwrap();
         world.log_on(ALPHA, true);
     }

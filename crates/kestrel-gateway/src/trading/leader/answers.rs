@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_book::{EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason};
+use kestrel_book::{
+    EventKind, ExtendedOperation, MarketOperation, OperationResult, RejectReason, SessionName,
+};
 use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
@@ -198,6 +200,9 @@ impl Leader {
                     &mut self.control,
                 );
             }
+            (ExtendedOperation::SetSessionName { session, name, .. }, result) => {
+                self.handle_name_result(session, name, &result, store);
+            }
             (ExtendedOperation::SetNote { session, .. }, result) => {
                 // Only a session's first note can exceed a quota. Its trader must still be able to cancel orders.
                 if let OperationResult::Rejected(reason) = result {
@@ -211,6 +216,24 @@ impl Leader {
                     .finish_write(store.change_session(session));
             }
             _ => {}
+        }
+    }
+
+    fn handle_name_result(
+        &mut self,
+        id: SessionId,
+        name: Option<SessionName>,
+        result: &OperationResult,
+        store: &mut Store,
+    ) {
+        let client = store.header.client.expect("the state holds the lease");
+        let channel = self.change_channel(id).expect("it has sent the request");
+        if channel
+            .ownership
+            .handle_result(name, result, client, store.change_session(id))
+        {
+            channel.is_verified = false;
+            channel.restart_recovery();
         }
     }
 

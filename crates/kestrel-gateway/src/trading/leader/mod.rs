@@ -14,9 +14,10 @@ use super::channel::{Channel, RecoveryContext};
 use super::control::ControlSession;
 use super::election::{LeaseNote, Term, create_term_marker};
 use super::names::VenueDay;
+use super::ownership::compute_session_name;
 use super::stream::EventStream;
 use crate::link::ClusterLink;
-use crate::store::{Coverage, Header};
+use crate::store::{Coverage, Header, SessionStore};
 use crate::{SessionConfig, Store};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -58,13 +59,7 @@ pub struct Leader {
 
 impl Leader {
     /// `marker_seed` must be random, so that no marker of an earlier process passes as one of this term.
-    pub fn new(
-        term: &Term,
-        configs: &[SessionConfig],
-        marker_seed: u32,
-        store: &mut Store,
-        link: &impl ClusterLink,
-    ) -> Self {
+    pub fn new(term: &Term, marker_seed: u32, store: &mut Store, link: &impl ClusterLink) -> Self {
         let mut leader = Self {
             term: term.number,
             term_position: term.position,
@@ -87,12 +82,11 @@ impl Leader {
         leader
             .control
             .queue_operation(create_term_marker(term.number));
-        leader.set_sessions(configs, store);
         leader
     }
 
     /// Gives each stored or configured session a channel with its settings.
-    pub fn set_sessions(&mut self, configs: &[SessionConfig], store: &mut Store) {
+    pub fn set_sessions(&mut self, comp_id: &str, configs: &[SessionConfig], store: &mut Store) {
         let mut configs: BTreeMap<_, _> =
             configs.iter().map(|config| (config.id, config)).collect();
         let mut ids = BTreeSet::from_iter(store.list_sessions());
@@ -111,18 +105,33 @@ impl Leader {
             self.drop_copy_ids
                 .extend(session.counters.is_drop_copy.then_some(id));
             self.active_channels.insert(id);
-            if let Some(channel) = self.channels.get_mut(&id) {
-                channel.config = config;
-                continue;
+            if !self.channels.contains_key(&id) {
+                self.add_channel(session);
             }
-            self.channels.insert(id, Channel::new(config, session));
-            session.counters.needs_listing |= !session.counters.is_tracked;
-            session.coverage = Coverage::default();
-            self.unread_note_count += 1;
-            self.control.queue_operation(ExtendedOperation::GetNote(id));
-            if self.stream.accepts_events() {
-                self.stream.request_check();
+
+            let channel = self.channels.get_mut(&id).expect("it has been added");
+            let name = config
+                .as_ref()
+                .and_then(|config| compute_session_name(comp_id, config));
+            channel.ownership.configured_name = name;
+            channel.config = config;
+            if channel.ownership.lacks_name() {
+                channel.is_verified = false;
+                channel.restart_recovery();
             }
+            channel.maintain_name(session, &mut self.control, self.term);
+        }
+    }
+
+    fn add_channel(&mut self, session: &mut SessionStore) {
+        self.channels.insert(session.id, Channel::new(session));
+        session.counters.needs_listing |= !session.counters.is_tracked;
+        session.coverage = Coverage::default();
+        self.unread_note_count += 1;
+        self.control
+            .queue_operation(ExtendedOperation::GetNote(session.id));
+        if self.stream.accepts_events() {
+            self.stream.request_check();
         }
     }
 
@@ -153,6 +162,12 @@ impl Leader {
 
     pub fn has_verified_session(&self) -> bool {
         self.channels.values().any(|channel| channel.is_verified)
+    }
+
+    pub fn has_denied_session(&self) -> bool {
+        self.channels
+            .values()
+            .any(|channel| channel.ownership.is_denied())
     }
 
     pub fn find_channel(&self, id: SessionId) -> Option<&Channel> {
@@ -233,7 +248,12 @@ impl Leader {
                 for (&id, channel) in &mut self.channels {
                     let session = store.change_session(id);
                     channel.write_note_if_due(session, &mut recovery, true, now);
-                    channel.maintain_lease(session, recovery.control, true);
+                    channel.maintain_name(session, recovery.control, self.term);
+                    channel.maintain_lease(
+                        session,
+                        recovery.control,
+                        !channel.ownership.lacks_name(),
+                    );
                 }
             }
 
@@ -252,7 +272,8 @@ impl Leader {
 
                 channel.advance_recovery(session, link, &mut recovery);
                 channel.write_note_if_due(session, &mut recovery, false, now);
-                is_limited || !channel.is_ready() || channel.refusal.is_some()
+                let is_recovering = !channel.is_ready() && !channel.ownership.lacks_name();
+                is_limited || is_recovering || channel.refusal.is_some()
             });
         }
         self.control.send_requests(link, self.term);

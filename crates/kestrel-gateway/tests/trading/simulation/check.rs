@@ -278,6 +278,7 @@ fn activate_second_key(simulation: &mut Simulation) {
     world.kill_gateway(standby_index);
     world.hosts[standby_index].disk.wipe();
     world.hosts[standby_index].config.client = ClientId(10);
+    world.hosts[standby_index].config.comp_id = "OTHER".into();
     (0..100).for_each(|_| simulation.step_hosts());
     assert!(
         simulation

@@ -8,7 +8,7 @@ use kestrel_protocol::codec;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::{COPY, FIRM, Simulation, TRADING_HOSTS};
+use super::{COPY, FAULT_STEP_COUNT, FIRM, Simulation, TRADING_HOSTS};
 use crate::cluster::Pace;
 use crate::trader::Trader;
 use crate::world::{ALPHA, get_session_id};
@@ -28,6 +28,8 @@ pub enum Fault {
     KeyChange,
     /// The key is revoked while its gateways run, and then replaced.
     Revocation,
+    /// The other host gets the new key and an empty directory, some time before this host gets the new key.
+    EarlyKeyChange,
     Suspension,
     Outage,
     Disconnect,
@@ -38,7 +40,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Stop,
         Self::Kill,
         Self::PowerLoss,
@@ -49,6 +51,7 @@ impl Fault {
         Self::HungSync,
         Self::KeyChange,
         Self::Revocation,
+        Self::EarlyKeyChange,
         Self::Suspension,
         Self::Outage,
         Self::Disconnect,
@@ -82,6 +85,9 @@ impl HostFaults {
 pub struct KeyChange {
     host_index: usize,
     old_client: ClientId,
+    new_client: ClientId,
+    /// The step in which the host of `host_index` gets `new_client`, if that is still to come.
+    switch_step: Option<usize>,
 }
 
 impl Simulation {
@@ -105,7 +111,7 @@ impl Simulation {
             // Until the new key has notes, the moved directory is the only record of the sessions.
             Fault::LostDirectory => self.key_change.is_none(),
             Fault::ClonedDirectory => self.key_change.is_none() && index != COPY,
-            Fault::KeyChange | Fault::Revocation => {
+            Fault::KeyChange | Fault::Revocation | Fault::EarlyKeyChange => {
                 self.key_change.is_none() && active_host == Some(index)
             }
             Fault::StaleLogon => self.traders[ALPHA].has_traded_today(&self.world, index),
@@ -152,14 +158,15 @@ impl Simulation {
                 self.hosts[index].resume_step = end_step;
             }
             Fault::HungSync => self.hosts[index].sync_resume_step = end_step,
-            Fault::KeyChange => self.begin_key_change(index, end_step),
-            Fault::Revocation => {
-                let mut cluster = self.world.get_cluster();
-                cluster.revoked_clients.insert(client);
-                let cancel = codec::encode(&Operation::CancelClientOrders);
-                cluster.execute_operation((client, SessionId(0)), FIRM, &cancel);
-                drop(cluster);
-                self.begin_key_change(index, end_step);
+            Fault::KeyChange | Fault::Revocation => {
+                let change = self.begin_key_change(index, None);
+                self.switch_key(change, fault == Fault::Revocation, end_step);
+            }
+            Fault::EarlyKeyChange => {
+                let change = self.begin_key_change(index, Some(end_step));
+                self.kill_gateway(1 - index, self.step_index);
+                self.world.hosts[1 - index].disk.wipe();
+                self.world.hosts[1 - index].config.client = change.new_client;
             }
             Fault::Suspension => {
                 self.world.get_cluster().suspended_clients.insert(client);
@@ -175,14 +182,25 @@ impl Simulation {
         }
     }
 
-    fn begin_key_change(&mut self, host_index: usize, restart_step: usize) {
-        self.kill_gateway(host_index, restart_step);
-        let new_client = ClientId(10 + self.fault_log.len() as u32);
-        let client = &mut self.world.hosts[host_index].config.client;
-        self.key_change = Some(KeyChange {
+    fn begin_key_change(&mut self, host_index: usize, switch_step: Option<usize>) -> KeyChange {
+        *self.key_change.insert(KeyChange {
             host_index,
-            old_client: std::mem::replace(client, new_client),
-        });
+            old_client: self.world.hosts[host_index].config.client,
+            new_client: ClientId(10 + self.fault_log.len() as u32),
+            // It is a fault too, so it precedes the healing.
+            switch_step: switch_step.map(|step| step.min(FAULT_STEP_COUNT)),
+        })
+    }
+
+    fn switch_key(&mut self, change: KeyChange, revokes_old_key: bool, restart_step: usize) {
+        if revokes_old_key {
+            let mut cluster = self.world.get_cluster();
+            cluster.revoke_client(change.old_client);
+            let cancel = codec::encode(&Operation::CancelClientOrders);
+            cluster.execute_operation((change.old_client, SessionId(0)), FIRM, &cancel);
+        }
+        self.kill_gateway(change.host_index, restart_step);
+        self.world.hosts[change.host_index].config.client = change.new_client;
     }
 
     fn kill_gateway(&mut self, index: usize, restart_step: usize) {
@@ -220,7 +238,7 @@ impl Simulation {
         self.world.get_cluster().pace = self.pace;
         self.world.get_cluster().pace.execution_percent *= u32::from(has_quorum);
         self.world.advance_clock();
-        self.finish_key_change();
+        self.advance_key_change();
 
         for index in 0..self.hosts.len() {
             let is_due = |(step, _): &mut _| self.step_index >= *step && self.key_change.is_none();
@@ -257,7 +275,12 @@ impl Simulation {
             Err(GatewayError::OldKeyInUse(_)) => {
                 let change = self.key_change.take_if(|change| change.host_index == index);
                 let change = change.expect("no move is refused once it is complete");
-                self.world.hosts[index].config.client = change.old_client;
+                for index in TRADING_HOSTS {
+                    let client = &mut self.world.hosts[index].config.client;
+                    if std::mem::replace(client, change.old_client) != change.old_client {
+                        self.kill_gateway(index, self.step_index);
+                    }
+                }
             }
             // The cluster has refused a request of the move. The next step starts the gateway again.
             Err(GatewayError::Session { .. }) => {}
@@ -266,18 +289,26 @@ impl Simulation {
     }
 
     /// Restarts the standby with the new key, after it has had the time to take over under the old one.
-    fn finish_key_change(&mut self) {
-        let Some(KeyChange { host_index, .. }) = self.key_change else {
+    fn advance_key_change(&mut self) {
+        let Some(change) = &mut self.key_change else {
             return;
         };
-        let active_hosts = self.list_active_hosts();
-        if active_hosts.contains(&host_index) && self.step_index.is_multiple_of(400) {
+        let due_step = change.switch_step.take_if(|step| self.step_index >= *step);
+        let change = *change;
+        if due_step.is_some() {
+            let (revokes_old_key, restart_step) = (self.world.random.r#gen(), self.draw_end_step());
+            return self.switch_key(change, revokes_old_key, restart_step);
+        }
+
+        let mut active_hosts = self.list_active_hosts();
+        active_hosts.retain(|&index| self.world.hosts[index].config.client == change.new_client);
+        if let Some(active_index) = active_hosts.first()
+            && change.switch_step.is_none()
+            && self.step_index.is_multiple_of(400)
+        {
             self.key_change = None;
-            let client = self.world.hosts[host_index].config.client;
-            for index in TRADING_HOSTS {
-                self.world.hosts[index].config.client = client;
-            }
-            self.kill_gateway(1 - host_index, self.step_index);
+            self.world.hosts[1 - active_index].config.client = change.new_client;
+            self.kill_gateway(1 - active_index, self.step_index);
         }
     }
 }

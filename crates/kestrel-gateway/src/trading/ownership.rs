@@ -1,0 +1,189 @@
+//! Which key of a firm serves a pair of CompIDs.
+//!
+//! The lease selects one gateway of a key. Between keys, each session that can trade claims its pair as a session name
+//! of the book. The claim outlives the gateway's process, and tells each later holder that there was an earlier one.
+
+use std::time::Duration;
+
+use kestrel_book::{ExtendedOperation, NameClaim, OperationResult, SessionName};
+use kestrel_client::{ClientId, SessionId};
+use kestrel_protocol::codec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::SessionConfig;
+use crate::store::SessionStore;
+
+/// A drop copy enters no order, so it needs no name.
+pub fn compute_session_name(gateway_comp_id: &str, config: &SessionConfig) -> Option<SessionName> {
+    let comp_ids = codec::encode(&(gateway_comp_id, &config.comp_id));
+    (!config.drop_copy).then(|| SessionName(xxh3_64(&comp_ids)))
+}
+
+/// Returns the claim if `result` grants it to `client`.
+fn find_granted_claim(result: &OperationResult, client: ClientId) -> Option<&NameClaim> {
+    match result {
+        OperationResult::NameClaim(claim) if claim.client == client => Some(claim),
+        _ => None,
+    }
+}
+
+fn log_denial(session: SessionId, result: &OperationResult) {
+    match result {
+        OperationResult::NameClaim(claim) => {
+            tracing::error!(%session, owner_client = %claim.client, owner_session = %claim.session, "the gateway of owner_client owns the session's CompIDs, so its logons are refused; replace the key in that gateway, remove the session there, or revoke owner_client");
+        }
+        _ => {
+            tracing::error!(%session, ?result, "cannot claim the session's CompIDs, so its logons are refused")
+        }
+    }
+}
+
+/// The name of one session during a term.
+#[derive(Default)]
+pub struct Ownership {
+    /// `None` for a drop copy, and for a session that the configuration no longer has.
+    pub configured_name: Option<SessionName>,
+    /// The session's name in the book, if this term has set it and has no request in flight.
+    stored_name: Option<Option<SessionName>>,
+    is_in_flight: bool,
+    /// The name of the latest claim, if that was denied.
+    denied_name: Option<SessionName>,
+}
+
+impl Ownership {
+    /// Returns whether the session must not be served yet.
+    pub fn lacks_name(&self) -> bool {
+        self.configured_name.is_some() && self.stored_name != Some(self.configured_name)
+    }
+
+    pub fn is_denied(&self) -> bool {
+        self.lacks_name() && self.denied_name == self.configured_name
+    }
+
+    /// Returns the operation that claims `configured_name`, or that releases the name if `may_release`.
+    pub fn take_due_operation(
+        &mut self,
+        term: u64,
+        session: SessionId,
+        may_release: bool,
+    ) -> Option<ExtendedOperation> {
+        let name = self.configured_name;
+        if self.is_in_flight || self.stored_name == Some(name) || name.is_none() && !may_release {
+            return None;
+        }
+        self.is_in_flight = true;
+        self.stored_name = None;
+        Some(ExtendedOperation::SetSessionName {
+            term,
+            session,
+            name,
+        })
+    }
+
+    /// Handles the result of the operation with `name`. Returns whether the session must be recovered again.
+    pub fn handle_result(
+        &mut self,
+        name: Option<SessionName>,
+        result: &OperationResult,
+        client: ClientId,
+        store: &mut SessionStore,
+    ) -> bool {
+        self.is_in_flight = false;
+        let claim = find_granted_claim(result, client);
+        if name.is_some() && claim.is_none() {
+            if std::mem::replace(&mut self.denied_name, name) != name {
+                log_denial(store.id, result);
+            }
+            return false;
+        }
+        self.stored_name = Some(name);
+        self.denied_name = None;
+        claim.is_some_and(|claim| store.apply_claim(claim))
+    }
+}
+
+impl SessionStore {
+    /// Returns whether the name has had a holder whose orders the state does not know.
+    fn apply_claim(&mut self, claim: &NameClaim) -> bool {
+        let decisions = &mut self.counters.decisions;
+        let known_position = decisions.claim_position.replace(claim.position);
+        if known_position == Some(claim.position) {
+            return false;
+        }
+        decisions.revision += 1;
+
+        // A state that has moved to another key was the previous holder itself.
+        let has_unknown_holder = ![None, known_position].contains(&claim.previous_position);
+        if has_unknown_holder {
+            self.declare_state_lost();
+            self.declare_events_missed();
+        }
+        has_unknown_holder
+    }
+}
+
+/// Keeps an empty directory from the first lease of a key while other keys own all its sessions. The directory that has
+/// served them can then move to this key, and finds the lease free.
+#[derive(Default)]
+pub struct OwnershipProbe {
+    names: Vec<(SessionId, SessionName)>,
+    /// The count of the denied claims. They cycle through `names`.
+    denial_count: usize,
+    /// When the lease may be acquired. It is set by the first granted claim.
+    acquisition_time: Option<Duration>,
+}
+
+impl OwnershipProbe {
+    pub fn new(gateway_comp_id: &str, configs: &[SessionConfig]) -> Self {
+        let find_name = |config| compute_session_name(gateway_comp_id, config);
+        let names = configs
+            .iter()
+            .map(|config| Some((config.id, find_name(config)?)));
+        Self {
+            // A drop copy can always be served, so a gateway with one needs no probe.
+            names: names.collect::<Option<_>>().unwrap_or_default(),
+            ..Self::default()
+        }
+    }
+
+    pub fn is_every_name_denied(&self) -> bool {
+        self.denial_count >= self.names.len().max(1)
+    }
+
+    /// Returns the next claim, unless one has been granted or `names` is empty.
+    pub fn create_claim(&self) -> Option<ExtendedOperation> {
+        let (session, name) = self.get_next_name()?;
+        Some(ExtendedOperation::SetSessionName {
+            term: 0,
+            session,
+            name: Some(name),
+        })
+    }
+
+    fn get_next_name(&self) -> Option<(SessionId, SessionName)> {
+        let index = self.denial_count.checked_rem(self.names.len())?;
+        self.acquisition_time.is_none().then_some(self.names[index])
+    }
+
+    pub fn delays_acquisition(&self, now: Duration) -> bool {
+        self.acquisition_time.is_some_and(|time| now < time)
+    }
+
+    /// A name that has become free may have been released by a move to this key, which has precedence until `takeover_time`.
+    pub fn handle_result(
+        &mut self,
+        result: &OperationResult,
+        client: ClientId,
+        takeover_time: Duration,
+    ) {
+        if find_granted_claim(result, client).is_some() {
+            let delayed_time = self.is_every_name_denied().then_some(takeover_time);
+            self.acquisition_time = Some(delayed_time.unwrap_or_default());
+        } else if let Some((session, _)) = self.get_next_name() {
+            if !self.is_every_name_denied() {
+                log_denial(session, result);
+            }
+            self.denial_count += 1;
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! One pair of CompIDs in the configurations of two keys of a firm, or under two session ids.
+
+use kestrel_book::Side;
+use kestrel_client::{ClientId, SessionId};
+use kestrel_gateway::message::FixTime;
+
+use crate::failover::{NEW_CLIENT, TAKEOVER_DURATION, get_states};
+use crate::recovery::BUY;
+use crate::world::{ALPHA, BETA, CLIENT, World};
+
+/// Returns a world in which ALPHA's order `X` rests, and whose second host has another key and an empty directory.
+fn start_with_second_key() -> World {
+    let mut world = World::start();
+    world.send_message(&format!("D 11=X|{BUY}|38=1"));
+    world.expect_message("150=0");
+    world.hosts[1].config.client = NEW_CLIENT;
+    world
+}
+
+/// ALPHA logs on at `host_index`, and resends the order `name` with renewed times.
+#[track_caller]
+fn expect_unknown_outcome(world: &mut World, host_index: usize, name: &str) {
+    let entry_count = world.count_entries();
+    world.run_for(TAKEOVER_DURATION);
+    world.traders[ALPHA].inbox.clear();
+    assert!(world.try_log_on(ALPHA, host_index, true));
+    let time = FixTime(world.traders[ALPHA].now);
+    world.send_message(&format!("D 97=Y|11={name}|{BUY}|38=1|60={time}"));
+    world.send_message(&format!("H 11={name}|54=1")).settle();
+    assert_eq!(world.count_entries(), entry_count);
+
+    world.expect_message("35=B|148=Execution reports may be missing");
+    world.expect_message("35=j|372=D|380=0");
+    world.expect_message("35=j|372=H|380=0");
+}
+
+#[test]
+fn new_key_does_not_serve_the_sessions_of_a_running_stopped_or_killed_gateway() {
+    let endings: [fn(&mut World, usize); 3] = [|_, _| {}, World::stop_gateway, World::kill_gateway];
+    for end_gateway in endings {
+        let mut world = start_with_second_key();
+        end_gateway(&mut world, 0);
+        world.hosts[1].config.sessions[BETA].id = SessionId(77);
+        world.start_gateway(1).unwrap();
+        world.run_for(TAKEOVER_DURATION);
+        assert!(!world.try_log_on(ALPHA, 1, true));
+        assert!(!world.try_log_on(BETA, 1, true));
+        assert_eq!(get_states(&world)[1], "sessions_in_use");
+    }
+}
+
+#[test]
+fn new_key_serves_only_the_pairs_of_comp_ids_that_are_free() {
+    let mut world = start_with_second_key();
+    let shared_session = world.hosts[0].config.sessions[ALPHA].clone();
+    let config = world.add_host(NEW_CLIENT, "GAMMA");
+    config.sessions.insert(0, shared_session);
+    world.start_gateway(2).unwrap();
+    assert!(world.try_log_on(2, 2, false));
+    assert!(!world.try_log_on(ALPHA, 2, true));
+
+    let added_session = world.hosts[0].config.sessions[BETA].clone();
+    world.hosts[2].config.sessions[1].comp_id = added_session.comp_id;
+    world.reload_sessions(2);
+    assert!(!world.try_log_on(BETA, 2, true));
+
+    world.hosts[1].config.client = ClientId(2);
+    world.hosts[1].config.comp_id = "OTHER".into();
+    world.start_gateway(1).unwrap();
+    world.settle();
+    assert_eq!(get_states(&world), ["active", "active"]);
+}
+
+#[test]
+fn standby_that_gets_the_new_key_first_leaves_the_sessions_to_the_moved_directory() {
+    let mut world = start_with_second_key();
+    world.start_gateway(1).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    world.stop_gateway(0);
+    world.hosts[0].config.client = NEW_CLIENT;
+    world.start_gateway(0).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    assert_eq!(get_states(&world), ["active", "standby"]);
+    world.log_on(ALPHA, false);
+    world.expect_message("150=4|11=X|97=");
+    world.expect_silence();
+}
+
+#[test]
+fn empty_directory_after_a_revocation_enters_no_resend_of_the_old_key() {
+    let mut world = start_with_second_key();
+    world.kill_gateway(0);
+    world.start_gateway(1).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    world.get_cluster().revoke_client(CLIENT);
+    expect_unknown_outcome(&mut world, 1, "X");
+}
+
+#[test]
+fn loss_of_the_directory_at_any_step_of_a_claim_enters_no_resend_of_the_old_key() {
+    for step_count in 0..25 {
+        let mut world = start_with_second_key();
+        world.kill_gateway(0);
+        world.get_cluster().revoke_client(CLIENT);
+        world.start_gateway(1).unwrap();
+        for _ in 0..step_count {
+            world.advance_clock();
+            world.step_host(1).unwrap();
+        }
+        world.kill_gateway(1);
+        world.hosts[1].disk.wipe();
+        world.start_gateway(1).unwrap();
+        expect_unknown_outcome(&mut world, 1, "X");
+    }
+}
+
+#[test]
+fn removed_session_moves_to_another_key_and_back_once_its_orders_have_ended() {
+    let mut world = start_with_second_key();
+    world.hosts[1].config.sessions.remove(BETA);
+    let session = world.hosts[0].config.sessions.remove(ALPHA);
+    world.reload_sessions(0);
+    world.start_gateway(1).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    assert!(!world.try_log_on(ALPHA, 1, true));
+
+    world.enter_other_order(Side::Sell, 2, 10);
+    expect_unknown_outcome(&mut world, 1, "X");
+    world.send_message(&format!("D 11=Y|{BUY}|38=1"));
+    world.expect_message("150=0");
+
+    world.hosts[0].config.sessions.push(session);
+    world.reload_sessions(0);
+    assert!(!world.try_log_on(ALPHA, 0, true));
+    world.hosts[1].config.sessions.clear();
+    world.reload_sessions(1);
+    world.run_for(TAKEOVER_DURATION);
+    world.log_on(ALPHA, true);
+    world.traders[ALPHA].inbox.clear();
+    world.send_message(&format!("D 97=Y|11=Y|{BUY}|38=1"));
+    world.expect_message("35=j|379=Y|380=0");
+    assert_eq!(world.count_entries(), 2);
+}
+
+#[test]
+fn changed_session_id_enters_no_resend_of_the_previous_one() {
+    let mut world = start_with_second_key();
+    world.hosts[0].config.sessions[ALPHA].id = SessionId(77);
+    world.reload_sessions(0);
+    expect_unknown_outcome(&mut world, 0, "X");
+}
+
+/// Release 0.2.0 claimed no name, and a trader may have addressed its previous gateway by another TargetCompID.
+#[test]
+fn first_holder_of_a_name_enters_no_resend_from_before_its_first_logon() {
+    let mut world = World::new(0);
+    let original_time = FixTime(world.get_cluster().now.wall);
+    world.start_gateway(0).unwrap();
+    world.settle();
+    world
+        .send_message(&format!("D 11=retransmitted|{BUY}|38=1"))
+        .settle();
+    world.log_on(ALPHA, false);
+    world.expect_message("35=j|379=retransmitted|380=0");
+    for fields in [
+        format!("11=X|{BUY}|38=1|60={original_time}"),
+        format!("122={original_time}|11=X|{BUY}|38=1"),
+    ] {
+        world.send_message(&format!("D 97=Y|{fields}"));
+        world.expect_message("35=j|379=X|380=0");
+    }
+    assert_eq!(world.count_entries(), 0);
+}
