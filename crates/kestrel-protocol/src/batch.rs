@@ -42,9 +42,9 @@ pub enum BatchKind {
     ViewStart(View),
     /// Requests under the given rules. The first batch of a higher version switches the state to it (rule O9).
     Requests(RulesVersion),
-    /// The empty batch that announces a large step of time (rule F4). It keeps the timestamp and the rules of its
-    /// parent. Its certificate shows that a quorum has compared the announced time with their clocks.
-    ClockCheck(Timestamp),
+    /// One of the two empty batches that announce a large step of time (rule F4). It keeps the timestamp and the rules
+    /// of its parent. Its certificate shows that a quorum has compared `time` with their clocks.
+    ClockCheck { time: Timestamp, is_second: bool },
 }
 
 impl BatchKind {
@@ -55,7 +55,7 @@ impl BatchKind {
     pub fn get_rules_version(self) -> Option<RulesVersion> {
         match self {
             Self::InitialRequests => Some(RulesVersion::INITIAL),
-            Self::ViewStart(_) | Self::ClockCheck(_) => None,
+            Self::ViewStart(_) | Self::ClockCheck { .. } => None,
             Self::Requests(version) => Some(version),
         }
     }
@@ -68,16 +68,6 @@ pub struct BatchContent {
     pub timestamp: Timestamp,
     pub kind: BatchKind,
     pub envelopes: Vec<Envelope>,
-}
-
-impl BatchContent {
-    /// Returns the time that a replica compares with its clock before it votes for the batch.
-    pub fn get_checked_time(&self) -> Timestamp {
-        match self.kind {
-            BatchKind::ClockCheck(announced_time) => announced_time,
-            _ => self.timestamp,
-        }
-    }
 }
 
 /// A batch with its digests, which are computed on construction and on decoding.

@@ -135,7 +135,10 @@ fn backup_with_a_wrong_clock_votes_for_a_clock_check_but_not_for_its_step() {
 
     let timestamp = world.replay_history()[0].timestamp;
     let mut clock_check = create_next_batch(&world, timestamp);
-    clock_check.kind = BatchKind::ClockCheck(wrong_time);
+    clock_check.kind = BatchKind::ClockCheck {
+        time: wrong_time,
+        is_second: false,
+    };
     let mut step = create_next_batch(&world, wrong_time);
     let check_point = inject_proposal(&mut world, &[backup], clock_check);
     step.parent = check_point;
@@ -165,23 +168,50 @@ fn wrong_clocks_do_not_move_batch_time_across_a_power_loss() {
     }
 }
 
-/// Four clocks are wrong at some time, which is one fewer than a quorum.
+fn list_nodes(world: &World, distances: &[usize]) -> Vec<usize> {
+    let get_node = |distance: &usize| get_backup(world, *distance);
+    distances.iter().map(get_node).collect()
+}
+
+/// Up to seven clocks are wrong at some time, but never a quorum at once.
 #[test]
 fn successive_groups_of_wrong_clocks_do_not_move_batch_time() {
-    for duration_ms in [3, 20, 50, 100, 150, 600] {
-        for second_distances in [&[0, 2, 3][..], &[0, 1, 2, 3]] {
+    let schedules: [&[&[usize]]; 5] = [
+        &[&[0, 1, 2], &[0, 2, 3]],
+        &[&[0, 1, 2], &[0, 1, 2, 3]],
+        &[&[0, 1, 2], &[0, 3, 4]],
+        &[&[0, 1, 2], &[0, 3, 4], &[0, 5, 6]],
+        &[&[0, 1, 2], &[0, 3, 4], &[0, 1, 2], &[0, 3, 4]],
+    ];
+    for duration_ms in [100, 3, 20, 50, 150, 600] {
+        for schedule in schedules {
             let mut world = start_with_day_order(duration_ms);
-            let groups = [&[0, 1, 2], second_distances].map(|distances| {
-                Vec::from_iter(
-                    distances
-                        .iter()
-                        .map(|distance| get_backup(&world, *distance)),
-                )
-            });
+            let groups = Vec::from_iter(schedule.iter().map(|group| list_nodes(&world, group)));
             for nodes in &groups {
                 step_clocks(&mut world, nodes, DAY_US, duration_ms);
             }
             assert_step_had_no_effect(&mut world, &format!("{groups:?} for {duration_ms} ms"));
+        }
+    }
+}
+
+/// Backups 3 and 4 are paused while the first group is wrong, so they first read the clock check with wrong clocks.
+#[test]
+fn delayed_group_of_wrong_clocks_does_not_move_batch_time() {
+    for offset_us in [DAY_US, -DAY_US] {
+        for seed in 0..8 {
+            let mut world = start_with_day_order(seed);
+            let groups = [[0, 1, 2], [0, 3, 4]].map(|group| list_nodes(&world, &group));
+            for &node in &groups[1][1..] {
+                world.pause_node(node);
+            }
+            step_clocks(&mut world, &groups[0], offset_us, 20);
+            for &node in &groups[1][1..] {
+                world.set_clock_offset(node, offset_us);
+                world.resume_node(node).unwrap();
+            }
+            step_clocks(&mut world, &groups[1], offset_us, 100);
+            assert_step_had_no_effect(&mut world, &format!("offset {offset_us} us, seed {seed}"));
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::timestamps::CheckedTime;
 use crate::batch_tree::{BatchTree, PathError};
 use crate::effect::{Effect, LedgerTask};
 use crate::executor::ExecutionTask;
@@ -44,8 +45,8 @@ pub(in crate::node) struct Chain {
     final_point: HistoryPoint,
     /// `None` while the executor installs a checkpoint.
     final_timestamp: Option<Timestamp>,
-    /// `get_checked_time` of the last final batch, or its timestamp if only a checkpoint is known.
-    final_checked_time: Timestamp,
+    /// That of the last final batch, or its timestamp if only a checkpoint is known.
+    final_checked_time: CheckedTime,
     /// Consecutive batches that are not final, or whose result has not arrived.
     issued: VecDeque<IssuedBatch>,
     speculative_bytes: usize,
@@ -68,7 +69,7 @@ impl Chain {
             tree,
             final_point,
             final_timestamp: Some(final_timestamp),
-            final_checked_time: final_timestamp,
+            final_checked_time: CheckedTime::from_timestamp(final_timestamp),
             issued: VecDeque::new(),
             speculative_bytes: 0,
             outstanding_sizes: VecDeque::new(),
@@ -127,10 +128,12 @@ impl Chain {
             .expect("a node that installs a checkpoint is congested")
     }
 
-    /// Returns `get_checked_time` of the last batch of `point`, which is the final history or in the tree.
-    pub(super) fn get_checked_time(&self, point: &HistoryPoint) -> Timestamp {
+    /// Returns the checked time of the last batch of `point`, which is the final history or in the tree.
+    pub(super) fn get_checked_time(&self, point: &HistoryPoint) -> CheckedTime {
         let batch = self.tree.get_batch(point);
-        batch.map_or(self.final_checked_time, |batch| batch.get_checked_time())
+        batch.map_or(self.final_checked_time, |batch| {
+            CheckedTime::from_batch(batch)
+        })
     }
 
     fn find_index(&self, sequence: Sequence) -> Option<usize> {
@@ -271,7 +274,7 @@ impl Chain {
 
         self.final_point = statement.point;
         self.final_timestamp = Some(self.issued[index].batch.timestamp);
-        self.final_checked_time = self.issued[index].batch.get_checked_time();
+        self.final_checked_time = CheckedTime::from_batch(&self.issued[index].batch);
         self.speculative_bytes -= batches.iter().map(|batch| batch.get_size()).sum::<usize>();
         self.tree.drop_through(statement.point.sequence);
 
@@ -337,6 +340,6 @@ impl Chain {
 
     pub(super) fn finish_install(&mut self, timestamp: Timestamp) {
         self.final_timestamp = Some(timestamp);
-        self.final_checked_time = timestamp;
+        self.final_checked_time = CheckedTime::from_timestamp(timestamp);
     }
 }

@@ -88,6 +88,8 @@ struct ViewState {
     position: WritePosition,
     /// Set once the primary has contradicted itself or this replica's chain (rule O7).
     is_halted: bool,
+    /// Rule F4: this replica's clock has contradicted a clock check.
+    has_refused_clock_check: bool,
     /// The sequence of the certificate with which this process became active in the view.
     activation_sequence: Sequence,
     suspicion: Option<Suspicion>,

@@ -64,7 +64,7 @@ impl Consensus {
             return false;
         }
         let rule = self.create_timestamp_rule(&self.get_tip(), outbox);
-        rule.parent.0.saturating_sub(rule.certified.0) > UNCERTIFIED_TIME_MAX_US
+        rule.parent.0.saturating_sub(rule.certified.time.0) > UNCERTIFIED_TIME_MAX_US
             || rule.needs_clock_check(rule.choose_timestamp())
     }
 
@@ -108,7 +108,8 @@ impl Consensus {
         let (timestamp, kind) = match rule.choose_timestamp() {
             time if rule.needs_clock_check(time) => {
                 assert!(submissions.is_empty(), "a clock check holds no envelope");
-                (rule.parent, BatchKind::ClockCheck(time))
+                let is_second = rule.is_near_certificate(time);
+                (rule.parent, BatchKind::ClockCheck { time, is_second })
             }
             time => (time, BatchKind::PROPOSED),
         };

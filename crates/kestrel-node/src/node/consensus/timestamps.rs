@@ -13,20 +13,48 @@
 //! The overlap lets replicas whose clocks differ by up to half of `skew` agree at each boundary.
 //!
 //! A start history can hold a batch that only `f + 1` replicas have voted for (rule V3), so their clocks alone must not
-//! move time far. A timestamp therefore stays near the time of the voter's certificate, and a longer step needs a
-//! certified [`kestrel_protocol::batch::BatchKind::ClockCheck`] first.
+//! move time far. A timestamp therefore stays near the time of the voter's certificate, and a longer step needs two
+//! certified clock checks in a row. One would not do, because its votes can come from clocks that are wrong at
+//! different times. A replica that has refused a check votes for no other in the view.
 
+use kestrel_protocol::batch::{BatchContent, BatchKind};
 use kestrel_protocol::ids::Timestamp;
 
 /// The lower bound of the step that needs no clock check. It exceeds the interval between an idle cluster's batches.
 const UNCHECKED_STEP_MIN_US: u64 = 2_000_000;
+
+/// The time that a batch's voters have compared with their clocks.
+#[derive(Clone, Copy)]
+pub(super) struct CheckedTime {
+    pub time: Timestamp,
+    needs_second_check: bool,
+}
+
+impl CheckedTime {
+    pub fn from_timestamp(time: Timestamp) -> Self {
+        Self {
+            time,
+            needs_second_check: false,
+        }
+    }
+
+    pub fn from_batch(batch: &BatchContent) -> Self {
+        match batch.kind {
+            BatchKind::ClockCheck { time, is_second } => Self {
+                time,
+                needs_second_check: !is_second,
+            },
+            _ => Self::from_timestamp(batch.timestamp),
+        }
+    }
+}
 
 /// The readings from which a batch's timestamp is chosen or checked.
 #[derive(Clone, Copy)]
 pub(super) struct TimestampRule {
     pub parent: Timestamp,
     /// The checked time of the replica's highest certified batch. It is 0 until the first batch with a time is certified.
-    pub certified: Timestamp,
+    pub certified: CheckedTime,
     pub clock: Timestamp,
     pub skew_max_us: u64,
 }
@@ -44,11 +72,16 @@ impl TimestampRule {
         }
     }
 
-    /// Returns whether `timestamp` is too far from `certified` for any batch. Twice `skew_max_us` covers the round trip
-    /// of a clock check on every network on which a proposal arrives in time.
-    pub fn needs_clock_check(&self, timestamp: Timestamp) -> bool {
+    /// Twice `skew_max_us` covers the round trip of a clock check on every network on which a proposal arrives in time.
+    pub fn is_near_certificate(&self, time: Timestamp) -> bool {
         let step_max_us = UNCHECKED_STEP_MIN_US.max(self.skew_max_us.saturating_mul(2));
-        self.certified != Timestamp(0) && timestamp.0.abs_diff(self.certified.0) > step_max_us
+        let certified = self.certified.time;
+        certified == Timestamp(0) || time.0.abs_diff(certified.0) <= step_max_us
+    }
+
+    /// Returns whether no batch may have `timestamp` before a further clock check is certified.
+    pub fn needs_clock_check(&self, timestamp: Timestamp) -> bool {
+        self.certified.needs_second_check || !self.is_near_certificate(timestamp)
     }
 
     /// Returns whether a backup may vote for a batch with `timestamp`. A refused batch can still be adopted with a
@@ -77,7 +110,7 @@ mod tests {
     fn create_rule(parent: u64, clock: u64) -> TimestampRule {
         TimestampRule {
             parent: Timestamp(parent),
-            certified: Timestamp(parent),
+            certified: CheckedTime::from_timestamp(Timestamp(parent)),
             clock: Timestamp(clock),
             skew_max_us: SKEW_US,
         }

@@ -118,19 +118,24 @@ impl Consensus {
         }
     }
 
-    fn check_proposal(&self, batch: &Batch, outbox: &mut Outbox) -> Verdict {
+    fn check_proposal(&mut self, batch: &Batch, outbox: &mut Outbox) -> Verdict {
         let rule = self.create_timestamp_rule(&batch.parent, outbox);
-        let is_clock_check = matches!(batch.kind, BatchKind::ClockCheck(_))
-            && batch.envelopes.is_empty()
-            && batch.timestamp == rule.parent;
-        if batch.kind != BatchKind::PROPOSED && !is_clock_check {
-            return Verdict::Invalid;
-        }
-
-        if !is_clock_check && rule.needs_clock_check(batch.timestamp) {
-            return Verdict::Undecided;
-        }
-        if !rule.is_acceptable(batch.get_checked_time(), batch.envelopes.is_empty()) {
+        let is_empty = batch.envelopes.is_empty();
+        let is_time_valid = match batch.kind {
+            BatchKind::PROPOSED => {
+                !rule.needs_clock_check(batch.timestamp)
+                    && rule.is_acceptable(batch.timestamp, is_empty)
+            }
+            BatchKind::ClockCheck { time, is_second }
+                if is_empty && batch.timestamp == rule.parent =>
+            {
+                self.current.has_refused_clock_check |= !rule.is_acceptable(time, true);
+                !self.current.has_refused_clock_check
+                    && (!is_second || rule.is_near_certificate(time))
+            }
+            _ => return Verdict::Invalid,
+        };
+        if !is_time_valid {
             return Verdict::Undecided;
         }
         self.authenticate_envelopes(batch, outbox)
