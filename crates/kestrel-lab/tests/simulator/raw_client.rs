@@ -59,7 +59,11 @@ pub fn send_envelope(world: &mut World, client: ClientId, node: usize, body: Vec
 
 /// Sends `submission` to `node`, over the link of client 1.
 pub fn send_submission(world: &mut World, node: usize, submission: Submission) {
-    world.inject_packet(Packet {
+    world.inject_packet(create_submission_packet(world, node, submission));
+}
+
+pub fn create_submission_packet(world: &World, node: usize, submission: Submission) -> Packet {
+    Packet {
         source: Endpoint::Client(1),
         target: Endpoint::Node(node),
         payload: Payload::ToReplica(ToReplica::Submit {
@@ -67,5 +71,5 @@ pub fn send_submission(world: &mut World, node: usize, submission: Submission) {
             hints: Default::default(),
             submission,
         }),
-    });
+    }
 }

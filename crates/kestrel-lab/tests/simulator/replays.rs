@@ -15,9 +15,11 @@ use kestrel_protocol::batch::{BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 use kestrel_protocol::envelope::{ENVELOPE_BYTES_MAX, Envelope};
-use kestrel_protocol::ids::{SessionId, Timestamp, View};
+use kestrel_protocol::ids::{ClientId, SessionId, Timestamp, View};
 use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_protocol::nonce::NonceGenerator;
 
+use crate::raw_client::*;
 use crate::support::*;
 
 const LOG_QUOTA: usize = 128 << 10;
@@ -191,6 +193,56 @@ fn primary_that_exhausts_its_victims_quota_with_replays_is_replaced() {
     });
 }
 
+/// Returns `count` envelopes of 30 KB with consecutive nonces, from a second process that has client 0's key.
+fn create_process_packets(world: &World, count: usize) -> Vec<Packet> {
+    let mut nonces = NonceGenerator::default();
+    let create_packet = |_| {
+        let nonce = nonces.generate_nonce(world.get_view(), u64::MAX);
+        let submission = create_submission(world, ClientId(0), nonce, create_filler());
+        create_submission_packet(world, world.get_primary(), submission)
+    };
+    (0..count).map(create_packet).collect()
+}
+
+#[test]
+fn primary_that_answers_forwards_with_envelopes_of_another_process_is_replaced() {
+    run_with_censorship_and_delay(8 << 20, |world, delay| {
+        let packets = create_process_packets(world, 400);
+        world.run_for(to_duration(20))?;
+        check_replacement(world, &packets, delay, (0, ENVELOPE_BYTES_MAX))
+    });
+}
+
+/// The process has sent 2 MiB before the censored envelope. The primary orders 60 KB of them per 50 ms.
+#[test]
+fn primary_that_orders_a_long_backlog_slowly_is_replaced() {
+    run_with_quota(8 << 20, |world| {
+        let mut packets = create_process_packets(world, 70);
+        let censored = packets.pop().unwrap();
+        world.run_for(to_duration(20))?;
+        let mut primary = ScriptedPrimary::replace_primary(world);
+        for &backup in &primary.backups {
+            let target = Endpoint::Node(backup);
+            world.inject_packet(Packet {
+                target,
+                ..censored.clone()
+            });
+        }
+
+        let deadline = world.get_time() + REPLACEMENT_TIME_MAX;
+        let mut backlog = packets.iter();
+        world.run_for(to_duration(6))?;
+        while world.get_view() == primary.view {
+            let envelopes = take_replays(&mut backlog, ENVELOPE_BYTES_MAX);
+            primary.propose_batch(world, world.get_wall_time(), envelopes);
+            world.run_for(to_duration(50))?;
+            assert!(world.get_time() < deadline, "{:?}", list_suspicions(world));
+        }
+        assert!(world.get_count(Counter::Suspected(Suspicion::Censorship)) > 0);
+        Ok(())
+    });
+}
+
 /// The primary censors one request, and collects the envelopes that the client sends behind it.
 #[test]
 fn primary_that_answers_forwards_with_withheld_envelopes_is_replaced() {
@@ -213,8 +265,7 @@ fn primary_that_answers_forwards_with_withheld_envelopes_is_replaced() {
             world.submit_operation(0, operation.to_vec());
         }
 
-        // Before the censorship timeout starts, the forwards must use up about 512 KiB of withheld envelopes.
-        let deadline = world.get_time() + to_duration(500) + REPLACEMENT_TIME_MAX;
+        let deadline = world.get_time() + REPLACEMENT_TIME_MAX;
         while world.get_view() == primary.view {
             assert!(world.get_time() < deadline, "{:?}", list_suspicions(world));
             let mut envelopes = Vec::new();

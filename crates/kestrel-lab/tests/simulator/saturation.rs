@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_lab::simulator::{CheckResult, Configuration, Counter, Endpoint, World};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::nonce::NonceGenerator;
 
 use crate::raw_client::*;
 use crate::support::*;
@@ -57,5 +58,40 @@ fn new_member_joins_a_saturated_cluster() -> CheckResult {
             "{counter:?}"
         );
     }
+    Ok(())
+}
+
+/// The window lets 60 KB through per sync of 20 ms, so a correct primary needs seconds for the queued 6 MiB.
+#[test]
+fn backlog_of_several_seconds_does_not_make_a_correct_primary_suspect() -> CheckResult {
+    let mut configuration = Configuration {
+        limits: Limits::default(),
+        client_count: 3,
+        ..Configuration::new(4)
+    };
+    configuration.limits.batch_bytes_max = 64 << 10;
+    configuration.limits.speculation_window = 2;
+    configuration.sync_delay = to_duration(20);
+    configuration.timing.lateness_limit *= 40;
+    let world = &mut World::start(configuration)?;
+    let (view, suspicions) = (world.get_view(), list_suspicions(world));
+    for client in 0..3 {
+        world.exempt_client(client);
+        let mut nonces = NonceGenerator::default();
+        for index in 0..68 {
+            let nonce = nonces.generate_nonce(view, 0);
+            let submission =
+                create_submission(world, ClientId(client as u32), nonce, create_filler());
+            send_submission(world, world.get_primary(), submission.clone());
+            if (client, index) == (1, 67) {
+                for backup in list_backups(world) {
+                    send_submission(world, backup, submission.clone());
+                }
+            }
+        }
+    }
+    world.run_for(to_duration(1200))?;
+    assert!(world.get_count(Counter::ForwardedEnvelope) >= 2 * 3);
+    assert_eq!(list_suspicions(world), suspicions);
     Ok(())
 }

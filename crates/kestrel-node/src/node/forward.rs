@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::ordered::OrderedEnvelope;
 use super::pacing::BATCH_BYTES_TARGET;
-use super::queue::{CLIENT_BYTES_MAX, PROMOTED_BYTES};
+use super::queue::PROMOTED_BYTES;
 use crate::admission::AdmittedSubmission;
 use kestrel_protocol::envelope::ENVELOPE_BYTES_MAX;
 use kestrel_protocol::nonce::is_successor;
@@ -13,8 +13,6 @@ use kestrel_protocol::nonce::is_successor;
 const OVERTAKING_COUNT_MIN: u32 = 2;
 /// An ordinary stall is shorter than this many lateness limits.
 const STALL_LIMIT_FACTOR: u32 = 8;
-/// This many forwards of one envelope promote all that a correct primary can have queued before it.
-const BACKLOG_ANSWER_COUNT_MAX: usize = CLIENT_BYTES_MAX / PROMOTED_BYTES + 1;
 
 /// Why the time since the previous poll may not be the primary's fault.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,10 +35,19 @@ pub(super) enum Lateness {
     Stall,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Phase {
+    /// The envelope, or `PROMOTED_BYTES` of its process's earlier envelopes, answer the forward.
+    Initial,
+    /// Earlier envelopes have answered it.
+    Deferred,
+    /// It has been forwarded a second time, and nothing else answers that.
+    Overdue,
+}
+
 pub(super) struct ForwardedEnvelope {
     pub admitted: AdmittedSubmission,
-    /// How many earlier forwards of this envelope its client's backlog has answered.
-    pub backlog_answer_count: usize,
+    pub phase: Phase,
     pub sent_at: Duration,
     pub is_repeated: bool,
     /// Set once it has been entered as evidence.
@@ -61,10 +68,10 @@ pub(super) struct ForwardedEnvelope {
 }
 
 impl ForwardedEnvelope {
-    pub fn new(admitted: AdmittedSubmission, backlog_answer_count: usize, now: Duration) -> Self {
+    pub fn new(admitted: AdmittedSubmission, now: Duration) -> Self {
         Self {
             admitted,
-            backlog_answer_count,
+            phase: Phase::Initial,
             sent_at: now,
             is_repeated: false,
             lateness: None,
@@ -77,6 +84,17 @@ impl ForwardedEnvelope {
             later_bytes: 0,
             overtaking_count: 0,
         }
+    }
+
+    /// Continues the wait for the envelope itself.
+    pub fn defer_answer(&mut self) {
+        (self.phase, self.is_answered) = (Phase::Deferred, false);
+    }
+
+    /// Restarts the wait for the second forward.
+    pub fn mark_overdue(&mut self, now: Duration) {
+        *self = Self::new(self.admitted.clone(), now);
+        self.phase = Phase::Overdue;
     }
 
     pub fn add_wait(&mut self, duration: Duration, exclusion_reason: Option<ExclusionReason>) {
@@ -111,8 +129,8 @@ impl ForwardedEnvelope {
             }
             let is_forwarded = envelope.get_digest() == forwarded.get_digest();
             let is_backlog = !is_replay
-                && self.backlog_answer_count < BACKLOG_ANSWER_COUNT_MAX
-                && !is_successor(envelope.get_header().nonce, forwarded.get_header().nonce);
+                && self.phase == Phase::Initial
+                && is_successor(forwarded.get_header().nonce, envelope.get_header().nonce);
             if is_forwarded || is_backlog {
                 self.client_bytes += envelope.get_size();
                 self.is_answered |= is_forwarded || self.client_bytes >= PROMOTED_BYTES;

@@ -92,6 +92,7 @@ impl Node {
                 sender,
                 submission: *submission,
                 checked_sequence,
+                deferral_timeout: 2 * self.timing.progress_timeout,
             })?,
 
             PeerMessage::InvalidMacs(envelope_counts) => {

@@ -13,8 +13,10 @@ use super::quota::LogQuotas;
 use super::watch::{FORWARD_BURST, FORWARD_BYTES_PER_SECOND, FORWARD_COST_MIN};
 use crate::admission::{AdmittedSubmission, LogAccount};
 use crate::effect::Event;
+use foldhash::HashMap;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, View};
@@ -40,6 +42,8 @@ pub(super) struct Proposer {
     flood_limit: FloodLimit,
     /// Indexed by replica id.
     forward_budgets: Vec<TokenBucket>,
+    /// When backlog first answered a forward of each envelope. The budgets allow about 32 entries per second and backup.
+    deferral_times: HashMap<Digest, Duration>,
 }
 
 impl Proposer {
@@ -50,6 +54,7 @@ impl Proposer {
             quotas: LogQuotas::new(cluster),
             mac_reports: MacReports::default(),
             flood_limit: FloodLimit::default(),
+            deferral_times: HashMap::default(),
             forward_budgets: vec![TokenBucket::default(); cluster.get_replica_count()],
         }
     }
@@ -167,6 +172,7 @@ impl Proposer {
             sender,
             mut submission,
             checked_sequence,
+            deferral_timeout,
         } = forward;
         let client = submission.envelope.get_client();
         let digest = submission.envelope.get_digest();
@@ -183,7 +189,20 @@ impl Proposer {
         {
             return Err(Rejection::RateLimited);
         }
-        let promoted_bytes = self.queue.promote(sender, &submission.envelope, ordered);
+        let is_overdue = (self.deferral_times.get(&digest))
+            .is_some_and(|deferred_at| now >= *deferred_at + deferral_timeout);
+        let promoted_bytes = self
+            .queue
+            .promote(sender, &submission.envelope, is_overdue, ordered);
+        match promoted_bytes {
+            // The first forward has paid for this one.
+            Some(1..) if is_overdue => {
+                self.deferral_times.remove(&digest);
+                return Ok(());
+            }
+            Some(PROMOTED_BYTES..) => _ = self.deferral_times.entry(digest).or_insert(now),
+            _ => {}
+        }
         // A correct backup charges itself at least this once it sees the answer, and so is never refused.
         let byte_count = promoted_bytes
             .unwrap_or(submission.envelope.get_size())
@@ -279,4 +298,6 @@ pub(super) struct Forward {
     pub sender: ReplicaId,
     pub submission: Submission,
     pub checked_sequence: Sequence,
+    /// For how long after its first forward backlog may answer for the envelope.
+    pub deferral_timeout: Duration,
 }

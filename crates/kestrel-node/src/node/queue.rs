@@ -233,13 +233,14 @@ impl FairQueue {
         self.promoted.push_back((sender, submission));
     }
 
-    /// Moves the client's queue ahead up to `forwarded`, but stops after [`PROMOTED_BYTES`]. It moves only what the
-    /// backups count as an answer, and drops the replays in between. Returns the size of what it has moved, or `None`
-    /// if `forwarded` is not queued.
+    /// Moves the envelopes of `forwarded`'s process ahead up to it, but stops after [`PROMOTED_BYTES`] unless it
+    /// `is_overdue`. It moves only what the backups count as an answer, and drops the replays in between. Returns the
+    /// size of what it has moved, or `None` if `forwarded` is not queued.
     pub fn promote(
         &mut self,
         sender: ReplicaId,
         forwarded: &Envelope,
+        is_overdue: bool,
         ordered: &OrderedEnvelopes,
     ) -> Option<usize> {
         self.distribute_arrivals();
@@ -262,30 +263,50 @@ impl FairQueue {
             .filter(|(_, submission)| submission.get_client() == client)
             .map(|(_, submission)| get_nonce(submission))
             .collect();
-        let (mut promoted_bytes, mut removed_bytes) = (0, 0);
-        for forwarded_index in (0..=last_index).rev() {
-            // A full `ReplayFilter` takes a nonce for a replay once one of its successors has been ordered.
-            let nonce = get_nonce(&queue.submissions[0]);
-            let is_reordered = is_successor(nonce, forwarded.get_header().nonce)
-                || (promoted_nonces.range(nonce..).next())
-                    .is_some_and(|next| is_successor(*next, nonce));
-            let index = if is_reordered { forwarded_index } else { 0 };
-            let submission = queue
+        let is_predecessor = |admitted: &AdmittedSubmission| {
+            is_successor(forwarded.get_header().nonce, get_nonce(admitted))
+        };
+        // An overdue envelope overtakes predecessors that are paused, or that would delay the sender's other forwards.
+        let mut is_reordered = is_overdue && {
+            let predecessors = queue
                 .submissions
-                .remove(index)
-                .expect("forwarded is queued");
+                .range(..last_index)
+                .filter(|it| is_predecessor(it));
+            let byte_count: usize = predecessors.map(AdmittedSubmission::get_size).sum();
+            queue.paused_until.is_some()
+                || self.promoted_bytes[sender.to_index()] + byte_count
+                    > SENDER_PROMOTED_BYTES_MAX / 2
+        };
+
+        let (mut promoted_bytes, mut removed_bytes) = (0, 0);
+        let mut skipped = Vec::new();
+        for index in 0..=last_index {
+            let submission = queue.submissions.pop_front().expect("forwarded is queued");
+            let nonce = get_nonce(&submission);
+            // A full `ReplayFilter` takes a nonce for a replay once one of its successors has been ordered.
+            is_reordered |= is_predecessor(&submission)
+                && (promoted_nonces.range(nonce..).next())
+                    .is_some_and(|next| is_successor(*next, nonce));
+            if index < last_index && (is_reordered || !is_predecessor(&submission)) {
+                skipped.push(submission);
+                continue;
+            }
+
             removed_bytes += submission.get_size();
             self.firms[submission.account.firm.to_index()].queued_bytes -= submission.get_size();
-            if index == forwarded_index
+            if index == last_index
                 || (!ordered.is_replay(&submission.submission.envelope)
-                    && promoted_nonces.insert(get_nonce(&submission)))
+                    && promoted_nonces.insert(nonce))
             {
                 promoted_bytes += submission.get_size();
                 self.promoted.push_back((sender, submission));
             }
-            if index == forwarded_index || promoted_bytes >= PROMOTED_BYTES {
+            if promoted_bytes >= PROMOTED_BYTES && !is_overdue {
                 break;
             }
+        }
+        for submission in skipped.into_iter().rev() {
+            queue.submissions.push_front(submission);
         }
         queue.queued_bytes -= removed_bytes;
         if queue.paused_until.is_some() {

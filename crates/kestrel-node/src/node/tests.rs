@@ -381,7 +381,7 @@ fn is_forward_answered(
         ),
     });
     let envelopes = OrderedEnvelopes::default().insert_batch(&batch);
-    let mut watch = ForwardedEnvelope::new(forwarded.clone(), 0, Duration::ZERO);
+    let mut watch = ForwardedEnvelope::new(forwarded.clone(), Duration::ZERO);
     watch.note_batch(&envelopes, batch.get_size(), Duration::MAX, 0);
     watch.is_answered
 }
@@ -414,6 +414,7 @@ fn promotion_answers_a_forward_whatever_nonces_the_client_has_queued() {
         queue.promote(
             ReplicaId(1),
             &forwarded.submission.envelope,
+            false,
             &OrderedEnvelopes::default(),
         );
         let batch = queue.take_batch(BATCH_BYTES_TARGET);
@@ -422,6 +423,28 @@ fn promotion_answers_a_forward_whatever_nonces_the_client_has_queued() {
             "{first_nonce} + {step}"
         );
         assert_eq!(queue.get_queued_bytes(), 0);
+    }
+}
+
+#[test]
+fn overdue_envelope_overtakes_only_other_processes_and_a_long_backlog() {
+    for (predecessor_count, expected_index) in [(20, 20), (200, 0)] {
+        let mut queue = FairQueue::new(&create_cluster("first"));
+        for nonce in 0..=predecessor_count {
+            queue.push(create_submission(0, (1 << 30) + nonce, 1 << 10));
+            queue.push(create_submission(0, nonce, 8 << 10));
+        }
+        let forwarded = create_submission(0, predecessor_count, 8 << 10).submission;
+        queue.promote(
+            ReplicaId(1),
+            &forwarded.envelope,
+            true,
+            &OrderedEnvelopes::default(),
+        );
+
+        let nonces = list_nonces(&queue.take_batch(4 << 20), 0);
+        assert_eq!(nonces[expected_index], predecessor_count);
+        assert_eq!(nonces.len() as u64, 2 * (predecessor_count + 1));
     }
 }
 
@@ -435,7 +458,7 @@ fn promotion_answers_a_forward_behind_decreasing_nonces_after_many_gaps() {
     }
     queue.push(forwarded.clone());
     let envelope = &forwarded.submission.envelope;
-    queue.promote(ReplicaId(1), envelope, &OrderedEnvelopes::default());
+    queue.promote(ReplicaId(1), envelope, false, &OrderedEnvelopes::default());
 
     let mut ordered = Vec::from_iter((0..128).map(|index| create_submission(0, 2 * index, 128)));
     ordered.extend(queue.take_batch(BATCH_BYTES_TARGET));
@@ -453,7 +476,7 @@ fn repeated_nonces_do_not_overtake_the_answer_to_a_forward() {
     (0..512).for_each(|index| queue.push(create_submission(0, index % 4, 1 << 10)));
     queue.push(forwarded.clone());
     let envelope = &forwarded.submission.envelope;
-    queue.promote(ReplicaId(1), envelope, &OrderedEnvelopes::default());
+    queue.promote(ReplicaId(1), envelope, false, &OrderedEnvelopes::default());
 
     let ordered = (0..5).flat_map(|_| queue.take_batch(BATCH_BYTES_TARGET));
     assert!(is_forward_answered(&forwarded, ordered.collect()));
@@ -464,7 +487,7 @@ fn primary_that_keeps_a_backup_lagging_cannot_hide_censorship() {
     let timeout = Duration::from_millis(400);
     for exclusion_reason in [ExclusionReason::FullWindow, ExclusionReason::BehindQuorum] {
         let submission = create_submission(0, 0, 1 << 10);
-        let mut watch = ForwardedEnvelope::new(submission, 0, Duration::ZERO);
+        let mut watch = ForwardedEnvelope::new(submission, Duration::ZERO);
         watch.add_wait(timeout, Some(exclusion_reason));
         assert!(watch.find_lateness(timeout / 50).is_none());
         assert!(watch.is_censored(timeout, Some(ExclusionReason::FullWindow)));

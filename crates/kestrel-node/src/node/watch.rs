@@ -2,8 +2,9 @@
 //!
 //! A client sends some envelopes to the backups too. A backup forwards one that it does not see ordered, and times
 //! the primary from then on, so that a client that withholds an envelope cannot make a correct primary look slow.
-//! However loaded it is, a correct primary then puts that envelope, or `PROMOTED_BYTES` of its client's earlier ones,
-//! ahead of its queue. Replays do not count (rule F7). The backup forwards the envelope again until it is ordered.
+//! However loaded it is, a correct primary then puts that envelope, or `PROMOTED_BYTES` of its process's earlier ones,
+//! ahead of its queue. Replays do not count (rule F7). If the envelope is still missing after 1.25
+//! censorship timeouts, the backup forwards it again, and the primary must order it within half of one.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 
 use super::Rejection;
 use super::evidence::{DelayEvidence, StallEvidence};
-use super::forward::{ExclusionReason, ForwardedEnvelope, Lateness};
+use super::forward::{ExclusionReason, ForwardedEnvelope, Lateness, Phase};
 use super::ordered::{OrderedEnvelope, OrderedEnvelopes};
 use super::outbox::{Outbox, Target};
 use super::queue::{PROMOTED_BYTES, SENDER_PROMOTED_BYTES_MAX};
@@ -34,7 +35,7 @@ pub(super) const FORWARD_BURST: Duration = Duration::from_millis(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A longer interval between two polls shows a stall of this replica, and counts as only this much.
 const OBSERVED_INTERVAL_MAX: Duration = Duration::from_millis(3);
-/// Forwards that may be unanswered at once.
+/// Forwards that may be in [`Phase::Initial`] at once.
 const FORWARDED_COUNT_MAX: usize = 4;
 /// Watches that may wait for their turn, per firm and per client. A client with delay evidence is exempt from the first.
 const FIRM_WATCH_COUNT_MAX: usize = 32;
@@ -56,7 +57,6 @@ pub(super) struct WatchConditions<'a> {
 struct Waiting {
     admitted: AdmittedSubmission,
     received_at: Duration,
-    backlog_answer_count: usize,
 }
 
 pub(super) struct Watcher {
@@ -65,6 +65,7 @@ pub(super) struct Watcher {
     /// Indexed by firm, oldest first. The firms take turns.
     waiting: Vec<VecDeque<Waiting>>,
     next_firm_index: usize,
+    /// Each has been charged its size, so `budget` bounds those that have left [`Phase::Initial`].
     forwarded: Vec<ForwardedEnvelope>,
     evidence: BTreeMap<ClientId, DelayEvidence>,
     stalls: StallEvidence,
@@ -133,7 +134,6 @@ impl Watcher {
         waiting.push_back(Waiting {
             admitted,
             received_at: now,
-            backlog_answer_count: 0,
         });
         self.poll_at = Some(
             self.poll_at
@@ -198,7 +198,11 @@ impl Watcher {
                     conditions.exclusion_reason,
                 );
             }
-            self.poll_forwarded(watch, conditions, &mut suspicion, outbox)
+            if watch.phase == Phase::Initial {
+                self.poll_forwarded(watch, conditions, &mut suspicion, outbox)
+            } else {
+                self.poll_deferred(watch, conditions, &mut suspicion, outbox)
+            }
         });
         self.forwarded = forwarded;
         self.forward_due_envelopes(conditions, outbox);
@@ -212,7 +216,8 @@ impl Watcher {
     fn forward_due_envelopes(&mut self, conditions: &WatchConditions<'_>, outbox: &mut Outbox) {
         let now = outbox.now.monotonic;
         for _ in 0..self.waiting.len() {
-            if self.forwarded.len() >= FORWARDED_COUNT_MAX
+            let is_initial = |watch: &&ForwardedEnvelope| watch.phase == Phase::Initial;
+            if self.forwarded.iter().filter(is_initial).count() >= FORWARDED_COUNT_MAX
                 || self.budget.get_debt(now) >= FORWARD_BURST
             {
                 return;
@@ -229,11 +234,7 @@ impl Watcher {
                 .range(..due_count)
                 .position(has_evidence)
                 .or((due_count > 0).then_some(0));
-            let Some(Waiting {
-                admitted,
-                backlog_answer_count,
-                ..
-            }) = index.and_then(|index| waiting.remove(index))
+            let Some(Waiting { admitted, .. }) = index.and_then(|index| waiting.remove(index))
             else {
                 continue;
             };
@@ -245,22 +246,23 @@ impl Watcher {
                 continue;
             }
 
+            self.charge_forward(&admitted, now);
             self.send_forward(&admitted.submission, conditions, outbox);
-            self.forwarded
-                .push(ForwardedEnvelope::new(admitted, backlog_answer_count, now));
+            self.forwarded.push(ForwardedEnvelope::new(admitted, now));
         }
     }
 
+    fn charge_forward(&mut self, admitted: &AdmittedSubmission, now: Duration) {
+        let cost = compute_byte_cost(admitted.get_size(), FORWARD_BYTES_PER_SECOND);
+        self.budget.charge(now, cost.max(FORWARD_COST_MIN));
+    }
+
     fn send_forward(
-        &mut self,
+        &self,
         submission: &Submission,
         conditions: &WatchConditions<'_>,
         outbox: &mut Outbox,
     ) {
-        let cost = compute_byte_cost(submission.envelope.get_size(), FORWARD_BYTES_PER_SECOND);
-        self.budget
-            .charge(outbox.now.monotonic, cost.max(FORWARD_COST_MIN));
-
         let forward = PeerMessage::Forward {
             submission: Box::new(submission.clone()),
             checked_sequence: conditions.checked_sequence,
@@ -310,14 +312,8 @@ impl Watcher {
             {
                 evidence.note_answer(watch.lateness.is_some(), now);
             }
-            if !watch.is_ordered {
-                self.waiting[watch.admitted.account.firm.to_index()].push_back(Waiting {
-                    admitted: watch.admitted.clone(),
-                    received_at: now,
-                    backlog_answer_count: watch.backlog_answer_count + 1,
-                });
-            }
-            return false;
+            watch.defer_answer();
+            return !watch.is_ordered;
         }
 
         if watch.is_censored(conditions.censorship_timeout, conditions.exclusion_reason) {
@@ -330,8 +326,38 @@ impl Watcher {
         if now - watch.sent_at >= conditions.censorship_timeout / 2
             && !std::mem::replace(&mut watch.is_repeated, true)
         {
+            self.charge_forward(&watch.admitted, now);
             self.send_forward(&watch.admitted.submission, conditions, outbox);
         }
+        true
+    }
+
+    /// Returns whether the watch of an envelope that backlog has answered goes on.
+    fn poll_deferred(
+        &self,
+        watch: &mut ForwardedEnvelope,
+        conditions: &WatchConditions<'_>,
+        suspicion: &mut Option<Suspicion>,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let timeout = match watch.phase {
+            Phase::Overdue => conditions.censorship_timeout / 2,
+            _ => conditions.censorship_timeout * 5 / 4,
+        };
+        if watch.is_ordered || !watch.is_censored(timeout, conditions.exclusion_reason) {
+            return !watch.is_ordered;
+        }
+        if !self.verify_submission(&mut watch.admitted.submission, conditions.view) {
+            return false;
+        }
+        if watch.phase == Phase::Overdue {
+            *suspicion = Some(Suspicion::Censorship);
+            return false;
+        }
+
+        // The charge for the backlog covers this forward.
+        watch.mark_overdue(outbox.now.monotonic);
+        self.send_forward(&watch.admitted.submission, conditions, outbox);
         true
     }
 
