@@ -9,15 +9,21 @@ use std::time::{Duration, Instant};
 
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{SecretKey, Signer};
+use kestrel_protocol::identity::Identity as ReplicaIdentity;
 use kestrel_protocol::ids::ReplicaId;
+use kestrel_stream::StreamService;
 use kestrel_transport::{
     ConfigurationFollower, ConfigurationSource, DialEvent, Dialer, Identity, Listener, Target,
 };
 use mio::{Events, Poll, Registry, Token};
 
+use crate::clients::ClientQueues;
 use crate::error::ServerError;
 use crate::event_backfill::{BackfillServer, start_backfill};
-use crate::shared::Shared;
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::peers::PeerLinks;
+use crate::shutdown::Shutdown;
 
 /// The dialer of peer `N` uses token `N + 1`.
 const LISTENER_TOKEN: Token = Token(1024);
@@ -27,6 +33,18 @@ const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 struct DialedPeer {
     id: ReplicaId,
     dialer: Dialer,
+}
+
+/// What the connector thread is given.
+pub struct ConnectorContext {
+    /// Receives each peer whose link has closed.
+    pub mailbox: Arc<Mailbox<ReplicaId>>,
+    pub peers: Arc<PeerLinks>,
+    pub clients: Arc<ClientQueues>,
+    pub streams: StreamService,
+    pub identity: ReplicaIdentity,
+    pub metrics: Arc<Metrics>,
+    pub shutdown: Arc<Shutdown>,
 }
 
 pub struct Connector {
@@ -50,11 +68,11 @@ fn create_identity(cluster: &Cluster, key: &Arc<SecretKey>) -> Identity {
     }
 }
 
-fn create_target(shared: &Shared, peer: ReplicaId, key: &Arc<SecretKey>) -> Target {
-    let peer_key = shared.identity.cluster.get_replica_key(peer);
+fn create_target(context: &ConnectorContext, peer: ReplicaId, key: &Arc<SecretKey>) -> Target {
+    let peer_key = context.identity.cluster.get_replica_key(peer);
     Target::Peer {
         key: peer_key.expect("the peer id is in range"),
-        local_id: shared.identity.id,
+        local_id: context.identity.id,
         local_key: Arc::clone(key),
     }
 }
@@ -65,27 +83,22 @@ impl Connector {
         address: SocketAddr,
         source: ConfigurationSource,
         key: Arc<SecretKey>,
-        shared: &Arc<Shared>,
+        context: &ConnectorContext,
     ) -> Result<Self, ServerError> {
-        let cluster = &shared.identity.cluster;
-        // The follower's thread can outlast the replica, and must not keep its data directory open.
-        let weak_shared = Arc::downgrade(shared);
-        let follower = ConfigurationFollower::new(source, move || {
-            if let Some(shared) = weak_shared.upgrade() {
-                shared.connector.wake();
-            }
-        });
+        let cluster = &context.identity.cluster;
+        let mailbox = Arc::clone(&context.mailbox);
+        let follower = ConfigurationFollower::new(source, move || mailbox.wake());
 
         let create_peer = |peer: ReplicaId| {
             let dialer = Dialer::new(
                 follower.get_source().replicas[peer.to_index()].clone(),
-                create_target(shared, peer, &key),
+                create_target(context, peer, &key),
                 cluster.id,
                 Token(peer.to_index() + 1),
             );
             DialedPeer { id: peer, dialer }
         };
-        let peers = (0..shared.identity.id.0)
+        let peers = (0..context.identity.id.0)
             .map(ReplicaId)
             .map(create_peer)
             .collect();
@@ -109,19 +122,21 @@ impl Connector {
         })
     }
 
-    pub fn run(mut self, shared: &Shared) -> Result<(), ServerError> {
+    pub fn run(mut self, context: &ConnectorContext) -> Result<(), ServerError> {
         self.follower.get_source().store_chain();
         start_backfill(
-            shared.streams.clone(),
-            &shared.identity,
+            context.streams.clone(),
+            &context.identity,
             &self.key,
             &self.follower.get_source().replicas,
         )?;
-        let mut backfill_server =
-            BackfillServer::new(shared.streams.clone(), Arc::clone(&shared.identity.cluster));
+        let mut backfill_server = BackfillServer::new(
+            context.streams.clone(),
+            Arc::clone(&context.identity.cluster),
+        );
         let mut events = Events::with_capacity(EVENTS_PER_TURN_MAX);
 
-        while !shared.is_stopping() {
+        while !context.shutdown.is_requested() {
             let peer_deadlines = self
                 .peers
                 .iter()
@@ -129,27 +144,27 @@ impl Connector {
             let deadline = peer_deadlines
                 .chain(self.listener.get_deadline())
                 .fold(self.quorum_check_time, Instant::min);
-            shared
-                .connector
+            context
+                .mailbox
                 .wait(&mut self.poll, &mut events, Some(deadline))?;
 
             let now = Instant::now();
-            let configuration_number = shared.identity.cluster.get_configuration_number();
-            self.follow_configurations(shared, now)?;
-            self.accept_links(shared, &events, now);
+            let configuration_number = context.identity.cluster.get_configuration_number();
+            self.follow_configurations(context, now)?;
+            self.accept_links(context, &events, now);
             for link in self.listener.take_backfill_links() {
                 if let Err(error) = backfill_server.add_link(link, configuration_number) {
                     tracing::warn!(%error, "cannot serve a backfill link");
                 }
             }
 
-            for peer in shared.connector.take_all() {
+            for peer in context.mailbox.take_all() {
                 if let Some(peer) = self.peers.get_mut(peer.to_index()) {
                     peer.dialer.disconnect(now);
                 }
             }
             for peer in &mut self.peers {
-                peer.poll(shared, self.poll.registry(), now)?;
+                peer.poll(context, self.poll.registry(), now)?;
             }
         }
         Ok(())
@@ -157,13 +172,17 @@ impl Connector {
 
     /// Locks out the keys that a new configuration has evicted. Without links to a quorum this replica may have missed
     /// configurations, which its peers otherwise send it, so it fetches them.
-    fn follow_configurations(&mut self, shared: &Shared, now: Instant) -> Result<(), ServerError> {
-        let cluster = &shared.identity.cluster;
+    fn follow_configurations(
+        &mut self,
+        context: &ConnectorContext,
+        now: Instant,
+    ) -> Result<(), ServerError> {
+        let cluster = &context.identity.cluster;
         if now >= self.quorum_check_time {
             self.quorum_check_time = now + QUORUM_CHECK_INTERVAL;
-            let peers = shared.identity.iter_peers();
+            let peers = context.identity.iter_peers();
             let link_count = peers
-                .filter(|peer| shared.peers.is_connected(*peer))
+                .filter(|peer| context.peers.is_connected(*peer))
                 .count();
             if link_count + 1 < cluster.get_quorum_size() {
                 self.follower.request_update(&[], now);
@@ -175,26 +194,26 @@ impl Connector {
         };
         self.listener
             .set_identity(create_identity(cluster, &self.key));
-        for peer in shared.identity.iter_peers() {
+        for peer in context.identity.iter_peers() {
             if cluster.is_replaced_after(peer, previous_number) {
-                shared.peers.evict_peer(peer);
+                context.peers.evict_peer(peer);
                 if let Some(dialed) = self.peers.get_mut(peer.to_index()) {
                     dialed
                         .dialer
-                        .set_target(create_target(shared, peer, &self.key));
+                        .set_target(create_target(context, peer, &self.key));
                 }
             }
         }
         self.follower.get_source().store_chain();
 
-        if cluster.get_replica_key(shared.identity.id) == Some(self.key.get_public_key()) {
+        if cluster.get_replica_key(context.identity.id) == Some(self.key.get_public_key()) {
             Ok(())
         } else {
             Err(ServerError::Evicted(cluster.get_configuration_number()))
         }
     }
 
-    fn accept_links(&mut self, shared: &Shared, events: &Events, now: Instant) {
+    fn accept_links(&mut self, context: &ConnectorContext, events: &Events, now: Instant) {
         let registry = self.poll.registry();
         let mut links = Vec::new();
         for event in events {
@@ -205,17 +224,17 @@ impl Connector {
             }
         }
         self.listener.expire(registry, now);
-        shared
+        context
             .metrics
             .record_refused_connections(self.listener.get_refusal_count());
 
         for link in links {
             match link.get_peer() {
-                Some(peer) if peer > shared.identity.id => shared.peers.send_link(peer, link),
+                Some(peer) if peer > context.identity.id => context.peers.send_link(peer, link),
                 Some(peer) => {
                     tracing::debug!(%peer, "closed a link from a peer that must not dial")
                 }
-                None => shared.clients.send_link(link),
+                None => context.clients.send_link(link),
             }
         }
     }
@@ -224,7 +243,7 @@ impl Connector {
 impl DialedPeer {
     fn poll(
         &mut self,
-        shared: &Shared,
+        context: &ConnectorContext,
         registry: &Registry,
         now: Instant,
     ) -> Result<(), ServerError> {
@@ -234,7 +253,7 @@ impl DialedPeer {
                 .take_link()
                 .expect("the dialer has just connected");
             link.deregister(registry)?;
-            shared.peers.send_link(self.id, link);
+            context.peers.send_link(self.id, link);
         }
         Ok(())
     }

@@ -1,33 +1,38 @@
 //! The executor thread: runs the speculative engine.
 
+use std::sync::Arc;
 use std::time::Instant;
 
-use kestrel_node::executor::Executor;
+use kestrel_node::executor::{ExecutionTask, Executor};
 use kestrel_protocol::state_machine::StateMachine;
 
-use crate::node_runner::ClientWrites;
-use crate::shared::Shared;
+use crate::metrics::Metrics;
+use crate::node_runner::{ClientWrites, NodeRunner};
+use crate::work_queue::WorkQueue;
 
-pub fn run<S: StateMachine>(shared: &Shared, mut executor: Executor<S>) {
-    while let Some(task) = shared.executor.wait_for_item(None) {
-        let started_at = Instant::now();
-        let Some(result) = executor.run_task(task) else {
-            continue;
-        };
-        let duration = started_at.elapsed();
-        shared
-            .metrics
-            .execution_seconds
-            .observe(duration.as_secs_f64());
-        *shared.execution_time.lock() += duration;
+pub struct ExecutorThread {
+    pub tasks: Arc<WorkQueue<ExecutionTask>>,
+    pub node: Arc<NodeRunner>,
+    pub metrics: Arc<Metrics>,
+}
 
-        // Results pass through the inbox in either case, which keeps their order.
-        shared.node.defer_result(result);
-        if shared.executor.is_empty() {
-            shared.run_node(ClientWrites::Delegated, |_| ());
-        } else {
-            // Execution limits the rate, so this thread leaves the node's work to another.
-            shared.peers.mailbox.wake();
+impl ExecutorThread {
+    pub fn run<S: StateMachine>(self, mut executor: Executor<S>) {
+        while let Some(task) = self.tasks.wait_for_item(None) {
+            let started_at = Instant::now();
+            let Some(result) = executor.run_task(task) else {
+                continue;
+            };
+            self.metrics.record_execution(started_at.elapsed());
+
+            // Results pass through the inbox in either case, which keeps their order.
+            self.node.defer_result(result);
+            if self.tasks.is_empty() {
+                self.node.run_node(ClientWrites::Delegated, |_| ());
+            } else {
+                // Execution limits the rate, so this thread leaves the node's work to another.
+                self.node.delegate_run();
+            }
         }
     }
 }

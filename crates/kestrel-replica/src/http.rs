@@ -3,26 +3,36 @@
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 
-use kestrel_protocol::status::ReplicaState;
+use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
+use kestrel_stream::StreamService;
 use kestrel_transport::{Monitored, bind_socket, serve_monitoring};
+use parking_lot::Mutex;
 
 use crate::error::ServerError;
-use crate::shared::Shared;
+use crate::metrics::Metrics;
+use crate::shutdown::Shutdown;
 
 pub fn bind(address: SocketAddr) -> Result<TcpListener, ServerError> {
     bind_socket(address).map_err(|cause| ServerError::Listen { address, cause })
 }
 
-pub fn run(shared: Arc<Shared>, listener: TcpListener) -> Result<(), ServerError> {
-    Ok(serve_monitoring(listener, shared.clone(), move || {
-        shared.wait_for_stop();
-    })?)
+pub struct HttpThread {
+    pub metrics: Arc<Metrics>,
+    pub status: Arc<Mutex<ReplicaStatus>>,
+    pub streams: StreamService,
+    pub peer_count: usize,
 }
 
-impl Monitored for Shared {
+impl HttpThread {
+    pub fn run(self, listener: TcpListener, shutdown: Arc<Shutdown>) -> Result<(), ServerError> {
+        let wait_for_stop = move || shutdown.wait_for_request();
+        Ok(serve_monitoring(listener, Arc::new(self), wait_for_stop)?)
+    }
+}
+
+impl Monitored for HttpThread {
     fn encode_metrics(&self) -> String {
-        let peer_count = self.identity.cluster.get_replica_count() - 1;
-        self.metrics.expected_peers.set(peer_count as i64);
+        self.metrics.expected_peers.set(self.peer_count as i64);
         self.metrics
             .is_event_history_incomplete
             .set((!self.streams.is_backfilled()).into());

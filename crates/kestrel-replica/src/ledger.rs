@@ -1,5 +1,6 @@
 //! The ledger thread: applies final batches to the second engine.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,7 +11,9 @@ use kestrel_storage::Ledger;
 use kestrel_stream::EventRecorder;
 
 use crate::error::ServerError;
-use crate::shared::Shared;
+use crate::metrics::Metrics;
+use crate::sampler::EnvelopeSample;
+use crate::shutdown::Shutdown;
 use crate::work_queue::WorkQueue;
 
 /// Interval at which the thread checks whether the archive has capacity again.
@@ -30,39 +33,46 @@ impl LedgerQueue {
     }
 }
 
-/// Runs until the replica stops. Tasks that are still queued then are repeated by the next recovery.
-pub fn run<S: StateMachine>(
-    shared: &Shared,
-    mut ledger: Ledger<S>,
-    mut events: EventRecorder,
-) -> Result<(), ServerError> {
-    while let Some(task) = shared.ledger.tasks.wait_for_item(None) {
-        while ledger.is_congested() {
-            if shared.is_stopping() {
-                return Ok(());
+pub struct LedgerThread {
+    pub queue: Arc<LedgerQueue>,
+    pub sample: Arc<EnvelopeSample>,
+    pub metrics: Arc<Metrics>,
+    pub shutdown: Arc<Shutdown>,
+}
+
+impl LedgerThread {
+    /// Runs until the replica stops. Tasks that are still queued then are repeated by the next recovery.
+    pub fn run<S: StateMachine>(
+        self,
+        mut ledger: Ledger<S>,
+        mut events: EventRecorder,
+    ) -> Result<(), ServerError> {
+        while let Some(task) = self.queue.tasks.wait_for_item(None) {
+            while ledger.is_congested() {
+                if self.shutdown.is_requested() {
+                    return Ok(());
+                }
+                thread::sleep(CONGESTION_POLL_INTERVAL);
             }
-            thread::sleep(CONGESTION_POLL_INTERVAL);
-        }
 
-        let size = task.get_size();
-        let started_at = Instant::now();
-        match &task {
-            LedgerTask::Finalize(run) => shared.sample.offer_run(run),
-            LedgerTask::StoreEvidence(_) => _ = shared.metrics.equivocations.inc(),
-            _ => {}
-        }
-        events.set_backlog(!shared.ledger.tasks.is_empty());
-        ledger.start_task(task, &mut events)?;
-        shared
-            .metrics
-            .ledger_task_seconds
-            .observe(started_at.elapsed().as_secs_f64());
-        shared
-            .ledger
-            .finished_bytes
-            .fetch_add(size as u64, Ordering::Relaxed);
+            let size = task.get_size();
+            let started_at = Instant::now();
+            match &task {
+                LedgerTask::Finalize(run) => self.sample.offer_run(run),
+                LedgerTask::StoreEvidence(_) => _ = self.metrics.equivocations.inc(),
+                _ => {}
+            }
+            events.set_backlog(!self.queue.tasks.is_empty());
+            ledger.start_task(task, &mut events)?;
+            self.metrics
+                .ledger_task_seconds
+                .observe(started_at.elapsed().as_secs_f64());
+            self.queue
+                .finished_bytes
+                .fetch_add(size as u64, Ordering::Relaxed);
 
-        while shared.ledger.tasks.is_empty() && ledger.advance_snapshot() {}
+            while self.queue.tasks.is_empty() && ledger.advance_snapshot() {}
+        }
+        Ok(())
     }
-    Ok(())
 }

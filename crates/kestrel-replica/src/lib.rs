@@ -1,6 +1,7 @@
 //! The replica process: the threads, queues and sockets around the [`kestrel_node::node::Node`].
 //!
-//! The node has no thread of its own. A thread that has input for it runs it under a lock (`node_runner`).
+//! The node has no thread of its own. A thread that has input for it runs it under a lock (`node_runner`). Each thread
+//! is a struct whose fields are all that it can reach, and `threads` connects them.
 //!
 //! | Thread | Module | Job |
 //! |---|---|---|
@@ -30,17 +31,20 @@ mod log_writer;
 mod mailbox;
 mod metrics;
 mod node_runner;
+mod options;
 mod peers;
 mod placement;
 mod process;
 mod sampler;
 mod server;
-mod shared;
+mod shutdown;
+mod threads;
 mod work_queue;
 
 pub use error::ServerError;
 pub use events::log_event;
 pub use filter::{MachineFaults, MessageFilter, Traffic};
+pub use options::ServerOptions;
 pub use placement::{CpuLayout, Placement};
 pub use process::{run, run_with_options};
-pub use server::{Server, ServerOptions};
+pub use server::Server;

@@ -20,7 +20,9 @@ type Label<T = &'static str> = (&'static str, T);
 pub struct Metrics {
     registry: Registry,
     pub authentication_seconds: Histogram,
-    pub execution_seconds: Histogram,
+    execution_seconds: Histogram,
+    /// The sum of `execution_seconds`, which the histogram does not expose.
+    execution_time_ns: Counter,
     pub consensus_iteration_seconds: Histogram,
     sync_seconds: Histogram,
     pub reply_seconds: Histogram,
@@ -79,6 +81,7 @@ impl Metrics {
         Self {
             authentication_seconds: create_stage("authentication"),
             execution_seconds: create_stage("execution"),
+            execution_time_ns: Counter::default(),
             consensus_iteration_seconds: create_stage("consensus_iteration"),
             sync_seconds: create_stage("sync"),
             reply_seconds: create_stage("reply"),
@@ -191,6 +194,15 @@ impl Metrics {
                 self.envelopes.inc_by(batch.envelopes.len() as u64);
             }
         }
+    }
+
+    pub fn record_execution(&self, duration: Duration) {
+        self.execution_seconds.observe(duration.as_secs_f64());
+        self.execution_time_ns.inc_by(duration.as_nanos() as u64);
+    }
+
+    pub fn get_execution_time(&self) -> Duration {
+        Duration::from_nanos(self.execution_time_ns.get())
     }
 
     pub fn record_event(&self, event: &Event) {

@@ -6,25 +6,31 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use kestrel_node::admission::AdmittedSubmission;
 use kestrel_node::effect::{ClientMessages, Effect, Event};
-use kestrel_node::executor::ExecutionResult;
+use kestrel_node::executor::{ExecutionResult, ExecutionTask};
 use kestrel_node::node::Node;
 use kestrel_node::quorum_check::QuorumCheck;
-use kestrel_protocol::ids::ReplicaId;
+use kestrel_protocol::identity::Identity;
+use kestrel_protocol::ids::{Now, ReplicaId, Timestamp};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::record::Record;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::clients::ClientOutput;
+use crate::clients::{ClientOutput, ClientQueues};
 use crate::error::ServerError;
 use crate::events::log_event;
-use crate::filter::{MessageFilter, Traffic};
+use crate::filter::{MachineFaults, MessageFilter, Traffic};
+use crate::ledger::LedgerQueue;
 use crate::log_writer::LogWrite;
-use crate::shared::{Shared, read_clocks};
+use crate::mailbox::Mailbox;
+use crate::metrics::Metrics;
+use crate::peers::PeerLinks;
+use crate::shutdown::Shutdown;
 use crate::work_queue::WorkQueue;
 
 /// What is behind the node's lock.
@@ -66,14 +72,46 @@ pub enum ClientWrites {
     InlineIfIdle,
 }
 
+/// The queues into the other threads. The node bounds the work in `log`, `executor` and `ledger`.
+#[derive(Clone)]
+pub struct ThreadQueues {
+    pub log: Arc<WorkQueue<LogWrite>>,
+    pub executor: Arc<WorkQueue<ExecutionTask>>,
+    pub ledger: Arc<LedgerQueue>,
+    pub peers: Arc<PeerLinks>,
+    pub clients: Arc<ClientQueues>,
+    pub connector: Arc<Mailbox<ReplicaId>>,
+}
+
+/// What the [`NodeRunner`] is given.
+pub struct NodeContext {
+    pub queues: ThreadQueues,
+    pub identity: Identity,
+    pub machine_faults: Arc<MachineFaults>,
+    pub metrics: Arc<Metrics>,
+    pub shutdown: Arc<Shutdown>,
+    /// The origin of [`Now::monotonic`].
+    pub start_time: Instant,
+}
+
+/// Reads the wall clock, and the monotonic clock whose origin is `start_time`.
+pub fn read_clocks(start_time: Instant) -> Now {
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Now {
+        monotonic: start_time.elapsed(),
+        wall: Timestamp(wall.as_micros() as u64),
+    }
+}
+
 pub struct NodeRunner {
+    context: NodeContext,
     core: Mutex<Core>,
     inbox: Mutex<Inbox>,
 }
 
-/// A thread's access to the node, for one call of [`Shared::run_node`].
+/// A thread's access to the node, for one call of [`NodeRunner::run_node`].
 pub struct NodeAccess<'a> {
-    shared: &'a Shared,
+    runner: &'a NodeRunner,
     core: MutexGuard<'a, Core>,
     followup: Followup,
     /// This thread verifies them after it has released the lock.
@@ -83,7 +121,7 @@ pub struct NodeAccess<'a> {
 }
 
 impl NodeRunner {
-    pub fn new(node: Node, filter: Option<Box<dyn MessageFilter>>) -> Self {
+    pub fn new(node: Node, filter: Option<Box<dyn MessageFilter>>, context: NodeContext) -> Self {
         let core = Core {
             node,
             records: Vec::new(),
@@ -92,15 +130,19 @@ impl NodeRunner {
             timer_deadline: Duration::MAX,
         };
         Self {
+            context,
             core: Mutex::new(core),
             inbox: Mutex::default(),
         }
     }
 
-    /// Removes the records that the log thread has not been given, or has not taken from `writes`, in order.
-    pub fn take_unsynced_records(&self, writes: &WorkQueue<LogWrite>) -> Vec<Record> {
+    /// Removes the records that the log thread has not been given, or has not taken, in order.
+    pub fn take_unsynced_records(&self) -> Vec<Record> {
         let mut core = self.core.lock();
-        let mut records: Vec<_> = writes
+        let mut records: Vec<_> = self
+            .context
+            .queues
+            .log
             .take_all()
             .into_iter()
             .flat_map(|write| write.records)
@@ -113,16 +155,19 @@ impl NodeRunner {
     pub fn defer_result(&self, result: ExecutionResult) {
         self.inbox.lock().results.push(result);
     }
-}
 
-impl Shared {
+    /// Has the peers thread run the node.
+    pub fn delegate_run(&self) {
+        self.context.queues.peers.mailbox.wake();
+    }
+
     /// Gives the node the input that `provide_input` has, and carries out everything that follows from it.
     pub fn run_node(
         &self,
         client_writes: ClientWrites,
         provide_input: impl FnOnce(&mut NodeAccess<'_>),
     ) {
-        let mut access = NodeAccess::new(self, self.node.core.lock());
+        let mut access = NodeAccess::new(self, self.core.lock());
         access.refresh_inputs();
         let started_at = access.now;
         provide_input(&mut access);
@@ -132,7 +177,9 @@ impl Shared {
         access.route_effects();
         if access.followup.is_urgent() {
             let followup = mem::take(&mut access.followup);
-            MutexGuard::unlocked(&mut access.core, || followup.carry_out(self, client_writes));
+            MutexGuard::unlocked(&mut access.core, || {
+                followup.carry_out(&self.context, client_writes)
+            });
             access.refresh_inputs();
         }
 
@@ -140,8 +187,8 @@ impl Shared {
             if let Some(check) = access.quorum_checks.pop_front() {
                 let followup = mem::take(&mut access.followup);
                 let verdict = MutexGuard::unlocked(&mut access.core, || {
-                    followup.carry_out(self, client_writes);
-                    check.verify_signatures(&self.identity)
+                    followup.carry_out(&self.context, client_writes);
+                    check.verify_signatures(&self.context.identity)
                 });
                 access.core.node.handle_quorum_verdict(verdict);
             }
@@ -149,36 +196,32 @@ impl Shared {
         }
         let NodeAccess { core, followup, .. } = access;
         drop(core);
-        followup.carry_out(self, client_writes);
-        self.metrics
+        followup.carry_out(&self.context, client_writes);
+        self.context
+            .metrics
             .consensus_iteration_seconds
-            .observe((self.start_time.elapsed() - started_at).as_secs_f64());
+            .observe((self.context.start_time.elapsed() - started_at).as_secs_f64());
     }
 
     /// Passes verified envelopes to the node, and has it run if that could close a batch. A caller that `has_backlog`, or
     /// that would wait for the lock, leaves that to the peers thread.
     pub fn submit_envelopes(&self, submissions: Vec<AdmittedSubmission>, has_backlog: bool) {
         let byte_count: usize = submissions.iter().map(AdmittedSubmission::get_size).sum();
-        let mut inbox = self.node.inbox.lock();
+        let mut inbox = self.inbox.lock();
         inbox.submissions.extend(submissions);
         inbox.free_bytes = inbox.free_bytes.saturating_sub(byte_count);
         let can_wait = inbox.free_bytes > 0;
         drop(inbox);
         if can_wait {
             // Queueing them now takes that work out of the time between the close of their batch and its proposal.
-            if let Some(core) = self
-                .node
-                .core
-                .try_lock()
-                .filter(|core| core.filter.is_none())
-            {
+            if let Some(core) = self.core.try_lock().filter(|core| core.filter.is_none()) {
                 NodeAccess::new(self, core).refresh_inputs();
             }
             return;
         }
 
-        if has_backlog || self.node.core.is_locked() {
-            self.peers.mailbox.wake();
+        if has_backlog || self.core.is_locked() {
+            self.delegate_run();
         } else {
             self.run_node(ClientWrites::Delegated, |_| ());
         }
@@ -193,35 +236,42 @@ impl Followup {
             || self.has_client_output
     }
 
-    fn carry_out(self, shared: &Shared, client_writes: ClientWrites) {
+    fn carry_out(self, context: &NodeContext, client_writes: ClientWrites) {
         if self.has_log_write {
-            shared.log.notify();
+            context.queues.log.notify();
         }
         // The primary needs this replica's notice to close the next batch. The other peers can wait for the replies.
-        let is_idle = || client_writes == ClientWrites::InlineIfIdle && shared.log.is_empty();
+        let is_idle =
+            || client_writes == ClientWrites::InlineIfIdle && context.queues.log.is_empty();
         if self.has_client_output && !self.has_proposals && is_idle() {
-            shared.peers.flush_primary(shared);
-            shared.clients.send_output(is_idle, shared.start_time);
+            context.queues.peers.flush_primary();
+            context
+                .queues
+                .clients
+                .send_output(is_idle, context.start_time);
         }
         if self.has_peer_messages {
-            shared.peers.flush_all(shared);
+            context.queues.peers.flush_all();
         }
         if self.has_execution_tasks {
-            shared.executor.notify();
+            context.queues.executor.notify();
         }
         if self.has_client_output {
-            shared.clients.send_output(is_idle, shared.start_time);
+            context
+                .queues
+                .clients
+                .send_output(is_idle, context.start_time);
         }
         if self.has_ledger_tasks {
-            shared.ledger.tasks.notify();
+            context.queues.ledger.tasks.notify();
         }
     }
 }
 
 impl<'a> NodeAccess<'a> {
-    fn new(shared: &'a Shared, core: MutexGuard<'a, Core>) -> Self {
+    fn new(runner: &'a NodeRunner, core: MutexGuard<'a, Core>) -> Self {
         Self {
-            shared,
+            runner,
             core,
             followup: Followup::default(),
             quorum_checks: VecDeque::new(),
@@ -247,19 +297,20 @@ impl<'a> NodeAccess<'a> {
             .core
             .node
             .handle_peer_message(peer, message, received_at);
-        self.shared.metrics.record_result("peer", result);
+        self.runner.context.metrics.record_result("peer", result);
     }
 
     /// Sets the node's time, and empties the inbox.
     fn refresh_inputs(&mut self) {
-        let mut inbox = self.shared.node.inbox.lock();
+        let mut inbox = self.runner.inbox.lock();
         let submissions = mem::take(&mut inbox.submissions);
         let results = mem::take(&mut inbox.results);
         drop(inbox);
 
-        let mut now = read_clocks(self.shared.start_time);
+        let mut now = read_clocks(self.runner.context.start_time);
         let clock_offset_us = self
-            .shared
+            .runner
+            .context
             .machine_faults
             .clock_offset_us
             .load(Ordering::Relaxed);
@@ -268,7 +319,7 @@ impl<'a> NodeAccess<'a> {
         self.core.node.set_time(now);
         self.core
             .node
-            .handle_ledger_progress(self.shared.ledger.get_finished_bytes());
+            .handle_ledger_progress(self.runner.context.queues.ledger.get_finished_bytes());
         for result in results {
             self.core.node.handle_executed(result);
         }
@@ -289,17 +340,19 @@ impl<'a> NodeAccess<'a> {
         let filter_deadline = self
             .core
             .filter_deadline
-            .map(|deadline| deadline.saturating_duration_since(self.shared.start_time));
+            .map(|deadline| deadline.saturating_duration_since(self.runner.context.start_time));
         let deadline = self
             .core
             .node
             .get_next_deadline()
             .min(filter_deadline.unwrap_or(Duration::MAX));
         if mem::replace(&mut self.core.timer_deadline, deadline) != deadline {
-            self.shared
+            self.runner
+                .context
+                .queues
                 .peers
                 .timer
-                .set_deadline(self.shared.start_time + deadline);
+                .set_deadline(self.runner.context.start_time + deadline);
         }
 
         let node = &self.core.node;
@@ -308,7 +361,7 @@ impl<'a> NodeAccess<'a> {
         } else {
             0
         };
-        let mut inbox = self.shared.node.inbox.lock();
+        let mut inbox = self.runner.inbox.lock();
         let was_waiting = mem::replace(&mut inbox.free_bytes, free_bytes) > 0;
         inbox.submissions.is_empty() || free_bytes > 0 || !was_waiting
     }
@@ -324,19 +377,19 @@ impl<'a> NodeAccess<'a> {
     }
 
     fn route_effect(&mut self, effect: Effect) {
-        let shared = self.shared;
+        let context = &self.runner.context;
         match effect {
             Effect::AppendRecord(record) => self.core.records.push(record),
             Effect::SyncLog(request) => {
-                shared.log.push(LogWrite {
+                context.queues.log.push(LogWrite {
                     records: mem::take(&mut self.core.records),
                     request,
                 });
                 self.followup.has_log_write = true;
             }
             Effect::SendToPeers { recipient, message } => {
-                let peers = shared.identity.iter_peers();
-                for peer in peers.filter(|peer| recipient.includes(shared.identity.id, *peer)) {
+                let peers = context.identity.iter_peers();
+                for peer in peers.filter(|peer| recipient.includes(context.identity.id, *peer)) {
                     self.filter_traffic(Traffic::ToPeer(peer, message.clone()));
                 }
             }
@@ -350,24 +403,29 @@ impl<'a> NodeAccess<'a> {
             }
             Effect::AnnounceView(view) => self.queue_client_output(ClientOutput::View(view)),
             Effect::Execute(task) => {
-                shared.executor.push(task);
+                context.queues.executor.push(task);
                 self.followup.has_execution_tasks = true;
             }
             Effect::VerifyQuorum(check) => self.quorum_checks.push_back(check),
             Effect::SubmitLedgerTask(task) => {
-                shared.ledger.tasks.push(task);
+                context.queues.ledger.tasks.push(task);
                 self.followup.has_ledger_tasks = true;
             }
             Effect::Report(event) => {
                 log_event(&event);
-                shared.metrics.record_event(&event);
+                context.metrics.record_event(&event);
                 match event {
-                    Event::Diverged(sequence) => shared.stop(Err(ServerError::Diverged(sequence))),
-                    Event::Evicted(number) => shared.stop(Err(ServerError::Evicted(number))),
-                    Event::EnteredConfiguration(_) => shared.connector.wake(),
-                    Event::Started | Event::EnteredView(_) => {
-                        shared.peers.set_primary(self.core.node.get_primary())
-                    }
+                    Event::Diverged(sequence) => context
+                        .shutdown
+                        .stop_threads(Err(ServerError::Diverged(sequence))),
+                    Event::Evicted(number) => context
+                        .shutdown
+                        .stop_threads(Err(ServerError::Evicted(number))),
+                    Event::EnteredConfiguration(_) => context.queues.connector.wake(),
+                    Event::Started | Event::EnteredView(_) => context
+                        .queues
+                        .peers
+                        .set_primary(self.core.node.get_primary()),
                     _ => {}
                 }
             }
@@ -375,7 +433,7 @@ impl<'a> NodeAccess<'a> {
     }
 
     fn queue_client_output(&mut self, output: ClientOutput) {
-        self.shared.clients.queue_output(output);
+        self.runner.context.queues.clients.queue_output(output);
         self.followup.has_client_output = true;
     }
 
@@ -405,21 +463,21 @@ impl<'a> NodeAccess<'a> {
     }
 
     fn deliver_traffic(&mut self, traffic: Traffic) {
-        let shared = self.shared;
+        let context = &self.runner.context;
         match traffic {
             Traffic::FromPeer(peer, message) => {
                 let result =
                     self.core
                         .node
-                        .handle_peer_message(peer, message, shared.start_time.elapsed());
-                shared.metrics.record_result("peer", result);
+                        .handle_peer_message(peer, message, context.start_time.elapsed());
+                context.metrics.record_result("peer", result);
             }
-            Traffic::FromClient(submission) => shared
+            Traffic::FromClient(submission) => context
                 .metrics
                 .record_result("client", self.core.node.handle_submission(submission)),
             Traffic::ToPeer(peer, message) => {
                 self.followup.has_proposals |= matches!(message, PeerMessage::Proposal(_));
-                shared.peers.queue_message(peer, message, self.now);
+                context.queues.peers.queue_message(peer, message, self.now);
                 self.followup.has_peer_messages = true;
             }
             Traffic::ToClient(client, message) => {

@@ -14,8 +14,9 @@ use signal_hook::iterator::Signals;
 
 use crate::error::ServerError;
 use crate::joining;
+use crate::options::ServerOptions;
 use crate::placement::Placement;
-use crate::server::{Server, ServerOptions};
+use crate::server::Server;
 
 /// Runs replica `id` until SIGINT, SIGTERM or a failure. SIGHUP reloads the peers' addresses from `cluster.toml`.
 pub fn run<S: StateMachine>(
@@ -61,7 +62,7 @@ fn run_process<S: StateMachine>(
         cause,
     })?;
 
-    server.spawn("signals", &Placement::default(), move |_| {
+    server.spawn("signals", &Placement::default(), move || {
         for signal in signals.forever() {
             if signal != SIGHUP {
                 tracing::info!(signal, "stopping");
@@ -72,7 +73,7 @@ fn run_process<S: StateMachine>(
         Ok(())
     })?;
 
-    server.shared.wait_for_stop();
+    server.shutdown.wait_for_request();
     signal_handle.close();
     if let Err(error) = fs::remove_file(pid_path) {
         tracing::warn!(path = %pid_path.display(), %error, "cannot remove the pid file");

@@ -4,16 +4,20 @@
 //! signature is invalid, and which the audit cannot attribute to that client.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_protocol::batch::FinalRun;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::envelope::{Envelope, Submission};
 use kestrel_protocol::firm_keys::ConfigurationTracker;
 use kestrel_protocol::ids::{ClientId, Sequence};
 use parking_lot::Mutex;
 use rand::Rng;
 
-use crate::shared::Shared;
+use crate::metrics::Metrics;
+use crate::shutdown::Shutdown;
 
 /// Up to `SAMPLE_SIZE` signatures are verified per interval: 640 per second, or 1% of a core. Below that rate all are.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -65,49 +69,58 @@ impl EnvelopeSample {
     }
 }
 
-pub fn run(shared: &Shared) {
-    let cluster = &shared.identity.cluster;
-    while !shared.wait_for_stop_within(SAMPLE_INTERVAL) {
-        let samples = shared.sample.take_envelopes();
-        let sampled = samples.iter().filter_map(|sample| {
-            let mut profile = shared
-                .directory
-                .get_entry(sample.envelope.get_client())?
-                .profile;
-            if profile.id == ClientId::from_firm(profile.firm) {
-                profile.key = cluster.find_firm_key(profile.id, sample.configuration_number?)?;
-            }
-            Some((
-                sample,
-                profile,
-                Submission::new(sample.envelope.clone(), Default::default()),
-            ))
-        });
-        let mut sampled: Vec<_> = sampled.collect();
+pub struct SamplerThread {
+    pub sample: Arc<EnvelopeSample>,
+    pub cluster: Arc<Cluster>,
+    pub directory: ClientDirectory,
+    pub metrics: Arc<Metrics>,
+    pub shutdown: Arc<Shutdown>,
+}
 
-        let mut checks: Vec<_> = sampled
-            .iter_mut()
-            .map(|(_, profile, submission)| (submission, profile.key))
-            .collect();
-        Submission::verify_all(cluster, &mut checks);
-        shared
-            .metrics
-            .sampled_signatures
-            .inc_by(sampled.len() as u64);
+impl SamplerThread {
+    pub fn run(self) {
+        let cluster = &self.cluster;
+        while !self.shutdown.wait_for_request_within(SAMPLE_INTERVAL) {
+            let samples = self.sample.take_envelopes();
+            let sampled = samples.iter().filter_map(|sample| {
+                let mut profile = self
+                    .directory
+                    .get_entry(sample.envelope.get_client())?
+                    .profile;
+                if profile.id == ClientId::from_firm(profile.firm) {
+                    profile.key =
+                        cluster.find_firm_key(profile.id, sample.configuration_number?)?;
+                }
+                Some((
+                    sample,
+                    profile,
+                    Submission::new(sample.envelope.clone(), Default::default()),
+                ))
+            });
+            let mut sampled: Vec<_> = sampled.collect();
 
-        for (sample, profile, submission) in sampled {
-            let is_early = |number| cluster.is_signed_by_next_firm_key(&sample.envelope, number);
-            if submission.is_verified() || sample.configuration_number.is_some_and(is_early) {
-                continue;
+            let mut checks: Vec<_> = sampled
+                .iter_mut()
+                .map(|(_, profile, submission)| (submission, profile.key))
+                .collect();
+            Submission::verify_all(cluster, &mut checks);
+            self.metrics.sampled_signatures.inc_by(sampled.len() as u64);
+
+            for (sample, profile, submission) in sampled {
+                let is_early =
+                    |number| cluster.is_signed_by_next_firm_key(&sample.envelope, number);
+                if submission.is_verified() || sample.configuration_number.is_some_and(is_early) {
+                    continue;
+                }
+                self.metrics.record_invalid_signature(profile.firm);
+                tracing::error!(
+                    event = "invalid_final_signature",
+                    sequence = sample.sequence.0,
+                    client = profile.id.0,
+                    firm = profile.firm.0,
+                    "a final batch holds an envelope with an invalid signature"
+                );
             }
-            shared.metrics.record_invalid_signature(profile.firm);
-            tracing::error!(
-                event = "invalid_final_signature",
-                sequence = sample.sequence.0,
-                client = profile.id.0,
-                firm = profile.firm.0,
-                "a final batch holds an envelope with an invalid signature"
-            );
         }
     }
 }
