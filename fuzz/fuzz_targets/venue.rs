@@ -104,6 +104,11 @@ fn encode_trading_operations() -> Vec<Vec<u8>> {
             session: SESSION,
             note: create_tag(30),
         },
+        ExtendedOperation::SetSessionName {
+            term: 1,
+            session: SESSION,
+            name: Some(kestrel_book::SessionName(1)),
+        },
     ];
     extended.extend((7..12).map(tag_order));
     extended.push(ExtendedOperation::ListPage {

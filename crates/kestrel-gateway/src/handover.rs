@@ -212,7 +212,7 @@ fn retire_old_key(
     let term = loop {
         let lease = link.read_lease()?;
         if !is_own_lease(&lease, &store.header)
-            || is_takeover_unfinished(&store.header) && lease.term > 1
+            || is_takeover_unfinished(&store.header) && lease.term > 1 && !is_retired_lease(&lease)
         {
             if is_retired_lease(&lease) {
                 return Err(GatewayError::StaleState);

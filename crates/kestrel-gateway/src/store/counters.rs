@@ -94,8 +94,10 @@ pub struct Counters {
     pub needs_listing: bool,
     /// Some of the session's events were not available, so their reports are missing.
     pub has_missed_events: bool,
-    /// When the trader was last told of missing reports.
+    /// The state may lack orders that ended before this time.
     pub missed_report_time: Option<Timestamp>,
+    /// When the session last came from another key, whose orders the current key's events lack.
+    pub key_change_time: Option<Timestamp>,
     /// The cause of `has_missed_events` is that the cluster has lost the end of its history.
     pub has_lost_history: bool,
     /// The session's events before it have been applied, even if the header's cursor is earlier.

@@ -37,6 +37,8 @@ pub struct SessionNote {
     control_epoch: Option<Epoch>,
     /// The trader has not confirmed a message that the key's events cannot produce again.
     pub has_irreplaceable_messages: bool,
+    missed_report_time: Option<Timestamp>,
+    key_change_time: Option<Timestamp>,
 }
 
 impl SessionNote {
@@ -67,6 +69,8 @@ impl SessionNote {
             reserved_outgoing: counters.reserved_outgoing,
             decisions: counters.decisions,
             control_epoch,
+            missed_report_time: counters.missed_report_time,
+            key_change_time: counters.key_change_time,
             has_irreplaceable_messages: counters.has_missed_events
                 || counters.first_unconfirmed_index < counters.irreplaceable_end_index,
         }
@@ -95,7 +99,10 @@ impl SessionStore {
             return;
         };
 
-        let known = self.counters.decisions;
+        let counters = &mut self.counters;
+        counters.missed_report_time = counters.missed_report_time.max(note.missed_report_time);
+        counters.key_change_time = counters.key_change_time.max(note.key_change_time);
+        let known = counters.decisions;
         if note.decisions.revision > known.revision {
             if note.decisions.reset_count != known.reset_count {
                 self.reset_sequences();

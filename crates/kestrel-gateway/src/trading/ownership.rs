@@ -8,6 +8,7 @@ use std::time::Duration;
 use kestrel_book::{ExtendedOperation, NameClaim, OperationResult, SessionName};
 use kestrel_client::{ClientId, SessionId};
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::SessionConfig;
@@ -87,6 +88,7 @@ impl Ownership {
         result: &OperationResult,
         client: ClientId,
         store: &mut SessionStore,
+        now: Timestamp,
     ) -> bool {
         self.is_in_flight = false;
         let claim = find_granted_claim(result, client);
@@ -98,19 +100,22 @@ impl Ownership {
         }
         self.stored_name = Some(name);
         self.denied_name = None;
-        claim.is_some_and(|claim| store.apply_claim(claim))
+        claim.is_some_and(|claim| store.apply_claim(claim, now))
     }
 }
 
 impl SessionStore {
     /// Returns whether the name has had a holder whose orders the state does not know.
-    fn apply_claim(&mut self, claim: &NameClaim) -> bool {
+    fn apply_claim(&mut self, claim: &NameClaim, now: Timestamp) -> bool {
         let decisions = &mut self.counters.decisions;
         let known_position = decisions.claim_position.replace(claim.position);
         if known_position == Some(claim.position) {
             return false;
         }
         decisions.revision += 1;
+        if claim.previous_position.is_some() {
+            self.counters.key_change_time = Some(now);
+        }
 
         // A state that has moved to another key was the previous holder itself.
         let has_unknown_holder = ![None, known_position].contains(&claim.previous_position);

@@ -34,6 +34,7 @@ impl SessionStore {
         self.declare_notices_unknown();
         let counters = &mut self.counters;
         counters.needs_reset = true;
+        counters.missed_report_time = counters.missed_report_time.max(counters.key_change_time);
         counters.has_incomplete_history = true;
         counters.resend_end_index = u64::MAX;
     }

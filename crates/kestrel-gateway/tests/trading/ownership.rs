@@ -115,6 +115,28 @@ fn loss_of_the_directory_at_any_step_of_a_claim_enters_no_resend_of_the_old_key(
 }
 
 #[test]
+fn takeover_after_a_key_change_calls_no_order_of_the_old_key_unknown() {
+    for host_index in [0, 1] {
+        let mut world = start_with_second_key();
+        world.enter_other_order(Side::Sell, 1, 10);
+        world.stop_gateway(0);
+        world.get_cluster().revoke_client(CLIENT);
+        world.hosts[0].config.client = NEW_CLIENT;
+        for _ in 0..2 {
+            world.start_gateway(host_index).unwrap();
+            world.run_for(TAKEOVER_DURATION);
+            assert!(world.try_log_on(ALPHA, host_index, true));
+            world.run_for(TAKEOVER_DURATION);
+            world.traders[ALPHA].inbox.clear();
+            world.send_message("H 11=X|54=1");
+            assert_ne!(world.expect_message("56=ALPHA").get_value(39), Some("8"));
+            world.kill_gateway(host_index);
+            world.hosts[host_index].disk.wipe();
+        }
+    }
+}
+
+#[test]
 fn removed_session_moves_to_another_key_and_back_once_its_orders_have_ended() {
     let mut world = start_with_second_key();
     world.hosts[1].config.sessions.remove(BETA);

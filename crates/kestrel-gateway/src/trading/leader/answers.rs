@@ -201,7 +201,7 @@ impl Leader {
                 );
             }
             (ExtendedOperation::SetSessionName { session, name, .. }, result) => {
-                self.handle_name_result(session, name, &result, store);
+                self.handle_name_result(session, name, &result, store, link.get_wall_time());
             }
             (ExtendedOperation::SetNote { session, .. }, result) => {
                 // Only a session's first note can exceed a quota. Its trader must still be able to cancel orders.
@@ -225,12 +225,13 @@ impl Leader {
         name: Option<SessionName>,
         result: &OperationResult,
         store: &mut Store,
+        now: Timestamp,
     ) {
         let client = store.header.client.expect("the state holds the lease");
         let channel = self.change_channel(id).expect("it has sent the request");
         if channel
             .ownership
-            .handle_result(name, result, client, store.change_session(id))
+            .handle_result(name, result, client, store.change_session(id), now)
         {
             channel.is_verified = false;
             channel.restart_recovery();
