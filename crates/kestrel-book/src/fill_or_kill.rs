@@ -5,7 +5,7 @@ use kestrel_protocol::quota::UNLIMITED;
 use crate::book::Book;
 use crate::matching::{Reach, require};
 use crate::spans::Totals;
-use crate::store::{LEVEL_LIST, Order};
+use crate::store::Order;
 use crate::work::{Demand, ORDINARY_ORDER_COUNT, compute_sum_work_units};
 use crate::{FOK_SCAN_ORDERS_MAX, RejectReason};
 
@@ -39,7 +39,7 @@ impl Book {
         let has_prevention = demand.prevention.is_enabled();
         let limit = if has_prevention && fill_limit >= FOK_SCAN_ORDERS_MAX as u64 {
             (FOK_SCAN_ORDERS_MAX as u64, RejectReason::FokScanLimit)
-        } else if fill_limit < UNLIMITED {
+        } else if fill_limit < UNLIMITED || self.is_skipping_orders() {
             (fill_limit, RejectReason::FillQuota)
         } else {
             return Ok(true);
@@ -57,7 +57,7 @@ impl Book {
         result
     }
 
-    /// Returns whether the orders that `demand` reaches, whoever owns them, hold its quantity.
+    /// Returns whether the orders that `demand` reaches, whoever owns them and the backlog included, hold its quantity.
     pub(crate) fn is_covered(&self, demand: Demand) -> bool {
         let is_enough = |totals: Totals| totals.quantity >= demand.quantity.into();
         is_enough(self.sum_levels(demand.reach, is_enough))
@@ -93,12 +93,13 @@ impl Book {
     ) -> Result<bool, RejectReason> {
         let prevention = self.get_prevention(taker);
         let (order_count_max, reason) = scan.limit;
-        let mut spare_quantity = None;
+        let is_skipping = self.is_skipping_orders();
+        let mut spare_quantity = is_skipping.then_some(u128::MAX);
         for (slot, level) in self.iter_levels(reach) {
             let may_have_own_order =
                 prevention.is_enabled() && self.store.holds_level(slot, taker.firm);
             let order_count = scan.order_count + u64::from(level.order_count);
-            if !may_have_own_order && order_count <= order_count_max {
+            if !may_have_own_order && !is_skipping && order_count <= order_count_max {
                 scan.work_units += 1;
                 scan.order_count = order_count;
                 scan.missing_quantity = scan.missing_quantity.saturating_sub(level.quantity);
@@ -108,7 +109,7 @@ impl Book {
                 continue;
             }
 
-            for maker in self.store.iter_list(LEVEL_LIST, level.queue.first) {
+            for (_, maker) in self.iter_level_makers(level) {
                 require(scan.order_count < order_count_max, reason)?;
                 scan.work_units += 1;
                 scan.order_count += 1;

@@ -65,8 +65,8 @@ pub use market::{
     ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch, LEASE_TIMEOUT_MAX_US,
     MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
     REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN, SESSION_PAGE_SIZE,
-    SMALL_REMOVAL_ORDERS_MAX, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules,
-    compute_lease_timeout_min_us, compute_removal_budget,
+    SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules, compute_lease_timeout_min_us,
+    compute_removal_budget,
 };
 pub use operation::{
     DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE,

@@ -10,7 +10,7 @@ use crate::book::{Book, Call};
 use crate::firm_counts::FirmIndex;
 use crate::market::{Expiry, is_significant_fill};
 use crate::quotas::to_firm_index;
-use crate::store::{LEVEL_LIST, Level, LevelKey, Order, OrderFlags, Owner, compute_rank};
+use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, Owner, compute_rank};
 use crate::{
     CancelReason, ClientLimits, DepthUpdate, EventKind, Execution, Liquidity, NewOrder,
     OrderResult, Price, Quantity, RejectReason, SelfTradePrevention, Side, TimeInForce, Trade,
@@ -221,19 +221,6 @@ impl Book {
         account.limits.unwrap_or(self.configuration.default_limits)
     }
 
-    #[inline(always)]
-    pub(crate) fn get_best_level(&self, reach: Reach) -> Option<Slot> {
-        self.store.listings[reach.listing].get_best_within(reach.maker_side, reach.limit_rank)
-    }
-
-    /// Iterates over the levels in `reach`, best first.
-    pub(crate) fn iter_levels(&self, reach: Reach) -> impl Iterator<Item = (Slot, &Level)> {
-        let levels = self.store.iter_ladder(reach.listing, reach.maker_side, 0);
-        levels
-            .take_while(move |(rank, _)| *rank <= reach.limit_rank)
-            .map(|(_, slot)| (slot, &self.store.levels[slot]))
-    }
-
     /// Trades `taker` against the orders in `reach`. Its open quantity becomes what may still rest.
     pub(crate) fn match_order(
         &mut self,
@@ -254,7 +241,7 @@ impl Book {
         {
             let initial_quantity = self.store.levels[level].quantity;
             while taker.open_quantity > 0
-                && let slot = self.store.levels[level].queue.first
+                && let slot = self.find_maker(self.store.levels[level].queue.first)
                 && let Some(maker) = self.store.orders.get(slot)
             {
                 if maker.open_quantity < taker.open_quantity {

@@ -113,9 +113,6 @@ fn encode_parts(store: &Store) -> EncodedParts {
     store
         .market
         .write_snapshot(store.rules_version, &mut parts.market);
-    if store.rules_version >= RulesVersion::V3 {
-        codec::encode_into(&store.removal_debt, &mut parts.market);
-    }
     parts
 }
 
@@ -152,9 +149,6 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
     }
     store.read_expiries(input)?;
     store.market = Market::read_snapshot(store.rules_version, input)?;
-    if store.rules_version >= RulesVersion::V3 {
-        store.removal_debt = codec::decode_prefix(input)?;
-    }
     Ok(())
 }
 

@@ -252,8 +252,6 @@ pub struct Store {
     pub session_names: SessionNames,
     pub expiries: Expiries,
     pub market: Market,
-    /// The orders that requests have removed from the backlog ahead of the batches' budgets.
-    pub removal_debt: usize,
     /// Set while a snapshot is written in steps.
     pub snapshot_scan: Option<Box<SnapshotScan>>,
 }
@@ -542,6 +540,10 @@ impl Store {
             &mut self.sessions[session].orders,
             slot,
         );
+        self.market.skip_index.note_insertion(|| {
+            let ladder = (self.levels[level].listing, key.side);
+            (ladder, compute_rank(key.side, key.price))
+        });
         self.count_order(level, order.firm);
         self.sessions[session].order_counts[key.side as usize] += 1;
         self.accounts.clients[self.sessions[session].account].order_count += 1;
@@ -573,6 +575,7 @@ impl Store {
             &mut self.sessions[session].orders,
             order.links[SESSION_LIST],
         );
+        (self.market.skip_index).note_removal(slot, order.links[LEVEL_LIST]);
         self.uncount_order(level, order.firm);
         self.sessions[session].order_counts[self.levels[level].side as usize] -= 1;
         self.accounts.clients[self.sessions[session].account].order_count -= 1;

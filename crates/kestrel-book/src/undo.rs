@@ -39,7 +39,6 @@ enum UndoEntry {
     RemoveListing(Slot),
     AddListing(Symbol),
     SetRulesVersion(RulesVersion),
-    SetRemovalDebt(usize),
     SetHalted(Slot, bool),
     SetLimits(ClientId, Option<ClientLimits>),
     SetFlags(Slot, OrderFlags),
@@ -117,7 +116,6 @@ impl UndoEntry {
             Self::RemoveListing(slot) => store.remove_listing(slot),
             Self::AddListing(symbol) => drop(store.add_listing(symbol)),
             Self::SetRulesVersion(version) => store.rules_version = version,
-            Self::SetRemovalDebt(debt) => store.removal_debt = debt,
             Self::SetHalted(listing, is_halted) => store.listings[listing].is_halted = is_halted,
             Self::SetLimits(client, limits) => {
                 store
@@ -175,6 +173,7 @@ impl UndoLog {
 
     pub fn roll_back(&mut self, mark: UndoMark, store: &mut Store) {
         while let Some(entry) = self.entries.pop_after(mark.0) {
+            store.market.skip_index.clear();
             entry.apply(store, &mut self.owning_entries);
         }
         store.emptied_listings.clear();
@@ -314,11 +313,6 @@ impl Book {
     pub(crate) fn set_rules_version(&mut self, version: RulesVersion) {
         let previous = std::mem::replace(&mut self.store.rules_version, version);
         self.undo_log.record(UndoEntry::SetRulesVersion(previous));
-    }
-
-    pub(crate) fn set_removal_debt(&mut self, debt: usize) {
-        let previous = std::mem::replace(&mut self.store.removal_debt, debt);
-        self.undo_log.record(UndoEntry::SetRemovalDebt(previous));
     }
 
     pub(crate) fn set_halted(&mut self, listing: Slot, is_halted: bool) {

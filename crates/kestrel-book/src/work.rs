@@ -58,8 +58,12 @@ impl Book {
         self.classify_operation(context, operation)
     }
 
+    /// Returns false only if `order` is ordinary.
     #[inline(always)]
     pub(crate) fn may_cross(&self, order: &NewOrder) -> bool {
+        if self.store.market.may_have_backlog {
+            return true;
+        }
         let listing = self.store.find_listing(order.symbol);
         let reach = listing.map(|listing| Reach::new(listing, order.side, order.price));
         reach.is_some_and(|reach| self.get_best_level(reach).is_some())
@@ -90,29 +94,23 @@ impl Book {
             _ => None,
         };
 
-        if self.store.market.may_have_backlog
-            && let Some(demand) = demand
-            && self.get_best_level(demand.reach).is_some()
-            && self.has_backlog()
-        {
-            return self.classify_during_backlog(demand);
+        let has_backlog = self.store.market.may_have_backlog && self.has_backlog();
+        if has_backlog && self.store.rules_version < RulesVersion::V3 {
+            // The scan of the backlog bounds the makers.
+            return match demand.and_then(|demand| self.get_best_level(demand.reach)) {
+                Some(_) => WorkClass::Costly,
+                None => WorkClass::Ordinary,
+            };
         }
+
+        let is_order = matches!(operation, Some(Operation::New(_) | Operation::Replace(_)));
         match demand.filter(|demand| !self.is_ordinary(*demand)) {
+            None if has_backlog && is_order && self.must_remove_own_backlog(owner) => {
+                WorkClass::Costly
+            }
             None => WorkClass::Ordinary,
             Some(demand) if self.bound_makers(demand) <= STALL_WORK_UNITS => WorkClass::Costly,
             Some(_) => WorkClass::Stalling,
-        }
-    }
-
-    /// The totals of the levels include the backlog, so only the quantity of `demand` bounds its makers. Under rules
-    /// version 2, the scan of the backlog does.
-    fn classify_during_backlog(&self, demand: Demand) -> WorkClass {
-        let is_bounded =
-            demand.quantity <= STALL_WORK_UNITS && !demand.prevention.may_cancel_resting();
-        if is_bounded || self.store.rules_version < RulesVersion::V3 {
-            WorkClass::Costly
-        } else {
-            WorkClass::Stalling
         }
     }
 
@@ -184,10 +182,9 @@ impl Book {
             return true;
         }
 
-        let mut makers = (self.iter_levels(demand.reach))
-            .flat_map(|(_, level)| self.store.iter_list(LEVEL_LIST, level.queue.first));
+        let mut makers = self.iter_makers(demand.reach);
         let mut missing_quantity = demand.quantity;
-        for maker in makers.by_ref().take(ORDINARY_ORDER_COUNT) {
+        for (_, maker) in makers.by_ref().take(ORDINARY_ORDER_COUNT) {
             if !demand.prevention.applies_to(maker) || demand.prevention.stops_at(maker) {
                 missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
             }
@@ -206,6 +203,10 @@ impl Book {
         } else {
             demand.quantity
         };
+
+        if self.is_skipping_orders() {
+            return quantity;
+        }
 
         let mut order_count = 0;
         let mut total_quantity = 0;

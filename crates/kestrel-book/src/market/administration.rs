@@ -217,7 +217,11 @@ impl Book {
     }
 
     /// Removes as many orders as a mass cancel. The next batches remove the rest.
-    fn begin_removal(&mut self, call: &mut Call<impl EventSink>, session: Option<SessionId>) {
+    pub(super) fn begin_removal(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        session: Option<SessionId>,
+    ) {
         let scope = (call.context.client, session);
         let removed_count = self.remove_scope_orders(call, scope, MASS_CANCEL_ORDERS_MAX);
         self.work_units += 2 * removed_count as u64;

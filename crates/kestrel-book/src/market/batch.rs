@@ -48,7 +48,11 @@ impl Book {
         let budget = compute_removal_budget(step_us.unwrap_or(0), self.store.rules_version);
         self.lapse_leases(budget);
         self.remove_backlog(call, budget);
+        self.update_expiry_cutoff();
         self.store.market.may_have_backlog = self.has_backlog();
+        if !self.store.market.may_have_backlog {
+            self.store.market.skip_index.clear();
+        }
     }
 
     /// Computes the phase from the schedule, and announces it if it has changed.
@@ -69,6 +73,7 @@ impl Book {
             call.emit_event(Audience::Public, || EventKind::MarketStatus(status));
         }
         self.change_market(MarketChange::Status(status));
+        self.update_expiry_cutoff();
         self.store.market.may_have_backlog = true;
     }
 

@@ -3,12 +3,12 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_memory::{NO_SLOT, Slot};
+use kestrel_memory::{NO_SLOT, Slot, prefetch_line};
 use kestrel_protocol::codec::{self, DecodeError};
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{RulesVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::Market;
+use super::{Market, MarketChange};
 use crate::store::{Ends, Links, OrderFlags, Store};
 use crate::{Book, Date, TimeInForce};
 
@@ -41,15 +41,25 @@ impl Expiry {
     }
 
     pub fn is_due(self, market: &Market) -> bool {
+        let cutoff = market.expiry_cutoff;
         match self {
-            Self::Time(timestamp) => timestamp <= market.clock.timestamp,
-            Self::Date(date) | Self::Day(date) => date < market.status.trading_date,
+            Self::Time(timestamp) => timestamp <= market.clock.timestamp.max(cutoff.timestamp),
+            Self::Date(date) | Self::Day(date) => {
+                date < market.status.trading_date.max(cutoff.date)
+            }
         }
     }
 }
 
-#[derive(Clone, Copy)]
+/// The latest batch time and trading date that have expired orders which still rest. Each is 0 without such an order.
+/// Other orders may rest across them, so a step back of either value must not let them trade again.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpiryCutoff {
+    timestamp: Timestamp,
+    date: Date,
+}
 
+#[derive(Clone, Copy)]
 struct Entry {
     expiry: Expiry,
     links: Links,
@@ -96,19 +106,48 @@ pub struct Expiries {
 impl Expiries {
     /// Returns the first order of the first list that is due.
     pub fn find_due_order(&self, market: &Market) -> Option<Slot> {
+        let (_, ends) = self.iter_due_lists(market).next()?;
+        Some(ends.first)
+    }
+
+    /// Iterates over the first list of each variant of [`Expiry`], if it is due. A list may be repeated.
+    fn iter_due_lists(&self, market: &Market) -> impl Iterator<Item = (&Expiry, &Ends)> {
         let variant_starts = [
             Expiry::Time(Timestamp(0)),
             Expiry::Date(Date(0)),
             Expiry::Day(Date(0)),
         ];
-        variant_starts.into_iter().find_map(|start| {
-            let (expiry, ends) = self.lists.range(start..).next()?;
-            expiry.is_due(market).then_some(ends.first)
-        })
+        (variant_starts.into_iter())
+            .filter_map(|start| self.lists.range(start..).next())
+            .filter(|(expiry, _)| expiry.is_due(market))
+    }
+
+    pub fn prefetch_entry(&self, slot: Slot) {
+        let page = self.entries.0.get(slot as usize / PAGE_LENGTH);
+        if let Some(entry) = page.and_then(|page| page.get(slot as usize % PAGE_LENGTH)) {
+            prefetch_line(entry);
+        }
     }
 }
 
 impl Book {
+    pub(super) fn update_expiry_cutoff(&mut self) {
+        let market = &self.store.market;
+        let previous = market.expiry_cutoff;
+        let mut cutoff = ExpiryCutoff::default();
+        for (expiry, _) in self.store.expiries.iter_due_lists(market) {
+            match expiry {
+                Expiry::Time(_) => {
+                    cutoff.timestamp = previous.timestamp.max(market.clock.timestamp)
+                }
+                _ => cutoff.date = previous.date.max(market.status.trading_date),
+            }
+        }
+        if cutoff != previous && self.store.rules_version >= RulesVersion::V3 {
+            self.change_market(MarketChange::ExpiryCutoff(cutoff));
+        }
+    }
+
     /// Returns the latest trading day that has closed and of which orders still await their expiry.
     pub fn find_closing_date(&self) -> Option<Date> {
         let market = &self.store.market;

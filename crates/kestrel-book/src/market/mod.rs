@@ -5,12 +5,14 @@ mod bands;
 mod batch;
 mod drop_copy;
 mod expiries;
+mod makers;
 mod operation;
 mod protection;
 mod queries;
 mod reachable;
 mod removal;
 mod rules;
+mod skip_index;
 mod state;
 
 pub(crate) use bands::is_significant_fill;
@@ -25,7 +27,7 @@ pub use operation::{
     MarketInfo, MarketOperation, MarketStatus, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo,
     SymbolInfo,
 };
-pub use reachable::{REACHABLE_SCAN_ORDERS_MAX, SMALL_REMOVAL_ORDERS_MAX};
+pub use reachable::REACHABLE_SCAN_ORDERS_MAX;
 pub use removal::compute_removal_budget;
 pub use rules::{ClientRules, MarketRules, SymbolRules};
 pub(crate) use state::{Market, MarketChange, list_scopes};

@@ -1,16 +1,16 @@
 //! Removes the orders that have expired, or that a lease, a kill switch, a revocation or a suspension has ended.
 //!
-//! Each batch removes a bounded number. The rest are the backlog, which never trades (`reachable.rs`, journal/removal.md).
+//! Each batch removes a bounded number. The rest are the backlog, which never trades (`makers.rs`, journal/removal.md).
 
 use kestrel_memory::Slot;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::state_machine::EventSink;
 
 use super::MarketChange;
-use super::state::{Control, Scope};
+use super::state::{Control, Scope, list_scopes};
 use crate::CancelReason;
 use crate::book::{Book, Call};
-use crate::store::{LEVEL_LIST, Owner, SESSION_LIST};
+use crate::store::{LEVEL_LIST, Owner, SESSION_LIST, Store};
 
 /// One removal for this much batch time, which takes about a twentieth of the executor's time.
 const REMOVAL_INTERVAL_US: u64 = 4;
@@ -27,6 +27,17 @@ pub fn compute_removal_budget(step_us: u64, rules_version: RulesVersion) -> usiz
         V2_BATCH_REMOVALS_MAX
     };
     (step_us / REMOVAL_INTERVAL_US).clamp(BATCH_REMOVALS_MIN, count_max) as usize
+}
+
+impl Store {
+    /// Returns why the order at `slot` awaits removal, if it does.
+    pub(super) fn find_removal_reason(&self, slot: Slot) -> Option<CancelReason> {
+        let market = &self.market;
+        let scopes = list_scopes(self.orders[slot].owner);
+        let reason = scopes.iter().find_map(|scope| market.removals.get(scope));
+        let is_expired = || (self.find_expiry(slot)).is_some_and(|expiry| expiry.is_due(market));
+        (reason.copied()).or_else(|| is_expired().then_some(CancelReason::Expired))
+    }
 }
 
 impl Book {
@@ -46,17 +57,9 @@ impl Book {
         }
     }
 
-    /// Spends up to seven eighths of `budget` on `removal_debt`, so that scopes still complete while requests renew the
-    /// debt. The rest removes the orders of each scope that awaits removal, and then the expired ones.
+    /// Removes up to `budget` orders: those of each scope that awaits removal, and then the expired ones.
     /// A scope without orders counts as one.
     pub(super) fn remove_backlog(&mut self, call: &mut Call<impl EventSink>, mut budget: usize) {
-        let debt = self.store.removal_debt;
-        if debt > 0 {
-            let repaid_count = debt.min(budget - budget / 8);
-            self.set_removal_debt(debt - repaid_count);
-            budget -= repaid_count;
-        }
-
         while budget > 0
             && let Some((&scope, _)) = self.store.market.removals.first_key_value()
         {

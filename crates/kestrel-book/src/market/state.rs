@@ -9,6 +9,8 @@ use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timest
 use serde::{Deserialize, Serialize};
 
 use super::bands::BandHistory;
+use super::expiries::ExpiryCutoff;
+use super::skip_index::SkipIndex;
 use crate::store::Owner;
 use crate::{
     CancelReason, ClientRules, KillSwitch, MarketRules, MarketStatus, Price, Symbol, SymbolRules,
@@ -64,6 +66,7 @@ pub enum MarketChange {
     Rules(Box<MarketRules>),
     Status(MarketStatus),
     Clock(Clock),
+    ExpiryCutoff(ExpiryCutoff),
     Symbol(Symbol, SymbolState),
     BandHistory(Symbol, BandHistory),
     ClientRules(ClientId, Option<ClientRules>),
@@ -76,9 +79,11 @@ pub struct Market {
     pub needs_checks: bool,
     /// False if no order awaits removal. It may be true although none does.
     pub may_have_backlog: bool,
+    pub skip_index: SkipIndex,
     pub rules: MarketRules,
     pub status: MarketStatus,
     pub clock: Clock,
+    pub expiry_cutoff: ExpiryCutoff,
     symbols: HashMap<Symbol, SymbolState>,
     /// Only a symbol with a reference price has an entry.
     band_histories: HashMap<Symbol, BandHistory>,
@@ -98,9 +103,11 @@ impl Default for Market {
         Self {
             needs_checks: false,
             may_have_backlog: false,
+            skip_index: SkipIndex::default(),
             rules: MarketRules::default(),
             status: MarketStatus::INITIAL,
             clock: Clock::default(),
+            expiry_cutoff: ExpiryCutoff::default(),
             symbols: HashMap::default(),
             band_histories: HashMap::default(),
             client_rules: HashMap::default(),
@@ -178,6 +185,9 @@ impl Market {
             }
             MarketChange::Status(status) => MarketChange::Status(replace(&mut self.status, status)),
             MarketChange::Clock(clock) => MarketChange::Clock(replace(&mut self.clock, clock)),
+            MarketChange::ExpiryCutoff(cutoff) => {
+                MarketChange::ExpiryCutoff(replace(&mut self.expiry_cutoff, cutoff))
+            }
             MarketChange::Symbol(symbol, state) => {
                 let previous = if state == SymbolState::default() {
                     self.symbols.remove(&symbol)
@@ -261,6 +271,8 @@ impl Market {
         codec::encode_into(&image, output);
         if version >= RulesVersion::V3 {
             codec::encode_into(&BTreeMap::from_iter(&self.band_histories), output);
+            let has_cutoff = self.expiry_cutoff != ExpiryCutoff::default();
+            codec::encode_into(&has_cutoff.then_some(self.expiry_cutoff), output);
         }
     }
 
@@ -289,6 +301,7 @@ impl Market {
         if version >= RulesVersion::V3 {
             let histories: BTreeMap<Symbol, BandHistory> = codec::decode_prefix(input)?;
             market.band_histories = HashMap::from_iter(histories);
+            market.expiry_cutoff = codec::decode_prefix::<Option<_>>(input)?.unwrap_or_default();
         }
         market.apply_change(MarketChange::Rules(Box::new(image.rules)));
         Ok(market)

@@ -1,13 +1,10 @@
 //! The orders that await removal, and the requests that meet them, as `docs/trading-day.md` defines them.
 
-use kestrel_book::{
-    CancelReason, FOK_SCAN_ORDERS_MAX, Operation, REACHABLE_SCAN_ORDERS_MAX,
-    SMALL_REMOVAL_ORDERS_MAX, TimeInForce,
-};
+use kestrel_book::{CancelReason, MASS_CANCEL_ORDERS_MAX, Operation, REACHABLE_SCAN_ORDERS_MAX};
 use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Authority, Context};
 
-use super::{EventHandler, Order, OrderKey, ReferenceBook};
+use super::{EventHandler, Level, Order, OrderKey, ReferenceBook, get_level_rank};
 
 impl ReferenceBook {
     /// Makes all orders of `client` await removal.
@@ -37,8 +34,13 @@ impl ReferenceBook {
             return;
         }
 
-        if self.rules_version >= RulesVersion::V3 {
-            self.remove_session_backlog(context, emit);
+        if self.must_remove_own_backlog(context) {
+            for scope in [None, Some(context.session)].map(|session| (context.client, session)) {
+                if self.venue.removals.contains_key(&scope) {
+                    let count = self.remove_scope_orders(scope, MASS_CANCEL_ORDERS_MAX, emit);
+                    self.work_units += 2 * count as u64;
+                }
+            }
         }
         let ids = operation
             .get_target_id()
@@ -55,102 +57,47 @@ impl ReferenceBook {
             return;
         };
         if self.rules_version >= RulesVersion::V3 {
-            self.remove_within_allowance(context, operation, &taker, emit);
+            self.advance_queue_starts(&taker);
         } else {
             self.remove_under_v2_rules(context, &taker, emit);
         }
     }
 
-    fn remove_session_backlog(&mut self, context: &Context, emit: &mut impl EventHandler) {
-        let scope = (context.client, Some(context.session));
-        let session = self.find_session(context.client, context.session);
-        let order_count = session.map_or(0, |session| session.orders.len());
-        if self.venue.removals.contains_key(&scope) && self.can_remove(order_count) {
-            self.remove_scope_orders(scope, order_count, emit);
-            self.add_removal_debt(order_count);
-        }
+    pub(super) fn must_remove_own_backlog(&self, context: &Context) -> bool {
+        let scopes = [None, Some(context.session)].map(|session| (context.client, session));
+        self.rules_version >= RulesVersion::V3
+            && (scopes.iter()).any(|scope| self.venue.removals.contains_key(scope))
+            && !(scopes.iter()).any(|scope| self.venue.kill_switches.contains_key(scope))
     }
 
-    fn can_remove(&self, order_count: usize) -> bool {
-        let debt = self.venue.removal_debt + order_count;
-        debt <= REACHABLE_SCAN_ORDERS_MAX || order_count <= SMALL_REMOVAL_ORDERS_MAX
+    /// Returns whether incoming orders ignore some resting ones.
+    pub(super) fn is_skipping_orders(&self) -> bool {
+        self.rules_version >= RulesVersion::V3 && self.venue.has_backlog()
     }
 
-    /// Each removal beyond the limit of the debt costs the request two work units.
-    fn add_removal_debt(&mut self, order_count: usize) {
-        let debt = self.venue.removal_debt + order_count;
-        self.venue.removal_debt = debt.min(REACHABLE_SCAN_ORDERS_MAX);
-        self.work_units += 2 * (debt - self.venue.removal_debt) as u64;
+    /// Iterates over the orders of `level` that an incoming order meets.
+    pub(super) fn iter_queue(&self, level: &Level) -> impl Iterator<Item = Order> {
+        (level.queue.range(level.live_priority_min..))
+            .map(|(_, key)| self.find_order(*key).expect("a queued order is resting"))
+            .filter(|order| {
+                self.rules_version < RulesVersion::V3
+                    || self.venue.find_removal_reason(order).is_none()
+            })
     }
 
-    /// Returns the number of makers that `taker` may pass before its result is known.
-    fn count_passable_makers(
-        &self,
-        context: &Context,
-        operation: &Operation,
-        taker: &Order,
-    ) -> u64 {
-        let mut count = self.get_fill_limit(context);
-        if let Operation::New(new) = operation {
-            let is_fok = new.time_in_force == TimeInForce::Fok;
-            if is_fok && taker.has_prevention() {
-                count = count.min(FOK_SCAN_ORDERS_MAX as u64);
-            }
-            if new.is_post_only || (is_fok && !self.is_covered(taker)) {
-                count = 0;
-            }
-        }
-        count
-    }
-
-    fn remove_within_allowance(
-        &mut self,
-        context: &Context,
-        operation: &Operation,
-        taker: &Order,
-        emit: &mut impl EventHandler,
-    ) {
-        let is_symbol_halted = self
-            .markets
-            .get(&taker.symbol)
-            .is_some_and(|market| market.is_halted);
-        if is_symbol_halted || self.venue.status.is_halted || !self.venue.status.is_open {
+    /// Raises `live_priority_min` of the levels up to the first maker of `taker`. It only saves time.
+    fn advance_queue_starts(&mut self, taker: &Order) {
+        let maker = self.find_maker(taker);
+        let Some(market) = self.markets.get_mut(&taker.symbol) else {
             return;
-        }
-
-        let passable_count = self.count_passable_makers(context, operation, taker);
-        let mut removals = Vec::new();
-        let mut live_count = 0;
-        let mut quantity = 0;
-        let mut is_stopped = false;
-        for maker in self
-            .iter_crossed_levels(taker)
-            .flat_map(|level| self.iter_queue(level))
-        {
-            if is_stopped
-                || live_count > passable_count
-                || quantity >= u128::from(taker.open_quantity)
-            {
-                break;
-            } else if let Some(reason) = self.venue.find_removal_reason(&maker) {
-                removals.push((maker.key, reason));
-                is_stopped = !self.can_remove(removals.len());
-            } else {
-                live_count += 1;
-                quantity += u128::from(maker.open_quantity) * u128::from(!taker.avoids(&maker));
-                is_stopped = taker.is_stopped_by(&maker);
-            }
-        }
-
-        let examined_count = live_count + removals.len() as u64;
-        if !self.can_remove(removals.len()) {
-            self.venue.is_scan_incomplete = true;
-            removals.truncate(REACHABLE_SCAN_ORDERS_MAX.saturating_sub(self.venue.removal_debt));
-        }
-        self.work_units += examined_count - removals.len() as u64;
-        self.add_removal_debt(removals.len());
-        for (key, reason) in removals {
-            self.remove_unsolicited(context.timestamp, key, reason, emit);
+        };
+        let side = taker.side.get_opposite();
+        let last_rank = get_level_rank(side, maker.unwrap_or(*taker).price.0);
+        for (rank, level) in market.sides[side as usize].range_mut(..=last_rank) {
+            level.live_priority_min = match maker {
+                Some(maker) if *rank == last_rank => maker.priority_number,
+                _ => self.last_number,
+            };
         }
     }
 

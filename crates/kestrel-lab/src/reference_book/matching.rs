@@ -242,14 +242,11 @@ impl ReferenceBook {
     }
 
     pub(super) fn find_maker(&self, taker: &Order) -> Option<Order> {
-        self.find_order(
-            *self
-                .iter_crossed_levels(taker)
-                .next()?
-                .queue
-                .values()
-                .next()?,
-        )
+        self.iter_makers(taker).next()
+    }
+
+    pub(super) fn iter_makers(&self, taker: &Order) -> impl Iterator<Item = Order> {
+        (self.iter_crossed_levels(taker)).flat_map(|level| self.iter_queue(level))
     }
 
     /// Returns whether the orders within the price of `taker`, its own included, hold its quantity.
@@ -268,11 +265,7 @@ impl ReferenceBook {
 
         let has_prevention = taker.has_prevention();
         let mut unfilled_quantity = taker.open_quantity;
-        for (index, key) in self
-            .iter_crossed_levels(taker)
-            .flat_map(|level| level.queue.values())
-            .enumerate()
-        {
+        for (index, maker) in self.iter_makers(taker).enumerate() {
             require(
                 !has_prevention || index < FOK_SCAN_ORDERS_MAX,
                 RejectReason::FokScanLimit,
@@ -281,7 +274,6 @@ impl ReferenceBook {
                 (index as u64) < self.get_fill_limit(context),
                 RejectReason::FillQuota,
             )?;
-            let maker = self.find_order(*key).expect("a queued order is resting");
             if !taker.avoids(&maker) {
                 unfilled_quantity = unfilled_quantity.saturating_sub(maker.open_quantity);
                 if unfilled_quantity == 0 {

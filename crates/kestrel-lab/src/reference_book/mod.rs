@@ -85,6 +85,8 @@ struct Order {
 #[derive(Clone, Default)]
 struct Level {
     queue: BTreeMap<u64, OrderKey>,
+    /// Every order of `queue` with a lower priority number awaits removal.
+    live_priority_min: u64,
     quantity: u128,
 }
 

@@ -1,6 +1,7 @@
 //! The trading day and the protections, as `docs/trading.md` defines them. It shares the calendar with the book.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use foldhash::HashMap;
 use kestrel_book::{
@@ -46,7 +47,12 @@ pub(super) struct Venue {
     pub expiring_orders: BTreeMap<(Expiry, u64), OrderKey>,
     /// Set if the current request has not examined all orders that it could reach.
     pub is_scan_incomplete: bool,
-    pub removal_debt: usize,
+    /// The latest batch time, while an order that it has expired still rests.
+    expired_time: Timestamp,
+    /// The latest trading date, while an order of an earlier date still rests.
+    expired_date: Date,
+    /// Set from rules version 3 on.
+    has_irreversible_expiry: bool,
 }
 
 impl Venue {
@@ -68,7 +74,9 @@ impl Venue {
             removals: BTreeMap::new(),
             expiring_orders: BTreeMap::new(),
             is_scan_incomplete: false,
-            removal_debt: 0,
+            expired_time: Timestamp(0),
+            expired_date: Date(0),
+            has_irreversible_expiry: false,
         }
     }
 
@@ -97,8 +105,10 @@ impl Venue {
 
     fn is_expired(&self, expiry: Expiry) -> bool {
         match expiry {
-            Expiry::Time(time) => self.now >= time,
-            Expiry::Date(date) | Expiry::Day(date) => self.status.trading_date > date,
+            Expiry::Time(time) => self.now.max(self.expired_time) >= time,
+            Expiry::Date(date) | Expiry::Day(date) => {
+                self.status.trading_date.max(self.expired_date) > date
+            }
         }
     }
 
@@ -114,6 +124,22 @@ impl Venue {
         firsts
             .find(|((expiry, _), _)| self.is_expired(*expiry))
             .map(|(_, key)| *key)
+    }
+
+    /// Keeps the expired orders expired, if batch time or the trading date steps back before their removal.
+    fn retain_expiries(&mut self) {
+        let has_expired = |start: Expiry| {
+            let first = self.expiring_orders.range((start, 0)..).next();
+            self.has_irreversible_expiry
+                && first.is_some_and(|((expiry, _), _)| {
+                    discriminant(expiry) == discriminant(&start) && self.is_expired(*expiry)
+                })
+        };
+        let time = has_expired(Expiry::Time(Timestamp(0))).then(|| self.now.max(self.expired_time));
+        let date = (has_expired(Expiry::Date(Date(0))) || has_expired(Expiry::Day(Date(0))))
+            .then(|| self.status.trading_date.max(self.expired_date));
+        (self.expired_time, self.expired_date) =
+            (time.unwrap_or_default(), date.unwrap_or_default());
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -140,6 +166,7 @@ impl Venue {
             closes_at: day.closes_at,
         };
         let previous = std::mem::replace(&mut self.status, status);
+        self.retain_expiries();
         if ![status, MarketStatus::INITIAL].contains(&previous) {
             emit(Audience::Public, EventKind::MarketStatus(status));
         }
@@ -216,6 +243,7 @@ impl ReferenceBook {
         let venue = &mut self.venue;
         let step_us = i128::from(batch.timestamp.0) - i128::from(venue.now.0);
         venue.now = batch.timestamp;
+        venue.has_irreversible_expiry = self.rules_version >= RulesVersion::V3;
         venue.lease_timeout_min_us = compute_lease_timeout_min_us(batch.clock_skew_max_us);
         if (0..=OUTAGE_GAP_US.into()).contains(&step_us) {
             venue.lease_time_us += step_us as u64;
@@ -246,9 +274,6 @@ impl ReferenceBook {
                 .or_insert(CancelReason::Disconnect);
         }
 
-        let repaid_count = (7 * budget).div_ceil(8).min(venue.removal_debt);
-        venue.removal_debt -= repaid_count;
-        budget -= repaid_count;
         for scope in Vec::from_iter(venue.removals.keys().copied()) {
             if budget > 0 {
                 budget -= self.remove_scope_orders(scope, budget, emit).max(1);
@@ -260,6 +285,7 @@ impl ReferenceBook {
             self.remove_unsolicited(batch.timestamp, key, CancelReason::Expired, emit);
             budget -= 1;
         }
+        self.venue.retain_expiries();
         self.free_symbols();
     }
 

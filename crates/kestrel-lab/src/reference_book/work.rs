@@ -6,7 +6,7 @@ use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Context, STALL_WORK_UNITS, WorkClass};
 
-use super::{Level, Order, OrderKey, ReferenceBook};
+use super::{Order, OrderKey, ReferenceBook};
 
 impl ReferenceBook {
     /// Returns the work units of the operation that has executed last.
@@ -27,18 +27,15 @@ impl ReferenceBook {
         ));
         let is_costly = match request.get_operation() {
             Some(operation @ (Operation::New(_) | Operation::Replace(_))) => {
-                let Some(taker) = self.find_taker(context, &operation) else {
-                    return WorkClass::Ordinary;
-                };
-                if !self.venue.has_backlog() {
-                    return self.classify_taker(&taker);
+                let taker = self.find_taker(context, &operation);
+                if self.venue.has_backlog() && self.rules_version < RulesVersion::V3 {
+                    taker.is_some_and(|taker| self.find_maker(&taker).is_some())
+                } else {
+                    match taker.map(|taker| self.classify_taker(&taker)) {
+                        None | Some(WorkClass::Ordinary) => self.must_remove_own_backlog(context),
+                        Some(class) => return class,
+                    }
                 }
-                let has_maker = self.find_maker(&taker).is_some();
-                let is_large = taker.open_quantity > STALL_WORK_UNITS || taker.may_cancel_resting();
-                if has_maker && is_large && self.rules_version >= RulesVersion::V3 {
-                    return WorkClass::Stalling;
-                }
-                has_maker
             }
             Some(Operation::MassCancel { symbol, side, .. }) => {
                 let session = self.find_session(context.client, context.session);
@@ -91,15 +88,9 @@ impl ReferenceBook {
         })
     }
 
-    pub(super) fn iter_queue(&self, level: &Level) -> impl Iterator<Item = Order> {
-        let keys = level.queue.values();
-        keys.map(|key| self.find_order(*key).expect("a queued order is resting"))
-    }
-
     fn classify_taker(&self, taker: &Order) -> WorkClass {
         let cancels_resting = taker.may_cancel_resting();
-        let makers = (self.iter_crossed_levels(taker)).flat_map(|level| self.iter_queue(level));
-        let makers = Vec::from_iter(makers.take(ORDINARY_ORDER_COUNT + 1));
+        let makers = Vec::from_iter(self.iter_makers(taker).take(ORDINARY_ORDER_COUNT + 1));
         let tradable = (makers.iter().take(ORDINARY_ORDER_COUNT))
             .filter(|maker| taker.is_stopped_by(maker) || !taker.avoids(maker));
         let quantity: u128 = tradable.map(|maker| u128::from(maker.open_quantity)).sum();
@@ -115,7 +106,8 @@ impl ReferenceBook {
         });
         let order_counts = levels.map(|level| level.queue.len() as u64);
         let order_counts = Vec::from_iter(order_counts.take(CLASSIFIED_LEVEL_COUNT + 1));
-        let has_few_orders = order_counts.len() <= CLASSIFIED_LEVEL_COUNT
+        let has_few_orders = !self.is_skipping_orders()
+            && order_counts.len() <= CLASSIFIED_LEVEL_COUNT
             && order_counts.iter().sum::<u64>() <= STALL_WORK_UNITS;
         if has_few_orders || (!cancels_resting && taker.open_quantity <= STALL_WORK_UNITS) {
             WorkClass::Costly
@@ -136,10 +128,28 @@ impl ReferenceBook {
         if taker.has_prevention() {
             limit = limit.min(FOK_SCAN_ORDERS_MAX as u64);
         }
-        if limit < UNLIMITED && self.is_covered(taker) {
+        if self.is_skipping_orders() && self.is_covered(taker) {
+            units += self.count_deciding_makers(taker, limit);
+        } else if limit < UNLIMITED && self.is_covered(taker) {
             units += self.count_scan_units(taker, limit);
         }
         units
+    }
+
+    /// Returns the number of makers, up to `limit`, after which `taker` is filled or stopped.
+    fn count_deciding_makers(&self, taker: &Order, limit: u64) -> u64 {
+        let mut missing_quantity = taker.open_quantity;
+        let mut maker_count = 0;
+        for maker in self.iter_makers(taker).take(limit as usize) {
+            maker_count += 1;
+            if !taker.avoids(&maker) {
+                missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
+            }
+            if missing_quantity == 0 || taker.is_stopped_by(&maker) {
+                break;
+            }
+        }
+        maker_count
     }
 
     /// Each order counts until the result is known. A level without an order of the firm counts once, within `limit`.

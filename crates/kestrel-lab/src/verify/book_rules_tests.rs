@@ -491,6 +491,8 @@ fn checker_and_rollback_agree_while_day_orders_expire_at_midnight() {
     // The buy rests, because it finds only expired orders.
     let buy = Command::Book(Operation::New(venue.create_order(Side::Buy, 1000, 1)));
     venue.execute_batch(&[(FLOODER, &[buy])]);
+    assert_eq!(count_orders(&venue), sells.len() - 2 * budget + 1);
+    (2..sells.len() / budget).for_each(|_| _ = venue.execute_batch(&[]));
     assert_eq!(count_orders(&venue), 1);
     assert_eq!(venue.reference.get_book().get_order_count(), 1);
 }

@@ -1,9 +1,6 @@
 //! Each way to end many orders at once.
 
-use kestrel_book::{
-    ExtendedOperation, MarketOperation, REACHABLE_SCAN_ORDERS_MAX, RejectReason,
-    SMALL_REMOVAL_ORDERS_MAX, compute_removal_budget,
-};
+use kestrel_book::{ExtendedOperation, MarketOperation, compute_removal_budget};
 use kestrel_protocol::admin::QuorumChange;
 use kestrel_protocol::ids::ReplicaId;
 
@@ -12,8 +9,6 @@ use super::*;
 const MAKER: u32 = 0;
 const ORDER_COUNT: u64 = 12_000;
 const OTHER_MAKER: u32 = 2;
-/// The debt, and the last removals of the queue.
-const REQUEST_REMOVALS_MAX: usize = REACHABLE_SCAN_ORDERS_MAX + SMALL_REMOVAL_ORDERS_MAX;
 
 fn encode_market_operation(operation: MarketOperation) -> &'static [u8] {
     let request = kestrel_book::Request::Extended(ExtendedOperation::Market(operation).into());
@@ -45,7 +40,7 @@ fn count_fills_after(end_orders: impl FnOnce(&mut Venue)) -> u64 {
 
     let initial_count = venue.count_orders();
     let budget = compute_removal_budget(BATCH_INTERVAL_US, venue.rules_version);
-    assert!(initial_count > REQUEST_REMOVALS_MAX + budget);
+    assert!(initial_count > 5000 + budget);
 
     let mut fill_count = 0;
     for batch_count in 1..100 {
@@ -55,17 +50,13 @@ fn count_fills_after(end_orders: impl FnOnce(&mut Venue)) -> u64 {
         let buys = [venue.create_buy(ORDER_COUNT + 1); 2];
         venue.execute_batch(&[(RIVAL, &buys), (3, &buys), (4, &buys)]);
         for (_, result) in &venue.results {
-            let reason = result.get_reject_reason();
-            assert!(matches!(
-                reason,
-                None | Some(RejectReason::RemovalInProgress)
-            ));
+            assert_eq!(result.get_reject_reason(), None);
             fill_count += result.get_quantities().filled_quantity.0;
         }
 
         let removed_count = initial_count - venue.count_orders() - fill_count as usize;
         assert!(
-            removed_count <= REQUEST_REMOVALS_MAX + batch_count * budget,
+            removed_count <= batch_count * budget,
             "{removed_count} removals in {batch_count} batches"
         );
     }
