@@ -7,11 +7,10 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_protocol::client::Client;
-use rand::Rng;
+use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 
-use crate::endpoints::ResolvedEndpoints;
 use crate::route::{Route, TOKENS_PER_ROUTE};
 
 /// The active route and the candidates of one client. A further candidate replaces the oldest relay among them.
@@ -35,9 +34,37 @@ enum RouteHealth {
     Unusable,
 }
 
-pub struct Failover {
+/// What the failover reads of a [`Route`]. The simulation implements it without sockets.
+pub trait RouteState {
+    fn get_relay(&self) -> Option<usize>;
+    fn get_first_token(&self) -> usize;
+    fn has_failed(&self) -> bool;
+    fn has_quorum(&self, quorum_size: usize) -> bool;
+}
+
+impl RouteState for Route {
+    fn get_relay(&self) -> Option<usize> {
+        self.relay
+    }
+
+    fn get_first_token(&self) -> usize {
+        self.first_token
+    }
+
+    fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// A relay can forge refusals, so they count only on direct links.
+    fn has_quorum(&self, quorum_size: usize) -> bool {
+        let refused_count = self.relay.map_or(self.refused.get_count(), |_| 0);
+        self.attached.get_count() + refused_count >= quorum_size
+    }
+}
+
+pub struct Failover<R = Route> {
     /// Oldest first. No two have the same `relay`.
-    pub candidates: Vec<Route>,
+    pub candidates: Vec<R>,
     home_relay: usize,
     /// The first token of the client's [`ROUTE_COUNT_MAX`] routes.
     first_token: usize,
@@ -54,10 +81,11 @@ pub struct Failover {
     /// From then on, the home relay is a candidate also while the active route works. It is `None` at home.
     return_time: Option<Instant>,
     return_delay: Duration,
+    random: StdRng,
 }
 
-impl Failover {
-    pub fn new(home_relay: usize, first_token: usize, now: Instant) -> Self {
+impl<R: RouteState> Failover<R> {
+    pub fn new(home_relay: usize, first_token: usize, seed: u64, now: Instant) -> Self {
         Self {
             candidates: Vec::new(),
             home_relay,
@@ -70,6 +98,7 @@ impl Failover {
             stall_end: now,
             return_time: None,
             return_delay: RETURN_DELAY_MIN,
+            random: StdRng::seed_from_u64(seed),
         }
     }
 
@@ -89,10 +118,9 @@ impl Failover {
     }
 
     /// Updates the health of the active `route`, and closes the candidates that are no longer needed.
-    pub fn assess_route(&mut self, client: &Client, route: &Route, now: Instant) {
-        let probe_count = client.get_unanswered_probe_count();
+    pub fn assess_route(&mut self, probe_count: u32, route: &R, now: Instant) {
         self.earlier_probe_count = self.earlier_probe_count.min(probe_count);
-        self.health = if route.has_failed
+        self.health = if route.has_failed()
             || probe_count - self.earlier_probe_count >= STALL_PROBE_COUNT
             || now < self.stall_end
         {
@@ -106,7 +134,9 @@ impl Failover {
         if self.health == RouteHealth::Working && !self.candidates.is_empty() {
             let is_returning = self.return_time.is_some_and(|time| time <= now);
             self.candidates.retain(|candidate| {
-                is_returning && candidate.relay == Some(self.home_relay) && !candidate.has_failed
+                is_returning
+                    && candidate.get_relay() == Some(self.home_relay)
+                    && !candidate.has_failed()
             });
             if self.candidates.is_empty() {
                 self.schedule_return(route, now);
@@ -117,7 +147,9 @@ impl Failover {
     /// Returns when the next candidate is due.
     pub fn get_deadline(&self) -> Option<Instant> {
         match (self.health, self.candidates.last()) {
-            (RouteHealth::Unusable, Some(latest)) if !latest.has_failed || self.has_dialed_all => {
+            (RouteHealth::Unusable, Some(latest))
+                if !latest.has_failed() || self.has_dialed_all =>
+            {
                 Some(self.dial_time + CANDIDATE_DELAY)
             }
             (RouteHealth::Unusable, _) => Some(self.dial_time),
@@ -126,22 +158,20 @@ impl Failover {
         }
     }
 
-    /// Adds a candidate if one is due.
+    /// Adds a candidate if one is due. `create_route` gets its relay and its first token.
     pub fn dial_candidate(
         &mut self,
-        client: &Client,
-        route: &Route,
-        endpoints: &ResolvedEndpoints,
+        route: &R,
+        relay_count: usize,
         now: Instant,
+        create_route: impl FnOnce(Option<usize>, usize) -> R,
     ) {
         if self.get_deadline().is_none_or(|deadline| deadline > now) {
             return;
         }
         self.dial_time = now;
         let relay = match self.health {
-            RouteHealth::Unusable => {
-                self.choose_route(route, endpoints.get_relays(client.get_id()).len())
-            }
+            RouteHealth::Unusable => self.choose_route(route, relay_count),
             _ => Some(Some(self.home_relay)),
         };
         let is_full = self.candidates.len() + 1 == ROUTE_COUNT_MAX;
@@ -151,44 +181,38 @@ impl Failover {
         };
 
         if is_full {
-            let is_oldest_direct = self.candidates[0].relay.is_none();
+            let is_oldest_direct = self.candidates[0].get_relay().is_none();
             self.candidates.remove(usize::from(is_oldest_direct));
         }
         let is_unused = |token: &usize| {
             let mut routes = self.candidates.iter().chain([route]);
-            routes.all(|route| route.first_token != *token)
+            routes.all(|route| route.get_first_token() != *token)
         };
         let first_token = (self.first_token..)
             .step_by(TOKENS_PER_ROUTE)
             .find(is_unused);
         let first_token = first_token.expect("there are fewer than ROUTE_COUNT_MAX routes");
-        self.candidates.push(Route::new(
-            endpoints,
-            client.get_id(),
-            relay,
-            first_token,
-            now,
-        ));
+        self.candidates.push(create_route(relay, first_token));
     }
 
     /// Returns the `Route::relay` of a route that is not yet a candidate.
     ///
     /// Direct links cost the replicas most, so a client that leaves home tries one other relay first. They come next,
     /// because all relays may accept the client and drop its requests.
-    fn choose_route(&self, route: &Route, relay_count: usize) -> Option<Option<usize>> {
+    fn choose_route(&mut self, route: &R, relay_count: usize) -> Option<Option<usize>> {
         let is_undialed = |relay: &Option<usize>| {
             self.candidates
                 .iter()
-                .all(|candidate| candidate.relay != *relay)
+                .all(|candidate| candidate.get_relay() != *relay)
         };
-        let is_new = |relay: &Option<usize>| *relay != route.relay && is_undialed(relay);
+        let is_new = |relay: &Option<usize>| *relay != route.get_relay() && is_undialed(relay);
         let home = Some(self.home_relay);
         let relays = (0..relay_count).map(Some).filter(is_new);
-        let random_relay = relays.choose(&mut rand::thread_rng());
+        let random_relay = relays.choose(&mut self.random);
         let first_relay =
-            random_relay.filter(|_| route.relay == home && self.candidates.is_empty());
+            random_relay.filter(|_| route.get_relay() == home && self.candidates.is_empty());
         // Only the link to the active relay may be broken.
-        let active_relay = route.relay.map(Some).filter(is_undialed);
+        let active_relay = route.get_relay().map(Some).filter(is_undialed);
 
         first_relay
             .or([None, home].into_iter().find(is_new))
@@ -199,23 +223,21 @@ impl Failover {
     /// Removes and returns the candidate that must replace the active `route`, if there is one.
     pub fn take_replacement(
         &mut self,
-        client: &Client,
-        route: &Route,
+        probe_count: u32,
+        route: &R,
         quorum_size: usize,
         now: Instant,
-    ) -> Option<Route> {
-        // A relay can forge refusals, so they count only on direct links.
-        let has_quorum = |candidate: &Route| match candidate.relay {
-            Some(_) => candidate.attached.get_count() >= quorum_size,
-            None => candidate.attached.get_count() + candidate.refused.get_count() >= quorum_size,
-        };
+    ) -> Option<R> {
         if self.health == RouteHealth::Unconfirmed {
             return None;
         }
-        let index = self.candidates.iter().position(has_quorum)?;
+        let index = self
+            .candidates
+            .iter()
+            .position(|candidate| candidate.has_quorum(quorum_size))?;
         let replacement = self.candidates.remove(index);
 
-        if route.relay == Some(self.home_relay) {
+        if route.get_relay() == Some(self.home_relay) {
             let was_stable = now > self.route_start_time + 4 * self.return_delay;
             self.return_delay = if was_stable {
                 RETURN_DELAY_MIN
@@ -223,17 +245,18 @@ impl Failover {
                 RETURN_DELAY_MAX.min(2 * self.return_delay)
             };
         }
-        self.earlier_probe_count = client.get_unanswered_probe_count();
+        self.earlier_probe_count = probe_count;
         (self.route_start_time, self.stall_end) = (now, now);
         self.schedule_return(&replacement, now);
-        self.assess_route(client, &replacement, now);
+        self.assess_route(probe_count, &replacement, now);
         Some(replacement)
     }
 
-    fn schedule_return(&mut self, route: &Route, now: Instant) {
-        let delay = self
-            .return_delay
-            .mul_f64(rand::thread_rng().gen_range(0.5..1.5));
-        self.return_time = (route.relay != Some(self.home_relay)).then_some(now + delay);
+    fn schedule_return(&mut self, route: &R, now: Instant) {
+        let delay = self.return_delay.mul_f64(self.random.gen_range(0.5..1.5));
+        self.return_time = (route.get_relay() != Some(self.home_relay)).then_some(now + delay);
     }
 }
+
+#[cfg(test)]
+mod simulation;
