@@ -1,22 +1,20 @@
 //! The thread that writes and reads blocks. A failure here costs the events that it affects, which the backfill then
 //! fetches from other replicas, and never stops the replica.
 
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use crate::block_store::BlockStore;
-use crate::inbox::Inbox;
-use crate::index::{BlockId, Index};
+use crate::index::BlockId;
 use crate::partition::BlockNumber;
+use crate::state::Shared;
 
 /// Jobs run in order, so a read finds every block whose write was queued before it.
 pub(crate) enum FileJob {
-    LoadIndex {
-        partition_count: usize,
-        reply: Sender<Index>,
-    },
     WriteBlock(BlockId, Bytes),
     ReadBlock(BlockId),
     RemoveBlock(BlockNumber),
@@ -37,18 +35,30 @@ pub(crate) enum FileResult {
     },
 }
 
-/// Runs `jobs` until their sender is dropped.
-pub(crate) fn run_jobs(mut store: BlockStore, jobs: Receiver<FileJob>, inbox: &Inbox) {
-    for job in jobs {
-        match job {
-            FileJob::LoadIndex {
-                partition_count,
-                reply,
-            } => {
-                reply
-                    .send(Index::load(&mut store, partition_count))
-                    .expect("the recorder waits for the index");
+pub(crate) struct FileWorker {
+    /// The recorder locks it once, to load the index before the first job.
+    pub store: Arc<Mutex<BlockStore>>,
+    pub jobs: Receiver<FileJob>,
+    pub shared: Arc<Shared>,
+}
+
+impl FileWorker {
+    /// Runs `jobs` until their sender is dropped.
+    pub fn run_loop(self) {
+        for job in &self.jobs {
+            let (start_time, is_read) = (Instant::now(), matches!(job, FileJob::ReadBlock(_)));
+            self.run_job(job);
+
+            // Subscribers and peers that catch up get at most half of this thread's time.
+            if is_read {
+                std::thread::sleep(start_time.elapsed());
             }
+        }
+    }
+
+    pub fn run_job(&self, job: FileJob) {
+        let (mut store, inbox) = (self.store.lock(), &self.shared.inbox);
+        match job {
             FileJob::WriteBlock(block, records) => {
                 let result = store.write_block(block.number, &records);
                 inbox.add_file_result(FileResult::Written {
@@ -57,13 +67,9 @@ pub(crate) fn run_jobs(mut store: BlockStore, jobs: Receiver<FileJob>, inbox: &I
                 });
             }
             FileJob::ReadBlock(block) => {
-                let start_time = Instant::now();
                 let result = store.read_block(block.number);
                 let records = store.log_failure(result).map(Bytes::from);
                 inbox.add_file_result(FileResult::Read { block, records });
-
-                // Subscribers and peers that catch up get at most half of this thread's time.
-                std::thread::sleep(start_time.elapsed());
             }
             FileJob::RemoveBlock(number) => store.remove_block(number),
             FileJob::WriteIndex(index, _completion) => {

@@ -58,8 +58,12 @@ impl Inbox {
         self.add_input(|_| ());
     }
 
+    pub fn take_input(&self) -> Input {
+        std::mem::take(&mut self.input.lock())
+    }
+
     /// Waits for input, a wake-up or `deadline`.
-    pub fn take_input(&self, deadline: Instant) -> Input {
+    pub fn wait_for_input(&self, deadline: Instant) -> Input {
         let mut input = self.input.lock();
         self.condition
             .wait_while_until(&mut input, |input| !input.is_woken, deadline);

@@ -28,7 +28,7 @@ use bytes::Bytes;
 pub use inspection::read_last_sequence;
 use kestrel_protocol::ids::ClientId;
 pub use recorder::EventRecorder;
-pub use service::StreamService;
+pub use service::{StreamService, StreamWorkers};
 
 /// Any value by which the replica finds a link again. A subscription's messages go only to the link of its latest
 /// request, so the client's other links do not carry them.

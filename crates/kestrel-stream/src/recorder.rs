@@ -33,7 +33,7 @@ pub struct EventRecorder {
     payloads: Vec<u8>,
     /// The write that the latest checkpoint has begun.
     index_write: Option<IndexWrite>,
-    threads: Vec<JoinHandle<()>>,
+    pub(crate) threads: Vec<JoinHandle<()>>,
 }
 
 impl Drop for EventRecorder {
@@ -52,11 +52,7 @@ impl Drop for EventRecorder {
 }
 
 impl EventRecorder {
-    pub(crate) fn new(
-        shared: Arc<Shared>,
-        open_state: OpenState,
-        threads: Vec<JoinHandle<()>>,
-    ) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, open_state: OpenState) -> Self {
         Self {
             shared,
             open_state: Some(open_state),
@@ -66,7 +62,7 @@ impl EventRecorder {
             events: Vec::new(),
             payloads: Vec::new(),
             index_write: None,
-            threads,
+            threads: Vec::new(),
         }
     }
 

@@ -12,11 +12,11 @@ use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::stream::PUBLIC_PAGE_INTERVAL;
 use kestrel_storage::Disk;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::backfill::{self, Backfill};
 use crate::block_store::BlockStore;
-use crate::files::{FileResult, run_jobs};
+use crate::files::{FileResult, FileWorker};
 use crate::history::History;
 use crate::inbox::{Input, Request};
 use crate::partition::PartitionMap;
@@ -50,25 +50,45 @@ impl StreamService {
         options: StreamOptions,
         send: impl FnMut(Vec<StreamMessage>) + Send + 'static,
     ) -> io::Result<(Self, EventRecorder)> {
+        let (service, mut recorder, workers) =
+            Self::create_without_threads(disk, cluster, directory, options, send, Instant::now());
+        let create_builder = |name: &str| thread::Builder::new().name(name.into());
+        let StreamWorkers { requests, files } = workers;
+        recorder
+            .threads
+            .push(create_builder("stream-files").spawn(|| files.run_loop())?);
+        recorder
+            .threads
+            .push(create_builder("stream").spawn(|| requests.run_loop())?);
+        Ok((service, recorder))
+    }
+
+    /// Like [`Self::start`], for a simulator that runs the [`StreamWorkers`] with its own clock.
+    pub fn create_without_threads(
+        disk: Arc<dyn Disk>,
+        cluster: &Cluster,
+        directory: ClientDirectory,
+        options: StreamOptions,
+        send: impl FnMut(Vec<StreamMessage>) + Send + 'static,
+        now: Instant,
+    ) -> (Self, EventRecorder, StreamWorkers) {
         let shared = Arc::new(Shared::default());
         let (job_sender, jobs) = mpsc::sync_channel(FILE_JOB_COUNT_MAX);
         let store = BlockStore::new(disk, cluster.id, options.get_extent_bytes());
-
-        let file_shared = Arc::clone(&shared);
-        let run_files = move || run_jobs(store, jobs, &file_shared.inbox);
-        let file_thread = thread::Builder::new()
-            .name("stream-files".into())
-            .spawn(run_files)?;
-
-        let service = ServiceThread {
-            shared: Arc::clone(&shared),
-            public_flush_time: Instant::now(),
-            scan_time: Instant::now(),
-            expiry_time: Instant::now(),
+        let store = Arc::new(Mutex::new(store));
+        let workers = StreamWorkers {
+            requests: ServiceThread {
+                shared: Arc::clone(&shared),
+                public_flush_time: now,
+                scan_time: now,
+                expiry_time: now,
+            },
+            files: FileWorker {
+                store: Arc::clone(&store),
+                jobs,
+                shared: Arc::clone(&shared),
+            },
         };
-        let service_thread = thread::Builder::new()
-            .name("stream".into())
-            .spawn(|| service.run_loop())?;
 
         let partition_map = PartitionMap::new(cluster);
         let open_state = move || State {
@@ -78,15 +98,11 @@ impl StreamService {
                 options.clone(),
                 Box::new(send),
             ),
-            history: History::open(partition_map, options, job_sender),
+            history: History::open(&mut store.lock(), partition_map, options, job_sender),
             is_public_flush_scheduled: false,
         };
-        let recorder = EventRecorder::new(
-            Arc::clone(&shared),
-            Box::new(open_state),
-            vec![service_thread, file_thread],
-        );
-        Ok((Self(shared), recorder))
+        let recorder = EventRecorder::new(Arc::clone(&shared), Box::new(open_state));
+        (Self(shared), recorder, workers)
     }
 
     /// Queues the content of a `ToReplica::Stream` whose MAC `client`'s key has verified. It does not block, and
@@ -126,6 +142,31 @@ impl StreamService {
     }
 }
 
+/// The work of the service thread and of the file thread.
+pub struct StreamWorkers {
+    requests: ServiceThread,
+    files: FileWorker,
+}
+
+impl StreamWorkers {
+    /// Handles the queued input once. `read_clock` must advance with each call, because it ends the turn of the scans.
+    pub fn run_service_pass(&mut self, read_clock: impl FnMut() -> Instant) {
+        let shared = &self.files.shared;
+        self.requests.run_pass(
+            &mut shared.phase.lock(),
+            shared.inbox.take_input(),
+            read_clock,
+        );
+    }
+
+    /// Runs the queued reads and writes. The recorder blocks while `FILE_JOB_COUNT_MAX` of them wait.
+    pub fn run_file_jobs(&mut self) {
+        for job in self.files.jobs.try_iter() {
+            self.files.run_job(job);
+        }
+    }
+}
+
 /// Handles requests, scans stored events and paces the public feeds. Private events do not pass through it.
 struct ServiceThread {
     shared: Arc<Shared>,
@@ -140,9 +181,9 @@ impl ServiceThread {
         let shared = Arc::clone(&self.shared);
         let mut deadline = self.expiry_time;
         loop {
-            let input = shared.inbox.take_input(deadline);
+            let input = shared.inbox.wait_for_input(deadline);
             let mut phase = shared.phase.lock();
-            deadline = match self.run_pass(&mut phase, input) {
+            deadline = match self.run_pass(&mut phase, input, Instant::now) {
                 Some(deadline) => deadline,
                 None if matches!(*phase, Phase::Starting) => Instant::now() + EXPIRY_INTERVAL,
                 None => return,
@@ -151,8 +192,13 @@ impl ServiceThread {
     }
 
     /// Returns when the next pass is due without input, or `None` unless the service is running.
-    fn run_pass(&mut self, phase: &mut MutexGuard<'_, Phase>, input: Input) -> Option<Instant> {
-        let now = Instant::now();
+    fn run_pass(
+        &mut self,
+        phase: &mut MutexGuard<'_, Phase>,
+        input: Input,
+        mut read_clock: impl FnMut() -> Instant,
+    ) -> Option<Instant> {
+        let now = read_clock();
         for result in input.file_results {
             self.handle_file_result(phase.get_state()?, result);
         }
@@ -167,7 +213,7 @@ impl ServiceThread {
         }
 
         if now >= self.scan_time {
-            self.run_scans(phase)?;
+            self.run_scans(phase, read_clock)?;
         }
 
         let state = phase.get_state()?;
@@ -213,8 +259,12 @@ impl ServiceThread {
         self.shared.history_changed.notify_all();
     }
 
-    fn run_scans(&mut self, phase: &mut MutexGuard<'_, Phase>) -> Option<()> {
-        let start_time = Instant::now();
+    fn run_scans(
+        &mut self,
+        phase: &mut MutexGuard<'_, Phase>,
+        mut read_clock: impl FnMut() -> Instant,
+    ) -> Option<()> {
+        let start_time = read_clock();
         let mut now = start_time;
         while now < start_time + SCAN_DURATION {
             let state = phase.get_state()?;
@@ -225,7 +275,7 @@ impl ServiceThread {
                 break;
             }
             MutexGuard::bump(phase);
-            now = Instant::now();
+            now = read_clock();
         }
 
         self.scan_time = now + (now - start_time).min(SCAN_DURATION);

@@ -28,6 +28,9 @@ pub enum Counter {
     Fenced,
     Rejoined,
     EnteredConfiguration,
+    /// A subscriber has received events, and was required to reach the end without a gap.
+    CompleteStream,
+    FalsifiedStreamPage,
     Evicted,
     Suspected(Suspicion),
     Halted,

@@ -9,7 +9,6 @@ use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::{ClientId, Now, View};
 use kestrel_protocol::message::client::{SubmitHints, ToClient, ToReplica};
 use kestrel_protocol::message::peer::PeerMessage;
-use kestrel_protocol::state_machine::NoEvents;
 use kestrel_storage::Output;
 
 use super::check::{CheckResult, require};
@@ -297,13 +296,14 @@ impl Driver<'_> {
             ledger,
             ledger_tasks,
             finished_ledger_bytes,
+            streams,
             ..
         } = self.process;
         while !ledger.is_congested()
             && let Some(task) = ledger_tasks.pop_front()
         {
             *finished_ledger_bytes += task.get_size() as u64;
-            ledger.run_task(task, &mut NoEvents)?;
+            ledger.run_task(task, streams)?;
         }
         node.handle_ledger_progress(*finished_ledger_bytes);
 

@@ -23,6 +23,7 @@ mod process;
 mod script;
 mod seeded_run;
 pub mod signature;
+mod streams;
 mod trace;
 mod workload;
 mod world;

@@ -8,7 +8,6 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::state_machine::NoEvents;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 use kestrel_storage::{StorageError, StorageOptions, Store};
 use rand::Rng;
@@ -21,8 +20,8 @@ use super::disk::SimulatedDisk;
 use super::driver::Driver;
 use super::members::{copy_chain, copy_genesis};
 use super::network::Packet;
-
 use super::process::{Process, TimerKind};
+use super::streams::StreamHost;
 use crate::liars::LyingReplica;
 
 /// Packets that a paused process's socket buffers hold. Further ones are dropped.
@@ -83,6 +82,8 @@ pub(super) struct Machine {
     /// It has joined later and has signed from an old disk. The faults of its replica id's earlier holders are not its own.
     pub has_lied_after_joining: bool,
     pub disk: SimulatedDisk,
+    /// Holds the event files. It shares the crashes and wipes of `disk`.
+    pub stream_disk: SimulatedDisk,
     pub clock_offset_us: i64,
     /// Speed of the monotonic clock.
     pub clock_rate_percent: u32,
@@ -120,6 +121,7 @@ impl Node {
             cluster: copy_genesis(&context.cluster),
             has_lied_after_joining: false,
             disk: SimulatedDisk::new(context.random.r#gen()),
+            stream_disk: SimulatedDisk::new(context.configuration.seed ^ index as u64),
             clock_offset_us: 0,
             clock_rate_percent: 100,
             extra_sync_delay: Duration::ZERO,
@@ -194,9 +196,10 @@ impl Node {
             directory: ClientDirectory::default(),
             nonce: context.random.r#gen(),
         };
-        let opened = store.open(&mut NoEvents)?;
+        let mut streams = StreamHost::new(machine, options.directory.clone());
+        let opened = store.open(&mut streams)?;
         let report = opened.report.clone();
-        let process = Process::new(opened, options, context.now);
+        let process = Process::new(opened, options, streams, context.now);
         let state = process.log.get_state();
         let status = process.node.get_status();
         context.write_trace(format_args!(
@@ -241,9 +244,11 @@ impl Node {
         {
             context.coverage.increment(counter);
         }
-        match crash {
-            Crash::Kill => self.machine.disk.kill_process(),
-            Crash::PowerLoss => self.machine.disk.lose_power(),
+        for disk in [&self.machine.disk, &self.machine.stream_disk] {
+            match crash {
+                Crash::Kill => disk.kill_process(),
+                Crash::PowerLoss => disk.lose_power(),
+            }
         }
         self.process = None;
     }

@@ -16,6 +16,7 @@ use kestrel_storage::{Background, Ledger, Log, Opened};
 
 use super::context::Timer;
 use super::node::NodeInput;
+use super::streams::StreamHost;
 
 /// The log thread's state.
 #[derive(Default)]
@@ -44,6 +45,7 @@ pub(super) struct Process {
     pub log: Log,
     pub ledger: Ledger<Book>,
     pub background: Background,
+    pub streams: StreamHost,
     pub directory: ClientDirectory,
     pub log_queue: LogQueue,
     pub execution_tasks: VecDeque<ExecutionTask>,
@@ -60,7 +62,12 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(opened: Opened<Book>, options: NodeOptions, started_at: Duration) -> Self {
+    pub fn new(
+        opened: Opened<Book>,
+        options: NodeOptions,
+        streams: StreamHost,
+        started_at: Duration,
+    ) -> Self {
         let admission = Admission::new(options.identity.clone(), options.directory.clone());
         let directory = options.directory.clone();
         let (node, executor) = Node::new(options, opened.state, Now::default());
@@ -71,6 +78,7 @@ impl Process {
             log: opened.log,
             ledger: opened.ledger,
             background: opened.background,
+            streams,
             directory,
             log_queue: LogQueue::default(),
             execution_tasks: VecDeque::new(),

@@ -123,6 +123,7 @@ fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> Check
     let duration = Duration::from_millis(choose_value(&mut random, &FAULT_PHASE_MILLISECONDS));
     world.set_load(Some(duration / choose_value(&mut random, &REQUEST_COUNTS)));
     world.start_all_nodes()?;
+    world.start_subscribers();
     let mut injector = FaultInjector::new(SmallRng::seed_from_u64(random.r#gen()));
     for stage in 0..STAGE_COUNT {
         separate_twins(world, &mut random);
@@ -148,7 +149,8 @@ fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> Check
     } else if !liars.is_empty() {
         world.context.coverage.increment(Counter::HealedWithLiars);
     }
-    world.heal_and_check()
+    world.heal_and_check()?;
+    world.check_streams()
 }
 
 /// Lets each endpoint reach only one node of each pair of twins.

@@ -15,6 +15,7 @@ use super::context::{Action, Context};
 use super::network::{Endpoint, Network, Packet, Payload, generate_delay};
 use super::node::{Node, NodeInput};
 use super::script::{Interceptor, Verdict};
+use super::streams::Streams;
 use super::trace::Brief;
 use super::workload::generate_operation;
 
@@ -33,6 +34,7 @@ pub struct World {
     pub(super) network: Network,
     pub(super) nodes: Vec<Node>,
     pub(super) clients: Vec<ClientMachine>,
+    pub(super) streams: Streams,
     pub(super) interceptor: Option<Interceptor>,
     pub(super) held_packets: Vec<Packet>,
     /// Mean time between two requests of the random load.
@@ -81,6 +83,7 @@ impl World {
             nodes: (0..node_count)
                 .map(|index| Node::new(index, &mut context))
                 .collect(),
+            streams: Streams::new(context.configuration.seed),
             interceptor: None,
             held_packets: Vec::new(),
             load_interval: None,
@@ -147,7 +150,8 @@ impl World {
                 self.context
                     .queue
                     .push(self.context.now + LINK_UPDATE_INTERVAL, Action::UpdateLinks);
-                return self.update_links();
+                self.update_links()?;
+                return self.poll_streams(self.context.now);
             }
         }
         Ok(())

@@ -35,6 +35,7 @@ fn list_expected_counters() -> Vec<Counter> {
         StoppedOnDiskError, OldDiskDetected, OldDiskUndetected, CompletedOnFastPath, CompletedOnCommitPath,
         CompletedWithReceipt, CompletedAsExpired, CompletedAsVoided, RecoveredResult, LateClientCompleted,
         CachedOutcome, OutOfOrder, RetryLaterOutcome, RefusedOutcome, Twins, HealedWithLiars, ReadBackfilledArchive,
+        CompleteStream, FalsifiedStreamPage,
     ];
     let reasons = [
         Rotation,

@@ -31,6 +31,8 @@ pub enum Property {
     AtMostOnce,
     /// Every executed request was submitted by its client, and had not expired.
     NoForgery,
+    /// Each subscriber receives exactly the events of the history, in order, and misses none that is retained.
+    ExactEvents,
     /// The healed cluster completes every request, and every correct replica catches up.
     Progress,
     /// No code panics, spins or fails without an injected cause.
