@@ -1,5 +1,4 @@
-//! What the commit path costs (rule C3), when a batch counts as unanimous (rule O10), and when an idle
-//! primary proposes.
+//! What the commit path costs (rule C3), and when an idle primary proposes.
 
 use kestrel_book::{
     ClientOrderId, ExtendedOperation, MarketOperation, NewOrder, Operation, OperationResult, Price,
@@ -8,7 +7,7 @@ use kestrel_book::{
 use std::time::Duration;
 
 use kestrel_lab::simulator::check::history::FinalOutcome;
-use kestrel_lab::simulator::{Configuration, Counter, Endpoint, Verdict, Violation, World};
+use kestrel_lab::simulator::{Configuration, Endpoint, Verdict, Violation, World};
 use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 
@@ -78,35 +77,6 @@ fn backup_that_ignores_its_clients_adds_at_most_one_hop_and_one_sync() {
                 Verdict::Deliver
             }
         });
-    });
-}
-
-/// Orders one request that no certificate covers, and returns how many replicas take its batch for unanimous.
-fn count_unanimous(world: &mut World, skipped: Option<usize>) -> Result<u64, Violation> {
-    world.run_for(to_duration(20))?;
-    let initial_count = world.get_count(Counter::UnanimousBatch);
-    drop_packets(world, move |packet| {
-        is_vote(packet) || skipped.map(Endpoint::Node) == Some(packet.target)
-    });
-    world.submit_request(0);
-    world.run_for(to_duration(15))?;
-    Ok(world.get_count(Counter::UnanimousBatch) - initial_count)
-}
-
-#[test]
-fn batch_that_all_have_stored_is_applied_without_a_certificate() {
-    run_scenario(|world| {
-        assert_eq!(count_unanimous(world, None)?, world.get_node_count() as u64);
-        Ok(())
-    });
-}
-
-#[test]
-fn batch_that_one_replica_lacks_is_not_unanimous() {
-    run_scenario(|world| {
-        let backup = get_backup(world, 1);
-        assert_eq!(count_unanimous(world, Some(backup))?, 0);
-        Ok(())
     });
 }
 

@@ -11,7 +11,7 @@ use crate::effect::Event;
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::ids::{ClientId, ReplicaId, View};
-use kestrel_protocol::message::consensus::{ProposalHeader, ViewChange, Vote};
+use kestrel_protocol::message::consensus::{LocalCommit, ProposalHeader, ViewChange, Vote};
 use kestrel_protocol::message::peer::{
     History, INVALID_MAC_CLIENT_COUNT_MAX, LatestMessages, PeerMessage, Progress, StartupAnswer,
 };
@@ -77,13 +77,12 @@ impl Node {
             PeerMessage::Stored(stored) => {
                 self.check_statement(sender, &stored, stored.body.view)?;
                 self.peers.note_stored(stored);
+                let notices = self.peers.iter_stored().flatten();
                 self.consensus
-                    .apply_unanimous(self.peers.iter_stored(), &mut self.outbox);
+                    .apply_stored_history(notices, &mut self.outbox);
             }
             PeerMessage::LocalCommit(local_commit) => {
-                self.check_statement(sender, &local_commit, local_commit.body.0.view)?;
-                self.peers.note_local_commit(local_commit);
-                self.consensus.handle_local_commit(local_commit)?;
+                self.handle_local_commit(sender, local_commit)?
             }
             PeerMessage::Forward {
                 submission,
@@ -182,6 +181,22 @@ impl Node {
         } else {
             self.consensus.check_view(view)
         }
+    }
+
+    fn handle_local_commit(
+        &mut self,
+        sender: ReplicaId,
+        local_commit: Signed<LocalCommit>,
+    ) -> Result<(), Rejection> {
+        self.check_statement(sender, &local_commit, local_commit.body.0.view)?;
+        self.peers.note_local_commit(local_commit);
+        self.consensus.handle_local_commit(local_commit)?;
+
+        let get_latest = |id| Some(self.peers.get_peer(id).latest.local_commit?.body);
+        let latest = self.identity.cluster.iter_replicas().filter_map(get_latest);
+        self.consensus
+            .apply_committed_history(latest, &mut self.outbox);
+        Ok(())
     }
 
     fn handle_vote(&mut self, sender: ReplicaId, vote: Signed<Vote>) -> Result<(), Rejection> {

@@ -10,7 +10,7 @@ use crate::executor::ExecutionTask;
 use crate::node::outbox::Outbox;
 use crate::recent_runs::RecentRuns;
 use kestrel_engine::ConfigurationState;
-use kestrel_protocol::admin::ClientProfile;
+use kestrel_protocol::admin::{ClientProfile, ClientStatus};
 use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::cluster::Limits;
@@ -54,8 +54,10 @@ pub(in crate::node) struct Chain {
     outstanding_sizes: VecDeque<usize>,
     outstanding_bytes: usize,
     recent_runs: RecentRuns,
+    /// The issued batches up to this one can no longer be reverted.
+    complete_sequence: Sequence,
     /// The ledger has been given the batches up to this one, or up to the final one.
-    unanimous_sequence: Sequence,
+    submitted_sequence: Sequence,
 }
 
 impl Chain {
@@ -74,7 +76,8 @@ impl Chain {
             speculative_bytes: 0,
             outstanding_sizes: VecDeque::new(),
             outstanding_bytes: 0,
-            unanimous_sequence: Sequence(0),
+            complete_sequence: Sequence(0),
+            submitted_sequence: Sequence(0),
             recent_runs,
         }
     }
@@ -283,18 +286,25 @@ impl Chain {
         run
     }
 
-    /// Gives the ledger the issued batches up to `sequence` that it lacks.
-    pub(super) fn apply_unanimous(&mut self, sequence: Sequence, outbox: &mut Outbox) {
-        let applied_sequence = self.unanimous_sequence.max(self.final_point.sequence);
-        for new_sequence in applied_sequence.next().0..=sequence.0 {
-            let index = self
-                .find_index(Sequence(new_sequence))
-                .expect("the batches up to sequence are issued");
-            outbox.submit_ledger_task(LedgerTask::ApplyUnanimous(Arc::clone(
-                &self.issued[index].batch,
-            )));
+    /// Notes that the issued batches up to `sequence` can no longer be reverted (rule O10).
+    pub(super) fn mark_complete(&mut self, sequence: Sequence) {
+        self.complete_sequence = self.complete_sequence.max(sequence);
+    }
+
+    /// Gives the ledger the complete batches that it lacks, once they have executed. The directory shows a revocation
+    /// only when it is final, so the events from a revocation's batch on wait for that.
+    pub(super) fn submit_complete_batches(&mut self, outbox: &mut Outbox) {
+        let is_revoked = |profile: &ClientProfile| profile.status == ClientStatus::Revoked;
+        self.submitted_sequence = self.submitted_sequence.max(self.final_point.sequence);
+        while self.submitted_sequence < self.complete_sequence
+            && let Some(index) = self.find_index(self.submitted_sequence.next())
+            && let Some(result) = &self.issued[index].result
+            && !result.changed_clients.iter().any(is_revoked)
+        {
+            let batch = Arc::clone(&self.issued[index].batch);
+            self.submitted_sequence = batch.get_sequence();
+            outbox.submit_ledger_task(LedgerTask::ApplyUnanimous(batch));
         }
-        self.unanimous_sequence = applied_sequence.max(sequence);
     }
 
     pub(super) fn take_settled_batch(&mut self) -> Option<SettledBatch> {
@@ -327,7 +337,8 @@ impl Chain {
         self.final_timestamp = None;
         self.tree.drop_through(self.final_point.sequence);
         self.issued.clear();
-        self.unanimous_sequence = Sequence(0);
+        self.complete_sequence = Sequence(0);
+        self.submitted_sequence = Sequence(0);
         self.speculative_bytes = 0;
         self.recent_runs = RecentRuns::new(limits);
         outbox

@@ -1,5 +1,6 @@
 //! Commit proofs (rule O5), and moving the engine onto certified, final or transferred histories.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,15 +13,15 @@ use crate::executor::ExecutionResult;
 use crate::node::Rejection;
 use crate::node::outbox::Outbox;
 use crate::quorum_check::QuorumCheck;
-use kestrel_protocol::batch::Batch;
+use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::checkpoint::StableCheckpoint;
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::ids::{Sequence, View};
 use kestrel_protocol::message::consensus::{CommitProof, LocalCommit, Stored};
 use kestrel_protocol::message::peer::Progress;
 use kestrel_protocol::record::Record;
 use kestrel_protocol::signed::Signed;
 
-/// No request waits for a commit proof, and each covers its whole prefix. So at most one is verified per this interval.
+/// No request or event waits for a commit proof, and each covers its prefix. So at most one is verified per interval.
 const PROOF_INTERVAL_MIN: Duration = Duration::from_millis(2);
 
 impl Consensus {
@@ -140,24 +141,48 @@ impl Consensus {
         self.discard_final_messages();
 
         outbox.submit_ledger_task(LedgerTask::Finalize(run));
+        self.chain.submit_complete_batches(outbox);
         self.notices.push_back(Notice::Finalized(statement.view));
         None
     }
 
-    /// Rule O10: applies the history that the latest `notices` of all replicas cover, if they are of the current view.
-    pub fn apply_unanimous(
+    /// Rule O10, fast path: takes each replica's latest notice, and applies the history that all of them cover.
+    pub fn apply_stored_history(
         &mut self,
-        notices: impl Iterator<Item = Option<Stored>>,
+        notices: impl Iterator<Item = Stored>,
         outbox: &mut Outbox,
     ) {
-        let get_sequence = |notice: Option<Stored>| {
-            let notice = notice.filter(|notice| {
-                notice.view == self.get_view() && self.chain.is_issued(&notice.point)
-            });
-            notice.map_or(Sequence(0), |notice| notice.point.sequence)
-        };
-        let sequence = notices.map(get_sequence).min().unwrap_or_default();
-        self.chain.apply_unanimous(sequence, outbox);
+        let claims = notices.map(|notice| (notice.view, notice.point));
+        self.apply_covered_history(claims, self.identity.cluster.get_replica_count(), outbox);
+    }
+
+    /// Rule O10, commit path: takes each replica's latest local commit, and applies the history that a quorum covers.
+    /// The links have authenticated them, so this does not wait for the verification of a commit proof.
+    pub fn apply_committed_history(
+        &mut self,
+        local_commits: impl Iterator<Item = LocalCommit>,
+        outbox: &mut Outbox,
+    ) {
+        let claims = local_commits.map(|LocalCommit(statement)| (statement.view, statement.point));
+        self.apply_covered_history(claims, self.identity.cluster.get_quorum_size(), outbox);
+    }
+
+    /// Marks the longest issued history as complete that `required_count` of `claims` cover in the current view.
+    fn apply_covered_history(
+        &mut self,
+        claims: impl Iterator<Item = (View, HistoryPoint)>,
+        required_count: usize,
+        outbox: &mut Outbox,
+    ) {
+        let mut sequences: Vec<_> = claims
+            .filter(|(view, point)| *view == self.get_view() && self.chain.is_issued(point))
+            .map(|(_, point)| Reverse(point.sequence))
+            .collect();
+        sequences.sort_unstable();
+        if let Some(&Reverse(sequence)) = sequences.get(required_count - 1) {
+            self.chain.mark_complete(sequence);
+            self.chain.submit_complete_batches(outbox);
+        }
     }
 
     /// Publishes the clients of the batches that are final and executed, and compares their results with the proofs.
@@ -232,6 +257,7 @@ impl Consensus {
                     },
                 );
                 self.settle_batches(outbox);
+                self.chain.submit_complete_batches(outbox);
             }
             ExecutionResult::InstalledCheckpoint {
                 checkpoint,
