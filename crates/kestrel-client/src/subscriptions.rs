@@ -96,13 +96,18 @@ impl Subscriptions {
         deadline.saturating_sub(self.start_time.elapsed())
     }
 
+    /// Returns the subscription that the `payload` of a [`crate::Event::Stream`] of the client `client_index` is for.
+    pub fn find_handle(&self, client_index: usize, payload: &[u8]) -> Option<SubscriptionHandle> {
+        let id = SubscriptionId::from_message(payload)?;
+        Some(SubscriptionHandle { client_index, id })
+            .filter(|handle| self.entries.contains_key(handle))
+    }
+
     /// Takes the fields of a [`crate::Event::Stream`] of the client `client_index`.
     pub fn handle_message(&mut self, client_index: usize, replica: ReplicaId, payload: &[u8]) {
-        let Some(id) = SubscriptionId::from_message(payload) else {
-            return;
-        };
-        let handle = SubscriptionHandle { client_index, id };
-        if let Some(entry) = self.entries.get_mut(&handle) {
+        if let Some(handle) = self.find_handle(client_index, payload)
+            && let Some(entry) = self.entries.get_mut(&handle)
+        {
             entry.subscriber.handle_response(replica, payload);
             self.set_deadline(handle, Duration::ZERO);
         }

@@ -19,10 +19,22 @@ use crate::work_queue::WorkQueue;
 /// Interval at which the thread checks whether the archive has capacity again.
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+pub struct QueuedTask {
+    task: LedgerTask,
+    queued_at: Instant,
+}
+
+impl From<LedgerTask> for QueuedTask {
+    fn from(task: LedgerTask) -> Self {
+        let queued_at = Instant::now();
+        Self { task, queued_at }
+    }
+}
+
 #[derive(Default)]
 pub struct LedgerQueue {
     /// The node bounds their size.
-    pub tasks: WorkQueue<LedgerTask>,
+    pub tasks: WorkQueue<QueuedTask>,
     finished_bytes: AtomicU64,
 }
 
@@ -47,7 +59,7 @@ impl LedgerThread {
         mut ledger: Ledger<S>,
         mut events: EventRecorder,
     ) -> Result<(), ServerError> {
-        while let Some(task) = self.queue.tasks.wait_for_item(None) {
+        while let Some(QueuedTask { task, queued_at }) = self.queue.tasks.wait_for_item(None) {
             while ledger.is_congested() {
                 if self.shutdown.is_requested() {
                     return Ok(());
@@ -58,7 +70,13 @@ impl LedgerThread {
             let size = task.get_size();
             let started_at = Instant::now();
             match &task {
-                LedgerTask::Finalize(run) => self.sample.offer_run(run),
+                LedgerTask::Finalize(run) => {
+                    self.sample.offer_run(run);
+                    events.trace_batches(&run.batches, queued_at);
+                }
+                LedgerTask::ApplyUnanimous(batch) => {
+                    events.trace_batches(std::slice::from_ref(batch), queued_at)
+                }
                 LedgerTask::StoreEvidence(_) => _ = self.metrics.equivocations.inc(),
                 _ => {}
             }

@@ -34,7 +34,8 @@ impl<T> Default for WorkQueue<T> {
 }
 
 impl<T> WorkQueue<T> {
-    pub fn push(&self, item: T) {
+    pub fn push(&self, item: impl Into<T>) {
+        let item = item.into();
         let mut state = self.state.lock();
         state.items.push_back(item);
         state.is_announced = false;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_protocol::state_machine::Audience;
-use kestrel_protocol::stream::{Cursor, PAGE_BYTES, Segment};
+use kestrel_protocol::stream::{Cursor, PAGE_BYTES, PageTrace, Segment};
 
+use crate::batch_times::BatchTimes;
 use crate::segment_writer::SegmentWriter;
 use crate::subscriptions::SubscriptionKey;
 
@@ -13,6 +14,8 @@ use crate::subscriptions::SubscriptionKey;
 struct Feed {
     members: BTreeSet<SubscriptionKey>,
     unsent: SegmentWriter,
+    /// The times of the batch of the first event in `unsent`.
+    unsent_times: Option<BatchTimes>,
 }
 
 #[derive(Default)]
@@ -20,6 +23,8 @@ pub(crate) struct Feeds {
     feeds: BTreeMap<Audience, Feed>,
     /// The audiences that may have unsent events.
     pending_audiences: Vec<Audience>,
+    /// The times of the batch that is being recorded, or `None` during recovery.
+    pub batch_times: Option<BatchTimes>,
 }
 
 impl Feeds {
@@ -28,6 +33,7 @@ impl Feeds {
         if let Some(feed) = self.feeds.get_mut(&audience) {
             if feed.unsent.get_length() == 0 {
                 self.pending_audiences.push(audience);
+                feed.unsent_times = self.batch_times;
             }
             feed.unsent.add_event(cursor, encoded);
         }
@@ -77,12 +83,12 @@ impl Feeds {
             .collect()
     }
 
-    /// Removes the unsent segments, and returns them with their recipients. `end` is that of the history.
+    /// Removes the unsent segments, and returns them with their recipients and trace. `end` is that of the history.
     pub fn take_segments(
         &mut self,
         audience: Audience,
         end: Cursor,
-    ) -> Option<(Vec<Segment>, Vec<SubscriptionKey>)> {
+    ) -> Option<(Vec<Segment>, Vec<SubscriptionKey>, Option<PageTrace>)> {
         let feed = self
             .feeds
             .get_mut(&audience)
@@ -90,6 +96,7 @@ impl Feeds {
         Some((
             feed.unsent.take_segments(end),
             feed.members.iter().copied().collect(),
+            feed.unsent_times.map(BatchTimes::create_trace),
         ))
     }
 }

@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod backfill;
+mod batch_times;
 mod block_store;
 mod feeds;
 mod files;

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
+use kestrel_protocol::batch::Batch;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink, PendingWrite};
 use kestrel_protocol::stream::{Cursor, SEGMENT_EVENT_COUNT};
 
+use crate::batch_times::BatchTimes;
 use crate::history::IndexWrite;
 use crate::state::{Phase, Shared, State};
 
@@ -31,6 +34,9 @@ pub struct EventRecorder {
     /// The audience and the length of each event of the current segment. The state is locked only to add a whole one.
     events: Vec<(Audience, usize)>,
     payloads: Vec<u8>,
+    /// The sequence, the timestamp and the queueing time of each batch of [`Self::trace_batches`].
+    traced_batches: Vec<(Sequence, Timestamp, Instant)>,
+    batch_times: Option<BatchTimes>,
     /// The write that the latest checkpoint has begun.
     index_write: Option<IndexWrite>,
     pub(crate) threads: Vec<JoinHandle<()>>,
@@ -61,6 +67,8 @@ impl EventRecorder {
             has_backlog: false,
             events: Vec::new(),
             payloads: Vec::new(),
+            traced_batches: Vec::new(),
+            batch_times: None,
             index_write: None,
             threads: Vec::new(),
         }
@@ -75,11 +83,21 @@ impl EventRecorder {
         }
     }
 
+    /// Adds traces to the pages of `batches`, which execute next and were queued for the final engine at `queued_at`.
+    pub fn trace_batches(&mut self, batches: &[Arc<Batch>], queued_at: Instant) {
+        let describe_batch =
+            |batch: &Arc<Batch>| (batch.get_sequence(), batch.timestamp, queued_at);
+        self.traced_batches.clear();
+        self.traced_batches
+            .extend(batches.iter().map(describe_batch));
+    }
+
     /// Records the buffered events, calls `update`, and sends the messages that are then due.
     fn update_state<T>(&mut self, update: impl FnOnce(&mut State) -> T) -> T {
         let mut phase = self.shared.phase.lock();
         let state = phase.get_state().expect("begin_batch has opened the state");
 
+        state.subscriptions.feeds.batch_times = self.batch_times;
         let mut remainder = &self.payloads[..];
         for (audience, length) in self.events.drain(..) {
             let payload = remainder
@@ -116,6 +134,13 @@ impl EventSink for EventRecorder {
             *self.shared.phase.lock() = Phase::Running(Box::new(state));
             self.shared.history_changed.notify_all();
         }
+
+        let index =
+            (self.traced_batches).binary_search_by_key(&sequence, |(sequence, ..)| *sequence);
+        self.batch_times = index.ok().map(|index| {
+            let (_, timestamp, queued_at) = self.traced_batches[index];
+            BatchTimes::new(timestamp, queued_at)
+        });
 
         let start = Cursor::from_sequence(sequence);
         self.is_replaying = start < self.next_batch_start;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
-    Cursor, Detail, PAGE_BYTES, Page, Segment, StreamResponse, WINDOW_BYTES,
+    Cursor, Detail, PAGE_BYTES, Page, PageTrace, Segment, StreamResponse, WINDOW_BYTES,
 };
 
 use crate::LinkId;
@@ -114,6 +114,7 @@ impl Subscription {
         history: &History,
         end: Cursor,
         segments: Vec<Segment>,
+        trace: Option<PageTrace>,
     ) -> StreamResponse {
         let end = self.sent.max(end);
         let page = Page {
@@ -126,6 +127,7 @@ impl Subscription {
                 Timestamp(0)
             },
             segments,
+            trace,
         };
 
         self.sent = page.end;
@@ -193,7 +195,7 @@ impl Subscription {
         self.response_time = Some(now);
         (
             state,
-            Some(self.create_page(history, self.get_complete_end(), segments)),
+            Some(self.create_page(history, self.get_complete_end(), segments, None)),
         )
     }
 

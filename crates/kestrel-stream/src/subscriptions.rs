@@ -232,7 +232,7 @@ impl Subscriptions {
         if !self.feeds.has_unsent_events(entry.subscription.audience) {
             let page = entry
                 .subscription
-                .create_page(history, history.get_end(), Vec::new());
+                .create_page(history, history.get_end(), Vec::new(), None);
             self.queue_response(key, lease.link, page);
         }
     }
@@ -324,7 +324,7 @@ impl Subscriptions {
 
     fn flush_feed(&mut self, history: &History, audience: Audience) {
         let end = history.get_end();
-        let Some((segments, members)) = self.feeds.take_segments(audience, end) else {
+        let Some((segments, members, trace)) = self.feeds.take_segments(audience, end) else {
             return;
         };
         let first = segments[0].first;
@@ -352,7 +352,7 @@ impl Subscriptions {
             } else {
                 &*summaries
             };
-            let page = subscription.create_page(history, end, segments.clone());
+            let page = subscription.create_page(history, end, segments.clone(), trace);
             self.queue_response(key, lease.link, page);
         }
     }

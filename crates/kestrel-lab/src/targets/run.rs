@@ -80,6 +80,9 @@ impl<'a> Invocation<'a> {
             plan.name,
             stages.format_table(floor.as_ref().filter(|_| !is_floor))
         );
+        if let Some(stages) = report.streams.and_then(|streams| streams.fill_stages_us) {
+            eprintln!("[{}, fills]\n{}", plan.name, stages.format_table());
+        }
 
         let is_slower = |floor: &StageReport| floor.p50.get_total_us() > stages.p50.get_total_us();
         if is_floor && floor.as_ref().is_none_or(is_slower) {

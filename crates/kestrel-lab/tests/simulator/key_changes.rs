@@ -185,6 +185,7 @@ fn encode_page(end_sequence: u64, segments: &[Segment]) -> Vec<u8> {
         end: Cursor::from_sequence(Sequence(end_sequence)),
         timestamp: Timestamp(1),
         segments: segments.to_vec(),
+        trace: None,
     };
     codec::encode(&(SUBSCRIPTION, StreamResponse::Page(page)))
 }

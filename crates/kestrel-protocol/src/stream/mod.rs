@@ -13,7 +13,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-pub use self::page::{Page, PageEvent, SEGMENT_EVENT_COUNT, Segment, SegmentContent};
+pub use self::page::{Page, PageEvent, PageTrace, SEGMENT_EVENT_COUNT, Segment, SegmentContent};
 pub use self::subscriber::{Start, StreamError, StreamEvent, Subscriber, Update};
 use crate::codec;
 use crate::ids::{ClientId, Sequence};

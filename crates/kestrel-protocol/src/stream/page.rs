@@ -36,6 +36,20 @@ pub struct Page {
     pub timestamp: Timestamp,
     /// In order. A segment without an event of the topic is omitted.
     pub segments: Vec<Segment>,
+    /// Describes the batch of the first segment. It is `None` if the page has no events, or stored ones.
+    pub trace: Option<PageTrace>,
+}
+
+/// Where the time went between the close of a batch and a page of its events. It decides nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageTrace {
+    pub batch_timestamp: Timestamp,
+    /// From `batch_timestamp` until the replica knew that the batch cannot be reverted, by the replica's wall clock.
+    pub completion_us: u32,
+    /// From then until the final engine began the batch.
+    pub ledger_wait_us: u32,
+    /// From then until the page was created.
+    pub execution_us: u32,
 }
 
 impl Page {

@@ -29,8 +29,8 @@ use kestrel_protocol::request::{Action, Outcome, Request, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_protocol::status::{Impairment, ReplicaState, ReplicaStatus};
 use kestrel_protocol::stream::{
-    Cursor, Detail, Page, Segment, SegmentContent, StreamRequest, StreamResponse, SubscriptionId,
-    Topic,
+    Cursor, Detail, Page, PageTrace, Segment, SegmentContent, StreamRequest, StreamResponse,
+    SubscriptionId, Topic,
 };
 use kestrel_protocol::trace::{Stage, Trace};
 use serde::Serialize;
@@ -471,6 +471,12 @@ pub fn encode_samples() -> Vec<(String, Vec<u8>)> {
             end,
             attempt: 1,
             timestamp: Timestamp(5),
+            trace: Some(PageTrace {
+                batch_timestamp: Timestamp(4),
+                completion_us: 300,
+                ledger_wait_us: 2,
+                execution_us: 1,
+            }),
             segments: [
                 SegmentContent::Events(DATA.into()),
                 SegmentContent::Digest {

@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use kestrel_client::Topic;
 
 use super::StreamMeasurement;
+use super::fill_trace::create_fill_trace;
 use super::records::{ExpectedEvents, FillGroup, StreamLog, Taker};
 
 #[derive(Clone, Copy, Default)]
@@ -77,6 +78,10 @@ pub fn compare_events(
             measurement
                 .fill_latencies
                 .record_repeatedly(latency_ns, group.fill_count);
+            if let Some(page) = group.trace {
+                let trace = create_fill_trace(page, taker.scheduled_ns, latency_ns);
+                (0..group.fill_count).for_each(|_| measurement.fill_stages.record_trace(&trace));
+            }
         }
     }
     if follows_all_makers {
@@ -185,7 +190,7 @@ mod tests {
         for (log, events) in logs.iter_mut().zip(&events) {
             events
                 .iter()
-                .for_each(|event| log.record_event(event, 3_000_000));
+                .for_each(|event| log.record_event(event, 3_000_000, || None));
         }
         compare_events(&[expected], &logs, follows_all_makers).to_report(MISS_LATENCY_US)
     }

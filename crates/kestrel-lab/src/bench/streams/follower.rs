@@ -9,7 +9,10 @@ use kestrel_client::{
     Driver, Start, StreamError, SubscriptionHandle, Subscriptions, Topic, Update,
 };
 use kestrel_protocol::client::Event;
+use kestrel_protocol::codec;
+use kestrel_protocol::stream::{StreamResponse, SubscriptionId};
 
+use super::fill_trace::ReceivedPages;
 use super::records::StreamLog;
 use crate::bench::{Control, SLEEP_MAX, ThreadOutcome};
 
@@ -19,6 +22,8 @@ const CLOCK_MARGIN_NS: u64 = 500_000_000;
 
 struct Stream {
     log: StreamLog,
+    /// Empty unless the topic is private.
+    pages: ReceivedPages,
     /// The cluster's time up to which the events have been delivered.
     delivered_ns: u64,
 }
@@ -73,6 +78,7 @@ impl<'a> Follower<'a> {
             handle,
             Stream {
                 log,
+                pages: ReceivedPages::default(),
                 delivered_ns: 0,
             },
         );
@@ -105,6 +111,10 @@ impl<'a> Follower<'a> {
         let timeout = timeout.min(self.subscriptions.get_timeout());
         driver.poll(timeout, |index, event| match event {
             Event::Stream { replica, payload } => {
+                let handle = self.subscriptions.find_handle(index, &payload);
+                if let Some(stream) = handle.and_then(|handle| self.streams.get_mut(&handle)) {
+                    stream.record_page(&payload);
+                }
                 self.subscriptions.handle_message(index, replica, &payload)
             }
             event => handle_event(index, event),
@@ -112,6 +122,7 @@ impl<'a> Follower<'a> {
 
         let mut result = Ok(());
         let mut failures = Vec::new();
+        let fault_limit = driver.get_cluster().get_fault_limit();
         self.subscriptions
             .poll_updates(driver, |handle, update| match update {
                 Ok(update) if result.is_ok() => {
@@ -119,7 +130,7 @@ impl<'a> Follower<'a> {
                         .streams
                         .get_mut(&handle)
                         .expect("each subscription has a stream");
-                    result = stream.record_update(&update, self.control);
+                    result = stream.record_update(&update, fault_limit, self.control);
                 }
                 Ok(_) => {}
                 Err(error) => failures.push((handle, error)),
@@ -170,7 +181,20 @@ impl<'a> Follower<'a> {
 }
 
 impl Stream {
-    fn record_update(&mut self, update: &Update, control: &Control) -> anyhow::Result<()> {
+    fn record_page(&mut self, payload: &[u8]) {
+        if self.log.topic == Topic::Private
+            && let Ok((SubscriptionId(_), StreamResponse::Page(page))) = codec::decode(payload)
+        {
+            self.pages.add_page(&page);
+        }
+    }
+
+    fn record_update(
+        &mut self,
+        update: &Update,
+        fault_limit: usize,
+        control: &Control,
+    ) -> anyhow::Result<()> {
         let received_ns = control.clock.get_unix_ns();
         self.delivered_ns = update.timestamp.0.saturating_mul(1000);
         // Earlier events belong to the preload.
@@ -181,8 +205,10 @@ impl Stream {
             let decoded = event.decode();
             let decoded = decoded
                 .with_context(|| format!("the event at cursor {} is malformed", event.cursor))?;
-            self.log.record_event(&decoded, received_ns);
+            let find_trace = || self.pages.find_trace(event.cursor, fault_limit);
+            self.log.record_event(&decoded, received_ns, find_trace);
         }
+        self.pages.discard_through(update.cursor);
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 //! requests, by position.
 
 mod comparison;
+mod fill_trace;
 mod follower;
 mod records;
 
@@ -10,8 +11,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::comparison::compare_events;
+use self::fill_trace::FillStages;
 pub(super) use self::follower::{Follower, MarketSubscribers};
 pub(super) use self::records::{ExpectedEvents, StreamLog};
+use super::stages::StageSums;
 use super::{LatencyHistogram, Percentiles};
 
 /// Events are summed over all subscribers.
@@ -31,6 +34,8 @@ pub struct StreamCounts {
 pub struct StreamMeasurement {
     counts: StreamCounts,
     fill_latencies: LatencyHistogram,
+    #[serde(default)]
+    fill_stages: StageSums,
     /// Fills that the maker did not receive.
     lost_fill_count: u64,
 }
@@ -43,6 +48,7 @@ pub struct StreamReport {
     pub timed_fills: u64,
     /// From the taker's scheduled send to the maker's receipt, per fill. A lost fill ranks above all others.
     pub fill_latency_us: Percentiles,
+    pub fill_stages_us: Option<FillStages>,
 }
 
 impl StreamMeasurement {
@@ -53,17 +59,21 @@ impl StreamMeasurement {
         self.counts.gaps += other.counts.gaps;
         self.counts.misses += other.counts.misses;
         self.fill_latencies.merge(&other.fill_latencies);
+        self.fill_stages.merge(&other.fill_stages);
         self.lost_fill_count += other.lost_fill_count;
     }
 
     pub fn to_report(&self, miss_latency_us: u64) -> StreamReport {
+        let latency_us =
+            Percentiles::compute(&self.fill_latencies, self.lost_fill_count, miss_latency_us);
         StreamReport {
             counts: self.counts,
             timed_fills: self.fill_latencies.0.len(),
-            fill_latency_us: Percentiles::compute(
-                &self.fill_latencies,
-                self.lost_fill_count,
-                miss_latency_us,
+            fill_latency_us: latency_us,
+            fill_stages_us: FillStages::from_sums(
+                &self.fill_stages,
+                latency_us.p50,
+                latency_us.p99,
             ),
         }
     }
@@ -86,6 +96,10 @@ impl fmt::Display for StreamReport {
             formatter,
             "{} fills at the maker: {}",
             self.timed_fills, self.fill_latency_us
-        )
+        )?;
+        if let Some(stages) = self.fill_stages_us {
+            write!(formatter, "\n{}", stages.format_table())?;
+        }
+        Ok(())
     }
 }

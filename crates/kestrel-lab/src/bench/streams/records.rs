@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_book::{Event, EventKind, Liquidity};
 use kestrel_client::Topic;
+use kestrel_protocol::stream::PageTrace;
 
 use crate::history::Completion;
 
@@ -78,6 +79,7 @@ impl ExpectedEvents {
 pub(super) struct FillGroup {
     pub position: u64,
     pub received_ns: u64,
+    pub trace: Option<PageTrace>,
     pub fill_count: u64,
     pub quantity: u64,
 }
@@ -106,7 +108,12 @@ impl StreamLog {
         }
     }
 
-    pub(super) fn record_event(&mut self, event: &Event, received_ns: u64) {
+    pub(super) fn record_event(
+        &mut self,
+        event: &Event,
+        received_ns: u64,
+        find_trace: impl FnOnce() -> Option<PageTrace>,
+    ) {
         let position = event.position.0;
         let (groups, quantity) = match &event.kind {
             EventKind::Execution(execution) => match execution.liquidity {
@@ -129,6 +136,7 @@ impl StreamLog {
             _ => groups.push(FillGroup {
                 position,
                 received_ns,
+                trace: find_trace(),
                 fill_count: 1,
                 quantity,
             }),
