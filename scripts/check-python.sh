@@ -11,11 +11,12 @@ programs=$target_directory/python-venv/bin
 # The profile of `cargo test` reuses its compiled dependencies. KESTREL_PYTHON_PROFILE=python builds what users get.
 "$programs/pip" install --quiet --disable-pip-version-check --force-reinstall \
   --config-settings "build-args=--profile ${KESTREL_PYTHON_PROFILE:-dev}" ./python
-cargo build --locked --quiet --package kestrel
+cargo build --locked --quiet --package kestrel --package kestrel-lab
 
 cd python
-"$programs/ruff" format --no-cache --check
-"$programs/ruff" check --no-cache
+adapter=../crates/kestrel-lab/src/chaos/python/adapter.py
+"$programs/ruff" format --no-cache --check --config pyproject.toml . "$adapter"
+"$programs/ruff" check --no-cache --config pyproject.toml . "$adapter"
 "$programs/mypy" --cache-dir "$target_directory/mypy"
 # It compares _native.pyi with the compiled module, and writes a cache into its working directory.
 (cd "$target_directory" && "$programs/python" -m mypy.stubtest kestrel._native)

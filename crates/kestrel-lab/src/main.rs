@@ -31,6 +31,9 @@ enum Command {
     Model(model::Arguments),
     /// Injects seeded faults into real replica processes under load, and verifies the history.
     Chaos(chaos::Arguments),
+    /// Records FIX sessions through a gateway on any machine, and checks the record.
+    #[command(subcommand)]
+    Fix(chaos::fix::command::Command),
     /// Runs the performance targets on local clusters, and prints a table of medians and worst runs.
     Targets(targets::Arguments),
     /// Runs one replica for `chaos` and `targets`, until its standard input ends.
@@ -54,6 +57,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Model(arguments) => model::run(arguments),
         Command::Targets(arguments) => targets::run(&arguments),
         Command::Chaos(arguments) => chaos::run(&arguments),
+        Command::Fix(command) => chaos::fix::command::run(&command),
         Command::Replica(arguments) => chaos::filter::run(&arguments),
         Command::Relay(arguments) => chaos::service::run_relay(&arguments),
         Command::Gateway(arguments) => chaos::service::run_gateway(&arguments),

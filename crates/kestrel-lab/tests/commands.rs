@@ -215,7 +215,7 @@ fn replay_ahead_verifies_an_order_that_no_replica_holds_any_more() {
     fs::write(cluster.get_path().join("altered.csv"), altered).unwrap();
     let verifiers = ["correct.csv", "altered.csv"].map(|name| {
         let mut verifier = Verifier::new(&ClusterDirectory::new(cluster.get_path())).unwrap();
-        verifier.start_client_log(ClientId(1));
+        verifier.start_client_log(vec![ClientId(1)]);
         cluster
             .wait_until("the trace is replayed", |_| {
                 verifier.replay_ahead(|_| Ok(())).unwrap();

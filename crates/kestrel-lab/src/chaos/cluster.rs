@@ -41,6 +41,41 @@ pub struct LocalCluster {
     root: TempDir,
 }
 
+pub(super) fn set_process_paused(child: &Child, is_paused: bool) {
+    let signal = if is_paused {
+        libc::SIGSTOP
+    } else {
+        libc::SIGCONT
+    };
+    // SAFETY: the call takes only integers. The child has not been reaped, so the id is still its own.
+    unsafe { libc::kill(child.id() as i32, signal) };
+}
+
+pub(super) fn copy_directory(source: &Path, target: &Path) -> anyhow::Result<()> {
+    let status = Command::new("cp")
+        .arg("-a")
+        .args([source, target])
+        .status()?;
+    ensure!(status.success(), "cannot copy {source:?}");
+    Ok(())
+}
+
+/// Writes `cluster.toml`, all keys and the replicas' empty data directories.
+pub(super) fn write_cluster_files(root: &Path, options: &DevelopmentOptions) -> anyhow::Result<()> {
+    create_development_cluster(
+        &ClusterDirectory::new(root),
+        options,
+        |cluster, id, path| {
+            let disk = Arc::new(RealDisk::new(path));
+            Ok(
+                Store::new(disk, Arc::clone(cluster), id, StorageOptions::default())
+                    .initialize()?,
+            )
+        },
+    )?;
+    Ok(())
+}
+
 impl LocalCluster {
     /// Creates a cluster under `parent` and waits until it is active. Only the `filtered` replicas accept [`Faults`].
     /// The default base port selects free ports.
@@ -50,37 +85,52 @@ impl LocalCluster {
         mut options: DevelopmentOptions,
         filtered: Vec<usize>,
     ) -> anyhow::Result<Self> {
-        let root = TempDir::with_prefix_in("kestrel-", parent)
-            .with_context(|| format!("cannot write to {parent:?}"))?;
         if options.base_port == DEFAULT_BASE_PORT {
             options.base_port = find_free_ports(options.replica_count as u16)?;
         }
-        let config = create_development_cluster(
-            &ClusterDirectory::new(root.path()),
-            &options,
-            |cluster, id, path| {
-                Ok(Store::new(
-                    Arc::new(RealDisk::new(path)),
-                    Arc::clone(cluster),
-                    id,
-                    StorageOptions::default(),
-                )
-                .initialize()?)
-            },
-        )?;
-        let children = (0..options.replica_count).map(|_| None).collect();
-        let faults = vec![Faults::default(); options.replica_count];
-        let mut cluster = Self {
-            program: program.to_owned(),
-            config,
-            filtered,
-            children,
-            faults,
-            root,
-        };
+        let mut cluster = Self::create(program, parent, filtered, |root| {
+            write_cluster_files(root, &options)
+        })?;
         cluster.heal()?;
         cluster.wait_until_active()?;
         Ok(cluster)
+    }
+
+    /// Creates a directory under `parent`, which `write_files` fills. [`Self::heal`] starts the replicas.
+    pub(super) fn create(
+        program: &Path,
+        parent: &Path,
+        filtered: Vec<usize>,
+        write_files: impl FnOnce(&Path) -> anyhow::Result<()>,
+    ) -> anyhow::Result<Self> {
+        let root = TempDir::with_prefix_in("kestrel-", parent)
+            .with_context(|| format!("cannot write to {parent:?}"))?;
+        write_files(root.path())?;
+        let config = ClusterDirectory::new(root.path()).load_config()?;
+        let replica_count = config.cluster.get_replica_count();
+        Ok(Self {
+            program: program.to_owned(),
+            config,
+            filtered,
+            children: (0..replica_count).map(|_| None).collect(),
+            faults: vec![Faults::default(); replica_count],
+            root,
+        })
+    }
+
+    pub(super) fn get_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    /// Reads the configurations that the processes have stored, and returns the number of the latest.
+    pub(super) fn reload_config(&mut self) -> anyhow::Result<u64> {
+        self.config = ClusterDirectory::new(self.get_path()).load_config()?;
+        Ok(self.config.cluster.get_configuration_number())
+    }
+
+    /// Returns the replica's process, which may then stop by itself. The caller must end it.
+    pub(super) fn detach_process(&mut self, index: usize) -> Option<Child> {
+        self.children[index].take()
     }
 
     pub fn get_path(&self) -> &Path {
@@ -144,17 +194,7 @@ impl LocalCluster {
 
     pub fn set_paused(&self, index: usize, is_paused: bool) {
         if let Some(child) = &self.children[index] {
-            // SAFETY: the call takes only integers. The child has not been reaped, so the id is still its own.
-            unsafe {
-                libc::kill(
-                    child.id() as i32,
-                    if is_paused {
-                        libc::SIGSTOP
-                    } else {
-                        libc::SIGCONT
-                    },
-                )
-            };
+            set_process_paused(child, is_paused);
         }
     }
 

@@ -1,21 +1,26 @@
 //! Applies rounds of faults to the processes, and checks progress during and after each round.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
-use std::{fs, process};
 
 use anyhow::{Context, ensure};
 use kestrel_config::ClusterDirectory;
 use kestrel_protocol::status::ReplicaState;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
-use super::cluster::LocalCluster;
+use super::Fault;
+use super::cluster::{LocalCluster, copy_directory};
 use super::filter::Faults;
 use super::load::Load;
 use super::lying_client::flood_replicas;
-use super::plan::{Fault, Planner, Round, Step};
+use super::operator::{Operator, damage_files};
+use super::plan::{Planner, Round, Step};
 use super::service::Service;
 
 /// No round starts in this last part of the load.
@@ -26,9 +31,6 @@ const DRAIN_DURATION: Duration = Duration::from_millis(100);
 const FENCING_DURATION: Duration = Duration::from_millis(500);
 /// The longest accepted stall with at most `f` faulty replicas: three whole terms of a primary, and a margin.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(30);
-/// The end of the round ends it sooner.
-const HUNG_SYNC_DELAY: Duration = Duration::from_secs(3600);
-const CLOCK_OFFSET_US: i64 = 5_000_000;
 
 /// What the rounds of a run covered.
 #[derive(Debug, Default)]
@@ -36,7 +38,8 @@ pub struct Coverage {
     pub round_count: usize,
     /// Rounds in which a liar was the primary when it began to lie.
     pub lying_primary_count: usize,
-    pub fault_counts: BTreeMap<Fault, usize>,
+    pub fault_counts: BTreeMap<String, usize>,
+    pub damaged_file_count: usize,
     /// Envelopes of the lying client that a primary refused.
     pub refusal_count: usize,
     /// Rounds that left at most `f` replicas faulty, in which every client had to get an answer before the faults ended.
@@ -90,15 +93,15 @@ impl Injector<'_> {
             self.copy_disk(step.victims[0])?;
         }
         let mut impaired = self.start_liars(&round)?;
-        let is_gateway_killed = round
+        let is_trader_stopped = round
             .steps
             .iter()
-            .any(|step| matches!(step.fault, Fault::KillGateway | Fault::WipeGateway));
+            .any(|step| step.fault.targets_gateway() || step.fault == Fault::KillPython);
         for step in round.steps {
             impaired.extend(self.apply_step(step)?);
         }
         if impaired.len() <= self.cluster.get_replica_count() / 3 {
-            self.check_service(&impaired, !is_gateway_killed)?;
+            self.check_service(&impaired, !is_trader_stopped)?;
         }
         // The liars also act on the restarts, rejoins and state transfers that follow the faults.
         self.cluster.restore_replicas()?;
@@ -119,6 +122,7 @@ impl Injector<'_> {
     }
 
     fn restore_services(&mut self) -> anyhow::Result<()> {
+        self.load.python.is_killed.store(false, Relaxed);
         self.relay
             .iter_mut()
             .chain(&mut self.gateway)
@@ -129,11 +133,11 @@ impl Injector<'_> {
     fn check_service(
         &mut self,
         impaired: &BTreeSet<usize>,
-        includes_fix: bool,
+        includes_traders: bool,
     ) -> anyhow::Result<()> {
         sleep(DRAIN_DURATION);
         let start = Instant::now();
-        self.wait_for_answers(includes_fix)
+        self.wait_for_answers(includes_traders)
             .context("a tolerated fault stalled the service")?;
         let delay = start.elapsed();
         ensure!(
@@ -150,20 +154,20 @@ impl Injector<'_> {
         Ok(())
     }
 
-    /// Waits until each generated load and, if `includes_fix`, each FIX session gets an answer, or the load ends.
-    fn wait_for_answers(&mut self, includes_fix: bool) -> anyhow::Result<()> {
-        let (load, initial_counts) = (self.load, self.load.count_answers(includes_fix));
+    /// Waits until each generated load and, if `includes_traders`, each FIX and Python session gets an answer, or the load ends.
+    fn wait_for_answers(&mut self, includes_traders: bool) -> anyhow::Result<()> {
+        let (load, initial_counts) = (self.load, self.load.count_answers(includes_traders));
         let result = self.cluster.wait_until("every client gets an answer", |_| {
             let has_answers = initial_counts
                 .iter()
-                .zip(load.count_answers(includes_fix))
+                .zip(load.count_answers(includes_traders))
                 .all(|(old, new)| new > *old);
             has_answers || load.get_remaining_time().is_zero()
         });
         result.with_context(|| {
             format!(
                 "answers went from {initial_counts:?} to {:?}",
-                load.count_answers(includes_fix)
+                load.count_answers(includes_traders)
             )
         })
     }
@@ -234,28 +238,13 @@ impl Injector<'_> {
             *victim = status.primary.to_index();
         }
         self.print_line(&format!("{fault:?} {victims:?}"));
-        *self.coverage.fault_counts.entry(fault).or_default() += 1;
+        *self
+            .coverage
+            .fault_counts
+            .entry(format!("{fault:?}"))
+            .or_default() += 1;
         let cluster = &mut *self.cluster;
         match fault {
-            Fault::Kill | Fault::KillQuorum | Fault::KillAll => cluster.kill_replicas(&victims)?,
-            Fault::Pause => victims
-                .iter()
-                .for_each(|index| cluster.set_paused(*index, true)),
-            Fault::Partition => cluster.partition_network(&victims, false)?,
-            Fault::OneWayPartition => cluster.partition_network(&victims, true)?,
-            Fault::Delay | Fault::WrongClock | Fault::SlowSync | Fault::HungSync => {
-                for index in &victims {
-                    let mut faults = cluster.get_faults(*index);
-                    match fault {
-                        Fault::Delay => faults.delay = delay,
-                        Fault::SlowSync => faults.sync_delay = delay,
-                        Fault::HungSync => faults.sync_delay = HUNG_SYNC_DELAY,
-                        _ if index % 2 == 0 => faults.clock_offset_us = CLOCK_OFFSET_US,
-                        _ => faults.clock_offset_us = -CLOCK_OFFSET_US,
-                    }
-                    cluster.set_faults(*index, &faults)?;
-                }
-            }
             Fault::QuotaFlood | Fault::ReplyAmplification => {
                 let directory = ClusterDirectory::new(cluster.get_path());
                 self.coverage.refusal_count += flood_replicas(
@@ -268,7 +257,6 @@ impl Injector<'_> {
             Fault::WipeDisk | Fault::RollBackDisk => {
                 self.replace_disk(victims[0], fault == Fault::RollBackDisk)?
             }
-            Fault::Restore => cluster.restore_replicas()?,
             Fault::KillRelay => self
                 .relay
                 .as_mut()
@@ -283,9 +271,60 @@ impl Injector<'_> {
                 let gateway = self.gateway.as_mut().expect("the plan has a gateway");
                 super::fix::wipe_gateway(gateway, self.cluster.get_path())?;
             }
+            Fault::RollBackGateway => {
+                self.load.allow_fix_resends();
+                let gateway = self.gateway.as_mut().expect("the plan has a gateway");
+                super::fix::roll_back_gateway(gateway, self.cluster.get_path(), 2 * step.duration)?;
+            }
+            Fault::KillPython => self.load.python.is_killed.store(true, Relaxed),
+            _ if fault.is_incident() => self.run_incident(fault, &victims)?,
+            _ => cluster.inject_fault(fault, &victims, delay)?,
         }
         sleep(step.duration);
         Ok(victims)
+    }
+
+    /// Leaves every replica running, so that the later faults of the round hit the recovery.
+    fn run_incident(&mut self, fault: Fault, victims: &[usize]) -> anyhow::Result<()> {
+        let _guard = self.disk_lock.lock().expect("no thread panics");
+        match fault {
+            Fault::DamageFiles => {
+                self.damage_disks(victims, &["checkpoints", "archive", "streams"])?
+            }
+            Fault::DamageLogs => {
+                self.gateway
+                    .as_deref_mut()
+                    .map_or(Ok(()), Service::kill_process)?;
+                self.damage_disks(victims, &["checkpoints", "log"])?;
+                self.create_operator().recover_from_salvage()?;
+            }
+            Fault::ReplaceMember => self.create_operator().replace_member(victims[0])?,
+            _ => self.create_operator().change_limits()?,
+        }
+        self.cluster.restore_replicas()
+    }
+
+    fn create_operator(&mut self) -> Operator<'_> {
+        let program = self.load.arguments.kestrel.as_deref();
+        Operator {
+            program: program.expect("the plan has incidents only with --kestrel"),
+            cluster: self.cluster,
+        }
+    }
+
+    /// Kills all replicas, and damages each file in these subdirectories of the victims' data.
+    fn damage_disks(&mut self, victims: &[usize], directory_names: &[&str]) -> anyhow::Result<()> {
+        self.cluster
+            .kill_replicas(&Vec::from_iter(0..self.cluster.get_replica_count()))?;
+        let mut random =
+            SmallRng::seed_from_u64(self.load.arguments.seed ^ self.coverage.round_count as u64);
+        for index in victims {
+            for name in directory_names {
+                let directory = self.cluster.get_data_directory(*index).join(name);
+                self.coverage.damaged_file_count += damage_files(&directory, &mut random)?;
+            }
+        }
+        Ok(())
     }
 
     fn get_copy_path(&self, index: usize) -> PathBuf {
@@ -296,21 +335,12 @@ impl Injector<'_> {
 
     /// Copies the data of the stopped replica, and then lets it vote again.
     fn copy_disk(&mut self, index: usize) -> anyhow::Result<()> {
-        let paths = [
-            self.cluster.get_data_directory(index),
-            self.get_copy_path(index),
-        ];
         let guard = self.disk_lock.lock().expect("no thread panics");
         self.cluster.kill_replicas(&[index])?;
-        ensure!(
-            process::Command::new("cp")
-                .arg("-a")
-                .args(&paths)
-                .status()?
-                .success(),
-            "cannot copy {:?}",
-            paths[0]
-        );
+        copy_directory(
+            &self.cluster.get_data_directory(index),
+            &self.get_copy_path(index),
+        )?;
         drop(guard);
         self.cluster.start_replica(index)?;
         self.cluster.wait_until_active()?;

@@ -1,4 +1,4 @@
-//! The clients of a chaos run: the client library with direct links, the same through a relay, and FIX traders.
+//! The clients of a chaos run: the client library with direct links, the same through a relay, FIX traders and Python.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -12,9 +12,10 @@ use kestrel_labels::LabelKeyring;
 
 use super::Arguments;
 use super::fix::{self, Trader};
+use super::python::PythonTrader;
 use crate::bench::{BenchArguments, Clock, Control, Report, RunArguments, run_bench};
 use crate::history::{HistoryWriter, Row};
-use crate::verify::Verifier;
+use crate::verify::{ClientLog, Verifier};
 
 /// The client keys of the generated load. The gateway has the next key.
 pub(super) const CLIENT_COUNT: u32 = 16;
@@ -23,12 +24,13 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct Load<'a> {
-    arguments: &'a Arguments,
+    pub arguments: &'a Arguments,
     clock: Clock,
     /// The direct load and then, with a relay, the relayed one.
     benches: Vec<(BenchArguments, Control)>,
     traders: Vec<Trader>,
-    fix_history: PathBuf,
+    pub python: PythonTrader,
+    trader_history: PathBuf,
     directory: ClusterDirectory,
 }
 
@@ -94,7 +96,8 @@ impl<'a> Load<'a> {
             benches,
             traders,
             directory: ClusterDirectory::new(directory),
-            fix_history: directory.join("fix.khist"),
+            python: PythonTrader::default(),
+            trader_history: directory.join("traders.khist"),
         }
     }
 
@@ -116,21 +119,52 @@ impl<'a> Load<'a> {
         tasks
     }
 
+    /// Returns Unix times at `rate` per second, from now until the end of the generated load, which may not have begun.
+    fn create_schedule(&self, rate: f64) -> impl Iterator<Item = u64> {
+        let has_begun = || {
+            self.benches
+                .iter()
+                .all(|(_, control)| control.start_ns.get().is_some())
+        };
+        (self.clock.get_unix_ns()..)
+            .step_by((1e9 / rate) as usize)
+            .take_while(move |due_ns| !has_begun() || *due_ns < self.get_end_ns())
+    }
+
     /// Starts the FIX sessions. They receive reports until [`Self::stop_clients`].
-    pub fn start_traders<'scope>(
+    pub fn start_fix_traders<'scope>(
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
         address: SocketAddr,
     ) -> Vec<Task<'scope, ()>> {
         let start_trader = |trader: &'scope Trader| {
-            let interval_ns = 1_000_000_000 * self.traders.len() / self.arguments.fix_rate as usize;
-            let schedule = (self.clock.get_unix_ns()..self.get_end_ns()).step_by(interval_ns);
+            let schedule = self
+                .create_schedule(f64::from(self.arguments.fix_rate) / self.traders.len() as f64);
             scope.spawn(move || {
                 let result = trader.run_session(address, self.clock, self.arguments.seed, schedule);
                 result.inspect_err(|_| self.stop_clients())
             })
         };
         self.traders.iter().map(start_trader).collect()
+    }
+
+    /// Starts the Python session, if the run has one. It receives fills until [`Self::stop_clients`].
+    pub fn start_python_trader<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+    ) -> Option<Task<'scope, ()>> {
+        let (interpreter, root) = (self.arguments.python.as_ref()?, self.directory.get_root());
+        let schedule = self.create_schedule(self.arguments.python_rate.into());
+        Some(scope.spawn(move || {
+            let result = self.python.run_session(
+                interpreter,
+                root,
+                self.clock,
+                self.arguments.seed,
+                schedule,
+            );
+            result.inspect_err(|_| self.stop_clients())
+        }))
     }
 
     /// Returns the Unix time at which the first schedule ends, or 0 if a preload has failed or the load was stopped.
@@ -151,8 +185,8 @@ impl<'a> Load<'a> {
         Duration::from_nanos(self.get_end_ns().saturating_sub(self.clock.get_unix_ns()))
     }
 
-    /// Returns the completions of each generated load and then, if `includes_fix`, the reports of each FIX session.
-    pub fn count_answers(&self, includes_fix: bool) -> Vec<u64> {
+    /// Returns the completions of each generated load and then, if `includes_traders`, the answers of each trader.
+    pub fn count_answers(&self, includes_traders: bool) -> Vec<u64> {
         let count_reports = |trader: &Trader| {
             trader
                 .record
@@ -163,8 +197,14 @@ impl<'a> Load<'a> {
         let report_counts = self
             .traders
             .iter()
-            .filter(|_| includes_fix)
-            .map(count_reports);
+            .map(count_reports)
+            .chain(
+                self.arguments
+                    .python
+                    .as_ref()
+                    .map(|_| self.python.lock_record().count_answers()),
+            )
+            .filter(|_| includes_traders);
         self.benches
             .iter()
             .map(|(_, control)| control.completed_count.load(Relaxed))
@@ -173,6 +213,7 @@ impl<'a> Load<'a> {
     }
 
     pub fn stop_clients(&self) {
+        self.python.is_stopped.store(true, Relaxed);
         self.benches
             .iter()
             .for_each(|(_, control)| control.is_stopped.store(true, Relaxed));
@@ -181,65 +222,102 @@ impl<'a> Load<'a> {
             .for_each(|trader| trader.is_stopped.store(true, Relaxed));
     }
 
-    /// Waits until the FIX records equal the final order, writes them as a history, and returns their request count.
-    pub fn check_traders(&self, verifier: &mut Verifier) -> anyhow::Result<usize> {
-        if self.traders.is_empty() {
-            return Ok(0);
+    /// Returns the rows of the FIX and Python sessions, if their records equal the final order.
+    fn check_records(&self, log: &ClientLog) -> anyhow::Result<Vec<Row>> {
+        let python_rows = self.python.lock_record().check_against(log);
+        let mut rows = python_rows.context("the Python record differs from the final order")?;
+        ensure!(
+            self.arguments.python.is_none() || !rows.is_empty(),
+            "no Python request executed"
+        );
+        for trader in &self.traders {
+            let fix_rows = fix::check_record(&trader.record.lock().expect("no thread panics"), log)
+                .context("a FIX record differs from the final order")?;
+            ensure!(!fix_rows.is_empty(), "no request of a FIX session executed");
+            rows.extend(fix_rows);
         }
-        let cluster = self.directory.load_config()?.cluster;
-        let keyring = LabelKeyring::new(cluster, Some(self.directory.clone()));
+        Ok(rows)
+    }
+
+    /// Waits until the traders' records equal the final order, writes them as a history, and returns the number of
+    /// executed FIX requests.
+    pub fn check_traders(&self, verifier: &mut Verifier) -> anyhow::Result<usize> {
         let deadline = Instant::now() + ANSWER_TIMEOUT;
         let rows = loop {
-            verifier.replay_ahead(|_| Ok(()))?;
-            let mut log = verifier
-                .get_client_log()
-                .expect("the run logs the gateway's client")
-                .clone();
-            for execution in &mut log.executions {
-                keyring.decrypt_result(&mut execution.result);
-            }
-            for event in &mut log.events {
-                keyring.decrypt_event(event);
-            }
-
-            let check_trader = |trader: &Trader| {
-                fix::check_record(&trader.record.lock().expect("no thread panics"), &log)
-            };
-            let is_stopped = self
-                .traders
-                .iter()
-                .any(|trader| trader.is_stopped.load(Relaxed));
-            match self
-                .traders
-                .iter()
-                .map(check_trader)
-                .collect::<anyhow::Result<Vec<Vec<Row>>>>()
-            {
+            match self.check_records(&read_client_log(verifier, &self.directory)?) {
                 // The last requests and reports may still be on their way.
-                Err(_) if !is_stopped && Instant::now() < deadline => {
-                    thread::sleep(25 * POLL_INTERVAL)
+                Err(error)
+                    if !self.python.is_stopped.load(Relaxed) && Instant::now() < deadline =>
+                {
+                    eprintln!("waiting for the last answers: {error:#}");
+                    thread::sleep(50 * POLL_INTERVAL)
                 }
-                result => {
-                    break result
-                        .context("a FIX record differs from the final order")?
-                        .concat();
-                }
+                result => break result?,
             }
         };
-        ensure!(!rows.is_empty(), "the FIX sessions sent no request");
-        let writer = HistoryWriter::create(&self.fix_history)?;
-        let mut recorder = writer.create_recorder();
-        rows.iter().for_each(|row| recorder.record_row(*row));
-        drop(recorder);
-        writer.finish().map(|()| rows.len())
+        write_history(&self.trader_history, &rows)?;
+        let is_fix_row = |row: &&Row| fix::iter_sessions().any(|session| session.0 == row.session);
+        Ok(rows.iter().filter(is_fix_row).count())
+    }
+
+    /// Returns one line for each FIX and Python session.
+    pub fn summarize_traders(&self) -> Vec<String> {
+        let fix_lines = self.traders.iter().map(|trader| {
+            format!(
+                "FIX session: {}",
+                trader
+                    .record
+                    .lock()
+                    .expect("no thread panics")
+                    .summarize_counts()
+            )
+        });
+        let python_line = format!(
+            "Python session: {}",
+            self.python.lock_record().summarize_counts()
+        );
+        fix_lines
+            .chain(self.arguments.python.as_ref().map(|_| python_line))
+            .collect()
+    }
+
+    pub fn allow_fix_resends(&self) {
+        self.traders.iter().for_each(Trader::allow_resends);
     }
 
     pub fn list_histories(&self) -> Vec<PathBuf> {
-        let fix_history = self.traders.first().map(|_| self.fix_history.clone());
         self.benches
             .iter()
             .filter_map(|(bench, _)| bench.history.clone())
-            .chain(fix_history)
+            .chain([self.trader_history.clone()])
             .collect()
     }
+}
+
+/// Replays what has become final, and returns the log of the verifier's clients with decrypted labels.
+pub(super) fn read_client_log(
+    verifier: &mut Verifier,
+    directory: &ClusterDirectory,
+) -> anyhow::Result<ClientLog> {
+    verifier.replay_ahead(|_| Ok(()))?;
+    let keyring = LabelKeyring::new(directory.load_config()?.cluster, Some(directory.clone()));
+    let mut log = verifier
+        .get_client_log()
+        .expect("the caller has started the log")
+        .clone();
+    for execution in &mut log.executions {
+        keyring.decrypt_result(&mut execution.result);
+    }
+    for event in &mut log.events {
+        keyring.decrypt_event(event);
+    }
+    Ok(log)
+}
+
+pub(super) fn write_history(path: &Path, rows: &[Row]) -> anyhow::Result<()> {
+    let writer = HistoryWriter::create(path)?;
+    let mut recorder = writer.create_recorder();
+    rows.iter().for_each(|row| recorder.record_row(*row));
+    drop(recorder);
+    writer.finish()
 }

@@ -1,14 +1,18 @@
 //! `kestrel-lab chaos`: seeded faults on real processes under load, with a verified record of every client.
 
 pub mod cluster;
+mod fault;
 pub mod filter;
-mod fix;
+pub mod fix;
 mod injector;
 mod load;
 mod lying_client;
 mod monitor;
+mod operator;
 mod plan;
+mod python;
 pub mod service;
+mod upgrade;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -21,12 +25,14 @@ use kestrel_config::{ClusterDirectory, DevelopmentOptions, find_free_ports};
 use kestrel_protocol::ids::ClientId;
 
 use self::cluster::LocalCluster;
+pub use self::fault::Fault;
 pub use self::injector::Coverage;
 use self::injector::Injector;
 use self::load::{CLIENT_COUNT, Load, StopGuard, join_tasks};
-pub use self::plan::Fault;
 use self::plan::Planner;
+use self::python::PYTHON_CLIENT;
 use self::service::Service;
+use self::upgrade::Release;
 use crate::bench::Report;
 use crate::verify::{Verdict, Verifier, VerifyArguments};
 
@@ -54,6 +60,18 @@ pub struct Arguments {
     /// Further requests per second through a FIX gateway, which is killed too
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=10_000))]
     pub fix_rate: u32,
+    /// An interpreter that has the package `kestrel`. It runs one more trader, which is killed too
+    #[arg(long, value_name = "PROGRAM")]
+    pub python: Option<PathBuf>,
+    /// Requests per second of that trader
+    #[arg(long, default_value_t = 200, requires = "python", value_parser = clap::value_parser!(u32).range(1..=2000))]
+    pub python_rate: u32,
+    /// The path of this build's `kestrel` binary. It enables changes of members and limits, and damage on many disks
+    #[arg(long, value_name = "PROGRAM")]
+    pub kestrel: Option<PathBuf>,
+    /// A directory with `kestrel` and `kestrel-lab` of an earlier release. They create the cluster, trade, and are killed
+    #[arg(long, value_name = "DIRECTORY")]
+    pub upgrade_from: Option<PathBuf>,
     /// The faults to draw from, besides the liars [default: all]
     #[arg(long, value_name = "FAULT,...", value_delimiter = ',')]
     pub faults: Vec<Fault>,
@@ -90,6 +108,7 @@ pub struct Outcome {
     pub reports: Vec<Report>,
     pub relayed_frame_count: u64,
     pub fix_request_count: usize,
+    pub trader_summaries: Vec<String>,
     pub prune_count: usize,
     /// Proposals that the backups have rebuilt from references.
     pub assembled_proposal_count: u64,
@@ -113,7 +132,7 @@ pub fn run_chaos(program: &Path, arguments: &Arguments) -> anyhow::Result<Outcom
     let base_port = arguments
         .base_port
         .map_or_else(|| find_free_ports(2 * replica_count as u16 + 2), Ok)?;
-    let client_count = lying_client::LYING_CLIENT.0 + 1;
+    let client_count = PYTHON_CLIENT.0 + 1;
     let mut options = DevelopmentOptions {
         replica_count,
         client_count,
@@ -123,11 +142,15 @@ pub fn run_chaos(program: &Path, arguments: &Arguments) -> anyhow::Result<Outcom
         ..DevelopmentOptions::default()
     };
     options.limits.checkpoint_interval_us = arguments.checkpoint_seconds * 1_000_000;
-    let mut cluster = LocalCluster::start(
+    let write_files = |root: &Path| match &arguments.upgrade_from {
+        Some(directory) => Release(directory).create_cluster(root, &options),
+        None => cluster::write_cluster_files(root, &options),
+    };
+    let mut cluster = LocalCluster::create(
         program,
         &arguments.work_directory,
-        options,
         (0..replica_count).collect(),
+        write_files,
     )?;
     let addresses = [0, 1].map(|offset| {
         (
@@ -154,21 +177,33 @@ fn run_on_cluster(
 ) -> anyhow::Result<Outcome> {
     let directory = &ClusterDirectory::new(cluster.get_path());
     let root = directory.get_root();
-    fix::write_gateway_config(root, GATEWAY_CLIENT)?;
     let start_service = |is_used: bool, name, address| {
         is_used.then(|| Service::start(program, name, root, address))
     };
-    let mut relay = start_service(arguments.relay, "relay", relay_address).transpose()?;
-    let mut gateway =
-        start_service(arguments.fix_rate > 0, "gateway", gateway_address).transpose()?;
+    let (mut relay, mut gateway) = (None, None);
     let (load, disk_lock) = (&Load::new(arguments, root, relay_address), &Mutex::new(()));
     let mut verifier = Verifier::new(directory)?;
-    verifier.start_client_log(GATEWAY_CLIENT);
+    verifier.start_client_log(vec![GATEWAY_CLIENT, PYTHON_CLIENT]);
     let (mut outcome, mut load_end) = (Outcome::default(), Instant::now());
     thread::scope(|scope| {
         let stop_guard = StopGuard(load);
+        let mut traders = Vec::new();
+        if let Some(release) = arguments.upgrade_from.as_deref().map(Release) {
+            // The same FIX sessions continue through the upgrade, with their sequence numbers and resting orders.
+            fix::write_gateway_config(root, GATEWAY_CLIENT, false)?;
+            traders = load.start_fix_traders(scope, gateway_address);
+            release.run_until_killed(arguments, cluster, gateway_address)?;
+        }
+        cluster.heal()?;
+        cluster.wait_until_active()?;
+        fix::write_gateway_config(root, GATEWAY_CLIENT, true)?;
+        relay = start_service(arguments.relay, "relay", relay_address).transpose()?;
+        gateway = start_service(arguments.fix_rate > 0, "gateway", gateway_address).transpose()?;
         let benches = load.start_benches(scope);
-        let traders = load.start_traders(scope, gateway_address);
+        if traders.is_empty() {
+            traders = load.start_fix_traders(scope, gateway_address);
+        }
+        traders.extend(load.start_python_trader(scope));
         let result =
             run_with_monitors(arguments, directory, &mut verifier, load, disk_lock, || {
                 let (relay, gateway, coverage) =
@@ -205,9 +240,28 @@ fn run_on_cluster(
     outcome.relayed_frame_count = relay
         .as_ref()
         .map_or(Ok(0), Service::count_relayed_frames)?;
+    verify_outcome(load, root, verifier, load_end, outcome)
+}
+
+/// Adds the verdict on all histories to `outcome`, and fails unless the run has kept every promise.
+fn verify_outcome(
+    load: &Load<'_>,
+    root: &Path,
+    verifier: Verifier,
+    load_end: Instant,
+    mut outcome: Outcome,
+) -> anyhow::Result<Outcome> {
+    let (arguments, mut histories, mut expected_unanswered_count) =
+        (load.arguments, load.list_histories(), 0);
+    if arguments.upgrade_from.is_some() {
+        let (history, unanswered_count) = upgrade::read_released_history(root)?;
+        histories.push(history);
+        expected_unanswered_count = unanswered_count;
+    }
+    outcome.trader_summaries = load.summarize_traders();
     let verify_arguments = VerifyArguments {
         quiet: true,
-        ..VerifyArguments::new(root, load.list_histories())
+        ..VerifyArguments::new(root, histories)
     };
     outcome.replay_time = load_end.elapsed();
     outcome.verdict = verifier.check_histories(&verify_arguments)?;
@@ -217,7 +271,7 @@ fn run_on_cluster(
         "verification failed:\n{outcome}"
     );
     ensure!(
-        outcome.verdict.unanswered_count == 0,
+        outcome.verdict.unanswered_count == expected_unanswered_count,
         "requests were not answered after the faults ended:\n{outcome}"
     );
     ensure!(
@@ -275,6 +329,9 @@ impl fmt::Display for Outcome {
                 report.to_string().replace('\n', "\n  ")
             )?;
         }
+        for summary in &self.trader_summaries {
+            writeln!(formatter, "{summary}")?;
+        }
         let Self {
             relayed_frame_count,
             fix_request_count,
@@ -289,13 +346,14 @@ impl fmt::Display for Outcome {
             refusal_count,
             lying_primary_count,
             tolerated_count,
+            damaged_file_count,
             ..
         } = coverage;
         writeln!(
             formatter,
             "relay: {relayed_frame_count} frames to clients; FIX: {fix_request_count} requests; {prune_count} prunes\n\
              proposals assembled from references: {assembled_proposal_count}\n\
-             rounds: {round_count}, {lying_primary_count} with a lying primary; faults: {:?}\n\
+             rounds: {round_count}, {lying_primary_count} with a lying primary; faults: {:?}; {damaged_file_count} damaged files\n\
              refused envelopes of the lying client: {refusal_count}\n\
              served during {tolerated_count} rounds, after at most {:.1?}; recovered after at most {:.1?}\n\
              after the load: replayed in {:.1?}, verified in {verification_time:.1?}",

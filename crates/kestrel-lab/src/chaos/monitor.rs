@@ -12,6 +12,7 @@ use std::{fs, thread};
 use anyhow::Context;
 use kestrel_config::ClusterDirectory;
 use kestrel_protocol::ids::Sequence;
+use kestrel_storage::StorageError;
 
 use super::load::join_tasks;
 use crate::verify::{Verifier, open_store};
@@ -22,6 +23,17 @@ const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 /// Returns whether `interval` passed before the sender of `stop` was dropped.
 fn wait_for_tick(stop: &Receiver<()>, interval: Duration) -> bool {
     stop.recv_timeout(interval) == Err(RecvTimeoutError::Timeout)
+}
+
+/// A checkpoint that a fault has damaged cannot become the archive's base. The next one can.
+fn ignore_damage<T>(result: Result<Option<T>, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(error) if error.is_damage() => {
+            eprintln!("a prune is skipped: {error}");
+            Ok(None)
+        }
+        result => result,
+    }
 }
 
 /// Pins each stable checkpoint, replays the final order and prunes each archive through it, every `interval`. Returns
@@ -50,7 +62,7 @@ pub(super) fn prune_archives(
         start = Instant::now();
         let guard = disk_lock.lock().expect("no thread panics");
         for (replica, store) in list_stores() {
-            let result = store.pin_checkpoint(replayed_sequence);
+            let result = ignore_damage(store.pin_checkpoint(replayed_sequence));
             result.with_context(|| format!("cannot pin the checkpoint of replica {replica}"))?;
         }
         drop(guard);
@@ -62,7 +74,7 @@ pub(super) fn prune_archives(
             let reports = thread::scope(|scope| {
                 let tasks = list_stores().map(|(replica, store)| {
                     scope.spawn(move || {
-                        let report = store.prune(sequence);
+                        let report = ignore_damage(store.prune(sequence));
                         report.with_context(|| format!("cannot prune running replica {replica}"))
                     })
                 });

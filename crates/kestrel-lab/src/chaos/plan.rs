@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use super::Arguments;
+use super::{Arguments, Fault};
 use crate::liars::Misbehaviour;
 
 /// These sign votes or reports that the liar's own disk lacks, so a peer can fence the liar.
@@ -20,33 +20,6 @@ const FENCING_MISBEHAVIOURS: [Misbehaviour; 4] = [
     Misbehaviour::Flood,
     Misbehaviour::SplitNewView,
 ];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
-pub enum Fault {
-    Kill,
-    KillQuorum,
-    KillAll,
-    Pause,
-    Partition,
-    OneWayPartition,
-    Delay,
-    /// The clocks of some replicas are 5 s off.
-    WrongClock,
-    SlowSync,
-    HungSync,
-    /// One more client sends every replica several times its log quota.
-    QuotaFlood,
-    /// That client asks for one large result thousands of times per envelope.
-    ReplyAmplification,
-    WipeDisk,
-    RollBackDisk,
-    /// Restarts and reconnects every replica, so that the later faults of the round hit a recovery.
-    Restore,
-    KillRelay,
-    KillGateway,
-    /// Kills the gateway and removes its state directory.
-    WipeGateway,
-}
 
 #[derive(Debug)]
 pub(super) struct Step {
@@ -102,7 +75,9 @@ impl Planner {
         };
         let has_target = |fault: &Fault| match fault {
             Fault::KillRelay => arguments.relay,
-            Fault::KillGateway | Fault::WipeGateway => arguments.fix_rate > 0,
+            Fault::KillPython => arguments.python.is_some(),
+            _ if fault.targets_gateway() => arguments.fix_rate > 0,
+            _ if fault.is_incident() => arguments.kestrel.is_some(),
             _ => true,
         };
         let faults = faults.iter().copied().filter(has_target).collect();
@@ -123,19 +98,22 @@ impl Planner {
 
     pub fn draw_round(&mut self) -> Round {
         let fault_limit = self.faulty.len();
-        let (mut fenced, mut steps) = (Vec::new(), Vec::new());
+        let (mut fenced, mut steps) = (Vec::new(), Vec::<Step>::new());
         for _ in 0..self.random.gen_range(1..=self.step_count_max) {
             let Some(&fault) = self.faults.choose(&mut self.random) else {
                 break;
             };
             let step = self.draw_step(fault);
-            if matches!(fault, Fault::WipeDisk | Fault::RollBackDisk) {
+            if fault.is_incident() && steps.iter().any(|step| step.fault.is_incident()) {
+                continue;
+            }
+            if fault.discards_votes() {
                 if fenced.len() == fault_limit || fenced.contains(&step.victims[0]) {
                     continue;
                 }
                 fenced.push(step.victims[0]);
             }
-            steps.push(step);
+            steps.insert(if fault.is_incident() { 0 } else { steps.len() }, step);
         }
         self.faulty.shuffle(&mut self.random);
         let mut liars = Vec::new();
@@ -170,15 +148,16 @@ impl Planner {
     fn draw_step(&mut self, fault: Fault) -> Step {
         let (random, fault_limit) = (&mut self.random, self.faulty.len());
         let mut victims: Vec<usize> = match fault {
-            Fault::WipeDisk => (0..self.replica_count)
+            Fault::WipeDisk | Fault::DamageFiles => (0..self.replica_count)
                 .filter(|index| *index != self.intact)
                 .collect(),
-            Fault::RollBackDisk => self.faulty.clone(),
+            // A change of members needs `2f + 1` other replicas, so it cannot spare a correct one while `f` lie.
+            Fault::RollBackDisk | Fault::ReplaceMember => self.faulty.clone(),
             _ => (0..self.replica_count).collect(),
         };
         victims.shuffle(random);
         victims.truncate(match fault {
-            Fault::KillAll => self.replica_count,
+            Fault::KillAll | Fault::DamageFiles | Fault::DamageLogs => self.replica_count,
             Fault::KillQuorum => fault_limit + 1,
             Fault::Partition | Fault::OneWayPartition => random.gen_range(1..=fault_limit + 1),
             Fault::Kill
@@ -187,21 +166,24 @@ impl Planner {
             | Fault::WrongClock
             | Fault::SlowSync
             | Fault::HungSync => random.gen_range(1..=fault_limit),
-            Fault::WipeDisk | Fault::RollBackDisk => 1,
+            Fault::WipeDisk | Fault::RollBackDisk | Fault::ReplaceMember => 1,
             Fault::Restore
             | Fault::QuotaFlood
             | Fault::ReplyAmplification
             | Fault::KillRelay
             | Fault::KillGateway
-            | Fault::WipeGateway => 0,
+            | Fault::WipeGateway
+            | Fault::RollBackGateway
+            | Fault::KillPython
+            | Fault::ChangeLimits
+            | Fault::Lie(_) => 0,
         });
         // A step in the first 50 ms after another hits its view change.
         let duration_max_ms = if random.gen_ratio(1, 3) { 50 } else { 1500 };
         Step {
             fault,
             victims,
-            targets_primary: !matches!(fault, Fault::WipeDisk | Fault::RollBackDisk)
-                && random.r#gen(),
+            targets_primary: !fault.discards_votes() && !fault.is_incident() && random.r#gen(),
             delay: Duration::from_millis(random.gen_range(5..300)),
             duration: Duration::from_millis(random.gen_range(0..duration_max_ms)),
         }
@@ -226,11 +208,13 @@ mod tests {
                 "--relay",
                 "--fix-rate",
                 "1",
+                "--python=python3",
+                "--kestrel=kestrel",
                 "--replicas",
                 replicas,
             ];
             let mut planner = Planner::new(&Arguments::parse_from(words));
-            let (mut ever_faulty, mut overlapped) = (BTreeSet::new(), BTreeSet::new());
+            let (mut ever_faulty, mut overlapped) = (BTreeSet::new(), Vec::new());
             for round in (0..2000).map(|_| planner.draw_round()) {
                 let iter_victims = |fault| {
                     round
@@ -250,8 +234,9 @@ mod tests {
                     .liars
                     .iter()
                     .filter(|liar| liar.1.iter().any(|it| FENCING_MISBEHAVIOURS.contains(it)));
-                let lost_disks =
-                    iter_victims(Fault::WipeDisk).chain(iter_victims(Fault::RollBackDisk));
+                let lost_disks = [Fault::WipeDisk, Fault::RollBackDisk, Fault::ReplaceMember]
+                    .into_iter()
+                    .flat_map(iter_victims);
                 let fenced: BTreeSet<_> =
                     lost_disks.chain(fencing_liars.map(|liar| liar.0)).collect();
                 assert!(fenced.len() <= fault_limit, "{round:?}");
@@ -263,7 +248,11 @@ mod tests {
                 }
             }
             assert_eq!(ever_faulty.len(), fault_limit);
-            assert!(overlapped.iter().eq(Fault::value_variants()));
+            assert!(
+                Fault::value_variants()
+                    .iter()
+                    .all(|fault| overlapped.contains(fault))
+            );
         }
     }
 }

@@ -52,7 +52,7 @@ pub fn run_relay(arguments: &Arguments) -> anyhow::Result<()> {
         .apply();
     let mut relay = Relay::bind(RelayOptions {
         key: directory.load_relay_key(&config.cluster, listen_address.port())?,
-        configuration_files: None,
+        configuration_files: config.configuration_files,
         cluster: config.cluster,
         replica_addresses,
         listen_address,
@@ -77,7 +77,7 @@ pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
     Ok(Server::bind(gateway_config, &directory, &config)?.run(|| None)?)
 }
 
-/// A relay or gateway process. Dropping it kills the process.
+/// A child process other than a replica of the [`super::LocalCluster`]. Dropping it kills the process.
 pub(crate) struct Service {
     name: &'static str,
     command: Command,
@@ -98,9 +98,17 @@ impl Service {
         command
             .args([name, "--listen-address", &address.to_string(), "--dir"])
             .arg(directory);
-        command
-            .stdin(Stdio::piped())
-            .stderr(File::create(&log_path)?);
+        Self::spawn(name, command, log_path)
+    }
+
+    /// Runs `command`, and appends its standard error to `log_path`.
+    pub fn spawn(
+        name: &'static str,
+        mut command: Command,
+        log_path: PathBuf,
+    ) -> anyhow::Result<Self> {
+        let log = File::options().create(true).append(true).open(&log_path)?;
+        command.stdin(Stdio::piped()).stderr(log);
         let mut service = Self {
             name,
             command,
@@ -131,6 +139,25 @@ impl Service {
         self.restore_process()?;
         let mut child = self.child.take().expect("the process is running");
         Ok(child.kill().and_then(|()| child.wait()).map(|_| ())?)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.child.is_some()
+    }
+
+    pub fn set_paused(&self, is_paused: bool) {
+        if let Some(child) = &self.child {
+            super::cluster::set_process_paused(child, is_paused);
+        }
+    }
+
+    /// Waits for a process that ends by itself, with any status.
+    pub fn wait_for_exit(&mut self) -> anyhow::Result<()> {
+        self.child
+            .take()
+            .map(|mut child| child.wait())
+            .transpose()?;
+        Ok(())
     }
 
     /// Returns how many frames a relay has sent to clients, over all its processes.

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 
-use super::cases::{ReplicaFault, Scenario, Variant};
+use super::cases::{Scenario, Variant};
 use super::figures::*;
 use super::logs::{EventKind, EventLog};
 use super::plan::Plan;
@@ -15,6 +15,7 @@ use super::slow_disk::SYNC_DELAY;
 use super::timeline::{extract_trace, find_gap_end, measure_drain_time, measure_recovery_time};
 use super::usage::compute_growth;
 use crate::bench::{LatencyHistogram, Percentiles, Report};
+use crate::chaos::Fault;
 use crate::chaos::cluster::LocalCluster;
 use crate::history::{Status, read_history};
 use crate::liars::Misbehaviour;
@@ -74,8 +75,7 @@ pub fn analyze_run(
         Scenario::Healthy if plan.case.workload == Workload::Bursts => analysis.measure_bursts()?,
         Scenario::Floor(_) | Scenario::Healthy | Scenario::RestartAll => {}
         // A slow backup is in time for the fast path if requests take longer than its delay anyway.
-        Scenario::FaultyBackups(ReplicaFault::Slow, _)
-            if report.latency_us.p50 >= INJECTED_DELAY_US => {}
+        Scenario::FaultyBackups(Fault::Delay, _) if report.latency_us.p50 >= INJECTED_DELAY_US => {}
         Scenario::FaultyBackups(..) => {
             let share = report.fast_path_share;
             ensure!(
@@ -220,7 +220,7 @@ impl Analysis<'_> {
         Ok(())
     }
 
-    fn measure_primary_failure(&mut self, fault: ReplicaFault) -> anyhow::Result<()> {
+    fn measure_primary_failure(&mut self, fault: Fault) -> anyhow::Result<()> {
         let (
             timeline,
             &Observation {
@@ -244,7 +244,7 @@ impl Analysis<'_> {
             .count();
         let is_equivocating = matches!(
             fault,
-            ReplicaFault::Lying(Misbehaviour::Equivocation | Misbehaviour::ForkEveryBackup)
+            Fault::Lie(Misbehaviour::Equivocation | Misbehaviour::ForkEveryBackup)
         );
         let latency_max_us = timeline
             .latency_max_us

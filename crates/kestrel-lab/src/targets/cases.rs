@@ -1,6 +1,7 @@
 //! The load, the scenario and the limits of each performance target.
 
 use super::figures::*;
+use crate::chaos::Fault;
 use crate::liars::Misbehaviour;
 use crate::workload::Workload;
 
@@ -21,25 +22,14 @@ pub const LATENCY_MAX_MS: f64 = 10.0;
 const GROWTH_MAX: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReplicaFault {
-    Dead,
-    Paused,
-    /// Everything that the replica sends is 20 ms late.
-    Slow,
-    /// The replica's messages are dropped, as are the clients' messages to it. Its connections stay open.
-    CutOff,
-    Lying(Misbehaviour),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
     /// The floor with this send interval in microseconds, instead of a cluster.
     Floor(u32),
     Healthy,
     /// This many adjacent backups are faulty from before the load.
-    FaultyBackups(ReplicaFault, usize),
+    FaultyBackups(Fault, usize),
     /// The primary becomes faulty in the middle of its term.
-    FaultyPrimary(ReplicaFault),
+    FaultyPrimary(Fault),
     /// Three replicas are paused for 5 s.
     NoQuorum,
     RestartAll,
@@ -288,7 +278,7 @@ const fn create_floor(name: &'static str, send_interval_us: u32) -> Case {
 }
 
 /// Each correct replica leads for 8 s, so the duration is one rotation cycle.
-const fn create_faulty_backups(name: &'static str, fault: ReplicaFault, count: usize) -> Case {
+const fn create_faulty_backups(name: &'static str, fault: Fault, count: usize) -> Case {
     create_case(
         name,
         Scenario::FaultyBackups(fault, count),
@@ -297,12 +287,12 @@ const fn create_faulty_backups(name: &'static str, fault: ReplicaFault, count: u
     )
 }
 
-const fn create_failure(name: &'static str, fault: ReplicaFault, clauses: Clauses) -> Case {
+const fn create_failure(name: &'static str, fault: Fault, clauses: Clauses) -> Case {
     create_case(name, Scenario::FaultyPrimary(fault), 1.0, clauses)
 }
 
 const fn create_unfair_primary(name: &'static str, misbehaviour: Misbehaviour) -> Case {
-    create_failure(name, ReplicaFault::Lying(misbehaviour), UNFAIR_PRIMARY)
+    create_failure(name, Fault::Lie(misbehaviour), UNFAIR_PRIMARY)
 }
 
 const fn create_healthy(name: &'static str, seconds: f64) -> Case {
@@ -319,10 +309,10 @@ const fn create_flood(name: &'static str, workload: Workload) -> Case {
     create_case(name, Scenario::Healthy, 9.0, FLOOD).with_workload(workload)
 }
 
-const WRONG_RESULTS: ReplicaFault = ReplicaFault::Lying(Misbehaviour::WrongResults);
-const EQUIVOCATING: ReplicaFault = ReplicaFault::Lying(Misbehaviour::Equivocation);
-const FORKING: ReplicaFault = ReplicaFault::Lying(Misbehaviour::ForkEveryBackup);
-const TWO_DEAD: Scenario = Scenario::FaultyBackups(ReplicaFault::Dead, 2);
+const WRONG_RESULTS: Fault = Fault::Lie(Misbehaviour::WrongResults);
+const EQUIVOCATING: Fault = Fault::Lie(Misbehaviour::Equivocation);
+const FORKING: Fault = Fault::Lie(Misbehaviour::ForkEveryBackup);
+const TWO_DEAD: Scenario = Scenario::FaultyBackups(Fault::Kill, 2);
 
 /// In the order of the table.
 pub const CASES: &[Case] = &[
@@ -342,12 +332,12 @@ pub const CASES: &[Case] = &[
     create_case("many-clients-long", Scenario::Healthy, 600.0, TEN_MINUTES)
         .with_variant(Variant::ManyClients),
     create_healthy("slow-sync", 60.0).with_variant(Variant::SlowSync),
-    create_faulty_backups("backups-dead-1", ReplicaFault::Dead, 1),
-    create_faulty_backups("backups-dead-2", ReplicaFault::Dead, 2),
-    create_faulty_backups("backups-paused-1", ReplicaFault::Paused, 1),
-    create_faulty_backups("backups-paused-2", ReplicaFault::Paused, 2),
-    create_faulty_backups("backups-slow-1", ReplicaFault::Slow, 1),
-    create_faulty_backups("backups-slow-2", ReplicaFault::Slow, 2),
+    create_faulty_backups("backups-dead-1", Fault::Kill, 1),
+    create_faulty_backups("backups-dead-2", Fault::Kill, 2),
+    create_faulty_backups("backups-paused-1", Fault::Pause, 1),
+    create_faulty_backups("backups-paused-2", Fault::Pause, 2),
+    create_faulty_backups("backups-slow-1", Fault::Delay, 1),
+    create_faulty_backups("backups-slow-2", Fault::Delay, 2),
     create_faulty_backups("backups-lying-1", WRONG_RESULTS, 1),
     create_faulty_backups("backups-lying-2", WRONG_RESULTS, 2),
     create_case(PEAK_CASE, Scenario::Healthy, 60.0, PEAK).with_rate(Rate::Highest(1.0)),
@@ -360,19 +350,18 @@ pub const CASES: &[Case] = &[
     create_flow("flow-hot-symbol", Workload::HotSymbol),
     create_flow("flow-cancel-bursts", Workload::CancelBursts),
     create_flow("flow-long-lived", Workload::LongLived),
-    create_failure("primary-killed", ReplicaFault::Dead, SIGNALLED_FAILURE),
-    create_failure("primary-killed-peak", ReplicaFault::Dead, PEAK_FAILURE)
-        .with_rate(Rate::Highest(1.0)),
+    create_failure("primary-killed", Fault::Kill, SIGNALLED_FAILURE),
+    create_failure("primary-killed-peak", Fault::Kill, PEAK_FAILURE).with_rate(Rate::Highest(1.0)),
     create_failure("primary-equivocating", EQUIVOCATING, SIGNALLED_FAILURE),
-    create_failure("primary-paused", ReplicaFault::Paused, SILENT_FAILURE),
-    create_failure("primary-cut-off", ReplicaFault::CutOff, SILENT_FAILURE),
+    create_failure("primary-paused", Fault::Pause, SILENT_FAILURE),
+    create_failure("primary-cut-off", Fault::Partition, SILENT_FAILURE),
     create_unfair_primary("unfair-censor-client", Misbehaviour::Censorship),
     create_unfair_primary("unfair-censor-session", Misbehaviour::SessionCensorship),
     create_unfair_primary("unfair-censor-cancels", Misbehaviour::CancelCensorship),
     create_unfair_primary("unfair-delay-client", Misbehaviour::SelectiveDelay),
     create_unfair_primary("unfair-delay-session", Misbehaviour::SessionDelay),
     create_unfair_primary("unfair-delay-cancels", Misbehaviour::CancelDelay),
-    create_failure("unfair-slow", ReplicaFault::Slow, UNFAIR_PRIMARY),
+    create_failure("unfair-slow", Fault::Delay, UNFAIR_PRIMARY),
     create_unfair_primary("unfair-stalling", Misbehaviour::SlowOrdering),
     create_failure("fork-reference", FORKING, FORK),
     create_failure("fork-peak", FORKING, FORK).with_rate(Rate::Highest(1.0)),

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
-use super::cases::{Case, ReplicaFault, Scenario, Variant};
+use super::cases::{Case, Scenario, Variant};
 use super::logs::{Event, EventKind, EventLog};
 use super::plan::Plan;
 use super::slow_disk::enable_slow_sync;
 use super::usage::Usage;
 use crate::bench::Control;
+use crate::chaos::Fault;
 use crate::chaos::cluster::LocalCluster;
-use crate::chaos::filter::Faults;
 
 pub const REPLICA_COUNT: usize = 7;
 const SLOW_REPLICA_DELAY: Duration = Duration::from_millis(20);
@@ -44,8 +44,8 @@ pub struct Observation {
 /// Returns the replicas that need a message filter. The others run exactly as a deployed replica does.
 pub fn list_filtered_replicas(scenario: Scenario) -> Vec<usize> {
     match scenario {
-        Scenario::FaultyBackups(ReplicaFault::Dead | ReplicaFault::Paused, _)
-        | Scenario::FaultyPrimary(ReplicaFault::Dead | ReplicaFault::Paused) => Vec::new(),
+        Scenario::FaultyBackups(Fault::Kill | Fault::Pause, _)
+        | Scenario::FaultyPrimary(Fault::Kill | Fault::Pause) => Vec::new(),
         Scenario::FaultyBackups(_, count) => list_faulty_backups(count),
         Scenario::FaultyPrimary(_) => (0..REPLICA_COUNT).collect(),
         _ => Vec::new(),
@@ -55,33 +55,6 @@ pub fn list_filtered_replicas(scenario: Scenario) -> Vec<usize> {
 /// The last replicas are backups in the first views.
 fn list_faulty_backups(count: usize) -> Vec<usize> {
     (REPLICA_COUNT - count..REPLICA_COUNT).collect()
-}
-
-fn inject_fault(
-    cluster: &mut LocalCluster,
-    index: usize,
-    fault: ReplicaFault,
-) -> anyhow::Result<()> {
-    match fault {
-        ReplicaFault::Dead => cluster.kill_replicas(&[index])?,
-        ReplicaFault::Paused => cluster.set_paused(index, true),
-        ReplicaFault::Slow => cluster.set_faults(
-            index,
-            &Faults {
-                delay: SLOW_REPLICA_DELAY,
-                ..Faults::default()
-            },
-        )?,
-        ReplicaFault::CutOff => cluster.partition_network(&[index], false)?,
-        ReplicaFault::Lying(misbehaviour) => cluster.set_faults(
-            index,
-            &Faults {
-                misbehaviours: vec![misbehaviour],
-                ..Faults::default()
-            },
-        )?,
-    }
-    Ok(())
 }
 
 /// Injects the faults that last for the whole run.
@@ -95,9 +68,7 @@ pub fn prepare_cluster(cluster: &mut LocalCluster, case: &Case) -> anyhow::Resul
     let Scenario::FaultyBackups(fault, count) = case.scenario else {
         return Ok(());
     };
-    list_faulty_backups(count)
-        .into_iter()
-        .try_for_each(|index| inject_fault(cluster, index, fault))
+    cluster.inject_fault(fault, &list_faulty_backups(count), SLOW_REPLICA_DELAY)
 }
 
 /// Runs the part of the scenario that begins with the timed load.
@@ -231,9 +202,10 @@ impl Runner<'_> {
     }
 
     /// The primary is replaced once a quorum of the others is active in a later view.
-    fn fail_primary(&mut self, fault: ReplicaFault) -> anyhow::Result<()> {
+    fn fail_primary(&mut self, fault: Fault) -> anyhow::Result<()> {
         let primary = self.begin_fault()?;
-        inject_fault(self.cluster, primary, fault)?;
+        self.cluster
+            .inject_fault(fault, &[primary], SLOW_REPLICA_DELAY)?;
         let (view, quorum_size) = (
             self.observation.fault_view,
             REPLICA_COUNT - REPLICA_COUNT / 3,

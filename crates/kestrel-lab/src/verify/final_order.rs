@@ -138,14 +138,8 @@ impl FinalOrder {
     /// Finds the proven history of each replica, in parallel.
     pub fn scan_replicas(&mut self) {
         let cluster = &self.cluster;
-        let scan_store = |store: &Store| match store.read_final_runs() {
-            Ok(mut reader) => {
-                let base = reader
-                    .base
-                    .take()
-                    .map_or(cluster.get_genesis_point(), |base| base.manifest.point);
-                Scan::from_runs(cluster, base, reader.map(|run| Ok(run?)))
-            }
+        let scan_store = |store: &Store| match store.read_runs_without_base() {
+            Ok(reader) => Scan::from_runs(cluster, reader.get_point(), reader.map(|run| Ok(run?))),
             Err(error) => Scan {
                 error: Some(error.to_string()),
                 ..Scan::default()
@@ -180,7 +174,7 @@ impl FinalOrder {
             else {
                 return Ok(());
             };
-            let (reader, point) = (store.read_final_runs()?, &mut self.point);
+            let (reader, point) = (store.read_runs_without_base()?, &mut self.point);
             thread::scope(|scope| {
                 let (sender, receiver) = mpsc::sync_channel(QUEUED_RUNS_MAX);
                 scope.spawn(move || reader.into_iter().try_for_each(|run| sender.send(run).ok()));

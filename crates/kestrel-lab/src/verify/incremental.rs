@@ -1,16 +1,11 @@
 //! Replays the final order while the load still runs, so that the archives can be pruned and the verdict comes early.
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
-use std::sync::mpsc;
-use std::thread;
-
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Sequence};
 
+use super::block_file::{Block, BlockFile, map_in_parallel};
 use super::{ClientLog, Execution, Verdict, Verifier};
 
 /// Encoded executions that are compressed together.
@@ -21,69 +16,40 @@ const HELD_BYTES_MAX: usize = 2 << 30;
 /// Executions in final order, in compressed blocks in a temporary file.
 #[derive(Default)]
 pub(super) struct Spool {
-    file: Option<File>,
-    block_lengths: Vec<usize>,
+    file: BlockFile,
+    blocks: Vec<Block>,
     /// The encoded executions after the last block.
     buffer: Vec<u8>,
 }
 
 impl Spool {
-    fn add_execution(&mut self, execution: &Execution) -> io::Result<()> {
+    fn add_execution(&mut self, execution: &Execution) -> anyhow::Result<()> {
         codec::encode_into(execution, &mut self.buffer);
         if self.buffer.len() >= BLOCK_BYTES {
-            let file = match &mut self.file {
-                Some(file) => file,
-                absent => absent.insert(tempfile::tempfile()?),
-            };
-            let block = zstd::bulk::compress(&self.buffer, 1)?;
-            file.write_all(&block)?;
-            self.block_lengths.push(block.len());
+            self.blocks.push(self.file.write_block(&self.buffer)?);
             self.buffer.clear();
         }
         Ok(())
     }
 
-    /// Passes each execution to `handle_execution`, while another thread decodes the next block.
+    /// Passes each execution to `handle_execution`, while other threads decode the next blocks.
     pub fn read_executions(
-        self,
+        mut self,
         mut handle_execution: impl FnMut(&Execution),
     ) -> anyhow::Result<()> {
-        let (file, mut offset) = (self.file.as_ref(), 0);
-        let blocks = self.block_lengths.iter().map(move |&length| {
-            let mut block = vec![0; length];
-            file.expect("a block was written")
-                .read_exact_at(&mut block, offset)?;
-            offset += length as u64;
-            decode_executions(&zstd::decode_all(&block[..])?)
-        });
-        thread::scope(|scope| {
-            let (sender, receiver) = mpsc::sync_channel(2);
-            let mut blocks = blocks.chain([decode_executions(&self.buffer)]);
-            scope.spawn(move || blocks.try_for_each(|block| sender.send(block).ok()));
-            for block in receiver {
-                block
-                    .context("cannot read a temporary file")?
-                    .iter()
-                    .for_each(&mut handle_execution);
-            }
-            Ok(())
-        })
+        self.blocks.push(Block::InMemory(self.buffer));
+        for executions in map_in_parallel(self.blocks, Block::decode_values) {
+            executions?.iter().for_each(&mut handle_execution);
+        }
+        Ok(())
     }
-}
-
-fn decode_executions(mut bytes: &[u8]) -> anyhow::Result<Vec<Execution>> {
-    let mut executions = Vec::new();
-    while !bytes.is_empty() {
-        executions.push(codec::decode_prefix(&mut bytes)?);
-    }
-    Ok(executions)
 }
 
 impl Verifier {
-    /// Keeps the executions and events of `client` in memory. Call it before the first replay.
-    pub fn start_client_log(&mut self, client: ClientId) {
+    /// Keeps the executions and events of `clients` in memory. Call it before the first replay.
+    pub fn start_client_log(&mut self, clients: Vec<ClientId>) {
         self.engine.client_log = Some(ClientLog {
-            client,
+            clients,
             executions: Vec::new(),
             events: Vec::new(),
         });
@@ -135,11 +101,7 @@ impl Verifier {
         });
         let result = handle_read(order.get_sequence());
         batches.into_iter().for_each(|batch| execute_batch(&batch));
-        result.and(
-            spool_result.context(
-                "cannot write a temporary file; set TMPDIR to a directory with free space",
-            ),
-        )
+        result.and(spool_result)
     }
 }
 
@@ -153,7 +115,7 @@ mod tests {
     #[test]
     fn spool_returns_its_blocks_and_its_buffer_in_order() {
         let (mut spool, mut position) = (Spool::default(), 0);
-        while spool.block_lengths.len() < 2 || spool.buffer.is_empty() {
+        while spool.blocks.len() < 2 || spool.buffer.is_empty() {
             let (client, session, epoch) = (ClientId(0), SessionId(0), Epoch(1));
             let result = OperationResult::Applied;
             spool

@@ -5,6 +5,7 @@
 
 mod administration;
 mod approvals;
+mod block_file;
 #[cfg(test)]
 mod book_rules_tests;
 mod checker;

@@ -1,18 +1,13 @@
 //! Loads histories, and yields their completed rows in order of position through a temporary file.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::Write;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver};
-use std::thread;
+use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use kestrel_protocol::codec;
 use serde::{Deserialize, Serialize};
 
+use super::block_file::{Block, BlockFile, map_in_parallel};
 use crate::history::{Completion, Row, Status, read_history};
 use crate::progress::Progress;
 
@@ -55,55 +50,20 @@ pub(super) struct Histories {
 }
 
 impl Histories {
+    /// Reads several files at a time.
     pub fn load(paths: &[PathBuf], progress: &mut Progress) -> anyhow::Result<Self> {
         let (mut files, mut incomplete, mut sorter, mut completed_count) =
             (Vec::new(), Vec::new(), Sorter::default(), 0);
-        for (file_index, path) in (0..).zip(paths) {
-            let (mut position_min, mut position_max) = (u64::MAX, 0);
-            read_history(
-                path,
-                |Row {
-                     session,
-                     client_order_id,
-                     sent_ns,
-                     status,
-                 }| {
-                    let Status::Completed(completion) = status else {
-                        let is_refused = status == Status::Refused;
-                        incomplete.push(IncompleteRow {
-                            session,
-                            client_order_id,
-                            file_index,
-                            is_refused,
-                            sent_ns,
-                        });
-                        return Ok(());
-                    };
-                    (position_min, position_max) = (
-                        position_min.min(completion.position),
-                        position_max.max(completion.position),
-                    );
-                    completed_count += 1;
-                    if completed_count % (1 << 16) == 0 {
-                        progress.update_state(format!(
-                            "reading the histories: {completed_count} completed requests"
-                        ));
-                    }
-                    sorter.add_row(&CompletedRow {
-                        file_index,
-                        session,
-                        client_order_id,
-                        sent_ns,
-                        completion,
-                    })
-                },
-            )?;
-            let positions =
-                Some(position_min..=position_max).filter(|positions| !positions.is_empty());
-            files.push(HistoryFile {
-                path: path.clone(),
-                positions,
-            });
+        let indexed_paths = (0..).zip(paths.iter().cloned()).collect();
+        for loaded in map_in_parallel(indexed_paths, |(index, path)| load_file(index, &path)) {
+            let loaded = loaded?;
+            files.push(loaded.file);
+            incomplete.extend(loaded.incomplete);
+            sorter.merge_sorter(loaded.sorter)?;
+            completed_count += loaded.completed_count;
+            progress.update_state(format!(
+                "reading the histories: {completed_count} completed requests"
+            ));
         }
         incomplete.sort_unstable();
         Ok(Self {
@@ -115,10 +75,60 @@ impl Histories {
     }
 }
 
+struct LoadedFile {
+    file: HistoryFile,
+    sorter: Sorter,
+    completed_count: u64,
+    incomplete: Vec<IncompleteRow>,
+}
+
+fn load_file(file_index: u32, path: &Path) -> anyhow::Result<LoadedFile> {
+    let (mut incomplete, mut sorter, mut completed_count) = (Vec::new(), Sorter::default(), 0);
+    let (mut position_min, mut position_max) = (u64::MAX, 0);
+    read_history(path, |row| {
+        let Row {
+            session,
+            client_order_id,
+            sent_ns,
+            status,
+        } = row;
+        let Status::Completed(completion) = status else {
+            let is_refused = status == Status::Refused;
+            incomplete.push(IncompleteRow {
+                session,
+                client_order_id,
+                file_index,
+                is_refused,
+                sent_ns,
+            });
+            return Ok(());
+        };
+        position_min = position_min.min(completion.position);
+        position_max = position_max.max(completion.position);
+        completed_count += 1;
+        sorter.add_row(&CompletedRow {
+            file_index,
+            session,
+            client_order_id,
+            sent_ns,
+            completion,
+        })
+    })?;
+    let positions = Some(position_min..=position_max).filter(|positions| !positions.is_empty());
+    Ok(LoadedFile {
+        file: HistoryFile {
+            path: path.to_owned(),
+            positions,
+        },
+        sorter,
+        completed_count,
+        incomplete,
+    })
+}
+
 #[derive(Default)]
 struct Bucket {
-    /// The offset and length of each piece in the temporary file.
-    extents: Vec<(u64, usize)>,
+    blocks: Vec<Block>,
     buffer: Vec<u8>,
 }
 
@@ -127,8 +137,7 @@ struct Bucket {
 struct Sorter {
     buckets: BTreeMap<u64, Bucket>,
     buffered_bytes: usize,
-    file: Option<File>,
-    file_length: u64,
+    file: BlockFile,
 }
 
 impl Sorter {
@@ -141,42 +150,46 @@ impl Sorter {
         let initial_length = buffer.len();
         codec::encode_into(row, buffer);
         self.buffered_bytes += buffer.len() - initial_length;
+        self.limit_buffers()
+    }
+
+    fn merge_sorter(&mut self, other: Self) -> anyhow::Result<()> {
+        for (key, Bucket { blocks, buffer }) in other.buckets {
+            let bucket = self.buckets.entry(key).or_default();
+            bucket.blocks.extend(blocks);
+            bucket.buffer.extend(buffer);
+        }
+        self.buffered_bytes += other.buffered_bytes;
+        self.limit_buffers()
+    }
+
+    fn limit_buffers(&mut self) -> anyhow::Result<()> {
         if self.buffered_bytes >= BUFFERED_BYTES_MAX {
-            self.spill_buffers().context(
-                "cannot write a temporary file; set TMPDIR to a directory with free space",
-            )?;
+            self.spill_buffers()?;
         }
         Ok(())
     }
 
-    fn spill_buffers(&mut self) -> std::io::Result<()> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            absent => absent.insert(tempfile::tempfile()?),
-        };
+    fn spill_buffers(&mut self) -> anyhow::Result<()> {
         for bucket in self
             .buckets
             .values_mut()
             .filter(|bucket| !bucket.buffer.is_empty())
         {
-            let buffer = std::mem::take(&mut bucket.buffer);
-            file.write_all(&buffer)?;
-            bucket.extents.push((self.file_length, buffer.len()));
-            self.file_length += buffer.len() as u64;
+            bucket
+                .blocks
+                .push(self.file.write_block(&std::mem::take(&mut bucket.buffer))?);
         }
         self.buffered_bytes = 0;
         Ok(())
     }
 
     fn into_sorted_rows(self) -> SortedRows {
-        let (sender, receiver) = mpsc::sync_channel(1);
-        thread::spawn(move || {
-            self.buckets
-                .into_values()
-                .try_for_each(|bucket| sender.send(sort_bucket(bucket, self.file.as_ref())).ok())
-        });
         SortedRows {
-            receiver,
+            buckets: Box::new(map_in_parallel(
+                self.buckets.into_values().collect(),
+                sort_bucket,
+            )),
             bucket: Vec::new(),
             error: None,
         }
@@ -184,25 +197,18 @@ impl Sorter {
 }
 
 /// Returns the rows in descending order of position.
-fn sort_bucket(bucket: Bucket, file: Option<&File>) -> anyhow::Result<Vec<CompletedRow>> {
-    let mut bytes = bucket.buffer;
-    for (offset, length) in bucket.extents {
-        let start = bytes.len();
-        bytes.resize(start + length, 0);
-        file.expect("an extent was written")
-            .read_exact_at(&mut bytes[start..], offset)?;
-    }
-    let (mut remainder, mut rows) = (&bytes[..], Vec::<CompletedRow>::new());
-    while !remainder.is_empty() {
-        rows.push(codec::decode_prefix(&mut remainder)?);
+fn sort_bucket(bucket: Bucket) -> anyhow::Result<Vec<CompletedRow>> {
+    let mut rows = Block::InMemory(bucket.buffer).decode_values::<CompletedRow>()?;
+    for block in bucket.blocks {
+        rows.append(&mut block.decode_values()?);
     }
     rows.sort_unstable_by_key(|row| std::cmp::Reverse(row.completion.position));
     Ok(rows)
 }
 
-/// The completed rows in ascending order of position. Another thread sorts the next bucket.
+/// The completed rows in ascending order of position. Other threads sort the next buckets.
 pub(super) struct SortedRows {
-    receiver: Receiver<anyhow::Result<Vec<CompletedRow>>>,
+    buckets: Box<dyn Iterator<Item = anyhow::Result<Vec<CompletedRow>>>>,
     bucket: Vec<CompletedRow>,
     /// Set if a bucket could not be read.
     pub error: Option<anyhow::Error>,
@@ -211,9 +217,9 @@ pub(super) struct SortedRows {
 impl SortedRows {
     pub fn peek_row(&mut self) -> Option<&CompletedRow> {
         while self.bucket.is_empty() {
-            match self.receiver.recv().ok()? {
+            match self.buckets.next()? {
                 Ok(bucket) => self.bucket = bucket,
-                Err(error) => self.error = Some(error.context("cannot read a temporary file")),
+                Err(error) => self.error = Some(error),
             }
         }
         self.bucket.last()

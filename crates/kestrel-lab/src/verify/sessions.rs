@@ -31,10 +31,10 @@ pub struct Execution {
     pub result: OperationResult,
 }
 
-/// The executions and the private events of one client, in final order.
+/// The executions and the private events of some clients, in final order.
 #[derive(Clone, Debug)]
 pub struct ClientLog {
-    pub client: ClientId,
+    pub clients: Vec<ClientId>,
     pub executions: Vec<Execution>,
     pub events: Vec<EventKind>,
 }
@@ -324,10 +324,9 @@ struct BookHandler<'a> {
 
 fn create_event_logger(log: &mut Option<&mut ClientLog>) -> impl EventHandler {
     |audience, event| {
-        if let Some(log) = log
-            .as_mut()
-            .filter(|log| audience == Audience::Client(log.client))
-        {
+        if let Some(log) = log.as_mut().filter(
+            |log| matches!(audience, Audience::Client(client) if log.clients.contains(&client)),
+        ) {
             log.events.push(event);
         }
     }
@@ -342,7 +341,7 @@ impl BookHandler<'_> {
         let execution = request.to_execution(result);
         (self.handle_execution)(&execution);
         let log = self.client_log.as_mut();
-        if let Some(log) = log.filter(|log| log.client == execution.client) {
+        if let Some(log) = log.filter(|log| log.clients.contains(&execution.client)) {
             log.executions.push(execution);
         }
     }

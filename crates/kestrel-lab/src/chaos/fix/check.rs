@@ -6,11 +6,11 @@ use anyhow::{Context, ensure};
 use foldhash::HashMap;
 use kestrel_book::{
     CancelCause, ClientOrderId, ClientTag, EventKind, NewOrder, Operation, OperationResult,
-    OrderChange, Replacement,
+    OrderChange, RejectReason, Replacement,
 };
 use kestrel_gateway::FixTag;
 
-use super::{ReceivedReport, Record, Report};
+use super::{ReceivedReport, Record, Report, Request};
 use crate::history::{Completion, Row, Status};
 use crate::verify::{ClientLog, Execution};
 
@@ -21,7 +21,7 @@ type Executions<'a> = BTreeMap<usize, &'a Execution>;
 /// the final order implies. Returns the session's history, for the check of real-time order among all clients.
 ///
 /// A sequence reset may drop the last requests before it, and may repeat reports with PossResend and their ExecID.
-pub fn check_record(record: &Record, log: &ClientLog) -> anyhow::Result<Vec<Row>> {
+pub(in crate::chaos) fn check_record(record: &Record, log: &ClientLog) -> anyhow::Result<Vec<Row>> {
     let executions = match_executions(record, log)?;
     let received = group_reports(record)?;
     let mut expected = list_expected_reports(record, &executions, &log.events)?;
@@ -36,8 +36,7 @@ pub fn check_record(record: &Record, log: &ClientLog) -> anyhow::Result<Vec<Row>
         );
         if let Some(execution) = executions.get(&index) {
             rows.push(create_row(
-                record,
-                index,
+                &record.requests[index],
                 execution,
                 received[0].received_ns,
             ));
@@ -46,8 +45,12 @@ pub fn check_record(record: &Record, log: &ClientLog) -> anyhow::Result<Vec<Row>
     Ok(rows)
 }
 
-/// The reports have been shown to agree with the result, and FIX shows neither the position nor the path.
-fn create_row(record: &Record, index: usize, execution: &Execution, completed_ns: u64) -> Row {
+/// The caller has compared the client's answer with the result of `execution`. A trader does not learn the path.
+pub(in crate::chaos) fn create_row(
+    request: &Request,
+    execution: &Execution,
+    completed_ns: u64,
+) -> Row {
     let quantities = execution.result.get_quantities();
     let completion = Completion {
         completed_ns,
@@ -58,14 +61,14 @@ fn create_row(record: &Record, index: usize, execution: &Execution, completed_ns
         open_quantity: quantities.open_quantity.0,
     };
     Row {
-        session: record.session.0,
+        session: execution.session.0,
         client_order_id: get_id(execution).0,
-        sent_ns: record.requests[index].sent_ns,
+        sent_ns: request.sent_ns,
         status: Status::Completed(completion),
     }
 }
 
-/// Returns the reports of each ClOrdID, without the repetitions that a reset allows.
+/// Returns the reports of each ClOrdID, without the repetitions that a reset or lost writes allow.
 fn group_reports(record: &Record) -> anyhow::Result<Vec<Vec<&ReceivedReport>>> {
     let mut groups = vec![Vec::<&ReceivedReport>::new(); record.requests.len()];
     for report in &record.reports {
@@ -77,7 +80,8 @@ fn group_reports(record: &Record) -> anyhow::Result<Vec<Vec<&ReceivedReport>>> {
         let is_original = |other: &&ReceivedReport| {
             other.report == report.report && other.execution_id == report.execution_id
         };
-        let may_repeat = report.is_resend && !record.reset_indexes.is_empty();
+        let may_repeat =
+            report.is_resend && (record.allows_resends || !record.reset_indexes.is_empty());
         if !(may_repeat && group.iter().any(is_original)) {
             group.push(report);
         }
@@ -112,6 +116,15 @@ fn find_request_index(execution: &Execution) -> Option<anyhow::Result<usize>> {
     Some(index.with_context(|| format!("position {} has the tag {tag:?}", execution.position)))
 }
 
+/// Whether the gateway of release 0.1.0 sent `execution`, which therefore carries no ClOrdID.
+fn is_untagged(execution: &Execution) -> bool {
+    execution.operation.is_some()
+        && !matches!(
+            execution.result,
+            OperationResult::Tagged(_) | OperationResult::Rejected(RejectReason::StaleLease)
+        )
+}
+
 /// Checks that the executions are the requests, one to one and in order.
 fn match_executions<'a>(record: &Record, log: &'a ClientLog) -> anyhow::Result<Executions<'a>> {
     let mut executions = Executions::new();
@@ -121,7 +134,11 @@ fn match_executions<'a>(record: &Record, log: &'a ClientLog) -> anyhow::Result<E
         .iter()
         .filter(|execution| execution.session == record.session);
     for execution in own_executions {
-        let Some(index) = find_request_index(execution).transpose()? else {
+        let untagged_index = is_untagged(execution).then_some(next_index);
+        let Some(index) = find_request_index(execution)
+            .transpose()?
+            .or(untagged_index)
+        else {
             continue;
         };
         let position = execution.position;
@@ -149,14 +166,58 @@ fn match_executions<'a>(record: &Record, log: &'a ClientLog) -> anyhow::Result<E
     Ok(executions)
 }
 
-/// Returns request `index` with the gateway's ids. An order keeps the id of its entry through all replaces.
+/// Returns the id under which `execution` must refer to the order with the ClOrdID `name`.
+///
+/// An untagged replace changes the order's id. If it was rejected, the gateway may not have known that yet, so the
+/// earlier id is correct too. Release 0.1.0 also stores a canceled order under the id of its cancel.
+fn find_order_id(
+    record: &Record,
+    executions: &Executions<'_>,
+    execution: &Execution,
+    name: ClientOrderId,
+) -> Option<ClientOrderId> {
+    let used_id = match execution.operation? {
+        Operation::Cancel {
+            original_client_order_id,
+            ..
+        } => original_client_order_id,
+        Operation::Replace(replacement) => replacement.original_client_order_id,
+        _ => return None,
+    };
+    let named = executions.get(&(name.0 as usize))?;
+    let cancel = Operation::Cancel {
+        client_order_id: used_id,
+        original_client_order_id: get_id(named),
+    };
+    let is_cancel_with_used_id = |other: &&Execution| {
+        is_untagged(other) && other.operation == Some(cancel) && other.result.is_accepted()
+    };
+    match record.requests[name.0 as usize].operation {
+        Operation::Replace(replacement)
+            if !named.result.is_accepted() && get_id(named) != used_id =>
+        {
+            find_order_id(
+                record,
+                executions,
+                execution,
+                replacement.original_client_order_id,
+            )
+        }
+        _ if get_id(named) != used_id && executions.values().any(is_cancel_with_used_id) => {
+            Some(used_id)
+        }
+        _ => Some(get_id(named)),
+    }
+}
+
+/// Returns request `index` with the gateway's ids. A tagged order keeps the id of its entry through all replaces.
 fn translate_names(
     record: &Record,
     index: usize,
     executions: &Executions<'_>,
 ) -> Option<Operation> {
     let own_id = get_id(executions.get(&index)?);
-    let find_order_id = |name: ClientOrderId| Some(get_id(executions.get(&(name.0 as usize))?));
+    let find_order_id = |name| find_order_id(record, executions, executions[&index], name);
     Some(match record.requests[index].operation {
         Operation::New(order) => Operation::New(NewOrder {
             client_order_id: own_id,
@@ -172,7 +233,11 @@ fn translate_names(
         Operation::Replace(replacement) => {
             let order_id = find_order_id(replacement.original_client_order_id)?;
             Operation::Replace(Replacement {
-                client_order_id: order_id,
+                client_order_id: if is_untagged(executions[&index]) {
+                    own_id
+                } else {
+                    order_id
+                },
                 original_client_order_id: order_id,
                 ..replacement
             })

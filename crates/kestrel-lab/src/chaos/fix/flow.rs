@@ -31,7 +31,7 @@ fn find_latest_name(earlier: &[Request], index: usize) -> usize {
 }
 
 /// Returns the request that follows `earlier`. It names no request before `first_target_index`.
-pub(super) fn generate_request(
+pub(in crate::chaos) fn generate_request(
     earlier: &[Request],
     first_target_index: usize,
     random: &mut impl Rng,

@@ -19,11 +19,11 @@ use crate::bench::Clock;
 use crate::reference_book::ReferenceBook;
 use crate::verify::{ClientLog, Execution};
 
-const PRICE: Price = Price(100);
+pub const PRICE: Price = Price(100);
 const FIRST_ID: u64 = 500;
 
 /// Sells 10, buys 4 and cancels the rest. The gateway's ids are the ClOrdIDs plus `first_id`.
-fn create_operations(first_id: u64) -> [Operation; 3] {
+pub fn create_operations(first_id: u64) -> [Operation; 3] {
     let [sell_id, buy_id, cancel_id] = [0, 1, 2].map(|index| ClientOrderId(first_id + index));
     let create_order = |id, side, quantity| {
         Operation::New(NewOrder::new(
@@ -46,13 +46,21 @@ fn create_operations(first_id: u64) -> [Operation; 3] {
 }
 
 fn execute_operations(operations: &[Operation]) -> ClientLog {
-    let (client, session, mut book) = (
+    execute_in_session(SessionId(1), operations, 0)
+}
+
+/// The first `untagged_count` operations carry no ClOrdID.
+pub fn execute_in_session(
+    session: SessionId,
+    operations: &[Operation],
+    untagged_count: usize,
+) -> ClientLog {
+    let (client, mut book) = (
         ClientId(0),
-        SessionId(1),
         ReferenceBook::new(BookConfiguration::default()),
     );
     let mut log = ClientLog {
-        client,
+        clients: vec![client],
         executions: Vec::new(),
         events: Vec::new(),
     };
@@ -71,14 +79,18 @@ fn execute_operations(operations: &[Operation]) -> ClientLog {
             log.events
                 .extend((audience != Audience::Public).then_some(event))
         };
-        let name = operation.get_client_order_id().unwrap().0 - FIRST_ID;
+        let name = operation.get_client_order_id().unwrap().0 % FIRST_ID;
         let tagged = ExtendedOperation::Tagged(TaggedOperation {
             term: 0,
             operation: *operation,
             replaces_as_post_only: false,
             tag: ClientTag::new(format!("11={name}\x01").as_bytes()).unwrap(),
         });
-        let result = book.execute_extended(&context, &tagged, &mut log_event);
+        let result = if position < untagged_count as u64 {
+            book.execute(&context, operation, &mut log_event)
+        } else {
+            book.execute_extended(&context, &tagged, &mut log_event)
+        };
         let operation = Some(*operation);
         log.executions.push(Execution {
             position,
@@ -138,6 +150,7 @@ fn create_record() -> Record {
             })
             .into(),
         reset_indexes: Vec::new(),
+        allows_resends: false,
     }
 }
 
@@ -255,6 +268,34 @@ fn reset_may_repeat_flagged_reports_and_drop_only_the_last_requests() {
         },
         "position 1 executes ClOrdID 2; expected 1",
     );
+}
+
+#[test]
+fn lost_writes_allow_only_flagged_repetitions() {
+    let (mut record, log) = (
+        create_record(),
+        execute_operations(&create_operations(FIRST_ID)),
+    );
+    record.allows_resends = true;
+    record.reports.push(record.reports[2].clone());
+    assert!(check_record(&record, &log).is_err());
+    record.reports.last_mut().unwrap().is_resend = true;
+    assert_eq!(check_record(&record, &log).unwrap().len(), 3);
+}
+
+#[test]
+fn request_that_an_upgrade_loses_or_repeats_is_caught() {
+    let [sell, buy, _] = create_operations(FIRST_ID);
+    let mut record = create_record();
+    record.requests.pop();
+    record.reports.pop();
+    let check_upgrade = |operations: &[Operation]| {
+        check_record(&record, &execute_in_session(SessionId(1), operations, 1))
+    };
+    assert_eq!(check_upgrade(&[sell, buy]).unwrap().len(), 2);
+    assert!(check_upgrade(&[sell, sell, buy]).is_err());
+    assert!(check_upgrade(&[sell]).is_err());
+    assert!(check_upgrade(&[buy]).is_err());
 }
 
 /// Returns the error of a trader whose gateway sends these MsgTypes and MsgSeqNums.

@@ -25,7 +25,7 @@ const HEARTBEAT_SECONDS: u64 = 3600;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One session's record, which other threads may read while [`Self::run_session`] extends it.
-pub struct Trader {
+pub(in crate::chaos) struct Trader {
     pub record: Mutex<Record>,
     pub is_stopped: AtomicBool,
 }
@@ -58,6 +58,11 @@ impl Trader {
             record,
             is_stopped: AtomicBool::new(false),
         }
+    }
+
+    /// Tells the check that the gateway may lose its latest writes.
+    pub fn allow_resends(&self) {
+        self.record.lock().expect("no thread panics").allows_resends = true;
     }
 
     /// Sends one request at each Unix time in `schedule`, and records reports until `is_stopped` is set. It fails if
