@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::address::Address;
 use crate::configurations::{ConfigurationFiles, FirmAddresses};
 use crate::error::ConfigError;
-use crate::files::{parse_toml, read_text, write_public_file};
+use crate::files::{read_text, write_public_file};
 use crate::keys::public_key_text;
+use crate::toml_text::TomlText;
 
 /// Version of the format of `cluster.toml`.
 pub const CLUSTER_FILE_VERSION: u32 = 3;
@@ -117,12 +118,26 @@ impl ClusterFile {
         if matches!(path.try_exists(), Ok(false)) {
             return Err(ConfigError::MissingCluster(path.to_owned()));
         }
-        let text = read_text(path)?;
-        let parsed = parse_toml::<Self>(path, &text);
+        let text = &read_text(path)?;
+        let source = TomlText { path, text };
+        let (clients, remainder) = source.parse_table_array("clients");
+        let parsed = clients.and_then(|clients| {
+            let file: Self = source.parse_ranges(&remainder)?;
+            match (clients.is_empty(), file.clients.is_empty()) {
+                (true, _) => Ok(file),
+                (false, true) => Ok(Self { clients, ..file }),
+                (false, false) => Err(ConfigError::from_reason(
+                    path,
+                    "it defines `clients` also outside its [[clients]] tables",
+                )),
+            }
+        });
+
         // A file of another version may have other fields, and the version is then the cause to report.
         let version = parsed.as_ref().map(|file| file.version).ok();
         match version.or_else(|| {
-            parse_toml::<Header>(path, &text)
+            source
+                .parse_ranges::<Header>(&remainder)
                 .ok()
                 .map(|header| header.version)
         }) {

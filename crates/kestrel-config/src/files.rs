@@ -8,11 +8,10 @@ use std::path::Path;
 use serde::de::DeserializeOwned;
 
 use crate::error::ConfigError;
+use crate::toml_text::TomlText;
 
 /// Holds a `cluster.toml` with 300,000 clients, and stops a mistaken path from exhausting memory.
 const FILE_BYTES_MAX: u64 = 64 << 20;
-/// The parser needs far more memory for a value or a table than its text has bytes. 300,000 clients cost 7,800,000.
-const TOML_COST_MAX: usize = 8_000_000;
 const PUBLIC_MODE: u32 = 0o644;
 
 /// Returns the UTF-8 content of `path`, without a byte order mark.
@@ -31,9 +30,10 @@ fn read_bounded_text(path: &Path, bytes_max: u64) -> Result<String, ConfigError>
             format!("it is larger than {bytes_max} bytes"),
         ));
     }
-    let text = str::from_utf8(&bytes)
+    let mut text = String::from_utf8(bytes)
         .map_err(|_| ConfigError::from_reason(path, "it is not UTF-8 text; save it as UTF-8"))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    text.drain(..text.len() - text.trim_start_matches('\u{feff}').len());
+    Ok(text)
 }
 
 /// Parses the TOML file at `path`.
@@ -46,34 +46,9 @@ pub fn read_bounded_toml<T: DeserializeOwned>(
     path: &Path,
     bytes_max: u64,
 ) -> Result<T, ConfigError> {
-    parse_toml(path, &read_bounded_text(path, bytes_max)?)
-}
-
-/// Returns a number that is roughly proportional to the memory for parsing `text`.
-fn estimate_toml_cost(text: &str) -> usize {
-    let costs = text.bytes().map(|byte| match byte {
-        b',' | b'.' | b'{' => 16,
-        b'[' => 4,
-        _ => usize::from(!byte.is_ascii_alphanumeric()),
-    });
-    costs.sum()
-}
-
-/// Parses `text`, the content of `path`. An error does not quote its line, which may hold a key or a password.
-pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, ConfigError> {
-    if estimate_toml_cost(text) > TOML_COST_MAX {
-        let reason =
-            "it has too many values; the limit corresponds to 300,000 tables of three values";
-        return Err(ConfigError::from_reason(path, reason));
-    }
-    toml::from_str(text).map_err(|error| {
-        let line_number = 1 + text
-            .bytes()
-            .take(error.span().unwrap_or(0..0).start)
-            .filter(|byte| *byte == b'\n')
-            .count();
-        ConfigError::from_reason(path, format!("line {line_number}: {}", error.message()))
-    })
+    let text = &read_bounded_text(path, bytes_max)?;
+    let range = 0..text.len();
+    TomlText { path, text }.parse_ranges(&[range])
 }
 
 /// Creates a world-readable file. It fails if `path` exists.

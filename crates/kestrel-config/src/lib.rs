@@ -13,6 +13,7 @@ mod keys;
 mod ports;
 mod relay_keys;
 mod settings;
+mod toml_text;
 
 pub use address::Address;
 pub use cluster_file::{

@@ -222,11 +222,50 @@ fn quotas_are_part_of_the_cluster_id_and_relays_are_not() {
 #[test]
 fn toml_with_too_many_values_is_refused_before_it_is_parsed() {
     let file = tempfile::NamedTempFile::new().unwrap();
-    for (element, count) in [("1,", 600_000), ("{a=1},", 300_000), ("\"\" ", 3_000_000)] {
+    for (element, count) in [
+        ("1,", 600_000),
+        ("{a=1},", 100_000),
+        ("{a.a.a.a.a=1},", 30_000),
+        ("[[[[[[1]]]]]],", 100_000),
+        ("\"\" ", 2_000_000),
+    ] {
         std::fs::write(file.path(), format!("a=[{}]", element.repeat(count))).unwrap();
         let error = kestrel_config::ClusterFile::read(file.path()).unwrap_err();
         assert!(error.to_string().contains("too many values"), "{error}");
     }
+}
+
+#[test]
+fn client_tables_are_read_in_order_wherever_they_are_and_errors_name_their_line() {
+    let (_root, directory, _) = create_cluster(&DevelopmentOptions::default());
+    let path = directory.get_cluster_path();
+    let mut expected = ClusterFile::read(&path).unwrap();
+    expected.name = "a\n[[clients]]\nb".to_owned();
+    let text = expected.to_toml().unwrap();
+    let (text, replicas) = text.split_at(text.find("[[replicas]]").unwrap());
+    let (replicas, clients) = replicas.split_at(replicas.find("[[clients]]").unwrap());
+    let clients = clients.replacen("[[clients]]", "  [[ 'clients' ]] # [[", 3);
+    let text = [text, &clients, replicas].concat();
+    fs::write(&path, &text).unwrap();
+    assert_eq!(ClusterFile::read(&path).unwrap(), expected);
+
+    for field in ["firm = ", "address = "] {
+        let (before, after) = text.split_at(text.rfind(field).unwrap());
+        fs::write(&path, format!("{before}x{after}")).unwrap();
+        let message = get_message(ClusterConfig::load(&path));
+        let expected_text = format!("line {}: unknown field", before.lines().count() + 1);
+        assert!(message.contains(&expected_text), "{message}");
+    }
+}
+
+#[test]
+fn client_tables_do_not_count_against_the_parser_limit() {
+    let (_root, directory, _) = create_cluster(&DevelopmentOptions::default());
+    let path = directory.get_cluster_path();
+    let text = fs::read_to_string(&path).unwrap();
+    let last_client = &text[text.rfind("[[clients]]").unwrap()..];
+    fs::write(&path, text.clone() + &last_client.repeat(40_000)).unwrap();
+    assert_eq!(ClusterFile::read(&path).unwrap().clients.len(), 40_016);
 }
 
 #[test]
