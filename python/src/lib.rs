@@ -10,6 +10,7 @@ mod call;
 mod client;
 mod depth;
 mod errors;
+mod event_guard;
 mod event_labels;
 mod leases;
 mod operations;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use kestrel_book::{ClientTag, Event, EventKind};
 use kestrel_client::{Cursor, EventStream, Start, StreamEvent, Topic};
 use kestrel_protocol::ids::Timestamp;
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pythonize::pythonize;
@@ -15,6 +16,7 @@ use tokio::sync::{Mutex, watch};
 use crate::arguments::convert_timeout;
 use crate::call::{Call, Timers};
 use crate::errors::{StreamError, convert_stream_error};
+use crate::event_guard::{CallSite, EventGuard};
 use crate::event_labels::find_tags;
 use crate::operations::decode_labels;
 
@@ -64,6 +66,8 @@ struct Reader {
     end: Progress,
     /// The point after the events that Python has received.
     received: watch::Sender<Progress>,
+    /// The result of the latest `take_event`, and the point before it.
+    taken_event: Option<(UnreadEvent, Progress)>,
 }
 
 impl Reader {
@@ -136,8 +140,27 @@ impl Reader {
     fn take_event(&mut self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         let event = self.unread_events[0].convert_event(py)?;
         py.check_signals()?;
-        self.mark_received(1);
+        let previous = self.received.send_replace(self.find_progress(1));
+        self.taken_event = self.unread_events.pop_front().map(|taken| {
+            (
+                UnreadEvent {
+                    object: None,
+                    ..taken
+                },
+                previous,
+            )
+        });
         Ok(event)
+    }
+
+    /// Undoes the `take_event` that has advanced the stream to `cursor`, unless another read has followed it.
+    fn restore_event(&mut self, cursor: Cursor) {
+        if self.received.borrow().cursor == cursor
+            && let Some((event, previous)) = self.taken_event.take()
+        {
+            self.unread_events.push_front(event);
+            self.received.send_replace(previous);
+        }
     }
 
     fn take_update(&mut self, py: Python<'_>) -> PyResult<Py<PyAny>> {
@@ -191,6 +214,7 @@ impl Stream {
             unread_events: VecDeque::new(),
             end,
             received: sender,
+            taken_event: None,
         };
         Ok(Self {
             reader: Arc::new(Some(reader).into()),
@@ -204,7 +228,7 @@ impl Stream {
     fn create_read(
         &self,
         timeout: Duration,
-        take_output: fn(&mut Reader, Python<'_>) -> PyResult<Py<PyAny>>,
+        take_output: impl FnOnce(&mut Reader, Python<'_>) -> PyResult<Py<PyAny>> + Send + 'static,
     ) -> Call {
         let reader = self.reader.clone();
         let mut is_closed = self.is_closed.subscribe();
@@ -235,6 +259,39 @@ impl Stream {
 impl Stream {
     fn read_event(&self) -> Call {
         self.create_read(Duration::MAX, Reader::take_event)
+    }
+
+    /// Like `read_event`, but the event becomes unread again if a signal keeps it from `caller_frame`.
+    fn read_guarded_event(&self, caller_frame: Option<&Bound<'_, PyAny>>) -> PyResult<Call> {
+        let Some(call_site) = caller_frame.map(CallSite::from_frame).transpose()? else {
+            return Ok(self.read_event());
+        };
+        let shared_reader = Arc::downgrade(&self.reader);
+
+        Ok(self.create_read(Duration::MAX, move |reader, py| {
+            let event = reader.take_event(py)?;
+            let cursor = reader.received.borrow().cursor;
+            let restore_event = Box::new(move || {
+                if let Some(reader) = shared_reader.upgrade()
+                    && let Ok(Some(reader)) = reader.try_lock().as_deref_mut()
+                {
+                    reader.restore_event(cursor);
+                }
+            });
+            // The slot's descriptor also writes to a frozen dataclass, and runs no Python code.
+            let slot = event.bind(py).get_type().getattr(intern!(py, "_guard"))?;
+            slot.call_method1(
+                intern!(py, "__set__"),
+                (
+                    &event,
+                    EventGuard {
+                        call_site,
+                        restore_event,
+                    },
+                ),
+            )?;
+            Ok(event)
+        }))
     }
 
     fn read_update(&self, timeout: f64) -> PyResult<Call> {

@@ -1,12 +1,13 @@
 """A signal or a canceled task ends only the wait."""
 
 import asyncio
+import copy
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from decimal import Decimal
 from pathlib import Path
-from types import FrameType
+from types import CodeType, FrameType
 
 import kestrel
 import pytest
@@ -28,15 +29,15 @@ class Interruption(BaseException):
 
 
 @contextmanager
-def interrupt_calls() -> Iterator[None]:
-    """Raise `Interruption` from a periodic signal, whenever a call of the package is on the stack."""
+def interrupt_calls(caller: CodeType | None = None) -> Iterator[None]:
+    """Raise `Interruption` from a periodic signal, whenever `caller` or a call of the package is on the stack."""
     interruption_count = 0
 
     def handle_signal(_: int, frame: FrameType | None) -> None:
         nonlocal interruption_count
         # An exception inside asyncio can leave any task unscheduled, which is why asyncio.run cancels on Ctrl-C.
         while frame is not None and not frame.f_code.co_filename.startswith(ASYNCIO_DIRECTORY):
-            if frame.f_code.co_filename.startswith(PACKAGE_DIRECTORY):
+            if frame.f_code is caller or frame.f_code.co_filename.startswith(PACKAGE_DIRECTORY):
                 interruption_count += 1
                 raise Interruption
             frame = frame.f_back
@@ -92,6 +93,43 @@ def test_signals_lose_no_event_of_an_iteration(client: Client, session: Session,
                 assert stream.get_resume_cursor() == events[-1].resume_cursor
 
     assert list_fill_prices(events, symbol) == list(range(ORDER_COUNT, 0, -1))
+
+
+def read_with_loop(stream: kestrel.Stream, events: list[kestrel.Event]) -> None:
+    for event in stream:
+        events.append(event)
+        break
+
+
+def read_with_next(stream: kestrel.Stream, events: list[kestrel.Event]) -> None:
+    events.append(next(stream))
+
+
+@pytest.mark.parametrize("read_event", [read_with_loop, read_with_next])
+def test_signals_in_the_callers_frame_lose_no_event(
+    client: Client, session: Session, rival: Session, symbol: str, read_event: Callable[..., None]
+) -> None:
+    stream = client.subscribe("executions", create_fills(client, session, rival, symbol))
+    events: list[kestrel.Event] = []
+    with interrupt_calls(read_event.__code__):
+        while list_fill_prices(events[-1:], symbol) != [1]:
+            with suppress(Interruption):
+                read_event(stream, events)
+
+    assert list_fill_prices(events, symbol) == list(range(ORDER_COUNT, 0, -1))
+
+
+def test_event_that_the_caller_discards_is_not_repeated(
+    client: Client, session: Session, rival: Session, symbol: str
+) -> None:
+    stream = client.subscribe("executions", create_fills(client, session, rival, symbol))
+    while not list_fill_prices([next(stream)], symbol):
+        pass
+    next(stream)
+    with pytest.raises(TypeError):
+        vars(next(stream))
+
+    assert list_fill_prices([copy.deepcopy(next(stream))], symbol) == [ORDER_COUNT - 3]
 
 
 def test_signals_lose_no_event_under_asyncio(

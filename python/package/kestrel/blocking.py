@@ -1,6 +1,7 @@
 """The blocking interface. Threads may share a client and its sessions, and a waiting call lets the others run."""
 
 import math
+import sys
 from typing import Self
 
 from . import _native
@@ -96,7 +97,7 @@ class Stream(BaseStream):
         return self
 
     def __next__(self) -> Event:
-        event = self._stream.read_event().output
+        event = self._stream.read_guarded_event(sys._getframe().f_back).output
         if event is None:
             raise StopIteration
         return event

@@ -11,8 +11,14 @@ from .results import DepthLevel, MarketStatus, Quantities
 Topic: TypeAlias = Literal["executions", "trades", "depth"]
 
 
+class _Guarded:
+    """Has a slot, which is no dataclass field, for the native object that detects an interrupted `next(stream)`."""
+
+    __slots__ = ("_guard",)
+
+
 @dataclass(frozen=True, slots=True)
-class Event:
+class Event(_Guarded):
     """The base class. A subscription with `start=resume_cursor` continues after this event."""
 
     # That of the request which caused it.
