@@ -90,8 +90,9 @@ fn estimate_parser_bytes(text: &str) -> usize {
     let costs = Source::new(text).lex().map(|token| match token.kind() {
         TokenKind::Dot | TokenKind::LeftCurlyBracket | TokenKind::LeftSquareBracket => TABLE_BYTES,
         TokenKind::Comma | TokenKind::Equals => VALUE_BYTES,
-        // A string is copied when it is concatenated, decoded, stored and quoted in a message.
-        _ => 6 * token.span().len(),
+        // An error's message holds several copies of one token, with escape sequences.
+        _ if token.span().len() > MESSAGE_CHARACTERS_MAX => 32 * token.span().len(),
+        _ => 3 * token.span().len(),
     });
     costs.map(|bytes| TOKEN_BYTES + bytes).sum()
 }
