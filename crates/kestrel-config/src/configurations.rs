@@ -59,12 +59,12 @@ impl ConfigurationFiles {
         }
     }
 
-    /// Returns the file of configuration `number` in `user_directory` if that exists, and otherwise in `directory`.
     /// Returns the directory of that `cluster.toml`.
     pub fn get_cluster_directory(&self) -> ClusterDirectory {
         ClusterDirectory::new(self.directory.with_file_name(""))
     }
 
+    /// Returns the file of configuration `number` in `user_directory` if that exists, and otherwise in `directory`.
     fn get_path(&self, cluster: &Cluster, number: u64) -> PathBuf {
         let name = format_file_name(cluster, number);
         let user_path = self
@@ -100,20 +100,35 @@ impl ConfigurationFiles {
     /// Durably writes the configurations of `cluster` that have no file yet.
     pub fn store_chain(&self, cluster: &Cluster) -> Result<(), ConfigError> {
         for proof in cluster.iter_configurations_after(0) {
-            let write_proof = |directory: &PathBuf| {
-                let path = directory.join(format_file_name(cluster, proof.membership.number));
-                create_directories(directory)?;
-                replace_file(&path, &[FILE_PREFIX, &codec::encode(&proof)].concat())
-                    .map_err(ConfigError::wrap_io("write", &path))
-            };
-            if !self.get_path(cluster, proof.membership.number).exists()
-                && let Err(error) = write_proof(&self.directory)
-                && !matches!(self.user_directory.as_ref().map(write_proof), Some(Ok(())))
-            {
-                return Err(error);
+            let number = proof.membership.number;
+            if !self.get_path(cluster, number).exists() {
+                let content = [FILE_PREFIX, &codec::encode(&proof)].concat();
+                self.store_file(&format_file_name(cluster, number), &content)?;
             }
         }
         Ok(())
+    }
+
+    /// Fails if [`Self::store_chain`] could not write a file, so that a restart would trust evicted keys again.
+    pub fn check_write_access(&self) -> Result<(), ConfigError> {
+        let path = self.store_file(&format!("{:016x}.tmp", rand::random::<u64>()), &[])?;
+        fs::remove_file(&path).map_err(ConfigError::wrap_io("remove", &path))
+    }
+
+    /// Writes the file `name` in `directory`, or else in `user_directory`, and returns its path.
+    fn store_file(&self, name: &str, content: &[u8]) -> Result<PathBuf, ConfigError> {
+        let write_file = |directory: &PathBuf| {
+            let path = directory.join(name);
+            create_directories(directory)?;
+            replace_file(&path, content).map_err(ConfigError::wrap_io("write", &path))?;
+            Ok(path)
+        };
+        write_file(&self.directory).or_else(|error| {
+            self.user_directory
+                .as_ref()
+                .and_then(|directory| write_file(directory).ok())
+                .ok_or(error)
+        })
     }
 }
 

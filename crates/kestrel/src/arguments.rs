@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use kestrel_config::{ClusterConfig, ClusterDirectory};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::ReplicaId;
@@ -28,6 +29,17 @@ impl DirectoryArgument {
     pub fn load(&self) -> anyhow::Result<(ClusterDirectory, ClusterConfig)> {
         let directory = self.get_directory();
         let config = directory.load_config()?;
+        Ok((directory, config))
+    }
+
+    /// Like [`Self::load`], for a server that must store each change of members.
+    pub fn load_writable(&self) -> anyhow::Result<(ClusterDirectory, ClusterConfig)> {
+        let (directory, config) = self.load()?;
+        if let Some(files) = &config.configuration_files {
+            files.check_write_access().context(
+                "a restart would trust evicted keys; make configurations/ or $XDG_STATE_HOME writable",
+            )?;
+        }
         Ok((directory, config))
     }
 }

@@ -38,7 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         return run_server(Server::bind_echo(gateway_config)?, &path);
     }
 
-    let (directory, config) = arguments.directory.load()?;
+    let (directory, config) = arguments.directory.load_writable()?;
     run_server(Server::bind(gateway_config, &directory, &config)?, &path)
 }
 

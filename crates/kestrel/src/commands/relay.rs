@@ -37,7 +37,7 @@ pub struct Arguments {
 /// A relay stores nothing, so a signal may end it at any time.
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.log.install_subscriber();
-    let (directory, config) = arguments.directory.load()?;
+    let (directory, config) = arguments.directory.load_writable()?;
     let (replica_addresses, listen_address) = (config.replica_addresses, arguments.listen_address);
     let key = match &arguments.key {
         Some(path) => load_relay_key_file(path)?,

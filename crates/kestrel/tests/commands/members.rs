@@ -261,6 +261,25 @@ fn client_that_cannot_write_beside_its_cluster_file_remembers_an_eviction() {
 }
 
 #[test]
+fn relay_and_gateway_do_not_start_if_they_could_not_store_an_eviction() {
+    let fixture = Fixture::create_cluster(4);
+    std::os::unix::fs::symlink("missing/directory", fixture.get_path("configurations")).unwrap();
+    let settings = "listen_address = '127.0.0.1:0'\n[[session]]\ncomp_id = 'A'\nid = 1\nallow_unauthenticated = true\n";
+    std::fs::write(fixture.get_path("gateway.toml"), settings).unwrap();
+
+    for arguments in ["relay --listen-address 127.0.0.1:0", "gateway"] {
+        let log = std::fs::File::create(fixture.get_path("test.log")).unwrap();
+        let mut command = fixture.create_command(arguments);
+        command.env("XDG_STATE_HOME", fixture.get_path("configurations"));
+        let mut process = Process(command.stderr(log).spawn().unwrap());
+        wait_until("the process exits", || {
+            process.0.try_wait().unwrap().is_some()
+        });
+        assert_contains(&fixture.read_file("test.log"), "would trust evicted keys");
+    }
+}
+
+#[test]
 fn member_that_starts_before_its_approval_joins_by_state_transfer() {
     let mut venue = Venue::new(Fixture::create_cluster_with_checkpoints().start());
     trade_past_checkpoint(&venue.fixture, 0);
