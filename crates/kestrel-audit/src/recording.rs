@@ -32,7 +32,7 @@ pub(crate) struct RecordedBatch {
     pub expiry_date: Date,
     /// The batch's timestamp plus all earlier steps back, so that it never decreases.
     pub monotonic_us: u64,
-    /// Those that its requests consumed.
+    /// The positions that the batch's requests consumed.
     pub positions: Range<Position>,
     /// These two index `Recording::bytes`.
     pub events: Range<usize>,

@@ -52,7 +52,7 @@ pub(crate) struct OrderRow {
     /// Whether it is a tagged replace that makes its order post-only.
     pub sets_post_only: bool,
     pub result: Result<OrderResult, RejectReason>,
-    /// Those of a new order, of the order that an accepted cancel or replace named, or the filter of a mass cancel.
+    /// The symbol and side of a new order, of the order that an accepted cancel or replace named, or the filter of a mass cancel.
     pub symbol: Option<Symbol>,
     pub side: Option<Side>,
 }

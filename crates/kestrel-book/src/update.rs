@@ -33,7 +33,7 @@ pub struct Annotation {
     pub order_id: u64,
     /// The sum of price times quantity over the fills, in units of 0.0001.
     pub notional: u128,
-    /// That of the entry or of the latest replace.
+    /// The tag of the request that entered the order, or of its latest replace.
     pub tag: ClientTag,
 }
 

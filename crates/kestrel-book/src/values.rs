@@ -293,7 +293,7 @@ define_keywords!(
     /// What an incoming order does when it reaches a resting order of its own session or firm.
     SelfTradePrevention, "self-trade prevention",
     "off, cancel-incoming, cancel-resting, cancel-incoming-firm or cancel-resting-firm", {
-        /// It trades.
+        /// The two orders trade with each other.
         Off = "off",
         /// Its remainder is discarded. Its earlier fills stand.
         CancelIncoming = "cancel-incoming",

@@ -26,7 +26,7 @@ pub enum Lookup {
 #[derive(Default)]
 pub struct LabelIndex {
     tags: HashMap<ClientOrderId, Vec<ClientTag>>,
-    /// The same entries, by `cl_ord_id`.
+    /// The ids of the indexed orders, by `cl_ord_id`.
     ids: HashMap<Box<[u8]>, Vec<ClientOrderId>>,
     entry_count: usize,
     /// It is 0 until the orders of earlier processes are known.

@@ -33,6 +33,18 @@ fn create_order(id: u64) -> Operation {
     ))
 }
 
+fn connect_with_backlog(fixture: &Fixture, backlog_max: usize) -> Client {
+    let tuning = Tuning {
+        backlog_max,
+        ..Tuning::default()
+    };
+    let options = Options {
+        request_timeout: TIMEOUT,
+        tuning,
+    };
+    connect(fixture, options)
+}
+
 fn connect(fixture: &Fixture, options: Options) -> Client {
     let key = Arc::new(
         fixture
@@ -113,17 +125,7 @@ async fn errors_separate_not_sent_from_rejected() {
 #[tokio::test]
 async fn timeout_leaves_the_outcome_unknown_and_the_request_completes_later() {
     let mut fixture = Fixture::start(|_| {});
-    let tuning = Tuning {
-        backlog_max: 1,
-        ..Tuning::default()
-    };
-    let client = connect(
-        &fixture,
-        Options {
-            request_timeout: TIMEOUT,
-            tuning,
-        },
-    );
+    let client = connect_with_backlog(&fixture, 1);
     let session = client
         .open_session(SessionId(1), Acknowledgement::OnDelivery)
         .await

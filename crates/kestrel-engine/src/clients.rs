@@ -126,7 +126,7 @@ impl Client {
 pub(super) struct ClientRegistry {
     clients: Vec<Client>,
     indexes: BTreeMap<ClientId, ClientIndex>,
-    /// The same entries. Each envelope needs one, and a descent of the tree misses the cache at every level.
+    /// A hashed copy of the ordered index. Each envelope needs a lookup, and a tree misses the cache at every level.
     hashed_indexes: HashMap<ClientId, ClientIndex>,
     /// For each firm, the sum of its clients' usage.
     firm_usages: Vec<Usage>,

@@ -14,7 +14,7 @@ use kestrel_protocol::message::client::ReplyBody;
 use kestrel_protocol::nonce::ProcessSet;
 use kestrel_protocol::request::Outcome;
 
-/// Outcome bytes that each byte of an envelope pays for. The smallest envelope thus affords the largest result.
+/// Outcome bytes that a reply may hold per byte of its envelope. The largest result fits for the smallest envelope.
 const OUTCOME_BYTES_PER_ENVELOPE_BYTE: usize = 16;
 /// Further outcome bytes that the envelopes of one batch share.
 const SHARED_OUTCOME_BYTES: usize = 4 << 20;

@@ -76,7 +76,7 @@ pub(super) struct ResultReader<S> {
     offset: usize,
     has_ended: bool,
     work_units: u64,
-    /// That of the `S` before the batch.
+    /// The undo mark of the state machine `S` before the batch.
     undo_mark: UndoMark,
     /// The engine has asked for a result after the last one.
     has_unanswered_call: bool,

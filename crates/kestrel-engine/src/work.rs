@@ -67,7 +67,7 @@ pub(super) struct ClientWork {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct FirmWork {
-    /// That of its clients, and that of its own key, which must be able to stop them.
+    /// The debts of the firm's clients and of its own key. They are separate, so that the key can always stop the clients.
     debts: [Debt; 2],
     stall_debt: Debt,
     stalled_at: Timestamp,

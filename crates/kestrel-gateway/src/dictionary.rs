@@ -205,7 +205,7 @@ pub struct FieldDefinition {
     pub group_members: Vec<Tag>,
     /// One bit for each [`MessageDefinition`] whose body may hold the field outside a repeating group.
     message_mask: u16,
-    /// The same for the fields of its repeating groups.
+    /// The corresponding mask for the fields of the message's repeating groups.
     group_mask: u16,
 }
 

@@ -127,7 +127,7 @@ impl<A: Application> Gateway<A> {
         self.application.set_sessions(sessions, &mut self.store);
     }
 
-    /// It takes time for each session.
+    /// Its cost is linear in the number of sessions.
     pub fn get_status(&self) -> GatewayStatus {
         let mut status = GatewayStatus {
             state: self.application.get_state(),

@@ -72,7 +72,7 @@ struct Port {
 }
 
 impl Port {
-    /// It also starts to serve `metrics`.
+    /// Binds the FIX port, and starts to serve `metrics`.
     fn bind(config: &GatewayConfig, metrics: &Arc<Metrics>) -> Result<Self, GatewayError> {
         raise_descriptor_limit()
             .map_err(GatewayError::from_action("raise the descriptor limit"))?;

@@ -1,6 +1,6 @@
 //! A firm's budget, shared fairly among its keys. Every limit on what clients cost a replica is one of these.
 //!
-//! Each cost is the time in which the firm's rate pays for it. A key that has used much is refused once its firm's debt
+//! Each cost is a duration: the amount divided by the firm's rate. A key that has used much is refused once its firm's debt
 //! reaches the burst, and one that has used nothing only at twice the burst. A firm at its limit therefore settles at the
 //! debt at which its busiest keys get equal shares, and its quiet keys are not refused.
 

@@ -211,7 +211,7 @@ pub struct SecretKey {
     signing: Ed25519KeyPair,
     exchange: agreement::PrivateKey,
     link_secret: [u8; 32],
-    /// Only a replica needs it.
+    /// Derived at its first use, because only a replica needs a link key.
     link_key: OnceLock<LinkKey>,
     public_key: PublicKey,
 }

@@ -136,7 +136,7 @@ pub struct Quotas {
 }
 
 impl Quotas {
-    /// Those of a client whose firm has set none and, before rules version 3, of a firm whose genesis names none.
+    /// The quotas of a client whose firm has set none and, before rules version 3, of a firm whose genesis names none.
     pub const UNLIMITED: Self = Self {
         clients: UNLIMITED,
         sessions: UNLIMITED,
@@ -150,7 +150,7 @@ impl Quotas {
         fills_per_order: UNLIMITED,
     };
 
-    /// Those of a firm at a venue. `cached_results` exceeds the default `results_per_client_max` with its reserve, so
+    /// The quotas of a firm at a venue. `cached_results` exceeds the default `results_per_client_max` with its reserve, so
     /// that one client cannot exhaust it.
     pub const STANDARD: Self = Self {
         clients: 1024,
@@ -165,7 +165,7 @@ impl Quotas {
         fills_per_order: 1 << 14,
     };
 
-    /// Those of a firm in a development cluster, where one firm's keys may carry a whole benchmark. Seven firms'
+    /// A firm's quotas in a development cluster, where one firm's keys may carry a whole benchmark. Seven firms'
     /// orders and symbols fit the book's default limits, so that no firm can fill the book for the others.
     pub const DEVELOPMENT: Self = Self {
         clients: 1 << 17,

@@ -11,9 +11,9 @@ use crate::quota::{BookUsage, QuotaHolder, Quotas};
 pub enum Authority {
     /// The client's own.
     Client,
-    /// That of the firm that owns `Context::client`.
+    /// The authority of the firm that owns `Context::client`.
     Firm(ReplicaId),
-    /// That of `2f + 1` firms.
+    /// The authority of `2f + 1` firms.
     Quorum,
 }
 

@@ -34,7 +34,7 @@ const PREFACE_BYTES: usize = HEADER_BYTES + 1 + size_of::<u16>() + size_of::<Dig
 const KEY_BYTES: usize = 32;
 /// An ephemeral key, a link key and its certificate.
 const CERTIFIED_MESSAGE_BYTES: usize = 2 * KEY_BYTES + size_of::<Signature>();
-/// The same with the latter two encrypted.
+/// `CERTIFIED_MESSAGE_BYTES` plus the tags of its two encrypted parts.
 const HANDSHAKE_MESSAGE_BYTES_MAX: usize = CERTIFIED_MESSAGE_BYTES + 2 * TAG_BYTES;
 
 /// The byte after the header of a refusal.
@@ -141,7 +141,7 @@ pub enum Identity {
 struct Certifier {
     key: PublicKey,
     scope: String,
-    /// The error if it does not.
+    /// The error to report if the peer's key is not the expected one.
     mismatch: Mismatch,
 }
 

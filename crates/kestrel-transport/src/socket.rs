@@ -30,7 +30,7 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) struct Socket {
     /// Eviction shuts it down from another thread, through a weak reference.
     stream: Arc<TcpStream>,
-    /// Only an accepted connection has one.
+    /// `None` for a dialed connection.
     slot: Option<ConnectionSlot>,
     pub input: Buffer,
     pub output: Buffer,

@@ -38,7 +38,7 @@ struct FoundColumn {
 pub(crate) struct CsvComparison {
     table: Table,
     path: PathBuf,
-    /// It has buffered nothing while `is_exact`.
+    /// The buffer of `reader` is empty while `is_exact` is set.
     reader: Reader<Take<Source>>,
     /// Whether all bytes so far are those of an export.
     is_exact: bool,
@@ -47,7 +47,7 @@ pub(crate) struct CsvComparison {
     actual: ByteRecord,
     /// The rows that have matched.
     row_count: u64,
-    /// Those of them with a label that is encrypted either in the file or in the log's row.
+    /// The matched rows with a label that is encrypted either in the file or in the log's row.
     pub unchecked_label_row_count: u64,
 }
 

@@ -64,9 +64,9 @@ pub struct LogInputs {
     pub logs: Vec<PathBuf>,
     /// No file, one with the requests of all logs, or one per log with the requests that this log adds.
     pub orders: Vec<PathBuf>,
-    /// The same for the trades.
+    /// CSV files of trades, which are compared like `orders`.
     pub trades: Vec<PathBuf>,
-    /// The same for the cancellations.
+    /// CSV files of cancellations, which are compared like `orders`.
     pub cancellations: Vec<PathBuf>,
     /// The positions from the trades of all logs.
     pub positions: Option<PathBuf>,

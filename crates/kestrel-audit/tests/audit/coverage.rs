@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use kestrel_audit::{AuditError, ExtractOptions, LogInputs, PruneScope, RowFilter, extract_rows};
+use kestrel_audit::{AuditError, ExtractOptions, LogInputs, RowFilter, extract_rows};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side, parse_timestamp};
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::codec;
@@ -24,11 +24,7 @@ fn select_date(date: &str) -> RowFilter {
 fn create_pruned_venue() -> Venue {
     let mut venue = Venue::create(BatchKind::PROPOSED);
     venue.trade_past_checkpoints(1);
-    venue.export_history("first", true);
-    venue
-        .get_record()
-        .prune_history(&PruneScope::Exported)
-        .unwrap();
+    venue.export_and_prune("first");
     venue.append_trade();
     venue.export_history("second", true);
     venue

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_audit::{
     AuditError, CsvTargets, ExportOptions, ExportReport, ExportTargets, LogInputs, LogReport,
-    Notice, ReceiptReport, ReplicaRecord, verify_logs,
+    Notice, PruneScope, ReceiptReport, ReplicaRecord, verify_logs,
 };
 use kestrel_book::{Book, ClientOrderId, NewOrder, Operation, Quantity, Side};
 use kestrel_config::{ClusterConfig, ClusterDirectory, DevelopmentOptions};
@@ -373,6 +373,13 @@ impl Venue {
     pub fn export_history(&self, name: &str, is_incremental: bool) -> ExportReport {
         let options = self.create_options(name, is_incremental);
         self.get_record().export_history(&options, |_| {}).unwrap()
+    }
+
+    pub fn export_and_prune(&self, name: &str) {
+        self.export_history(name, true);
+        self.get_record()
+            .prune_history(&PruneScope::Exported)
+            .unwrap();
     }
 
     /// Returns the inputs with the three files of each of the space-separated exports `names`.

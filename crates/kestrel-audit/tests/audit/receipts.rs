@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use kestrel_audit::{
-    AuditError, LogInputs, OperationEvidence, PruneScope, ReceiptOutcome, ReceiptReport,
-    verify_logs, verify_receipt,
+    AuditError, LogInputs, OperationEvidence, ReceiptOutcome, ReceiptReport, verify_logs,
+    verify_receipt,
 };
 use kestrel_book::Side;
 use kestrel_protocol::admin::AdminOperation;
@@ -58,6 +58,12 @@ fn obtain_receipt(
     .unwrap()
 }
 
+fn create_venue_with_executed_order(kind: BatchKind) -> Venue {
+    let (mut venue, order) = (Venue::create(kind), encode_executed_order());
+    obtain_receipt(&mut venue, ClientId(2), Action::Execute(&order), false);
+    venue
+}
+
 #[test]
 fn receipt_that_was_forged_against_the_release_is_only_a_claim_and_the_log_refuses_it() {
     let (alone, with_log) = verify_sample("forged.receipt");
@@ -82,19 +88,9 @@ fn log_confirms_a_retry_and_names_the_operation_of_a_void() {
 
 #[test]
 fn log_that_begins_between_the_execution_and_the_forged_retry_confirms_nothing() {
-    let mut venue = Venue::create(BatchKind::InitialRequests);
-    obtain_receipt(
-        &mut venue,
-        ClientId(2),
-        Action::Execute(&encode_executed_order()),
-        false,
-    );
+    let mut venue = create_venue_with_executed_order(BatchKind::InitialRequests);
     venue.trade_past_checkpoints(1);
-    venue.export_history("first", true);
-    venue
-        .get_record()
-        .prune_history(&PruneScope::Exported)
-        .unwrap();
+    venue.export_and_prune("first");
     let forged = obtain_receipt(
         &mut venue,
         ClientId(2),
@@ -115,13 +111,7 @@ fn log_that_begins_between_the_execution_and_the_forged_retry_confirms_nothing()
 
 #[test]
 fn refusal_of_one_transmission_does_not_prove_that_the_request_never_executed() {
-    let mut venue = Venue::create(BatchKind::PROPOSED);
-    obtain_receipt(
-        &mut venue,
-        ClientId(2),
-        Action::Execute(&encode_executed_order()),
-        false,
-    );
+    let mut venue = create_venue_with_executed_order(BatchKind::PROPOSED);
     let other_order = encode_order(1, Side::Buy, "5");
     let receipt = obtain_receipt(&mut venue, ClientId(2), Action::Execute(&other_order), true);
     assert!(matches!(receipt.outcome, ReceiptOutcome::Inconclusive(_)));
@@ -213,13 +203,7 @@ fn new_receipt_proves_the_operation_of_a_request_and_of_its_retry_only() {
 
 #[test]
 fn batch_under_the_initial_rules_gives_no_new_receipt() {
-    let mut venue = Venue::create(BatchKind::InitialRequests);
-    obtain_receipt(
-        &mut venue,
-        ClientId(2),
-        Action::Execute(&encode_executed_order()),
-        false,
-    );
+    let mut venue = create_venue_with_executed_order(BatchKind::InitialRequests);
     let path = write_new_receipt(&mut venue, Action::Execute(&encode_claimed_order()));
     assert_error(
         verify_receipt(&venue.config.cluster, &path),
@@ -242,13 +226,7 @@ fn batch_under_the_initial_rules_gives_no_new_receipt() {
 
 #[test]
 fn outcome_that_was_cached_before_the_upgrade_proves_no_operation_after_it() {
-    let mut venue = Venue::create(BatchKind::InitialRequests);
-    obtain_receipt(
-        &mut venue,
-        ClientId(2),
-        Action::Execute(&encode_executed_order()),
-        false,
-    );
+    let mut venue = create_venue_with_executed_order(BatchKind::InitialRequests);
     venue.kind = BatchKind::PROPOSED;
     let mut receipts = [obtain_new_receipt(
         &mut venue,

@@ -47,7 +47,7 @@ impl Control {
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Clock {
-    /// That of the current batch.
+    /// The timestamp of the current batch.
     pub timestamp: Timestamp,
     /// Batch time without its outages and steps.
     pub elapsed_us: u64,

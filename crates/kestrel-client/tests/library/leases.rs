@@ -77,17 +77,7 @@ async fn lease_that_another_request_ends_is_reported_and_armed_again() {
 #[tokio::test]
 async fn full_backlog_refuses_no_request_of_a_lease() {
     let fixture = Fixture::start(|_| {});
-    let tuning = Tuning {
-        backlog_max: 0,
-        ..Tuning::default()
-    };
-    let client = connect(
-        &fixture,
-        Options {
-            request_timeout: TIMEOUT,
-            tuning,
-        },
-    );
+    let client = connect_with_backlog(&fixture, 0);
     let (_observer, session) = fixture.open_session().await;
 
     let lease = arm_lease(&client, &session).await;

@@ -26,7 +26,7 @@ pub struct Output {
     pub buffer: OutputBuffer,
     /// What the session's note must cover before they leave, if it does not yet.
     pub missing_coverage: Option<Coverage>,
-    /// One of them could be contradicted after a power loss, so they must wait until their record is durable.
+    /// A power loss could contradict one of the messages, so all must wait until their record is durable.
     pub needs_sync: bool,
 }
 

@@ -48,7 +48,7 @@ impl UnformattedRun {
 #[derive(Default)]
 pub struct OutputBuffer {
     bytes: Vec<u8>,
-    /// It follows `bytes`.
+    /// The messages that follow `bytes` and are not formatted yet.
     unformatted_run: Option<UnformattedRun>,
 }
 

@@ -12,7 +12,7 @@ use crate::SessionConfig;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequenceDay {
-    /// That of the session's schedule, or else the date in UTC.
+    /// The date by the session's schedule, or in UTC if it has none.
     date: Date,
     /// The venue's trading date, if it is known and the session has no schedule.
     trading_date: Option<Date>,

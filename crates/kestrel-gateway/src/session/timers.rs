@@ -16,7 +16,7 @@ const RESEND_REQUESTS_MAX: u32 = 2;
 const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A probe follows a report after this time, which bounds what a reset or a lost directory repeats.
 const PROBE_DELAY: Duration = Duration::from_secs(5);
-/// The same for a trader that has asked for no heartbeats.
+/// Replaces `PROBE_DELAY` for a trader that has asked for no heartbeats.
 const QUIET_PROBE_DELAY: Duration = Duration::from_secs(60);
 /// A probe also follows this many reports, so that they are confirmed long before they are too old to repeat.
 const PROBE_MESSAGE_COUNT: u64 = 50_000;

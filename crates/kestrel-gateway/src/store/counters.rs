@@ -63,7 +63,7 @@ pub struct Counters {
     /// The SendingTime of the first Logon of the current sequence.
     pub sequence_start_time: Option<Timestamp>,
     pub decisions: Decisions,
-    /// That of the latest request or update.
+    /// The time of the latest request or update.
     pub activity_time: Timestamp,
     /// The session was last configured as a drop copy.
     pub is_drop_copy: bool,

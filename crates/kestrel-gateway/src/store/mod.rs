@@ -45,7 +45,7 @@ pub struct Header {
     pub cursor: Option<Cursor>,
     /// The latest event that has been applied.
     pub anchor: Option<Anchor>,
-    /// That of the latest lease that the state has held.
+    /// The term of the latest lease that the state has held.
     pub term: u64,
 }
 

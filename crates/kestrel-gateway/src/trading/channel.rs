@@ -423,7 +423,7 @@ impl Channel {
 pub struct RecoveryContext<'a> {
     pub control: &'a mut ControlSession,
     pub term: u64,
-    /// That of the event stream.
+    /// The cursor of the event stream.
     pub cursor: Cursor,
     pub marker_count: &'a mut u32,
 }

@@ -131,7 +131,7 @@ enum Step {
 /// An acquired lease.
 pub struct Term {
     pub number: u64,
-    /// That of the acquisition. Unlike `number`, it recurs under no other key, so it makes ExecIDs unique.
+    /// The position of the request that acquired the lease. Unlike `number`, it recurs under no other key, so it makes ExecIDs unique.
     pub position: Position,
     /// The key had been retired, so the state that comes back to it has all its reports.
     pub was_retired: bool,

@@ -137,7 +137,7 @@ pub struct RetiredName {
     pub order_id: Option<ClientOrderId>,
     /// The ClOrdID is taken on the day of this time.
     pub use_time: Timestamp,
-    /// That of the session at the retirement.
+    /// The session's `reset_count` when the order was retired.
     pub reset_count: u32,
 }
 
@@ -192,7 +192,7 @@ pub struct OrderIndex {
     pub untagged_ids: BTreeSet<ClientOrderId>,
     /// For each order, the key of its latest request whose result was left to the event stream.
     pub deferred_requests: BTreeMap<ClientOrderId, u64>,
-    /// That of the session's latest event.
+    /// The position of the session's latest event.
     pub stream_position: Option<Position>,
 }
 

@@ -84,7 +84,7 @@ impl Order {
 pub struct SessionUpgrade<'a> {
     session: Session,
     store: &'a mut SessionStore,
-    /// Those of the update that is being reported.
+    /// The position and the time of the update that is being reported.
     position: Position,
     timestamp: Timestamp,
 }

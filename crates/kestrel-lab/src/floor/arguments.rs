@@ -110,7 +110,7 @@ pub struct ClientArguments {
 /// The replies that complete a request.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
 pub enum Replies {
-    /// Those of all replicas, as on the fast path
+    /// The replies of all replicas, as on the fast path
     #[default]
     All,
     /// The first 2f + 1

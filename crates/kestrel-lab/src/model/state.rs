@@ -41,7 +41,7 @@ pub struct State {
     pub start_history: HistoryId,
     /// Every certificate that the liar can assemble.
     pub certificates: BTreeSet<Certified>,
-    /// Those whose history no correct replica has stored.
+    /// The certificates whose history no correct replica has stored.
     pub unavailable_certificates: BTreeSet<Certified>,
     /// The longest history that a client can have completed.
     pub completed: HistoryId,

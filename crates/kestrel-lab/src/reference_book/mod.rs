@@ -317,7 +317,8 @@ impl ReferenceBook {
 
         self.work_units += orders.len() as u64;
         orders.retain(|order| {
-            symbol.is_none_or(|it| it == order.symbol) && side.is_none_or(|it| it == order.side)
+            symbol.is_none_or(|selected| selected == order.symbol)
+                && side.is_none_or(|selected| selected == order.side)
         });
         Ok(self.cancel_orders(context, &orders, next, CancelReason::MassCancel, emit))
     }
@@ -331,7 +332,7 @@ impl ReferenceBook {
             .accounts
             .get(&context.client)
             .iter()
-            .flat_map(|it| &it.sessions)
+            .flat_map(|client| &client.sessions)
             .collect();
         let mut orders = sessions.values().flat_map(|session| session.iter_orders(0));
         let page: Vec<Order> = orders.by_ref().take(MASS_CANCEL_ORDERS_MAX).collect();

@@ -13,7 +13,7 @@ use kestrel_book::{
 use super::{RequestSource, ScheduledRequest};
 use crate::table::TableReader;
 
-/// Those after `time_in_force` may be absent from the header. Without `time_in_force`, `ioc` orders would silently rest.
+/// The columns after `time_in_force` are optional. Without `time_in_force`, `ioc` orders would silently rest.
 const COLUMN_NAMES: [&str; 15] = [
     "time_us",
     "session",

@@ -6,7 +6,7 @@ use kestrel_lab::liars::Misbehaviour;
 use kestrel_lab::simulator::command::choose_replica_count;
 use kestrel_lab::simulator::{
     CheckResult, Configuration, Counter, Coverage, Crash, Endpoint, Packet, Payload, Verdict,
-    World, create_replica_key, run_seed,
+    Violation, World, create_replica_key, run_seed,
 };
 use kestrel_node::node::RejectionKind;
 use kestrel_protocol::batch::HistoryPoint;
@@ -182,14 +182,20 @@ fn new_key_on_an_old_disk_of_its_replica_id_is_fenced() {
     });
 }
 
+/// Returns the nodes of two new members: a faulty one and a correct one.
+fn evict_initial_members(world: &mut World) -> Result<(usize, usize), Violation> {
+    let replica_count = world.get_cluster().get_replica_count() as u64;
+    replace_members(world, 1..=replica_count)?;
+    let liar = world.get_joining_node(1);
+    let victim = world.get_joining_node(2);
+    world.mark_faulty(liar);
+    Ok((liar, victim))
+}
+
 #[test]
 fn commit_proof_of_evicted_keys_does_not_keep_a_restarted_replica_from_voting() {
     run_configured_scenario(replace_every_replica, |world| {
-        let replica_count = world.get_cluster().get_replica_count() as u64;
-        replace_members(world, 1..=replica_count)?;
-        let liar = world.get_joining_node(1);
-        let victim = world.get_joining_node(2);
-        world.mark_faulty(liar);
+        let (liar, victim) = evict_initial_members(world)?;
 
         let statement = Statement {
             view: View(1),
@@ -218,11 +224,7 @@ fn commit_proof_of_evicted_keys_does_not_keep_a_restarted_replica_from_voting() 
 #[test]
 fn checkpoint_proof_of_evicted_keys_stops_no_replica() {
     run_configured_scenario(replace_every_replica, |world| {
-        let replica_count = world.get_cluster().get_replica_count() as u64;
-        replace_members(world, 1..=replica_count)?;
-        let liar = world.get_joining_node(1);
-        let victim = world.get_joining_node(2);
-        world.mark_faulty(liar);
+        let (liar, victim) = evict_initial_members(world)?;
 
         let is_checkpoint_vote = |packet: &Packet| {
             matches!(

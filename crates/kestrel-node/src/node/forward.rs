@@ -39,7 +39,7 @@ pub(super) enum Lateness {
 pub(super) enum Phase {
     /// The envelope, or `PROMOTED_BYTES` of its process's earlier envelopes, answer the forward.
     Initial,
-    /// Earlier envelopes have answered it.
+    /// Earlier envelopes of the client have answered the forward.
     Deferred,
     /// It has been forwarded a second time, and nothing else answers that.
     Overdue,

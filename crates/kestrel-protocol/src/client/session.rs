@@ -166,7 +166,7 @@ impl Session {
             && self.cursor < self.first_number + u64::from(self.in_flight_max)
     }
 
-    /// Lowers `in_flight_max`, because the requests behind the throttled request `number` were sent in vain.
+    /// Lowers `in_flight_max`, because the requests behind the throttled request `number` did not execute.
     pub fn note_throttled(&mut self, number: u64) {
         if let Some(unexecuted_count @ 1..) = self.cursor.checked_sub(number) {
             self.in_flight_max = unexecuted_count.div_ceil(2) as u32;

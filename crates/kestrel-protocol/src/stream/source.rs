@@ -28,7 +28,7 @@ pub(super) struct Progress {
 struct BufferedSegment {
     segment: Segment,
     cost: usize,
-    /// That of the latest page that has arrived before the next segment.
+    /// The progress in the latest page that has arrived before the next segment.
     progress: Option<Progress>,
 }
 

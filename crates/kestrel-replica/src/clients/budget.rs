@@ -13,7 +13,7 @@ use super::recipients::CopyKind;
 /// The rate at which one firm's messages are copied to its links. Further copies are dropped. The replies to 2,000,000
 /// requests/s take a quarter of it.
 const FIRM_BYTES_PER_SECOND: u64 = 128 << 20;
-/// The log quota pays for one copy of a reply. A duplicate counts as this multiple of its size.
+/// The first copy of a reply is charged to the log quota. A duplicate counts as this multiple of its size.
 const DUPLICATE_FACTOR: usize = 8;
 /// What a duplicate counts as if it needs a write of its own: 8,000 system calls per second.
 const DUPLICATE_WRITE_BYTES: usize = 16 << 10;

@@ -32,7 +32,7 @@ struct Window {
     /// For each replica, the parents of its batches.
     parents: Vec<BTreeMap<HistoryPoint, HistoryPoint>>,
     final_digests: BTreeMap<Sequence, Digest>,
-    /// Those of the proofs of earlier configurations.
+    /// The sequences of the proofs of earlier configurations.
     proof_sequences: BTreeSet<Sequence>,
 }
 

@@ -66,7 +66,7 @@ pub(super) struct Summary {
     pub created_at: Timestamp,
     /// Whether the replica's log is intact and unfenced.
     pub has_votes: bool,
-    /// The highest one that was found.
+    /// The timeout certificate of the highest view that was found.
     pub timeout_certificate: Option<TimeoutCertificate>,
     /// The chain that the replica knows, from configuration 1.
     pub configurations: Vec<ConfigurationProof>,

@@ -8,7 +8,7 @@ use kestrel_storage::{Disk, StorageError, StorageOptions, Store};
 
 use crate::fixture::{
     CLUSTER, Node, check_final_runs, copy_disk, create_cluster, create_filled_disk, create_options,
-    create_store, list_paths,
+    create_store, create_store_with_options, list_paths,
 };
 
 const LAST_SEQUENCE: u64 = 60;
@@ -163,13 +163,7 @@ fn parallel_recovery_equals_sequential_recovery_whichever_segment_is_damaged() {
             is_recovery_parallel,
             ..create_options(2)
         };
-        let mut node = Node::open(Store::new(
-            Arc::new(disk.clone()),
-            CLUSTER.clone(),
-            ReplicaId(0),
-            options,
-        ))
-        .unwrap();
+        let mut node = Node::open(create_store_with_options(&disk, options)).unwrap();
         node.poll_until_idle();
         let (state, mut paths) = (&node.opened.state, list_paths(&disk, ""));
         paths.sort();

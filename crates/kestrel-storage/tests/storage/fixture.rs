@@ -201,11 +201,18 @@ pub fn create_options(seed: u64) -> StorageOptions {
 }
 
 pub fn create_store(disk: &(impl Disk + Clone + 'static), seed: u64) -> Store {
+    create_store_with_options(disk, create_options(seed))
+}
+
+pub fn create_store_with_options(
+    disk: &(impl Disk + Clone + 'static),
+    options: StorageOptions,
+) -> Store {
     Store::new(
         Arc::new(disk.clone()),
         CLUSTER.clone(),
         ReplicaId(0),
-        create_options(seed),
+        options,
     )
 }
 

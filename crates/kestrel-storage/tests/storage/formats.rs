@@ -4,15 +4,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
-use kestrel_storage::{FORMAT_VERSION, RealDisk, StorageOptions, Store};
+use kestrel_protocol::ids::Sequence;
+use kestrel_storage::{FORMAT_VERSION, RealDisk, StorageOptions};
 
 use crate::fixture::{
-    BATCH_COUNT, CLUSTER, Node, Promises, check_final_runs, create_filled_disk, create_options,
-    create_store,
+    BATCH_COUNT, Node, Promises, check_final_runs, create_filled_disk, create_options,
+    create_store, create_store_with_options,
 };
 
 const LAST_SEQUENCE: u64 = 24;
@@ -56,13 +55,7 @@ fn sample_data_directory_opens_and_matches_what_is_written() {
         retained_log_bytes: u64::MAX,
         ..create_options(1)
     };
-    let mut node = Node::open(Store::new(
-        Arc::new(disk.clone()),
-        CLUSTER.clone(),
-        ReplicaId(0),
-        options,
-    ))
-    .unwrap();
+    let mut node = Node::open(create_store_with_options(&disk, options)).unwrap();
     node.append_through(LAST_SEQUENCE, &mut Promises::default())
         .unwrap();
     node.shut_down();

@@ -18,7 +18,7 @@ const BACKLOG_KEY: u64 = 0;
 
 #[derive(Serialize, Deserialize)]
 struct CopyBacklog {
-    /// That of the first skipped event.
+    /// The cursor of the first skipped event.
     cursor: Cursor,
     /// An earlier process may have sent some of the backlog's reports.
     may_repeat_reports: bool,

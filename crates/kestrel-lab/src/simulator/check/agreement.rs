@@ -20,7 +20,7 @@ use super::{CheckResult, require};
 #[derive(Clone, Copy, Default)]
 struct Senders {
     voters: ReplicaSet,
-    /// Those whose vote is durable, and which can therefore have replied.
+    /// The replicas whose vote is durable, and which can therefore have replied.
     stored_voters: ReplicaSet,
 }
 

@@ -45,7 +45,7 @@ pub(in crate::node) struct Chain {
     final_point: HistoryPoint,
     /// `None` while the executor installs a checkpoint.
     final_timestamp: Option<Timestamp>,
-    /// That of the last final batch, or its timestamp if only a checkpoint is known.
+    /// The checked time of the last final batch, or its timestamp if only a checkpoint is known.
     final_checked_time: CheckedTime,
     /// Consecutive batches that are not final, or whose result has not arrived.
     issued: VecDeque<IssuedBatch>,
