@@ -116,11 +116,14 @@ fn succeed_revoked_key(
     new_link: impl ClusterLink,
     new_client: ClientId,
 ) -> Result<(), GatewayError> {
-    if is_takeover_unfinished(&store.header) {
+    if store.header.cursor.is_none() {
         // The notes that give the start of the unconfirmed reports are gone, so all retained events are reported.
         store.header.cursor = Some(Cursor::GENESIS);
-        for id in store.list_sessions() {
-            store.change_session(id).declare_state_lost();
+        // A moved state may be an older copy of the one that has held an earlier term.
+        if !store.header.is_moved || store.header.term > 1 {
+            for id in store.list_sessions() {
+                store.change_session(id).declare_state_lost();
+            }
         }
     }
     let Header {

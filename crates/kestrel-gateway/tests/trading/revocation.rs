@@ -60,6 +60,31 @@ fn successor_flags_the_fills_that_a_standby_of_the_revoked_key_has_reported() {
 }
 
 #[test]
+fn older_copy_that_moves_twice_reports_the_orders_of_the_second_revoked_key() {
+    let mut world = World::start();
+    let image = world.hosts[0].disk.copy_image();
+    let replace_key = |world: &mut World, new_client| {
+        world.kill_gateway(0);
+        let old_client = std::mem::replace(&mut world.hosts[0].config.client, new_client);
+        world.get_cluster().revoke_client(old_client);
+        world.start_gateway(0).unwrap();
+    };
+    replace_key(&mut world, SUCCESSOR);
+    world.log_on(ALPHA, false);
+    world.send_message(&format!("D 11=a|{BUY}|38=1"));
+    world.expect_message("150=0");
+    world.kill_gateway(0);
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.hosts[0].disk.restore_image(image);
+    world.start_gateway(0).unwrap();
+
+    replace_key(&mut world, ClientId(6));
+    world.log_on(ALPHA, true);
+    world.expect_message("150=0|11=a|97=Y");
+    world.expect_message("150=F|11=a");
+}
+
+#[test]
 fn drop_copy_that_changes_its_key_sends_each_copy_once() {
     let mut world = World::start();
     world.hosts[COPY_HOST].config.sessions[BETA].unsent_reports_max = 2.try_into().unwrap();

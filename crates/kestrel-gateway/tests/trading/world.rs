@@ -212,7 +212,7 @@ impl World {
             return false;
         };
         match process.gateway.finish_stop() {
-            Err(GatewayError::DiskStalled) if self.hosts[host_index].sync_percent < 100 => {}
+            Err(GatewayError::DiskStalled) if process.sync_task.is_some() => {}
             result => result.unwrap(),
         }
         true
