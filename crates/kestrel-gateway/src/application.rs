@@ -12,7 +12,6 @@ use kestrel_protocol::request::SessionError;
 use crate::dictionary::{Section, get_section};
 use crate::message::{Fields, Message};
 use crate::notices::Notices;
-use crate::session::begin_rejection;
 use crate::store::{Header, SessionStore, Table};
 use crate::{GatewayError, GatewayState, SessionConfig, Store, tag};
 
@@ -94,6 +93,14 @@ pub trait Application {
         let thread = std::thread::current();
         Box::new(move || thread.unpark())
     }
+}
+
+/// Returns the header fields that route an answer back to the origin of `message`, and its RefSeqNum.
+pub fn begin_rejection(message: &Message<'_>) -> Fields {
+    let number = message.get_number(tag::MSG_SEQ_NUM).unwrap_or(0);
+    Fields::default()
+        .add_reverse_route(|tag| message.get_value(tag))
+        .add_number(tag::REF_SEQ_NUM, number)
 }
 
 #[derive(Clone, Copy, thiserror::Error, Debug)]

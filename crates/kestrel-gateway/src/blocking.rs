@@ -13,7 +13,8 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::GatewayError;
-use crate::link::{Answer, ClusterLink, LinkEvent};
+use crate::encoded::Answer;
+use crate::link::{ClusterLink, LinkEvent};
 use crate::trading::draw_candidate_session;
 
 /// The link wakes by itself for its own deadlines.

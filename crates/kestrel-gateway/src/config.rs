@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -12,7 +13,9 @@ use kestrel_client::{ClientId, SessionId};
 use serde::Deserialize;
 
 use crate::GatewayError;
-use crate::trading::RESERVED_SESSIONS;
+
+/// The gateway's own cluster sessions. The holder of the lease has the first, and each candidate one of the others.
+pub const RESERVED_SESSIONS: RangeInclusive<u32> = 3_999_999_000..=3_999_999_064;
 
 /// The holder of the lease renews it every second, and may be late.
 const TAKEOVER_SECONDS_MIN: u32 = 3;

@@ -3,18 +3,24 @@
 //! A decoded value owns up to two allocations. Reading and freeing those on another core costs more than a second
 //! decoding (journal/gateway-threads.md).
 
-use kestrel_book::{Event, EventKind};
+use kestrel_book::{Event, EventKind, OperationResult};
 use kestrel_client::Cursor;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Position;
 use smallvec::SmallVec;
 
 use crate::compact_codec;
-use crate::link::Answer;
-use crate::trading::UpdateKey;
+use crate::reports::update_key::UpdateKey;
 
 /// The result of an order or a cancel with usual labels fits without an allocation.
 const INLINE_RESULT_BYTES: usize = 160;
+
+/// The result of a request that consumed a position.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub position: Position,
+    pub result: OperationResult,
+}
 
 #[derive(Clone, Debug)]
 pub struct EncodedAnswer {

@@ -9,8 +9,9 @@ use kestrel_protocol::ids::Now;
 use kestrel_storage::{SyncReceipt, SyncTask};
 
 use crate::gate::{Gate, HeldOutput, Release};
+use crate::journal::Journal;
 use crate::session::OUTPUT_BYTES_MAX;
-use crate::store::{Header, Journal, Table};
+use crate::store::{Header, Table};
 use crate::{
     Acceptor, Application, ConnectionId, GatewayConfig, GatewayError, GatewayState, GatewayStatus,
     ParsedInput, SessionConfig, Store,

@@ -10,6 +10,9 @@
 //! | [`Server`] | Sockets, threads and clocks |
 //!
 //! Only [`Server`] and [`DriverLink`] do I/O by themselves, so the tests run the rest on a simulated disk and cluster.
+//!
+//! Imports have no cycle. Each of these modules uses only earlier ones: `message`, `reports`, `store`, `application`,
+//! `session`, `acceptor`, `gateway`, `server`. `trading` implements `application`, and uses none of the later ones.
 
 #![forbid(unsafe_code)]
 
@@ -26,12 +29,15 @@ mod error;
 mod gate;
 mod gateway;
 mod handover;
+mod journal;
 mod link;
 pub mod message;
 mod metrics;
 mod network;
 mod notices;
 mod parsed_input;
+mod reports;
+mod schedule;
 mod server;
 mod session;
 mod startup;
@@ -45,18 +51,20 @@ mod validation;
 pub use acceptor::{Acceptor, ConnectionId};
 pub use application::{Application, Echo, Readiness};
 pub use config::{GatewayConfig, SessionConfig, TlsConfig};
-pub use encoded::{EncodedAnswer, EncodedEvents};
+pub use encoded::{Answer, EncodedAnswer, EncodedEvents};
 pub use error::GatewayError;
 pub use gate::Release;
 pub use gateway::{Gateway, RoundOutput};
-pub use link::{Answer, ClusterLink, DriverLink, LinkEvent};
+pub use journal::{Journal, JournalOptions, OpenedJournal};
+pub use link::{ClusterLink, DriverLink, LinkEvent};
 pub use metrics::{GatewayState, GatewayStatus};
 pub use notices::Notices;
 pub use parsed_input::ParsedInput;
+pub use reports::fix_tag::FixTag;
 pub use server::{Server, ServerCommand};
 pub use session::OutputBuffer;
 pub use startup::{convert_state, open_state};
-pub use store::{Header, Journal, JournalOptions, OpenedJournal, SessionStore, Store};
+pub use store::{Header, SessionStore, Store};
 pub use threaded_link::ThreadedLink;
-pub use trading::{FixTag, Trading};
+pub use trading::Trading;
 pub use validation::{Violation, validate_message};

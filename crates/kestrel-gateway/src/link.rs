@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use kestrel_book::{EventKind, OperationResult, Symbol};
+use kestrel_book::{EventKind, Symbol};
 use kestrel_client::{
     Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber,
     RequestOptions, SessionId, Start, StreamError, Topic, Tuning,
@@ -13,13 +13,13 @@ use kestrel_labels::{LabelCipher, LabelKeyring};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::ids::{Epoch, Position, Timestamp};
+use kestrel_protocol::ids::{Epoch, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
 use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::stream::{StreamEvent, Subscriber, SubscriptionId};
 
+use crate::encoded::Answer;
 use crate::metrics::{Metrics, Stage};
-use crate::server::read_wall_clock;
 use crate::{EncodedAnswer, EncodedEvents, GatewayError};
 
 /// The driver has one client.
@@ -27,13 +27,6 @@ const CLIENT_INDEX: usize = 0;
 
 /// One request in this many is timed.
 const SAMPLE_PERIOD: u64 = 16;
-
-/// The result of a request that consumed a position.
-#[derive(Clone, Debug)]
-pub struct Answer {
-    pub position: Position,
-    pub result: OperationResult,
-}
 
 #[derive(Clone, Debug)]
 pub enum LinkEvent {
@@ -133,6 +126,11 @@ pub trait ClusterLink {
     ) -> Result<Vec<LinkEvent>, GatewayError>;
 
     fn get_waker(&self) -> Box<dyn Fn() + Send + Sync>;
+}
+
+pub(crate) fn read_wall_clock() -> Timestamp {
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Timestamp(time.as_micros() as u64)
 }
 
 pub struct DriverLink {

@@ -5,11 +5,11 @@ use std::fs::DirBuilder;
 use std::net::TcpListener;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use kestrel_client::{ClientId, Endpoints};
 use kestrel_config::{ClusterConfig, ClusterDirectory};
-use kestrel_protocol::ids::{Now, Timestamp};
+use kestrel_protocol::ids::Now;
 use kestrel_storage::{Compactor, Disk, RealDisk};
 use kestrel_transport::{ConnectionLimits, bind_socket, raise_descriptor_limit, spawn_monitoring};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -18,15 +18,16 @@ use tokio_rustls::TlsAcceptor;
 use crate::acceptor::TIMER_INTERVAL;
 use crate::disk_threads::DiskThreads;
 use crate::gateway::RoundOutput;
-use crate::link::DriverLink;
+use crate::journal::JournalOptions;
+use crate::link::{DriverLink, read_wall_clock};
 use crate::metrics::{Metrics, Stage};
 use crate::network::{CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, Writer, load_tls};
 use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
 use crate::upgrade::{check_added_sessions, convert_released_states};
 use crate::{
-    Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, GatewayState,
-    JournalOptions, Store, ThreadedLink, Trading,
+    Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, GatewayState, Store,
+    ThreadedLink, Trading,
 };
 
 /// The state directory holds the traders' orders.
@@ -38,11 +39,6 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 const ROUND_INPUT_BYTES: usize = 16 << 10;
 /// How often the metrics and the readiness get the status.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
-
-pub(crate) fn read_wall_clock() -> Timestamp {
-    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    Timestamp(time.as_micros() as u64)
-}
 
 /// What the operator asks of a running [`Server`].
 pub enum ServerCommand {

@@ -8,8 +8,8 @@ use kestrel_storage::{Disk, StorageError};
 
 use crate::GatewayError;
 use crate::handover::move_to_client;
+use crate::journal::{Journal, JournalOptions, OpenedJournal};
 use crate::link::ClusterLink;
-use crate::store::{Journal, JournalOptions, OpenedJournal};
 
 /// Locks `disk` and recovers its state, without the cluster.
 pub fn open_state(

@@ -1,34 +1,19 @@
 //! Checks received messages, and puts them into sequence.
 
-use kestrel_protocol::ids::Now;
-
 use super::message_type::{
     HEARTBEAT, LOGON, LOGOUT, REJECT, RESEND_REQUEST, SEQUENCE_RESET, TEST_REQUEST,
 };
+use super::sending_time::{get_seconds, is_sending_time_accurate};
 use super::{Gap, Phase, SessionCall};
 use crate::Application;
 use crate::message::{BEGIN_STRING, Fields, Message};
 use crate::tag::{self, Tag};
 use crate::validation::{Violation, validate_message};
 
-/// The customary tolerance of SendingTime.
-const CLOCK_SKEW_SECONDS_MAX: u64 = 120;
-pub(super) const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 /// Messages that are kept behind a gap. Later ones are dropped, and arrive again in the answer to the ResendRequest.
 const EARLY_MESSAGES_MAX: usize = 1024;
 /// A connection is closed after this many application messages past `unsent_reports_max`, whose answers cannot leave.
 const EXCESS_MESSAGES_MAX: usize = 1024;
-
-/// Times are compared in whole seconds, because a trader may omit the fractions.
-fn get_seconds(message: &Message<'_>, tag: Tag) -> Option<u64> {
-    Some(message.get_time(tag)?.0 / MICROSECONDS_PER_SECOND)
-}
-
-pub fn is_sending_time_accurate(message: &Message<'_>, now: Now) -> bool {
-    let local_seconds = now.wall.0 / MICROSECONDS_PER_SECOND;
-    get_seconds(message, tag::SENDING_TIME)
-        .is_some_and(|seconds| seconds.abs_diff(local_seconds) <= CLOCK_SKEW_SECONDS_MAX)
-}
 
 impl SessionCall<'_> {
     pub(super) fn get_expected_number(&self) -> u64 {

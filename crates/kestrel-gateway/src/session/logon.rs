@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use kestrel_book::Date;
 
-use super::incoming::MICROSECONDS_PER_SECOND;
 use super::message_type::LOGON;
-use super::schedule::{SequenceDay, SessionHours, find_session_hours};
+use super::sending_time::MICROSECONDS_PER_SECOND;
 use super::{DeliveryProbe, Phase, SessionCall};
 use crate::message::{Fields, Message};
+use crate::schedule::{SequenceDay, SessionHours, find_session_hours};
 use crate::{Application, tag};
 
 /// A longer HeartBtInt is treated as this one, which keeps deadlines from overflowing.

@@ -4,22 +4,18 @@ mod incoming;
 mod logon;
 mod outgoing;
 mod output_buffer;
-mod queue;
 mod resend;
-mod schedule;
+mod sending_time;
 mod timers;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_protocol::ids::{Now, Timestamp};
 
-pub use self::incoming::is_sending_time_accurate;
-pub use self::outgoing::{OUTPUT_BYTES_MAX, Output, begin_rejection};
-pub use self::output_buffer::OutputBuffer;
-pub use self::queue::{Content, QueuedMessage, SentRun};
-use self::resend::Resend;
-pub use self::schedule::SequenceDay;
+pub use self::output_buffer::{OUTPUT_BYTES_MAX, Output, OutputBuffer};
+pub use self::sending_time::is_sending_time_accurate;
 use crate::SessionConfig;
 use crate::message::Fields;
 use crate::store::SessionStore;
@@ -73,6 +69,13 @@ struct DeliveryProbe {
     probed_index: u64,
     /// Whether the answer to the latest probe would confirm those messages.
     is_pending: bool,
+}
+
+/// The part of a resend that has not been written.
+struct Resend {
+    numbers: Range<u64>,
+    /// The session's count at the request. A later reset voids `numbers`.
+    reset_count: u32,
 }
 
 /// The state of one connection. The sequence numbers are in the [`SessionStore`].

@@ -5,10 +5,12 @@ use std::time::Duration;
 use kestrel_protocol::ids::{Now, Timestamp};
 
 use super::message_type::{HEARTBEAT, LOGOUT, REJECT, SEQUENCE_RESET, TEST_REQUEST};
-use super::output_buffer::{OutputBuffer, UnformattedRun};
-use super::{Phase, QueuedMessage, SentRun, Session, SessionCall};
+use super::output_buffer::{OUTPUT_BYTES_MAX, UnformattedRun};
+use super::{Phase, Session, SessionCall};
+use crate::application::begin_rejection;
 use crate::message::{Fields, Header, Message};
 use crate::notices::Notices;
+use crate::store::queue::{QueuedMessage, SentRun};
 use crate::store::{Coverage, Table};
 use crate::tag::{self, Tag};
 use crate::validation::Violation;
@@ -17,26 +19,6 @@ use crate::validation::Violation;
 const LOGOUT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A trader that still sends messages this long after a notice has received it.
 const NOTICE_DELIVERY_TIME: Duration = Duration::from_secs(60);
-/// A connection with more unsent output is closed.
-pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
-
-/// The messages of one round.
-#[derive(Default)]
-pub struct Output {
-    pub buffer: OutputBuffer,
-    /// What the session's note must cover before they leave, if it does not yet.
-    pub missing_coverage: Option<Coverage>,
-    /// A power loss could contradict one of the messages, so all must wait until their record is durable.
-    pub needs_sync: bool,
-}
-
-/// Returns the header fields that route an answer back to the origin of `message`, and its RefSeqNum.
-pub fn begin_rejection(message: &Message<'_>) -> Fields {
-    let number = message.get_number(tag::MSG_SEQ_NUM).unwrap_or(0);
-    Fields::default()
-        .add_reverse_route(|tag| message.get_value(tag))
-        .add_number(tag::REF_SEQ_NUM, number)
-}
 
 impl SessionCall<'_> {
     /// Consumes `number_count` MsgSeqNums, and returns the last.

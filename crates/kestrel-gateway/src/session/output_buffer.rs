@@ -2,11 +2,14 @@
 
 use kestrel_protocol::codec;
 
-use super::{QueuedMessage, SentRun};
 use crate::message::Header;
+use crate::store::Coverage;
+use crate::store::queue::{QueuedMessage, SentRun};
 
 /// About how many bytes a report's FIX message has beyond its row.
 const REPORT_OVERHEAD_BYTES: usize = 160;
+/// A connection with more unsent output is closed.
+pub const OUTPUT_BYTES_MAX: usize = 128 << 20;
 
 /// Application messages that have their MsgSeqNums.
 pub(super) struct UnformattedRun {
@@ -79,4 +82,14 @@ impl OutputBuffer {
         self.format_bytes();
         self.unformatted_run = Some(run);
     }
+}
+
+/// The messages of one round.
+#[derive(Default)]
+pub struct Output {
+    pub buffer: OutputBuffer,
+    /// What the session's note must cover before they leave, if it does not yet.
+    pub missing_coverage: Option<Coverage>,
+    /// A power loss could contradict one of the messages, so all must wait until their record is durable.
+    pub needs_sync: bool,
 }

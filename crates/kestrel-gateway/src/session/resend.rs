@@ -2,18 +2,12 @@
 
 use std::ops::Range;
 
-use super::{QueuedMessage, SentRun, SessionCall};
+use super::{Resend, SessionCall};
 use crate::store::Table;
+use crate::store::queue::{QueuedMessage, SentRun};
 
 /// Application messages that one session repeats per round.
 const RESENT_MESSAGES_PER_ROUND_MAX: usize = 256;
-
-/// The part of a resend that has not been written.
-pub(super) struct Resend {
-    numbers: Range<u64>,
-    /// The session's count at the request. A later reset voids `numbers`.
-    reset_count: u32,
-}
 
 impl SessionCall<'_> {
     /// Repeats the application messages of a range, and gap-fills the other numbers. A `last_number` of 0 means no end.

@@ -4,7 +4,7 @@ use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::session::SequenceDay;
+use crate::schedule::SequenceDay;
 
 /// What the gateway has decided without leaving an event in the cluster. The session's note has a copy.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! snapshot by a sweep, which logs every row again while the gateway keeps running.
 
 mod counters;
-mod journal;
+pub mod queue;
 mod rows;
 mod session;
 
@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use self::counters::{Counters, CountersV3};
 pub use self::counters::{Coverage, Decisions};
-pub use self::journal::{Journal, JournalOptions, OpenedJournal};
-pub use self::session::{Row, SessionStore, Table};
+use self::session::SessionChanges;
+pub use self::session::{Row, SessionStore, SweepPosition, Table};
 
 /// Begins every record. Versions 1 and 2 had their own files, and version 3 has other counters.
 const FORMAT_VERSION: u8 = 4;
@@ -63,22 +63,6 @@ struct Record<'a, C> {
     header: Header,
     #[serde(borrow)]
     sessions: Vec<SessionChanges<'a, C>>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct SessionChanges<'a, C = Counters> {
-    id: SessionId,
-    counters: C,
-    #[serde(with = "serde_bytes")]
-    changes: &'a [u8],
-}
-
-/// The next row that a sweep logs.
-#[derive(Clone, Copy, Default)]
-pub struct SweepPosition {
-    session: SessionId,
-    table_index: usize,
-    key: u64,
 }
 
 #[derive(Default)]
@@ -150,7 +134,7 @@ impl Store {
         Some(bytes)
     }
 
-    fn apply_record(&mut self, mut bytes: &[u8]) -> Result<(), DecodeError> {
+    pub(crate) fn apply_record(&mut self, mut bytes: &[u8]) -> Result<(), DecodeError> {
         match codec::decode_prefix::<u8>(&mut bytes)? {
             FORMAT_VERSION => self.apply_changes::<Counters>(codec::decode(bytes)?),
             3 => self.apply_changes::<CountersV3>(codec::decode(bytes)?),
@@ -179,7 +163,7 @@ impl Store {
     }
 
     /// Logs rows from `position` on, until `byte_budget` is used up. Returns the next position, or `None` at the end.
-    fn sweep_rows(
+    pub(crate) fn sweep_rows(
         &mut self,
         mut position: SweepPosition,
         byte_budget: &mut usize,
@@ -201,7 +185,7 @@ impl Store {
     }
 
     /// Returns about how many bytes a sweep logs.
-    fn count_row_bytes(&self) -> usize {
+    pub(crate) fn count_row_bytes(&self) -> usize {
         let sessions = self.sessions.values();
         sessions.map(SessionStore::get_row_bytes).sum()
     }

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::rows::Rows;
-use super::{Counters, Coverage, SessionChanges, SweepPosition};
+use super::{Counters, Coverage};
 use crate::compact_codec;
 
 /// About what a logged row takes in addition to its value.
@@ -55,6 +55,22 @@ enum Change<'a> {
     Put(Table, u64, #[serde(with = "serde_bytes")] &'a [u8]),
     Remove(Table, u64),
     RemoveBefore(Table, u64),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SessionChanges<'a, C = Counters> {
+    pub(super) id: SessionId,
+    counters: C,
+    #[serde(with = "serde_bytes")]
+    changes: &'a [u8],
+}
+
+/// The next row that a sweep logs.
+#[derive(Clone, Copy, Default)]
+pub struct SweepPosition {
+    pub(super) session: SessionId,
+    pub(super) table_index: usize,
+    pub(super) key: u64,
 }
 
 pub struct SessionStore {

@@ -3,87 +3,25 @@
 //! The caller sees what a slower network would show it. Commands and events cross in flight, so each side discards what
 //! the other has made obsolete: the commands of a failed session, and the events of a replaced subscription.
 
+mod mailbox;
 #[cfg(test)]
 mod tests;
 mod worker;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, Thread};
+use std::sync::{Arc, Mutex};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_client::{
-    Acknowledgement, ClientId, Command, Cursor, RequestOptions, SessionId, Start,
-};
+use kestrel_client::{Acknowledgement, ClientId, Command, Cursor, SessionId, Start};
 use kestrel_protocol::ids::Timestamp;
 use smallvec::SmallVec;
 
+use self::mailbox::{LinkCommand, Mailbox, lock_mailbox, move_commands};
 use self::worker::Worker;
 use crate::GatewayError;
+use crate::link::read_wall_clock;
 use crate::link::{ClusterLink, LinkEvent};
-use crate::server::read_wall_clock;
-
-/// An order with usual labels fits without an allocation.
-const INLINE_OPERATION_BYTES: usize = 96;
-
-enum LinkCommand {
-    Open(SessionId, Acknowledgement),
-    Submit {
-        session: SessionId,
-        operation: SmallVec<[u8; INLINE_OPERATION_BYTES]>,
-        token: u64,
-        options: RequestOptions,
-    },
-    /// The caller has received the session's `Failed` before it has issued any later command.
-    ConfirmFailure(SessionId),
-    Subscribe(Option<Start>),
-    SubscribeToPredecessor(ClientId, Cursor),
-    SubscribeToPublic(bool),
-}
-
-/// What the two threads pass to each other.
-#[derive(Default)]
-struct Mailbox {
-    /// The caller's limits on requests in flight bound it, and `session_events`.
-    commands: VecDeque<LinkCommand>,
-    session_events: Vec<LinkEvent>,
-    /// The highest reply cursor of `session_events`.
-    reply_cursor: Option<Cursor>,
-    /// The events of the latest subscriptions in `commands`, or before it.
-    private_events: VecDeque<LinkEvent>,
-    public_events: Vec<LinkEvent>,
-    /// The subscription commands that the worker has not executed. While there is one, it discards that stream's events.
-    pending_private_count: usize,
-    pending_public_count: usize,
-    /// The worker has reached a limit on the stream events, and must be woken when they are taken.
-    is_full: bool,
-    error: Option<GatewayError>,
-    /// The thread that waits for events.
-    caller: Option<Thread>,
-    is_closed: bool,
-}
-
-impl Mailbox {
-    fn has_events(&self, reads_events: bool) -> bool {
-        !self.session_events.is_empty()
-            || !self.public_events.is_empty()
-            || reads_events && !self.private_events.is_empty()
-            || self.error.is_some()
-    }
-}
-
-/// Appends `source` to `target`, without a copy if that is empty.
-fn move_commands(source: &mut VecDeque<LinkCommand>, target: &mut VecDeque<LinkCommand>) {
-    if target.is_empty() {
-        std::mem::swap(source, target);
-    } else {
-        target.append(source);
-    }
-}
-
-fn lock_mailbox(mailbox: &Mutex<Mailbox>) -> MutexGuard<'_, Mailbox> {
-    mailbox.lock().expect("no holder panics")
-}
 
 /// The thread ends when this is dropped.
 pub struct ThreadedLink {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kestrel_client::{Command, SessionId};
 
-use super::{LinkCommand, Mailbox, lock_mailbox, move_commands};
+use super::mailbox::{LinkCommand, Mailbox, lock_mailbox, move_commands};
 use crate::link::{ClusterLink, LinkEvent};
 
 /// The link wakes by itself for its own deadlines.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_protocol::request::SessionError;
 
 use super::control::is_lasting_refusal;
-use super::election::RESERVED_SESSIONS;
+use crate::config::RESERVED_SESSIONS;
 use crate::link::LinkEvent;
 
 /// Three intervals of the lease's renewal.

@@ -11,18 +11,18 @@ use kestrel_book::{
     ClientOrderId, ClientTag, ExtendedOperation, Operation, OperationResult, OrderLister,
     TaggedOperation,
 };
-use kestrel_client::{Command, Cursor, RequestOptions, SessionId};
+use kestrel_client::{Command, Cursor, RequestOptions};
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
 
-use super::control::{ControlSession, SessionOpener, is_lasting_refusal};
-use super::disconnect::DisconnectState;
+use super::control::{ControlSession, RecoveryContext, SessionOpener, is_lasting_refusal};
 use super::note::NoteWriter;
-use super::orders::{OrderEntry, OrderIndex, PendingRequest, SessionOrders};
+use super::orders::{OrderIndex, PendingRequest, SessionOrders};
 use super::ownership::Ownership;
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
 use crate::link::ClusterLink;
+use crate::reports::order_entry::OrderEntry;
 use crate::store::{SessionStore, Table};
 
 /// Requests per session that are in the client library at once. The others wait in the store. It covers a latency of
@@ -55,6 +55,15 @@ struct SubmitPosition {
     submitted_key: Option<u64>,
     /// The submitted page of a mass cancel. Later requests must not overtake its further pages.
     running_page: Option<(u64, Operation, ClientTag)>,
+}
+
+#[derive(Default)]
+pub struct DisconnectState {
+    /// The logon count and the logon state that have been acted on. Before that, orders may be from an earlier process.
+    pub connection: Option<(u64, bool)>,
+    /// The current connection, or the latest, has asked for the cancellation.
+    pub is_required: bool,
+    pub has_lease: bool,
 }
 
 pub struct Channel {
@@ -417,26 +426,4 @@ impl Channel {
             self.get_orders(store).cancel_all_orders("UNREAD-REPORTS");
         }
     }
-}
-
-/// What the channels share for their requests in the control session.
-pub struct RecoveryContext<'a> {
-    pub control: &'a mut ControlSession,
-    pub term: u64,
-    /// The cursor of the event stream.
-    pub cursor: Cursor,
-    pub marker_count: &'a mut u32,
-}
-
-impl RecoveryContext<'_> {
-    /// Returns the marker's value. It holds the session, and differs from the values of all recent markers.
-    fn send_marker(&mut self, session: SessionId) -> u64 {
-        *self.marker_count = self.marker_count.wrapping_add(1);
-        self.control.queue_marker(session, *self.marker_count)
-    }
-}
-
-/// Returns the session of the channel that may have sent the marker with `value`.
-pub fn get_marker_session(value: u64) -> SessionId {
-    SessionId(value as u32)
 }

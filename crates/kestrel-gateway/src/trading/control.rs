@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kestrel_book::ExtendedOperation;
-use kestrel_client::{Acknowledgement, SessionId};
+use kestrel_client::{Acknowledgement, Cursor, SessionId};
 use kestrel_protocol::ids::Epoch;
 use kestrel_protocol::request::SessionError;
 
@@ -166,4 +166,26 @@ impl ControlSession {
             self.obsolete_count = std::mem::take(&mut self.submitted_count) - 1;
         }
     }
+}
+
+/// What the channels share for their requests in the control session.
+pub struct RecoveryContext<'a> {
+    pub control: &'a mut ControlSession,
+    pub term: u64,
+    /// The cursor of the event stream.
+    pub cursor: Cursor,
+    pub marker_count: &'a mut u32,
+}
+
+impl RecoveryContext<'_> {
+    /// Returns the marker's value. It holds the session, and differs from the values of all recent markers.
+    pub fn send_marker(&mut self, session: SessionId) -> u64 {
+        *self.marker_count = self.marker_count.wrapping_add(1);
+        self.control.queue_marker(session, *self.marker_count)
+    }
+}
+
+/// Returns the session of the channel that may have sent the marker with `value`.
+pub fn get_marker_session(value: u64) -> SessionId {
+    SessionId(value as u32)
 }

@@ -12,15 +12,6 @@ use crate::store::{SessionStore, Table};
 /// The book raises it to its minimum.
 const LEASE_TIMEOUT_US: u64 = 0;
 
-#[derive(Default)]
-pub struct DisconnectState {
-    /// The logon count and the logon state that have been acted on. Before that, orders may be from an earlier process.
-    connection: Option<(u64, bool)>,
-    /// The current connection, or the latest, has asked for the cancellation.
-    is_required: bool,
-    has_lease: bool,
-}
-
 impl Channel {
     fn is_cancel_configured(&self) -> bool {
         self.config

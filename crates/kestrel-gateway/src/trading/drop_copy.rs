@@ -14,12 +14,13 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::fix_tag::{FixTag, build_plain_tag};
-use super::reports::{
+use super::updates::derive_change;
+use crate::reports::fix_tag::{FixTag, build_plain_tag};
+use crate::reports::format::{
     ABSENT_ORDER_ID, EXECUTION_REPORT, ExecutionId, UNKNOWN_NOTIONAL, format_order_change,
 };
-use super::updates::{derive_change, describe_new_order};
-use crate::session::{Content, QueuedMessage};
+use crate::reports::order_entry::describe_new_order;
+use crate::store::queue::{Content, QueuedMessage};
 use crate::store::{Row, SessionStore, Table};
 use crate::tag;
 

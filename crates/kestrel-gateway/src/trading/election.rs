@@ -2,7 +2,6 @@
 //!
 //! Safety does not depend on the timeout. The book refuses every order of an earlier term.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_book::{ClientTag, ExtendedOperation, Lease, OperationResult, RejectReason};
@@ -14,12 +13,11 @@ use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::ownership::OwnershipProbe;
+use crate::config::RESERVED_SESSIONS;
 use crate::link::{ClusterLink, LinkEvent};
 use crate::store::{Header, Lineage};
 use crate::{GatewayError, Store};
 
-/// The gateway's own cluster sessions. The holder of the lease has the first, and each candidate one of the others.
-pub const RESERVED_SESSIONS: RangeInclusive<u32> = 3_999_999_000..=3_999_999_064;
 pub const CONTROL_SESSION: SessionId = SessionId(*RESERVED_SESSIONS.start());
 /// The low half of the marker that begins a term. No FIX session has this id.
 const TERM_MARKER_ID: u32 = *RESERVED_SESSIONS.end();

@@ -10,21 +10,19 @@ mod control;
 mod disconnect;
 mod drop_copy;
 mod election;
-mod fix_tag;
 mod leader;
 mod names;
 mod note;
 mod orders;
 mod ownership;
 mod rebuild;
-mod refusal;
 mod rejections;
-mod reports;
 mod requests;
 mod stream;
 mod terms;
 mod updates;
 mod venue;
+mod venue_day;
 
 use std::time::Duration;
 
@@ -37,19 +35,15 @@ use rand::{Rng, SeedableRng};
 use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
-    CONTROL_SESSION, RESERVED_SESSIONS, create_acquisition, create_term_marker,
-    draw_candidate_session, is_marker_of_later_term, is_own_lease, is_retired_lease,
+    CONTROL_SESSION, create_acquisition, create_term_marker, draw_candidate_session,
+    is_marker_of_later_term, is_own_lease, is_retired_lease,
 };
-pub use self::fix_tag::{FixTag, build_plain_tag};
 use self::leader::Leader;
 pub use self::note::SessionNote;
-pub use self::orders::{
-    NameHash, OrderEntry, OrderIndex, OrderStatus, PendingRequest, Retirement, SessionOrders,
-};
+pub use self::orders::{NameHash, OrderIndex, PendingRequest, Retirement, SessionOrders};
 use self::ownership::OwnershipProbe;
-pub use self::reports::{CancelRejection, ORDER_CANCEL_REJECT, format_update};
 use self::requests::Request;
-pub use self::updates::{UpdateKey, derive_change, get_event_session};
+pub use self::updates::{derive_change, get_event_session};
 use self::venue::Venue;
 use crate::application::Readiness;
 use crate::link::{ClusterLink, LinkEvent};

@@ -11,8 +11,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::channel::RecoveryContext;
-use super::control::ControlSession;
+use super::control::{ControlSession, RecoveryContext};
 use crate::store::{Coverage, Decisions, SessionStore, Table};
 
 /// MsgSeqNums that a note reserves beyond the known messages. A new note is written when half of them are used. The
@@ -63,7 +62,9 @@ impl SessionNote {
         control_epoch: Option<Epoch>,
     ) -> Self {
         let counters = &store.counters;
-        let unconfirmed_cursor = store.find_unconfirmed_cursor();
+        let unconfirmed_cursor = store
+            .find_unconfirmed_cursor()
+            .or_else(|| store.find_backlog_cursor());
         Self {
             cursor: unconfirmed_cursor.unwrap_or(store.get_cursor(stream_cursor)),
             reserved_outgoing: counters.reserved_outgoing,

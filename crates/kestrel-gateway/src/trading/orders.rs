@@ -5,11 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_book::{ClientOrderId, ClientTag, Operation, TaggedOrder};
+use kestrel_book::{ClientOrderId, ClientTag, Operation};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::FixTag;
+use crate::reports::fix_tag::FixTag;
+use crate::reports::order_entry::OrderEntry;
+use crate::reports::update_key::get_subject_id;
 use crate::store::{Row, SessionStore, Table};
 
 /// ClOrdIDs per session that are kept for status requests and duplicate detection after they stop naming an open order.
@@ -74,47 +76,8 @@ impl Row for PendingRequest {
     const TABLE: Table = Table::Requests;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OrderStatus {
-    Open,
-    Filled,
-    Canceled,
-    Rejected,
-    /// It has left the book during events that the cluster no longer serves.
-    Vanished,
-    Expired,
-}
-
-/// An order as it has been reported. Keyed by its client order id.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct OrderEntry {
-    pub order: TaggedOrder,
-    pub status: OrderStatus,
-    /// The order is from release 0.1.0, and the book does not have its tag yet.
-    pub is_untagged: bool,
-}
-
 impl Row for OrderEntry {
     const TABLE: Table = Table::Orders;
-}
-
-impl OrderEntry {
-    /// Returns the entry of an order that rests, or that has no open quantity left.
-    pub fn from_order(order: TaggedOrder) -> Self {
-        let status = match order.state.open_quantity.0 {
-            0 => OrderStatus::Filled,
-            _ => OrderStatus::Open,
-        };
-        Self {
-            order,
-            status,
-            is_untagged: false,
-        }
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.status == OrderStatus::Open
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,13 +128,6 @@ impl NameUse {
     pub fn is_retired_as(&self, retirement: Retirement) -> bool {
         matches!(self, Self::Retired(name) if name.retirement == retirement)
     }
-}
-
-/// Returns the order that `operation` enters, cancels or replaces.
-pub fn get_subject_id(operation: &Operation) -> Option<ClientOrderId> {
-    operation
-        .get_target_id()
-        .or(operation.get_client_order_id())
 }
 
 /// A new ClOrdID that ends in a counter follows all keys, which is the slowest case of `BTreeMap::get`.

@@ -6,14 +6,14 @@ use kestrel_book::{ClientOrderId, ListedOrder, TaggedOrder};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 
-use super::FixTag;
-use super::orders::{
-    NameHash, OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
-};
-use super::reports::{EXECUTION_REPORT, ExecutionId, ExecutionReport, code};
+use super::orders::{NameHash, PendingRequest, Retirement, SessionOrders};
 
 use crate::application::BusinessRejection;
 
+use crate::reports::fix_tag::FixTag;
+use crate::reports::format::{EXECUTION_REPORT, ExecutionId, ExecutionReport, code};
+use crate::reports::order_entry::{OrderEntry, OrderStatus};
+use crate::reports::update_key::get_subject_id;
 use crate::store::{SessionStore, Table};
 use crate::tag;
 

@@ -4,18 +4,17 @@ use kestrel_book::{ClientOrderId, Operation};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 
-use super::FixTag;
-use super::orders::{
-    NameHash, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
-};
-use super::refusal::{OrderRejectCode, Refusal};
-use super::reports::{
+use super::orders::{NameHash, PendingRequest, Retirement, SessionOrders};
+use super::requests::{CANCEL, MASS_CANCEL, NEW_ORDER, REPLACE};
+use crate::application::BusinessRejection;
+use crate::reports::fix_tag::FixTag;
+use crate::reports::format::{
     ABSENT_ORDER_ID, CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, NO_ORDER_ID,
     ORDER_CANCEL_REJECT, code,
 };
-use super::requests::{CANCEL, MASS_CANCEL, NEW_ORDER, REPLACE};
-use super::updates::describe_new_order;
-use crate::application::BusinessRejection;
+use crate::reports::order_entry::{OrderStatus, describe_new_order};
+use crate::reports::refusal::{OrderRejectCode, Refusal};
+use crate::reports::update_key::get_subject_id;
 use crate::store::{SessionStore, Table};
 
 impl SessionStore {

@@ -6,20 +6,19 @@ use kestrel_book::{
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
 
-use super::FixTag;
-use super::fix_tag::{build_plain_tag, build_request_tag};
-use super::names::VenueDay;
-use super::orders::{NameHash, NameUse, OrderEntry, PendingRequest, Retirement, SessionOrders};
-use super::refusal::{OrderRejectCode, Refusal};
-use super::reports::{
-    CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, MASS_CANCEL_REPORT,
-    NO_ORDER_ID, ORDER_CANCEL_REJECT, add_mass_cancel_refusal, code,
-};
+use super::orders::{NameHash, NameUse, PendingRequest, Retirement, SessionOrders};
 use super::terms::{parse_mass_cancel, parse_order, parse_side, refuse_unsupported};
-use super::updates::describe_new_order;
+use super::venue_day::VenueDay;
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
 use crate::message::{Fields, Message};
+use crate::reports::fix_tag::{FixTag, build_plain_tag, build_request_tag};
+use crate::reports::format::{
+    CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, MASS_CANCEL_REPORT,
+    NO_ORDER_ID, ORDER_CANCEL_REJECT, add_mass_cancel_refusal, code,
+};
+use crate::reports::order_entry::{OrderEntry, describe_new_order};
+use crate::reports::refusal::{OrderRejectCode, Refusal};
 use crate::store::Table;
 use crate::tag::{self, Tag};
 

@@ -4,9 +4,9 @@ use std::str::FromStr;
 
 use kestrel_book::{ClientOrderId, NewOrder, Operation, ParseError, Price, Side, TimeInForce};
 
-use super::refusal::{OrderRejectCode, Refusal};
 use crate::dictionary::{Section, get_section, is_tag_known};
 use crate::message::Message;
+use crate::reports::refusal::{OrderRejectCode, Refusal};
 use crate::tag::{self, Tag};
 
 /// The fields of a new order or replace that the gateway reads.

@@ -4,20 +4,19 @@
 //! request's updates sooner. It is used if the order's earlier updates have been reported, and is dropped otherwise.
 
 use kestrel_book::{
-    Annotation, CancelCause, ClientOrderId, ClientTag, Event, EventKind, NewOrder, Operation,
-    OrderChange, OrderState, OrderUpdate, Quantity, RejectReason, TaggedOrder,
+    CancelCause, ClientOrderId, ClientTag, Event, EventKind, Operation, OrderChange, OrderUpdate,
+    Quantity, RejectReason, TaggedOrder,
 };
 use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::FixTag;
-use super::fix_tag::build_plain_tag;
-use super::orders::{
-    NameHash, OrderEntry, OrderStatus, PendingRequest, Retirement, SessionOrders, get_subject_id,
-};
-use super::reports::{CancelRejection, ORDER_CANCEL_REJECT};
-use crate::session::{Content, QueuedMessage};
+use super::orders::{NameHash, PendingRequest, Retirement, SessionOrders};
+use crate::reports::fix_tag::{FixTag, build_plain_tag};
+use crate::reports::format::{CancelRejection, ORDER_CANCEL_REJECT};
+use crate::reports::order_entry::{OrderEntry, OrderStatus, describe_new_order};
+use crate::reports::update_key::{UpdateKey, get_change_subject, get_request_tag, has_fix_tags};
+use crate::store::queue::{Content, QueuedMessage};
 use crate::store::{Row, Table};
 
 /// Updates that a result has brought and the stream has not. Beyond it, results wait for the stream.
@@ -36,36 +35,6 @@ impl Row for EarlyUpdates {
     const TABLE: Table = Table::EarlyUpdates;
 }
 
-/// What identifies an update among the [`EarlyUpdates`]. The stream can skip an update by it, without decoding.
-#[derive(Clone, Copy, Debug)]
-pub struct UpdateKey {
-    pub session: SessionId,
-    position: Position,
-    subject_id: Option<ClientOrderId>,
-    timestamp: Timestamp,
-}
-
-impl UpdateKey {
-    fn from_update(position: Position, update: &OrderUpdate) -> Self {
-        Self {
-            session: update.session,
-            position,
-            subject_id: get_change_subject(&update.change),
-            timestamp: update.timestamp,
-        }
-    }
-
-    /// Returns `None` unless `event` is an update with the gateway's tags.
-    pub fn from_event(event: &Event) -> Option<Self> {
-        match &event.kind {
-            EventKind::OrderUpdate(update) if has_fix_tags(&update.change) => {
-                Some(Self::from_update(event.position, update))
-            }
-            _ => None,
-        }
-    }
-}
-
 /// Returns the session whose orders `event` concerns.
 pub fn get_event_session(event: &Event) -> Option<SessionId> {
     match &event.kind {
@@ -74,37 +43,6 @@ pub fn get_event_session(event: &Event) -> Option<SessionId> {
         EventKind::Cancellation(cancellation) => Some(cancellation.session),
         _ => None,
     }
-}
-
-/// Returns the order that `change` concerns, or `None` for the outcome of a mass cancel.
-fn get_change_subject(change: &OrderChange) -> Option<ClientOrderId> {
-    match change {
-        OrderChange::Rejected { operation, .. } => get_subject_id(operation),
-        _ => change.get_order().map(|order| order.state.client_order_id),
-    }
-}
-
-/// Returns the tag of the request whose outcome `change` is.
-fn get_request_tag(change: &OrderChange) -> Option<&ClientTag> {
-    match change {
-        OrderChange::Entered(order) | OrderChange::Replaced { order, .. } => {
-            Some(&order.annotation.tag)
-        }
-        OrderChange::Canceled {
-            cause: CancelCause::TaggedRequest(tag),
-            ..
-        }
-        | OrderChange::Rejected { tag, .. }
-        | OrderChange::MassCanceled { tag, .. } => Some(tag),
-        _ => None,
-    }
-}
-
-/// Returns whether all tags of `change` are the gateway's. Another program with the key may use the session too.
-fn has_fix_tags(change: &OrderChange) -> bool {
-    let order_tag = change.get_order().map(|order| &order.annotation.tag);
-    let mut tags = order_tag.into_iter().chain(get_request_tag(change));
-    tags.all(|tag| FixTag::parse(tag).is_some())
 }
 
 impl SessionOrders<'_> {
@@ -392,18 +330,6 @@ impl SessionOrders<'_> {
             .or_else(stored_target);
         let is_replace = matches!(operation, Operation::Replace(_));
         CancelRejection::from_book(FixTag::from_tag(tag), is_replace, reason, target)
-    }
-}
-
-/// Returns a new order before it trades.
-pub fn describe_new_order(order: &NewOrder, tag: &ClientTag, order_id: u64) -> TaggedOrder {
-    TaggedOrder {
-        state: OrderState::from_new_order(order),
-        annotation: Annotation {
-            order_id,
-            notional: 0,
-            tag: tag.clone(),
-        },
     }
 }
 

@@ -27,8 +27,9 @@ pub use self::siblings::check_added_sessions;
 use self::siblings::read_sibling_states;
 use self::transfer::{finish_transfer, transfer_orders};
 use crate::blocking::{BlockingLink, CaughtUpEvents};
+use crate::journal::OpenedJournal;
 use crate::link::ClusterLink;
-use crate::store::{Header, OpenedJournal};
+use crate::store::Header;
 use crate::trading::{create_acquisition, get_event_session, is_own_lease};
 use crate::{GatewayConfig, GatewayError, Store};
 

@@ -12,12 +12,14 @@ use kestrel_protocol::ids::{Position, Timestamp};
 
 use super::files::{Order, Outgoing, Session, Status};
 use crate::blocking::OpenedSession;
-use crate::link::Answer;
-use crate::session::{Content, QueuedMessage, SentRun};
+use crate::encoded::Answer;
+use crate::reports::fix_tag::{FixTag, build_plain_tag};
+use crate::reports::format::{CancelRejection, ORDER_CANCEL_REJECT};
+use crate::reports::order_entry::{OrderEntry, OrderStatus};
 use crate::store::SessionStore;
+use crate::store::queue::{Content, QueuedMessage, SentRun};
 use crate::trading::{
-    CancelRejection, FixTag, NameHash, ORDER_CANCEL_REJECT, OrderEntry, OrderIndex, OrderStatus,
-    PendingRequest, Retirement, SessionOrders, build_plain_tag, derive_change,
+    NameHash, OrderIndex, PendingRequest, Retirement, SessionOrders, derive_change,
 };
 
 /// The release forgot finished ClOrdIDs beyond this count.

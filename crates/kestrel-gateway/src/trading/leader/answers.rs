@@ -12,10 +12,11 @@ use kestrel_protocol::request::SessionError;
 
 use super::{Leader, RENEWAL_INTERVAL};
 use crate::application::BusinessRejection;
+use crate::encoded::Answer;
 use crate::encoded::decode_event;
-use crate::link::{Answer, ClusterLink, LinkEvent};
+use crate::link::{ClusterLink, LinkEvent};
 use crate::store::Table;
-use crate::trading::channel::get_marker_session;
+use crate::trading::control::get_marker_session;
 use crate::trading::election::{CONTROL_SESSION, is_marker_of_later_term};
 use crate::trading::note::SessionNote;
 use crate::trading::orders::SessionOrders;

@@ -10,12 +10,12 @@ use kestrel_book::{ExtendedOperation, MarketOperation};
 use kestrel_client::SessionId;
 use kestrel_protocol::ids::Position;
 
-use super::channel::{Channel, RecoveryContext};
-use super::control::ControlSession;
+use super::channel::Channel;
+use super::control::{ControlSession, RecoveryContext};
 use super::election::{LeaseNote, Term, create_term_marker};
-use super::names::VenueDay;
 use super::ownership::compute_session_name;
 use super::stream::EventStream;
+use super::venue_day::VenueDay;
 use crate::link::ClusterLink;
 use crate::store::{Coverage, Header, SessionStore};
 use crate::{SessionConfig, Store};

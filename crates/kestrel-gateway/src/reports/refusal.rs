@@ -2,7 +2,7 @@
 
 use kestrel_book::RejectReason;
 
-use super::orders::OrderStatus;
+use super::order_entry::OrderStatus;
 use crate::message::Fields;
 use crate::tag;
 

@@ -10,7 +10,7 @@ use kestrel_storage::{
     Compactor, Disk, RecordLog, StorageError, StorageOptions, SyncReceipt, SyncTask,
 };
 
-use super::{Store, SweepPosition};
+use crate::store::{Store, SweepPosition};
 
 /// A sweep begins when the log has this many times the bytes of the state. Sweeps then add half to the writes.
 const SWEEP_RATIO: usize = 3;

@@ -9,10 +9,9 @@ use kestrel_book::{
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 
-use super::FixTag;
-use super::orders::{OrderEntry, OrderStatus};
+use super::fix_tag::FixTag;
+use super::order_entry::{OrderEntry, OrderStatus, describe_new_order};
 use super::refusal::{OrderRejectCode, Refusal};
-use super::updates::describe_new_order;
 use crate::message::{Fields, write_number};
 use crate::tag;
 

@@ -7,10 +7,10 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::{Row, SessionStore, Table};
 use crate::message::Fields;
-use crate::store::{Row, SessionStore, Table};
+use crate::reports::format::format_update;
 use crate::tag;
-use crate::trading::format_update;
 
 /// Sent application messages per session that a ResendRequest or a reset can repeat. Older ones are gap-filled.
 const SENT_MESSAGES_MAX: u64 = 250_000;
@@ -132,7 +132,6 @@ impl SessionStore {
     pub(crate) fn find_unconfirmed_cursor(&self) -> Option<Cursor> {
         self.iter_rows::<QueuedMessage>(self.counters.first_unconfirmed_index..)
             .find_map(|(_, message)| message.cursor)
-            .or_else(|| self.find_backlog_cursor())
     }
 
     /// Records that the next `run.message_count` unsent messages have the numbers from `first_number`.
