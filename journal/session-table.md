@@ -37,6 +37,21 @@ with bytewise varints, has 2,290 and 12.1.
 of 14 integers, most of which are one or two bytes long. The plain loop replaced them. It was faster in four runs of six, and
 could not be told from the derived encoding in elapsed time.
 
+### The inline codecs alone
+
+Commit 7b4b70e was compared with a copy in which `decode_request`, `decode_operation`, `encode_result`, `encode_event` and
+`write_varint` call `postcard`. Each pair of `kestrel-lab bench-engine` runs had a random order and four cores. Four to six pairs ran at
+a time on an otherwise idle 32-core machine. Times are nanoseconds per request: lowest / median / highest.
+
+| Role | Resting orders | Pairs | Inline | `postcard` | Mean gain and standard error | Inline faster in |
+|---|---|---|---|---|---|---|
+| `ledger` | 500,000 | 23 | 343 / 420 / 752 | 422 / 539 / 913 | 159 ± 26 | 23 |
+| `speculative` | 500,000 | 23 | 331 / 455 / 717 | 369 / 470 / 868 | 35 ± 33 | 13 |
+| `speculative` | 200,000 | 88 | 324 / 385 / 585 | 364 / 430 / 782 | 56 ± 10 | 73 |
+
+The inline codecs stay: they save 22% of the ledger's median and 10% of the executor's with the smaller book. With the larger book,
+the executor's gain is within the noise. A first measurement of three pairs per role decided nothing.
+
 ## Hashing
 
 Reply digests take about 7% of the engine's time. Best of 3,000 loops, in nanoseconds:

@@ -127,7 +127,7 @@ impl Planner {
                 .collect();
             if misbehaviours
                 .iter()
-                .any(|it| FENCING_MISBEHAVIOURS.contains(it))
+                .any(|misbehaviour| FENCING_MISBEHAVIOURS.contains(misbehaviour))
                 && !fenced.contains(&index)
             {
                 fenced.push(index);
@@ -230,10 +230,11 @@ mod tests {
                         .map(|liar| liar.0)
                         .chain(iter_victims(Fault::RollBackDisk)),
                 );
-                let fencing_liars = round
-                    .liars
-                    .iter()
-                    .filter(|liar| liar.1.iter().any(|it| FENCING_MISBEHAVIOURS.contains(it)));
+                let fencing_liars = round.liars.iter().filter(|liar| {
+                    liar.1
+                        .iter()
+                        .any(|misbehaviour| FENCING_MISBEHAVIOURS.contains(misbehaviour))
+                });
                 let lost_disks = [Fault::WipeDisk, Fault::RollBackDisk, Fault::ReplaceMember]
                     .into_iter()
                     .flat_map(iter_victims);

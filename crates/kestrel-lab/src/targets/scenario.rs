@@ -218,7 +218,7 @@ impl Runner<'_> {
                 events
                     .iter_events(EventKind::Activated)
                     .filter(is_successor)
-                    .find(|it| it.replica_index == index)
+                    .find(|usage| usage.replica_index == index)
             };
             let others = (0..REPLICA_COUNT).filter(|index| *index != primary);
             let mut times: Vec<u64> = others

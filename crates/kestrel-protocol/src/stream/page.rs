@@ -28,7 +28,7 @@ impl Cursor {
 /// All of a topic's events from `start` to before `end`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// That of the request that began this sequence of pages.
+    /// The `attempt` of the request that began this sequence of pages.
     pub attempt: u32,
     pub start: Cursor,
     pub end: Cursor,
