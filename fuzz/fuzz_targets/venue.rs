@@ -6,13 +6,13 @@ use kestrel_book::{
     Book, BookConfiguration, ClientOrderId, ClientTag, ExtendedOperation, MarketOperation,
     NewOrder, Operation, Price, Quantity, Side, TaggedOperation, TimeInForce,
 };
+use kestrel_engine::Engine;
 use kestrel_lab::simulator::signature::{SimulatedKey, SimulatedVerifier};
+use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_protocol::batch::{BatchContent, BatchKind};
 use kestrel_protocol::cluster::{Cluster, Genesis, GenesisClient, Limits, Member};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
-use kestrel_protocol::admin::{AdminOperation, QuorumChange};
-use kestrel_engine::{Engine};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, RequestNumber, SessionId, Timestamp};
 use kestrel_protocol::membership::MemberEntry;

@@ -19,7 +19,7 @@ use super::cluster::{LocalCluster, copy_directory};
 use super::filter::Faults;
 use super::load::Load;
 use super::lying_client::flood_replicas;
-use super::operator::{Operator, damage_files};
+use super::operator::{Operator, damage_files, remove_damaged_files};
 use super::plan::{Planner, Round, Step};
 use super::service::Service;
 
@@ -31,6 +31,8 @@ const DRAIN_DURATION: Duration = Duration::from_millis(100);
 const FENCING_DURATION: Duration = Duration::from_millis(500);
 /// The longest accepted stall with at most `f` faulty replicas: three whole terms of a primary, and a margin.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A salvage stops the cluster for half a minute or more at the reference load.
+const SALVAGE_SHARE_MAX: f64 = 0.1;
 
 /// What the rounds of a run covered.
 #[derive(Debug, Default)]
@@ -40,6 +42,8 @@ pub struct Coverage {
     pub lying_primary_count: usize,
     pub fault_counts: BTreeMap<String, usize>,
     pub damaged_file_count: usize,
+    /// The duration of each `data salvage` and `data recover` of all replicas.
+    pub salvage_durations: Vec<Duration>,
     /// Envelopes of the lying client that a primary refused.
     pub refusal_count: usize,
     /// Rounds that left at most `f` replicas faulty, in which every client had to get an answer before the faults ended.
@@ -97,7 +101,10 @@ impl Injector<'_> {
             .steps
             .iter()
             .any(|step| step.fault.targets_gateway() || step.fault == Fault::KillPython);
-        for step in round.steps {
+        for mut step in round.steps {
+            if step.fault == Fault::DamageLogs && !self.has_time_for_salvage() {
+                step.fault = Fault::KillAll;
+            }
             impaired.extend(self.apply_step(step)?);
         }
         if impaired.len() <= self.cluster.get_replica_count() / 3 {
@@ -118,7 +125,20 @@ impl Injector<'_> {
         self.restore_services().and(result)?;
         self.print_line(&format!("recovered after {:.1?}", start.elapsed()));
         self.coverage.recovery_delay_max = self.coverage.recovery_delay_max.max(start.elapsed());
+        // The manual keeps these files until the replica has rejoined.
+        for index in 0..self.cluster.get_replica_count() {
+            remove_damaged_files(&self.cluster.get_data_directory(index));
+        }
         Ok(())
+    }
+
+    /// Whether the earlier salvages have left most of the run to the load, and one more would end before the load does.
+    fn has_time_for_salvage(&self) -> bool {
+        let durations = &self.coverage.salvage_durations;
+        durations.iter().sum::<Duration>() <= self.start.elapsed().mul_f64(SALVAGE_SHARE_MAX)
+            && durations
+                .iter()
+                .all(|duration| 2 * *duration < self.load.get_remaining_time())
     }
 
     fn restore_services(&mut self) -> anyhow::Result<()> {
@@ -296,7 +316,9 @@ impl Injector<'_> {
                     .as_deref_mut()
                     .map_or(Ok(()), Service::kill_process)?;
                 self.damage_disks(victims, &["checkpoints", "log"])?;
+                let start = Instant::now();
                 self.create_operator().recover_from_salvage()?;
+                self.coverage.salvage_durations.push(start.elapsed());
             }
             Fault::ReplaceMember => self.create_operator().replace_member(victims[0])?,
             _ => self.create_operator().change_limits()?,

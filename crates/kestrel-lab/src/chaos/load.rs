@@ -21,6 +21,8 @@ use crate::verify::{ClientLog, Verifier};
 pub(super) const CLIENT_COUNT: u32 = 16;
 /// How long a request may wait for its answer after the last one.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// How much longer it may wait in a run with `data recover`, which needs all replicas stopped.
+const SALVAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct Load<'a> {
@@ -57,6 +59,11 @@ impl<'a> Load<'a> {
         let (clock, shard_count) = (Clock::default(), 1 + u32::from(arguments.relay));
         let relay = Address::new(&relay_address.ip().to_string(), relay_address.port())
             .expect("the address is valid");
+        let timeout = ANSWER_TIMEOUT
+            + arguments
+                .kestrel
+                .as_ref()
+                .map_or(Duration::ZERO, |_| SALVAGE_TIMEOUT);
         let create_bench = |(shard_index, name): (u32, &str)| {
             let bench = BenchArguments {
                 rate: Some(arguments.rate.into()),
@@ -68,7 +75,7 @@ impl<'a> Load<'a> {
                 history: Some(directory.join(format!("{name}.khist"))),
                 relays: Vec::from_iter((shard_index > 0).then(|| relay.clone())),
                 run: RunArguments {
-                    timeout: ANSWER_TIMEOUT.as_secs_f64(),
+                    timeout: timeout.as_secs_f64(),
                     threads: Some(arguments.rate.div_ceil(20_000 * shard_count)),
                     shard_index,
                     shard_count,

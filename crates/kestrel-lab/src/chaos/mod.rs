@@ -347,13 +347,15 @@ impl fmt::Display for Outcome {
             lying_primary_count,
             tolerated_count,
             damaged_file_count,
+            salvage_durations,
             ..
         } = coverage;
         writeln!(
             formatter,
             "relay: {relayed_frame_count} frames to clients; FIX: {fix_request_count} requests; {prune_count} prunes\n\
              proposals assembled from references: {assembled_proposal_count}\n\
-             rounds: {round_count}, {lying_primary_count} with a lying primary; faults: {:?}; {damaged_file_count} damaged files\n\
+             rounds: {round_count}, {lying_primary_count} with a lying primary; faults: {:?}\n\
+             {damaged_file_count} damaged files; salvages: {salvage_durations:.1?}\n\
              refused envelopes of the lying client: {refusal_count}\n\
              served during {tolerated_count} rounds, after at most {:.1?}; recovered after at most {:.1?}\n\
              after the load: replayed in {:.1?}, verified in {verification_time:.1?}",

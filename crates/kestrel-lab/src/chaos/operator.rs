@@ -159,3 +159,13 @@ pub(super) fn damage_files(directory: &Path, random: &mut SmallRng) -> io::Resul
     }
     Ok(file_count)
 }
+
+/// Removes the files that a replica has renamed to `*.damaged-K`, in the subdirectories of `data_directory`.
+pub(super) fn remove_damaged_files(data_directory: &Path) {
+    let list_entries = |path: &Path| path.read_dir().into_iter().flatten().flatten();
+    for entry in list_entries(data_directory).flat_map(|entry| list_entries(&entry.path())) {
+        if entry.file_name().to_string_lossy().contains(".damaged-") {
+            _ = fs::remove_file(entry.path());
+        }
+    }
+}
