@@ -61,7 +61,7 @@ impl Store {
                 (index.base, index.merge_ranges([]));
             inspection.evidence_count = inspection
                 .record_damage(self.read_evidence())?
-                .map_or(0, |metadata| metadata.len());
+                .map_or(0, |evidence| evidence.len());
             inspection.log_bytes = self.measure_directory(LOG_DIRECTORY)?;
             inspection.checkpoint_bytes = self.measure_directory(CHECKPOINT_DIRECTORY)?;
             inspection.archive_bytes = self.measure_directory(ARCHIVE_DIRECTORY)?;

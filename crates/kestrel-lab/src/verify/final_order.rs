@@ -105,9 +105,9 @@ impl Scan {
     pub fn find_conflict(&self, other: &Self) -> Option<u64> {
         let mut common = self.base_sequence.max(other.base_sequence)
             ..=self.get_last_sequence().min(other.get_last_sequence());
-        common.find(|other_other| {
-            self.get_digest(*other_other)
-                .zip(other.get_digest(*other_other))
+        common.find(|sequence| {
+            self.get_digest(*sequence)
+                .zip(other.get_digest(*sequence))
                 .is_some_and(|(left, right)| left != right)
         })
     }

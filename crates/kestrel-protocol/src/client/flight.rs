@@ -63,7 +63,7 @@ impl Flight {
         let sent = live.or_else(|| {
             self.superseded
                 .remove(&index)
-                .inspect(|flight| self.superseded_bytes -= flight.get_size())
+                .inspect(|envelope| self.superseded_bytes -= envelope.get_size())
         })?;
         self.indexes.remove(&sent.submission.envelope.get_digest());
         self.receipt_count -= usize::from(sent.needs_receipt());

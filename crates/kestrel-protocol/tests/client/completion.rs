@@ -270,7 +270,7 @@ fn altering_any_byte_of_a_receipt_outside_the_client_signature_is_detected() {
     let encoded = receipt.encode();
     let signature_start = encoded
         .windows(64)
-        .position(|byte| byte == receipt.envelope.get_signature().0)
+        .position(|window| window == receipt.envelope.get_signature().0)
         .unwrap();
     for index in
         (0..encoded.len()).filter(|index| !(signature_start..signature_start + 64).contains(index))

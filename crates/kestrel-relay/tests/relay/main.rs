@@ -281,7 +281,7 @@ fn link_without_the_clients_key_receives_none_of_its_messages() {
 
     let deadline = Instant::now() + TIMEOUT;
     let cluster_id = fixture.config.cluster.id;
-    let mut stranger = BlockingLink::connect(
+    let mut unknown_client = BlockingLink::connect(
         relay.address.into(),
         Target::DevelopmentRelay,
         cluster_id,
@@ -305,10 +305,12 @@ fn link_without_the_clients_key_receives_none_of_its_messages() {
     // Each round's refusals follow whatever the relay has queued during the trades before it.
     for _ in 0..15 {
         trader.trade(10);
-        stranger.queue_frame(&codec::encode(&forward)).unwrap();
+        unknown_client
+            .queue_frame(&codec::encode(&forward))
+            .unwrap();
         let mut refusal_count = 0;
         while refusal_count < REPLICA_COUNT {
-            match codec::decode(&stranger.receive_frame(deadline).unwrap()).unwrap() {
+            match codec::decode(&unknown_client.receive_frame(deadline).unwrap()).unwrap() {
                 FromRelay::Connected { .. } => {}
                 FromRelay::Deliver { frame, .. } if frame == refusal => refusal_count += 1,
                 message => panic!("the link without a key has received {message:?}"),

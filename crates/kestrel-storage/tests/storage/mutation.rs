@@ -10,8 +10,8 @@ use crate::fixture::{Node, check_final_runs, create_filled_disk, create_store};
 
 const LAST_SEQUENCE: u64 = 42;
 
-/// Overwrites, zeroes or removes a range, or replaces it with bytes of `donor`, as a misdirected write would.
-fn mutate_contents(contents: &mut Vec<u8>, donor: &[u8], random: &mut StdRng) {
+/// Overwrites, zeroes or removes a range, or replaces it with bytes of `source_file`, as a misdirected write would.
+fn mutate_contents(contents: &mut Vec<u8>, source_file: &[u8], random: &mut StdRng) {
     let alignment = *[1, 512].choose(random).unwrap();
     let start = random.gen_range(0..contents.len()) / alignment * alignment;
     let end = contents
@@ -23,10 +23,10 @@ fn mutate_contents(contents: &mut Vec<u8>, donor: &[u8], random: &mut StdRng) {
         2 => drop(contents.drain(start..end)),
         3 => contents.truncate(start),
         _ => {
-            let donor_start = random.gen_range(0..donor.len()) / alignment * alignment;
+            let source_file_start = random.gen_range(0..source_file.len()) / alignment * alignment;
             contents[start..end]
                 .iter_mut()
-                .zip(&donor[donor_start..])
+                .zip(&source_file[source_file_start..])
                 .for_each(|(byte, other)| *byte = *other);
         }
     }
