@@ -207,7 +207,7 @@ impl Injector<'_> {
                     cluster
                         .query_statuses()
                         .iter()
-                        .any(|it| it.view > view && it.state == ReplicaState::Active)
+                        .any(|status| status.view > view && status.state == ReplicaState::Active)
                 })?;
             self.cluster.heal()?;
             status = self.cluster.query_newest_status()?;
