@@ -19,6 +19,9 @@ use crate::market_arguments::format_notional;
 use crate::output::Alignment::{self, Left, Right};
 use crate::output::format_table;
 
+/// The queries that share one round trip.
+const ROUND_QUERY_COUNT: usize = PAGE_STARTS_MAX;
+
 #[derive(Serialize)]
 struct ClientRow {
     #[serde(flatten)]
@@ -71,29 +74,63 @@ fn read_clients(connection: &Connection) -> anyhow::Result<Vec<ListedClient>> {
 }
 
 pub fn read_client(connection: &Connection, client: ClientId) -> anyhow::Result<ClientInfo> {
-    match execute_for_client(connection, client, &MarketOperation::GetClient)? {
+    to_client_info(execute_for_client(
+        connection,
+        client,
+        &MarketOperation::GetClient,
+    )?)
+}
+
+fn to_client_info(result: OperationResult) -> anyhow::Result<ClientInfo> {
+    match result {
         OperationResult::Client(info) => Ok(*info),
         result => bail!("unexpected result {result:?}"),
     }
 }
 
+/// Returns the sessions of `clients` that have orders or controls. The clients share their round trips.
 fn read_book_sessions(
     connection: &Connection,
-    client: ClientId,
-) -> anyhow::Result<Vec<SessionInfo>> {
-    read_pages(SessionId(0), |start| {
-        match execute_for_client(connection, client, &MarketOperation::ListSessions { start })? {
-            OperationResult::Sessions { sessions, next } => Ok((sessions, next)),
-            result => bail!("unexpected result {result:?}"),
+    clients: &[ClientId],
+) -> anyhow::Result<Vec<(ClientId, SessionInfo)>> {
+    let create_query = |client, start| (client, MarketOperation::ListSessions { start });
+    let mut queries = VecDeque::from_iter(
+        clients
+            .iter()
+            .map(|&client| create_query(client, SessionId(0))),
+    );
+    let mut listed_sessions = Vec::new();
+    while !queries.is_empty() {
+        let round = Vec::from_iter(queries.drain(..queries.len().min(ROUND_QUERY_COUNT)));
+        for (&(client, _), result) in round.iter().zip(query_for_clients(connection, &round)?) {
+            let OperationResult::Sessions { sessions, next } = result else {
+                bail!("unexpected result {result:?}");
+            };
+            listed_sessions.extend(sessions.into_iter().map(|info| (client, info)));
+            queries.extend(next.map(|start| create_query(client, start)));
         }
-    })
+    }
+    Ok(listed_sessions)
 }
 
 pub fn print_clients(connection: &Connection, is_json: bool) -> anyhow::Result<()> {
+    let registrations = read_clients(connection)?;
+    let queries = Vec::from_iter(
+        registrations
+            .iter()
+            .map(|listed| (listed.client, MarketOperation::GetClient)),
+    );
+    let mut results = Vec::new();
+    for round in queries.chunks(ROUND_QUERY_COUNT) {
+        results.extend(query_for_clients(connection, round)?);
+    }
+
     let mut rows = Vec::new();
-    for registration in read_clients(connection)? {
-        let book = read_client(connection, registration.client)?;
-        rows.push(ClientRow { registration, book });
+    for (registration, result) in registrations.into_iter().zip(results) {
+        rows.push(ClientRow {
+            registration,
+            book: to_client_info(result)?,
+        });
     }
 
     let columns = [
@@ -149,7 +186,7 @@ fn read_sessions(connection: &Connection, client: ClientId) -> anyhow::Result<Ve
         row.next_number = Some(listed.next_number);
         row.unacknowledged_count = listed.unacknowledged_count;
     }
-    for info in read_book_sessions(connection, client)? {
+    for (_, info) in read_book_sessions(connection, &[client])? {
         let row = rows.entry(info.session).or_default();
         row.order_count = info.order_count;
         row.has_lease = info.has_lease;
@@ -209,7 +246,7 @@ fn read_order_rows(
     while !listers.is_empty() {
         let mut queries = Vec::new();
         let mut running_listers = Vec::new();
-        while queries.len() < PAGE_STARTS_MAX
+        while queries.len() < ROUND_QUERY_COUNT
             && let Some((owner, lister)) = listers.pop_front()
         {
             let operations = lister.list_operations();
@@ -247,15 +284,11 @@ pub fn print_orders(
         None => Vec::from_iter(read_clients(connection)?.iter().map(|listed| listed.client)),
     };
 
-    let mut owners = Vec::new();
-    for client in clients {
-        let sessions = read_book_sessions(connection, client)?.into_iter();
-        owners.extend(
-            sessions
-                .filter(|info| info.order_count > 0)
-                .map(|info| (client, info.session)),
-        );
-    }
+    let sessions = read_book_sessions(connection, &clients)?.into_iter();
+    let owners = Vec::from_iter(
+        sessions
+            .filter_map(|(client, info)| (info.order_count > 0).then_some((client, info.session))),
+    );
 
     let rows = read_order_rows(connection, &owners)?;
     if is_json {
