@@ -1,7 +1,7 @@
 //! The book as a state machine: decoding, authority and dispatch, and the administrative operations.
 
 use kestrel_memory::Slot;
-use kestrel_protocol::codec::DecodeError;
+use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
 use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas};
 use kestrel_protocol::state_machine::{
@@ -9,14 +9,14 @@ use kestrel_protocol::state_machine::{
     WorkClass,
 };
 
-use crate::encoding::{decode_operation, encode_event, encode_result, encode_update};
+use crate::encoding::{decode_operation, encode_event, encode_order_result, encode_update};
 use crate::prefetch::{Chains, PreparedOperation};
 use crate::store::{Owner, Store};
 use crate::tagged::TaggedCall;
 use crate::undo::UndoLog;
 use crate::{
     BookConfiguration, Event, EventKind, ExtendedOperation, MarketOperation, Operation,
-    OperationResult, OrderUpdate, RejectReason, Request, Symbol, TradeId, snapshot,
+    OperationResult, OrderResult, OrderUpdate, RejectReason, Request, Symbol, TradeId, snapshot,
 };
 
 /// The order books of all symbols.
@@ -88,6 +88,16 @@ impl<Sink: EventSink> Call<'_, Sink> {
     }
 }
 
+/// Returns whether `operation` is a client's new order, cancel or replace.
+#[inline(always)]
+fn is_order_request(context: &Context, operation: &Operation) -> bool {
+    context.authority == Authority::Client
+        && matches!(
+            operation,
+            Operation::New(_) | Operation::Cancel { .. } | Operation::Replace(_)
+        )
+}
+
 impl Book {
     /// Returns `None` before the first batch of rules version 2.
     pub fn get_market_status(&self) -> Option<crate::MarketStatus> {
@@ -121,27 +131,52 @@ impl Book {
     }
 
     /// Executes a decoded operation.
+    #[inline(never)]
+    pub fn apply(
+        &mut self,
+        context: &Context,
+        operation: &Operation,
+        sink: &mut impl EventSink,
+    ) -> OperationResult {
+        let result = if is_order_request(context, operation) {
+            (self.apply_order_request(context, operation, sink)).map(OperationResult::Accepted)
+        } else {
+            self.run_call(context, sink, |book, call| book.dispatch(call, operation))
+        };
+        result.unwrap_or_else(OperationResult::Rejected)
+    }
+
+    /// Executes an operation for which [`is_order_request`] holds. Unlike an [`OperationResult`], its result stays in
+    /// registers, so that encoding it does not wait for the operation's stores.
     #[inline(always)]
-    pub fn apply<Sink: EventSink>(
+    fn apply_order_request<Sink: EventSink>(
         &mut self,
         context: &Context,
         operation: &Operation,
         sink: &mut Sink,
-    ) -> OperationResult {
+    ) -> Result<OrderResult, RejectReason> {
         self.run_call(
             context,
             sink,
             #[inline(always)]
             |book, call| {
-                if book.store.market.may_have_backlog && context.authority == Authority::Client {
+                if book.store.market.may_have_backlog {
                     book.remove_reachable_backlog(call, operation);
                 }
                 if book.has_drop_copies::<Sink>() {
                     book.copy_target(call, operation);
                 }
-                let result = book.dispatch(call, operation);
+                let result = match operation {
+                    Operation::New(order) => book.enter_order(call, order),
+                    Operation::Cancel {
+                        original_client_order_id,
+                        ..
+                    } => book.cancel_order(call, *original_client_order_id),
+                    Operation::Replace(replacement) => book.replace_order(call, replacement, None),
+                    _ => unreachable!("is_order_request holds for operation"),
+                };
                 if book.has_drop_copies::<Sink>() {
-                    book.copy_basic_request(call, operation, &result);
+                    book.copy_request(call, operation, None, result);
                 }
                 result
             },
@@ -158,15 +193,16 @@ impl Book {
         self.run_call(context, sink, |book, call| {
             book.dispatch_extended(call, operation)
         })
+        .unwrap_or_else(OperationResult::Rejected)
     }
 
     #[inline(always)]
-    fn run_call<Sink: EventSink>(
+    fn run_call<Sink: EventSink, T>(
         &mut self,
         context: &Context,
         sink: &mut Sink,
-        execute: impl FnOnce(&mut Self, &mut Call<Sink>) -> Result<OperationResult, RejectReason>,
-    ) -> OperationResult {
+        execute: impl FnOnce(&mut Self, &mut Call<Sink>) -> T,
+    ) -> T {
         if context.rules_version > self.store.rules_version {
             self.adopt_rules(context.rules_version);
         }
@@ -180,7 +216,7 @@ impl Book {
             fill_count: 0,
             may_reach_backlog: false,
         };
-        let result = execute(self, &mut call).unwrap_or_else(OperationResult::Rejected);
+        let result = execute(self, &mut call);
         self.event_buffer = call.event_buffer;
         // A tagged operation has taken its own state. Forgetting `None` saves the call of the destructor.
         debug_assert!(call.tagged.is_none());
@@ -276,7 +312,6 @@ impl Book {
         }
     }
 
-    #[inline(always)]
     fn dispatch(
         &mut self,
         call: &mut Call<impl EventSink>,
@@ -284,21 +319,6 @@ impl Book {
     ) -> Result<OperationResult, RejectReason> {
         let owner = call.get_owner();
         match (call.context.authority, operation) {
-            (Authority::Client, Operation::New(order)) => {
-                self.enter_order(call, order).map(OperationResult::Accepted)
-            }
-            (
-                Authority::Client,
-                Operation::Cancel {
-                    original_client_order_id,
-                    ..
-                },
-            ) => self
-                .cancel_order(call, *original_client_order_id)
-                .map(OperationResult::Accepted),
-            (Authority::Client, Operation::Replace(replacement)) => self
-                .replace_order(call, replacement, None)
-                .map(OperationResult::Accepted),
             (
                 Authority::Client,
                 &Operation::MassCancel {
@@ -429,7 +449,6 @@ impl StateMachine for Book {
         };
         self.run_call(&context, events, |book, call| {
             book.advance_time(call, batch.clock_skew_max_us);
-            Ok(OperationResult::Applied)
         });
     }
 
@@ -474,11 +493,16 @@ impl StateMachine for Book {
                 if context.rules_version > RulesVersion::INITIAL
                     || !operation.needs_later_rules() =>
             {
+                if is_order_request(context, operation) {
+                    self.store.slot_hints.set(prepared.slot_hints.get());
+                    let outcome = self.apply_order_request(context, operation, events);
+                    return encode_order_result(outcome, result);
+                }
                 self.apply(context, operation, events)
             }
             _ => self.execute_extended(context, bytes, events),
         };
-        encode_result(outcome, result);
+        codec::encode_into(&outcome, result);
     }
 
     fn classify_work(&self, context: &Context, operation: &[u8]) -> WorkClass {
@@ -492,6 +516,7 @@ impl StateMachine for Book {
         bytes: &[u8],
         prepared: &PreparedOperation,
     ) -> WorkClass {
+        self.store.slot_hints.set(prepared.slot_hints.get());
         match &prepared.operation {
             Some(Operation::Cancel { .. }) => WorkClass::Ordinary,
             Some(Operation::New(order)) if !self.may_cross(order) => WorkClass::Ordinary,
@@ -514,7 +539,7 @@ impl StateMachine for Book {
     }
 
     fn is_client_cancellation(operation: &[u8]) -> bool {
-        kestrel_protocol::codec::decode(operation) == Ok(Operation::CancelClientOrders)
+        codec::decode(operation) == Ok(Operation::CancelClientOrders)
     }
 
     fn release_client(&mut self, firm: ReplicaId, client: ClientId) {

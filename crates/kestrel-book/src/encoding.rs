@@ -7,8 +7,8 @@ use kestrel_protocol::varint::{Reader, write_varint};
 use crate::operation::{POST_ONLY_BIT, SHORT_SALE_BIT};
 use crate::{
     ClientOrderId, DepthUpdate, Event, EventKind, Execution, NewOrder, Operation, OperationResult,
-    OrderUpdate, Price, Quantity, Replacement, SelfTradePrevention, Side, Symbol, TimeInForce,
-    Trade, TradeId,
+    OrderResult, OrderUpdate, Price, Quantity, RejectReason, Replacement, SelfTradePrevention,
+    Side, Symbol, TimeInForce, Trade, TradeId,
 };
 
 /// Indexes of enum variants.
@@ -92,19 +92,18 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
     reader.0.is_empty().then_some(())
 }
 
-/// `Accepted` owns no memory. Forgetting it saves the call of the enum's destructor, which is 20 instructions.
+/// Appends the encoding of `result` as an [`OperationResult`].
 #[inline(always)]
-pub fn encode_result(result: OperationResult, output: &mut Vec<u8>) {
+pub fn encode_order_result(result: Result<OrderResult, RejectReason>, output: &mut Vec<u8>) {
     match result {
-        OperationResult::Accepted(quantities) => {
-            std::mem::forget(result);
+        Ok(quantities) => {
             output.push(ACCEPTED_TAG);
             write_varint(quantities.filled_quantity.0, output);
             write_varint(quantities.open_quantity.0, output);
             write_varint(quantities.canceled_quantity.0, output);
             write_varint(quantities.cumulative_quantity.0, output);
         }
-        other => codec::encode_into(&other, output),
+        Err(reason) => codec::encode_into(&OperationResult::Rejected(reason), output),
     }
 }
 
@@ -268,7 +267,7 @@ mod tests {
                 cumulative_quantity,
             };
             let (result, mut output) = (OperationResult::Accepted(quantities), Vec::new());
-            encode_result(result.clone(), &mut output);
+            encode_order_result(Ok(result.get_quantities()), &mut output);
             let quantity = u128::from(values[1]) << 8;
             let level = DepthLevel {
                 price: Price(values[0]),

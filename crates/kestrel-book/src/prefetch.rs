@@ -4,6 +4,8 @@
 //! one kind of operation by one load. The passes are short loops, because a prefetch that misses the TLB overlaps only
 //! with those among the next few hundred instructions. A wrong guess only wastes a load.
 
+use std::cell::Cell;
+
 use kestrel_memory::{Descent, NO_SLOT, Slot, prefetch_line};
 
 use crate::store::{LEVEL_LIST, LevelKey, Order, Owner, SESSION_LIST, Store, compute_rank};
@@ -15,11 +17,22 @@ pub struct PreparedOperation {
     pub(crate) owner: Owner,
     /// `None` if the operation is malformed.
     pub(crate) operation: Option<Operation>,
+    pub(crate) slot_hints: Cell<SlotHints>,
+}
+
+/// The slots that the prefetch has found for a new order. A lookup checks the hinted record before it reads an index, so
+/// any value is correct.
+#[derive(Clone, Copy, Default)]
+pub struct SlotHints {
+    pub level: Slot,
+    pub session: Slot,
+    pub listing: Slot,
 }
 
 /// The state of one chain. Each field holds a hash, until a pass replaces it with the slot that most likely has the key.
 #[derive(Clone, Copy)]
 struct EntryChain {
+    operation_index: u32,
     order: u32,
     level: u32,
     session: u32,
@@ -70,6 +83,20 @@ impl Store {
             self.accounts.prefetch_account(run[0].owner.client);
         }
         self.prefetch_records(chains);
+        for chain in &chains.entries {
+            let EntryChain {
+                level,
+                session,
+                listing,
+                ..
+            } = *chain;
+            let slot_hints = &operations[chain.operation_index as usize].slot_hints;
+            slot_hints.set(SlotHints {
+                level,
+                session,
+                listing,
+            });
+        }
         self.prefetch_linked_records(chains);
         self.prefetch_emptied_levels(chains);
         self.prefetch_new_levels_and_makers(chains);
@@ -87,16 +114,21 @@ impl Store {
         chains.replacements.clear();
         chains.makers.clear();
         chains.level_changes.clear();
-        for &PreparedOperation {
-            owner,
-            ref operation,
-        } in operations
+        for (
+            operation_index,
+            &PreparedOperation {
+                owner,
+                ref operation,
+                ..
+            },
+        ) in (0..).zip(operations)
         {
             match operation {
                 Some(Operation::New(order)) => {
                     let (symbol, side, maker_side) =
                         (order.symbol, order.side, order.side.get_opposite());
                     chains.entries.push(EntryChain {
+                        operation_index,
                         order: self.hash_order(owner, order.client_order_id),
                         level: self.hash_level(LevelKey {
                             symbol,

@@ -3,6 +3,7 @@
 //! Each order is in two doubly linked lists: the queue of its price level, and the list of its session. Levels and
 //! sessions exist only while they have orders. Nothing here checks trading rules or writes the undo log.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use kestrel_memory::{Forest, NO_SLOT, SegmentedArray, Slab, Slot, SlotIndex, Tree};
@@ -13,6 +14,7 @@ use crate::annotations::Annotations;
 use crate::firm_counts::{Container, FirmCounts, FirmIndex, OverflowCounts};
 use crate::leases::Leases;
 use crate::market::{Expiries, Market};
+use crate::prefetch::SlotHints;
 use crate::session_names::SessionNames;
 use crate::snapshot_scan::SnapshotScan;
 use crate::spans::Spans;
@@ -252,6 +254,8 @@ pub struct Store {
     pub session_names: SessionNames,
     pub expiries: Expiries,
     pub market: Market,
+    /// Those of the latest prepared operation.
+    pub slot_hints: Cell<SlotHints>,
     /// Set while a snapshot is written in steps.
     pub snapshot_scan: Option<Box<SnapshotScan>>,
 }
@@ -304,22 +308,40 @@ impl Store {
             })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_level(&self, key: LevelKey) -> Option<Slot> {
+        let hint = self.slot_hints.get().level;
+        if (self.levels.get(hint))
+            .is_some_and(|level| level.get_key() == key && level.order_count > 0)
+        {
+            return Some(hint);
+        }
         self.level_index.find(self.hash_level(key), |slot| {
             self.levels[slot].get_key() == key
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_session(&self, owner: Owner) -> Option<Slot> {
+        let hint = self.slot_hints.get().session;
+        if (self.sessions.get(hint))
+            .is_some_and(|session| session.owner == owner && session.orders.first != NO_SLOT)
+        {
+            return Some(hint);
+        }
         self.session_index.find(self.hash_session(owner), |slot| {
             self.sessions[slot].owner == owner
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_listing(&self, symbol: Symbol) -> Option<Slot> {
+        let hint = self.slot_hints.get().listing;
+        if (self.listings.get(hint))
+            .is_some_and(|listing| listing.symbol == symbol && listing.is_listed)
+        {
+            return Some(hint);
+        }
         self.listing_index.find(self.hash_listing(symbol), |slot| {
             self.listings[slot].symbol == symbol
         })

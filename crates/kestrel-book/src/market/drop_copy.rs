@@ -7,8 +7,8 @@ use kestrel_protocol::state_machine::{Audience, Authority, EventSink};
 use crate::book::{Book, Call};
 use crate::store::Order;
 use crate::{
-    CopiedChange, CopiedOrder, DropCopy, EventKind, ListedOrder, Operation, OperationResult,
-    OrderResult, RejectReason, TaggedOperation,
+    CopiedChange, CopiedOrder, DropCopy, EventKind, ListedOrder, Operation, OrderResult,
+    RejectReason, TaggedOperation,
 };
 
 impl Book {
@@ -66,17 +66,6 @@ impl Book {
         {
             self.copy_order(call, slot);
         }
-    }
-
-    #[cold]
-    pub(crate) fn copy_basic_request(
-        &self,
-        call: &mut Call<impl EventSink>,
-        operation: &Operation,
-        result: &Result<OperationResult, RejectReason>,
-    ) {
-        let outcome = result.as_ref().map(OperationResult::get_quantities);
-        self.copy_request(call, operation, None, outcome.map_err(|reason| *reason));
     }
 
     /// Copies a client's new order, cancel or replace, and no other operation.
