@@ -43,6 +43,12 @@ impl Address {
         self.host.parse::<IpAddr>().is_err()
     }
 
+    /// Returns whether both hosts are equal or loopback. It resolves no name.
+    pub fn has_same_host(&self, other: &Self) -> bool {
+        let is_loopback = |address: &Self| address.get_listen_address().ip().is_loopback();
+        self.host == other.host || (is_loopback(self) && is_loopback(other))
+    }
+
     /// Looks the host up, preferring IPv4. It blocks if the host is a name.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
         let describe =

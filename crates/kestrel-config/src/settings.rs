@@ -22,8 +22,4 @@ pub struct ReplicaSettings {
     /// replica of the cluster. On a smaller host, turn it on if no other replica runs there: it lowered p99 by 13 to
     /// 28% on a large host (journal/thread-placement.md).
     pub pin_threads: Option<bool>,
-    /// Whether each engine executes large batches on two threads. That takes about a fifth of the CPU time off the thread
-    /// that limits the rate. It is off by default, because on a busy host the waits for the second thread cancel the gain.
-    /// Turn it on where execution falls behind while two cores are idle (journal/execution-pipeline.md).
-    pub pipeline_execution: Option<bool>,
 }

@@ -148,8 +148,8 @@ impl<S: StateMachine> ExecutionPipeline<S> {
                 self.remaining_serial_count -= 1;
                 false
             }
-            // A rollback cannot withdraw events.
-            Mode::Speculative => !has_events,
+            // A rollback cannot withdraw events, and discards what the state machine has cached about its pending work.
+            Mode::Speculative => !has_events && !engine.state.state_machine.has_pending_work(),
         }
     }
 
@@ -184,6 +184,7 @@ impl<S: StateMachine> ExecutionPipeline<S> {
             context,
             results: &mut results,
             events,
+            is_known_regular: engine.mode == Mode::Final,
             costly_work_units: 0,
             calls: Vec::with_capacity(GROUP_SIZE),
             operations: std::array::from_fn(|_| S::Prepared::default()),
@@ -258,6 +259,8 @@ struct OperationStage<'a, S: StateMachine, E> {
     context: BatchContext,
     results: &'a mut ResultWriter,
     events: &'a mut E,
+    /// Then no request is throttled, whatever its class.
+    is_known_regular: bool,
     costly_work_units: u64,
     /// The origin and the bytes of each of the current group's `operations`.
     calls: Vec<(ClientId, ReplicaId, SessionId, &'a [u8])>,
@@ -329,9 +332,11 @@ impl<'a, S: StateMachine, E: EventSink> OperationStage<'a, S, E> {
                 timestamp: self.context.timestamp,
                 rules_version: self.context.rules_version,
             };
-            let class = self
-                .state_machine
-                .classify_prepared(&context, operation, prepared);
+            let class = if self.is_known_regular {
+                WorkClass::Ordinary
+            } else {
+                (self.state_machine).classify_prepared(&context, operation, prepared)
+            };
             if class == WorkClass::Stalling {
                 return None;
             }

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
 
-use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigurationFiles, ReplicaSettings};
+use kestrel_config::{
+    Address, ClusterConfig, ClusterDirectory, ConfigurationFiles, ReplicaSettings,
+};
 use kestrel_node::node::Timing;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::SecretKey;
@@ -19,6 +21,15 @@ use crate::joining;
 
 /// More client threads add wake-ups to every sync without shortening it.
 const CLIENT_THREAD_COUNT_MAX: usize = 4;
+
+/// With fewer CPUs per replica, the engines' second threads would take the CPUs of other threads at the rates that need
+/// them (journal/execution-pipeline.md).
+const PIPELINE_CPU_COUNT_MIN: usize = 8;
+
+fn has_cpus_for_pipeline(cpu_count: usize, addresses: &[Address], id: ReplicaId) -> bool {
+    let is_local = |address: &&Address| address.has_same_host(&addresses[id.to_index()]);
+    cpu_count >= PIPELINE_CPU_COUNT_MIN * addresses.iter().filter(is_local).count()
+}
 
 pub struct ServerOptions {
     pub cluster: Arc<Cluster>,
@@ -37,7 +48,7 @@ pub struct ServerOptions {
     pub client_thread_count: usize,
     /// See [`crate::CpuLayout::detect`].
     pub is_pinning_enabled: Option<bool>,
-    /// See [`ReplicaSettings::pipeline_execution`].
+    /// Whether each engine executes large batches on two threads.
     pub is_pipeline_enabled: bool,
     pub filter: Option<Box<dyn MessageFilter>>,
     pub machine_faults: Arc<MachineFaults>,
@@ -72,7 +83,9 @@ impl ServerOptions {
         storage.free_bytes_min = settings.free_bytes_min.unwrap_or(storage.free_bytes_min);
         let mut streams = StreamOptions::default();
         streams.disk_bytes_max = settings.stream_bytes_max.unwrap_or(streams.disk_bytes_max);
-        let default_address = config.list_latest_addresses()[id.to_index()].get_listen_address();
+        let cpu_count = thread::available_parallelism()?.get();
+        let addresses = config.list_latest_addresses();
+        let default_address = addresses[id.to_index()].get_listen_address();
         Ok(Self {
             cluster: config.cluster,
             id,
@@ -89,12 +102,29 @@ impl ServerOptions {
             storage,
             streams,
             timing: Timing::default(),
-            client_thread_count: (thread::available_parallelism()?.get() / 2)
-                .clamp(1, CLIENT_THREAD_COUNT_MAX),
+            client_thread_count: (cpu_count / 2).clamp(1, CLIENT_THREAD_COUNT_MAX),
             is_pinning_enabled: settings.pin_threads,
-            is_pipeline_enabled: settings.pipeline_execution.unwrap_or(false),
+            is_pipeline_enabled: has_cpus_for_pipeline(cpu_count, &addresses, id),
             filter: None,
             machine_faults: Arc::default(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pipeline_needs_eight_cpus_for_each_replica_of_the_host() {
+        for (hosts, expected_cpu_count) in [
+            (["a", "b", "c", "c"], 8),
+            (["a", "b", "A", "c"], 16),
+            (["127.0.0.1", "127.0.0.2", "localhost", "::1"], 32),
+        ] {
+            let addresses = hosts.map(|host| Address::new(host, 7400).unwrap());
+            let is_enough = |&count: &usize| has_cpus_for_pipeline(count, &addresses, ReplicaId(0));
+            assert_eq!((1..).find(is_enough), Some(expected_cpu_count));
+        }
     }
 }

@@ -51,7 +51,7 @@ pub struct EngineBenchArguments {
     /// Add a separate acknowledgement for each session that has become idle. These do not count as requests
     #[arg(long)]
     acknowledgements: bool,
-    /// Execute large batches on two threads, as the setting pipeline_execution does. The flood workloads ignore it
+    /// Execute large batches on two threads, as a replica with eight CPUs does. The flood workloads ignore it
     #[arg(long)]
     pipeline: bool,
     /// Sleep before each batch, in microseconds, as between the batches of a replica
