@@ -42,7 +42,7 @@ pub struct BenchArguments {
     /// Selects the generated flow
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Requests per second of client key 0 in the flood workloads
+    /// Requests per second of all keys of firm 0 together in the flood workloads, those beyond --clients included
     #[arg(long, default_value_t = 2_000_000.0, value_parser = parse_positive)]
     pub flood_rate: f64,
     /// Write one row per request: CSV, or the compact format if the name ends in .khist

@@ -72,7 +72,7 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub median_shard_gap_us: Option<u64>,
     pub completed_latency_us: Percentiles,
-    /// In a flood workload: `latency_us` without the flooding key.
+    /// In a flood workload: `latency_us` without the flooding firm.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub other_clients_latency_us: Option<Percentiles>,
     /// The part of the latency that the generator caused by submitting late.
@@ -244,7 +244,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "{streams}")?;
         }
         if let Some(latency) = self.other_clients_latency_us {
-            writeln!(formatter, "latency without the flooding key: {latency}")?;
+            writeln!(formatter, "latency without the flooding firm: {latency}")?;
         }
         write!(formatter, "latency: {}", self.latency_us)
     }

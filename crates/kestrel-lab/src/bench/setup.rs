@@ -14,7 +14,7 @@ use super::streams::{Follower, MarketSubscribers};
 use super::tracker::Tracker;
 use super::worker::Worker;
 use super::{BenchArguments, Control};
-use crate::workload::{Generator, GeneratorOptions, RequestSource, read_trace};
+use crate::workload::{FloodKey, Generator, GeneratorOptions, RequestSource, read_trace};
 
 /// Unfinished preload requests of all keys together, which fill the pipeline without a long queue at the primary.
 const PRELOAD_BACKLOG: u32 = 1 << 16;
@@ -65,7 +65,12 @@ impl<'a> Setup<'a> {
 
     /// Returns the sources of this shard's client keys that have a session.
     pub fn create_sources(&self) -> anyhow::Result<Vec<IndexedSource>> {
-        let shard_clients = self.arguments.run.list_shard_clients(self.client_count)?;
+        let key_count = if self.arguments.workload.is_flood() {
+            self.listed_count
+        } else {
+            self.client_count
+        };
+        let shard_clients = self.arguments.run.list_shard_clients(key_count)?;
         match &self.arguments.trace {
             Some(path) => self.read_traces(path, &shard_clients),
             None => self.create_generators(&shard_clients),
@@ -120,23 +125,38 @@ impl<'a> Setup<'a> {
         );
 
         let active_count = self.client_count.min(session_count);
+        let flood_indexes =
+            Vec::from_iter((0..self.listed_count).filter(|&index| self.is_flooding(index)));
+        let quotas = self.config.cluster.genesis.quotas;
         let create_source = |&index: &u32| {
-            let rate = if self.is_flooding(index) {
-                arguments.flood_rate
+            let generator = if let Ok(flood_index) = flood_indexes.binary_search(&index) {
+                let key = FloodKey {
+                    index: flood_index as u32,
+                    total_rate: arguments.flood_rate,
+                    fills_per_order: quotas.map_or(u64::MAX, |quotas| quotas.fills_per_order),
+                };
+                let rate = key.total_rate / flood_indexes.len() as f64;
+                Generator::create_flood(&options, index, rate, key)
+            } else if index < active_count {
+                Generator::new(
+                    &options,
+                    index,
+                    arguments.get_rate() / f64::from(active_count),
+                )
             } else {
-                arguments.get_rate() / f64::from(active_count)
+                return None;
             };
-            (index, Box::new(Generator::new(&options, index, rate)) as _)
+            Some((index, Box::new(generator) as _))
         };
-        let indexes = shard_clients.iter().filter(|index| **index < active_count);
-        Ok(indexes.map(create_source).collect())
+        Ok(shard_clients.iter().filter_map(create_source).collect())
     }
 
     fn is_flooding(&self, client_index: u32) -> bool {
-        self.arguments.workload.is_flood() && client_index == 0
+        let client = &self.config.cluster.genesis.clients[client_index as usize];
+        self.arguments.workload.is_flood() && client.firm.0 == 0
     }
 
-    /// Spreads the keys over the threads. A flooding key gets a thread of its own, so that it delays no other key here.
+    /// Spreads the keys over the threads. The flooding keys get a thread of their own, so that they delay no other key here.
     pub fn create_workers(&self, sources: Vec<IndexedSource>) -> anyhow::Result<Vec<Worker<'a>>> {
         let thread_count = self.arguments.run.get_thread_count();
         let mut groups: Vec<Vec<IndexedSource>> = (0..=thread_count).map(|_| Vec::new()).collect();

@@ -45,6 +45,8 @@ pub enum Variant {
     Subscribers,
     /// Every sync of every replica takes 10 ms longer.
     SlowSync,
+    /// The cluster has the quotas of `kestrel cluster assemble`, and firm 0 has at least this many keys.
+    StandardQuotas(u32),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -306,7 +308,9 @@ const fn create_flow(name: &'static str, workload: Workload) -> Case {
 }
 
 const fn create_flood(name: &'static str, workload: Workload) -> Case {
-    create_case(name, Scenario::Healthy, 9.0, FLOOD).with_workload(workload)
+    create_case(name, Scenario::Healthy, 9.0, FLOOD)
+        .with_workload(workload)
+        .with_variant(Variant::StandardQuotas(1))
 }
 
 const WRONG_RESULTS: Fault = Fault::Lie(Misbehaviour::WrongResults);
@@ -378,6 +382,10 @@ pub const CASES: &[Case] = &[
     create_flood("flood-fok", Workload::FloodFok),
     create_flood("flood-sweeps", Workload::FloodSweeps),
     create_flood("flood-queries", Workload::FloodQueries),
+    create_flood("flood-many-keys", Workload::FloodFok).with_variant(Variant::StandardQuotas(32)),
+    // The duration covers the debt of one sweep.
+    create_case("flood-no-quotas", Scenario::Healthy, 30.0, FLOOD)
+        .with_workload(Workload::FloodSweeps),
     // Shortly before the first checkpoint, when the log to replay is longest.
     create_case("restart-all", Scenario::RestartAll, 20.0, RESTART),
     create_case("rejoin", Scenario::Rejoin, 1.0, REJOIN),

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use kestrel_protocol::quota::Quotas;
 
 use super::Arguments;
 use super::cases::{
     CASES, Case, MANY_CLIENT_COUNT, MARKET_SUBSCRIBER_COUNT, REFERENCE_ORDER_COUNT,
     REFERENCE_SESSION_COUNT, RELAY_COUNT, Rate, Scenario, Variant, find_case,
 };
+use super::scenario::REPLICA_COUNT;
 use crate::bench::{BenchArguments, RunArguments};
 use crate::workload::Workload;
 
@@ -79,7 +81,17 @@ impl Plan {
             Variant::ManyClients => {
                 STANDARD_CLIENT_COUNT.max((MANY_CLIENT_COUNT * self.load_scale) as u32)
             }
+            Variant::StandardQuotas(key_count) => {
+                STANDARD_CLIENT_COUNT.max(key_count * REPLICA_COUNT as u32)
+            }
             _ => STANDARD_CLIENT_COUNT,
+        }
+    }
+
+    pub fn get_quotas(&self) -> Quotas {
+        match self.case.variant {
+            Variant::StandardQuotas(_) => Quotas::STANDARD,
+            _ => Quotas::DEVELOPMENT,
         }
     }
 
@@ -98,6 +110,8 @@ impl Plan {
         BenchArguments {
             workload: self.case.workload,
             rate: Some(self.rate),
+            clients: matches!(self.case.variant, Variant::StandardQuotas(_))
+                .then_some(STANDARD_CLIENT_COUNT),
             flood_rate: defaults.flood_rate * self.load_scale,
             sessions: (self.case.workload != Workload::Single).then_some(session_count),
             resting_orders: self.count_resting_orders() as u64,

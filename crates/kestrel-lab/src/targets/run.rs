@@ -128,6 +128,7 @@ impl<'a> Invocation<'a> {
         let options = DevelopmentOptions {
             base_port,
             client_count: plan.count_clients(),
+            quotas: plan.get_quotas(),
             relays: relays
                 .collect::<Result<_, _>>()
                 .map_err(anyhow::Error::msg)?,

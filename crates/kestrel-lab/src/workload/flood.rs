@@ -1,4 +1,4 @@
-//! Valid requests that are costly to execute. Each kind has a symbol of its own, which no other flow trades, and begins
+//! Valid requests that are costly to execute. Each key has a symbol of its own, which no other flow trades, and begins
 //! with the orders that make its requests costly.
 
 use kestrel_book::{
@@ -7,7 +7,7 @@ use kestrel_book::{
 };
 
 /// The flood takes turns among this many sessions, if the key has them.
-const SESSION_COUNT_MAX: u64 = 8;
+pub(super) const SESSION_COUNT_MAX: u64 = 8;
 /// A sweep fills the orders that the flood offers in this time.
 const SWEEP_PERIOD_SECONDS: f64 = 0.25;
 /// Just below the limit, past which the book would refuse a `fok` order.
@@ -30,6 +30,17 @@ pub(super) enum FloodKind {
     Queries,
 }
 
+/// One of the keys that flood together.
+#[derive(Clone, Copy)]
+pub struct FloodKey {
+    /// Its index among them.
+    pub index: u32,
+    /// The requests per second of all of them.
+    pub total_rate: f64,
+    /// The quota of their firm.
+    pub fills_per_order: u64,
+}
+
 pub(super) struct CostlyFlood {
     kind: FloodKind,
     symbol: Symbol,
@@ -42,18 +53,20 @@ pub(super) struct CostlyFlood {
 }
 
 impl CostlyFlood {
-    /// `rate` is the flood's, in requests per second.
-    pub fn new(kind: FloodKind, key_session_count: u32, rate: f64) -> Self {
+    pub fn new(kind: FloodKind, key_session_count: u32, key: FloodKey) -> Self {
+        let sweep_order_count = (key.total_rate * SWEEP_PERIOD_SECONDS).ceil() as u64;
         let session_count = SESSION_COUNT_MAX.min(key_session_count.into());
-        let (symbol, order_count) = match kind {
-            FloodKind::MassCancels => ("FLOOD.M", session_count * MASS_CANCEL_ORDERS_MAX as u64),
-            FloodKind::Fok => ("FLOOD.F", FOK_ORDER_COUNT),
-            FloodKind::Sweeps => ("FLOOD.S", (rate * SWEEP_PERIOD_SECONDS).ceil() as u64),
-            FloodKind::Queries => ("FLOOD.Q", QUERY_ORDER_COUNT),
+        let (prefix, order_count) = match kind {
+            FloodKind::MassCancels => ("M", session_count * MASS_CANCEL_ORDERS_MAX as u64),
+            FloodKind::Fok => ("F", FOK_ORDER_COUNT),
+            FloodKind::Sweeps => ("S", sweep_order_count.min(key.fills_per_order)),
+            FloodKind::Queries => ("Q", QUERY_ORDER_COUNT),
         };
         Self {
             kind,
-            symbol: symbol.parse().expect("the name has seven ASCII characters"),
+            symbol: format!("F.{prefix}{}", key.index)
+                .parse()
+                .expect("key.index has at most five digits"),
             session_count,
             order_count,
             resting_count: 0,

@@ -15,12 +15,13 @@ use std::sync::Arc;
 use kestrel_book::{
     ClientOrderId, NewOrder, Operation, Price, Quantity, Replacement, Side, Symbol, TimeInForce,
 };
+use kestrel_protocol::quota::UNLIMITED;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, WeightedAliasIndex};
 
 use super::arrivals::{Arrival, Arrivals};
-use super::flood::CostlyFlood;
+use super::flood::{CostlyFlood, FloodKey, SESSION_COUNT_MAX};
 use super::profile::Profile;
 use super::tracked::{Lifetime, TrackedOrder, TrackedOrders};
 use super::{RequestSource, ScheduledRequest, Workload};
@@ -130,6 +131,11 @@ impl Generator {
         let sweep_share = 2.0 * profile.sweep_fill_count / resting_order_count as f64;
         let session_count = options.count_sessions(client_index);
         let flood_kind = profile.costly_flood.filter(|_| client_index == 0);
+        let flood_key = FloodKey {
+            index: 0,
+            total_rate: rate,
+            fills_per_order: UNLIMITED,
+        };
         Self {
             options: options.clone(),
             client_index,
@@ -142,7 +148,29 @@ impl Generator {
             preload_sweep_share: sweep_share.min(profile.sweep_order_share),
             arrivals: Arrivals::new(&profile, rate),
             tracked: TrackedOrders::new(preload_count as usize),
-            costly_flood: flood_kind.map(|kind| CostlyFlood::new(kind, session_count, rate)),
+            costly_flood: flood_kind.map(|kind| CostlyFlood::new(kind, session_count, flood_key)),
+        }
+    }
+
+    /// Returns the flow of one of several flooding keys, at its own `rate`. Each uses the session ids of key 0. Only a
+    /// key with a `client_index` among the options' keys has a part of the preload.
+    pub fn create_flood(
+        options: &GeneratorOptions,
+        client_index: u32,
+        rate: f64,
+        key: FloodKey,
+    ) -> Self {
+        let mut options = options.clone();
+        options.seed ^= u64::from(client_index).rotate_right(24);
+        if client_index >= options.client_count {
+            options.resting_order_count = 0;
+            options.session_count = SESSION_COUNT_MAX as u32 * options.client_count;
+        }
+
+        let create_flood = |kind| CostlyFlood::new(kind, options.count_sessions(0), key);
+        Self {
+            costly_flood: options.profile.costly_flood.map(create_flood),
+            ..Self::new(&options, 0, rate)
         }
     }
 

@@ -11,6 +11,7 @@ mod tracked;
 
 use kestrel_book::Operation;
 
+pub use self::flood::FloodKey;
 pub use self::generator::{Generator, GeneratorOptions};
 pub use self::profile::{BURST_DURATION_NS, BURST_PERIOD_NS, Workload};
 pub use self::trace::{Trace, read_trace};

@@ -30,7 +30,7 @@ pub enum Workload {
     CancelBursts,
     /// 8,000 symbols, and over a third of the orders live for 1 to 5 seconds
     LongLived,
-    /// The reference flow, while client key 0 offers --flood-rate
+    /// The reference flow, while the keys of firm 0 offer --flood-rate
     Flood,
     /// As flood, with mass cancels that match nothing
     FloodMassCancels,

@@ -78,3 +78,50 @@ fn firm_beyond_its_share_keeps_its_small_sweeps_and_cancels() {
         [Answer::Refused, Answer::Executed]
     );
 }
+
+const HUGE_SWEEP_ORDER_COUNT: u64 = 250_000;
+
+/// Returns a venue in which the firm of [`FLOODER`] has stopped execution for about 40 ms, a second ago.
+fn create_venue_after_huge_sweep() -> Venue {
+    let mut venue = Venue::new();
+    let answer = sweep_after(&mut venue, 10_000, HUGE_SWEEP_ORDER_COUNT);
+    assert_eq!((answer, venue.count_orders()), (Answer::Executed, 0));
+    venue.timestamp.0 += 1_000_000;
+    venue
+}
+
+#[test]
+fn huge_sweep_cannot_be_repeated_every_second() {
+    let mut venue = create_venue_after_huge_sweep();
+    let answer = sweep_after(&mut venue, 10_000, SWEEP_ORDER_COUNT);
+    assert_eq!(answer, Answer::Throttled);
+}
+
+#[test]
+fn firm_beyond_its_share_still_takes_a_small_part_of_a_deep_queue() {
+    const LOT_SIZE: u64 = 100;
+    let mut venue = create_venue_after_huge_sweep();
+    for _ in 0..3 {
+        let create_sell =
+            |_| Command::Book(Operation::New(venue.create_order(Side::Sell, 1, LOT_SIZE)));
+        let sells = Vec::from_iter((0..3000).map(create_sell));
+        venue.execute_batch(&[(RIVAL, &sells)]);
+    }
+
+    let unfillable = Command::Book(Operation::New(NewOrder {
+        time_in_force: TimeInForce::Fok,
+        ..venue.create_order(Side::Buy, 1000, 9001 * LOT_SIZE)
+    }));
+    for command in [unfillable, venue.create_buy(100 * LOT_SIZE)] {
+        venue.timestamp.0 += 10_000;
+        assert_eq!(
+            venue.execute_contended(FLOODER, &[command]),
+            [Answer::Executed]
+        );
+    }
+    assert_eq!(venue.count_orders(), 8900);
+
+    // Counting the makers is charged, so a flood of such orders is throttled.
+    let answers = venue.execute_contended(COLLEAGUE, &[unfillable; 10]);
+    assert!((1..=4).contains(&count_executed(&answers)), "{answers:?}");
+}
