@@ -525,6 +525,12 @@ impl StateMachine for Book {
         }
     }
 
+    fn confirm_stall(&self, context: &Context, operation: &[u8]) -> bool {
+        let request = Request::decode(operation, context.rules_version);
+        let operation = request.and_then(|request| request.get_operation());
+        operation.is_some_and(|operation| self.reaches_stall_limit(context, &operation))
+    }
+
     #[inline(always)]
     fn get_work_units(&self) -> u64 {
         self.work_units

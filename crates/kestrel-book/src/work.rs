@@ -9,6 +9,7 @@ use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, Order, Owner};
 use crate::{
     ExtendedOperation, MarketOperation, NewOrder, Operation, Quantity, Replacement, Request,
+    TimeInForce,
 };
 
 /// An incoming order or a mass cancel that reaches at most this many orders is ordinary. Each counts at most twice.
@@ -175,8 +176,20 @@ impl Book {
         Some(self.create_demand(&taker, reach))
     }
 
-    /// Returns whether `demand` reaches at most [`ORDINARY_ORDER_COUNT`] orders.
+    pub(crate) fn reaches_stall_limit(&self, context: &Context, operation: &Operation) -> bool {
+        let is_fok =
+            matches!(operation, Operation::New(order) if order.time_in_force == TimeInForce::Fok);
+        self.find_demand(context, operation).is_some_and(|demand| {
+            (!is_fok || self.is_covered(demand))
+                && !self.reaches_at_most(demand, STALL_WORK_UNITS as usize)
+        })
+    }
+
     pub(crate) fn is_ordinary(&self, demand: Demand) -> bool {
+        self.reaches_at_most(demand, ORDINARY_ORDER_COUNT)
+    }
+
+    fn reaches_at_most(&self, demand: Demand, maker_count_max: usize) -> bool {
         // The ladder is not in the cache.
         if self.get_best_level(demand.reach).is_none() {
             return true;
@@ -184,7 +197,7 @@ impl Book {
 
         let mut makers = self.iter_makers(demand.reach);
         let mut missing_quantity = demand.quantity;
-        for (_, maker) in makers.by_ref().take(ORDINARY_ORDER_COUNT) {
+        for (_, maker) in makers.by_ref().take(maker_count_max) {
             if !demand.prevention.applies_to(maker) || demand.prevention.stops_at(maker) {
                 missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
             }

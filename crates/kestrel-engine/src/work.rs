@@ -37,8 +37,12 @@ pub const STALL_WINDOW_US: u64 = 10_000_000;
 /// The least charge for a request above [`STALL_WORK_UNITS`]. The others' p99 depends on the number of stalls, which this
 /// limits to five a second.
 pub const STALL_CHARGE_MIN_US: u64 = 200_000;
-/// The charge for each unit beyond [`STALL_WORK_UNITS`] under rules version 2, which allows no stall debt.
-pub const V2_STALL_US_PER_WORK_UNIT: u64 = 50;
+/// A stall of `n` units is charged `n * n / STALL_CHARGE_DIVISOR` microseconds, because both the number of requests that
+/// it delays and their delay grow with `n` (journal/sweep-shares.md).
+pub const STALL_CHARGE_DIVISOR: u64 = 5000;
+/// The highest charge per unit, at which stalls take 0.3% of the time. Rules version 2, which allows no stall debt, charges
+/// it for each unit beyond [`STALL_WORK_UNITS`].
+pub const STALL_US_PER_WORK_UNIT_MAX: u64 = 50;
 
 /// The time at which all charged work is repaid.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,9 +93,11 @@ impl FirmWork {
     /// Charges a request whose `work_units` exceed [`STALL_WORK_UNITS`].
     fn charge_stall(&mut self, now: Timestamp, rules_version: RulesVersion, work_units: u64) {
         let duration_us = if rules_version >= RulesVersion::V3 {
-            work_units.max(STALL_CHARGE_MIN_US)
+            (work_units.saturating_mul(work_units) / STALL_CHARGE_DIVISOR)
+                .min(work_units.saturating_mul(STALL_US_PER_WORK_UNIT_MAX))
+                .max(STALL_CHARGE_MIN_US)
         } else {
-            (work_units - STALL_WORK_UNITS).saturating_mul(V2_STALL_US_PER_WORK_UNIT)
+            (work_units - STALL_WORK_UNITS).saturating_mul(STALL_US_PER_WORK_UNIT_MAX)
         };
         self.stall_debt.add_us(now, duration_us);
         self.stalled_at = now;
@@ -185,14 +191,15 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
 
         let now = self.state.counters.timestamp;
         let firm = self.state.work_shares.firms[firm_index];
-        let excess_us = firm.get_stall_excess_us(now, self.state.configuration.rules_version);
-        match self.classify_request(index, request) {
+        let rules_version = self.state.configuration.rules_version;
+        let excess_us = firm.get_stall_excess_us(now, rules_version);
+        let may_exceed_share = match self.classify_request(index, request) {
             WorkClass::Ordinary => return RequestDecision::Execute,
             _ if !self.work.is_contended => return RequestDecision::Throttle,
-            WorkClass::Stalling if excess_us > 0 => {
-                return self.admit_after_stall(index, &firm, excess_us);
-            }
-            _ => {}
+            class => class == WorkClass::Stalling && excess_us > 0,
+        };
+        if may_exceed_share && rules_version < RulesVersion::V3 {
+            return self.admit_after_stall(index, &firm, excess_us);
         }
 
         let firm_debt = firm.debts[usize::from(client.registration.is_firm_key())];
@@ -201,11 +208,23 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         } else {
             FIRM_DEBT_BURST_US
         };
-        if firm_debt.get_remaining_us(now) < debt_max_us {
-            RequestDecision::Execute
-        } else {
+        if firm_debt.get_remaining_us(now) >= debt_max_us {
             RequestDecision::Throttle
+        } else if may_exceed_share && self.confirm_stall(index, request) {
+            self.admit_after_stall(index, &firm, excess_us)
+        } else {
+            RequestDecision::Execute
         }
+    }
+
+    /// Counts what `request` reaches, so that a small order at a deep queue is not refused, and charges `client` for that.
+    fn confirm_stall(&mut self, client: ClientIndex, request: &Request<'_>) -> bool {
+        let Action::Execute(operation) = request.action else {
+            return false;
+        };
+        self.add_debt(client, STALL_WORK_UNITS);
+        let context = self.create_context(client, request.session, Authority::Client);
+        self.state.state_machine.confirm_stall(&context, operation)
     }
 
     fn classify_request(&self, client: ClientIndex, request: &Request<'_>) -> WorkClass {

@@ -194,6 +194,12 @@ pub trait StateMachine: Sized + Send + 'static {
         self.classify_work(context, operation)
     }
 
+    /// Returns whether an `operation` of [`WorkClass::Stalling`] does reach more than [`STALL_WORK_UNITS`] records. It reads
+    /// up to that many.
+    fn confirm_stall(&self, _context: &Context, _operation: &[u8]) -> bool {
+        true
+    }
+
     /// Returns the work units of the operation that has executed last. They depend only on the replicated state.
     fn get_work_units(&self) -> u64 {
         0

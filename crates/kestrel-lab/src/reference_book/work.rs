@@ -1,7 +1,9 @@
 //! The work units of the operations and their classes, as `docs/trading.md` defines them.
 
 use kestrel_book::work::{CLASSIFIED_LEVEL_COUNT, ORDINARY_ORDER_COUNT, compute_sum_work_units};
-use kestrel_book::{ExtendedOperation, FOK_SCAN_ORDERS_MAX, Operation, Request, Side, Symbol};
+use kestrel_book::{
+    ExtendedOperation, FOK_SCAN_ORDERS_MAX, Operation, Request, Side, Symbol, TimeInForce,
+};
 use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Context, STALL_WORK_UNITS, WorkClass};
@@ -51,6 +53,29 @@ impl ReferenceBook {
         } else {
             WorkClass::Ordinary
         }
+    }
+
+    /// Returns whether `request` reaches more than [`STALL_WORK_UNITS`] makers.
+    pub fn confirm_stall(&self, context: &Context, request: &Request) -> bool {
+        let operation = request.get_operation();
+        let Some(taker) = operation.and_then(|operation| self.find_taker(context, &operation))
+        else {
+            return false;
+        };
+        let is_fok = matches!(operation, Some(Operation::New(order)) if order.time_in_force == TimeInForce::Fok);
+        if is_fok && !self.is_covered(&taker) {
+            return false;
+        }
+
+        let mut missing_quantity = taker.open_quantity;
+        let mut reached_makers = self.iter_makers(&taker).take_while(|maker| {
+            let is_reached = missing_quantity > 0;
+            if taker.is_stopped_by(maker) || !taker.avoids(maker) {
+                missing_quantity = missing_quantity.saturating_sub(maker.open_quantity);
+            }
+            is_reached
+        });
+        reached_makers.nth(STALL_WORK_UNITS as usize).is_some()
     }
 
     /// Returns the incoming order of a new order, or of a replace whose target rests.

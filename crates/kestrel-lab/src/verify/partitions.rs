@@ -14,12 +14,11 @@ use kestrel_book::{
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
 use kestrel_protocol::quota::{QuotaHolder, Quotas};
-use kestrel_protocol::state_machine::WorkClass;
 
 use super::final_order::FinalOrder;
 use super::registry::RequestDecision;
 use super::sessions::{AdmittedRequest, BookEffect, Execution, SessionRules, Step, create_book};
-use super::work::WorkRules;
+use super::work::{Classification, WorkRules};
 use crate::reference_book::ReferenceBook;
 
 /// More partitions gain nothing, because the busiest symbol of the reference flow has a fifth of the requests.
@@ -128,7 +127,7 @@ impl Drop for PartitionedBook {
 type PartitionOutput = (Vec<PartitionResult>, Vec<u64>);
 
 struct PartitionResult {
-    class: WorkClass,
+    class: Classification,
     result: OperationResult,
     work_units: u64,
 }

@@ -16,7 +16,7 @@ use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context
 use serde::{Deserialize, Serialize};
 
 use super::registry::{BookChange, Registry, RequestDecision};
-use super::work::{BatchConditions, ContentionTracker, WorkRules};
+use super::work::{BatchConditions, Classification, ContentionTracker, WorkRules};
 use crate::reference_book::{EventHandler, ReferenceBook};
 
 /// One request that consumed a position.
@@ -50,11 +50,14 @@ pub(super) struct AdmittedRequest {
 }
 
 impl AdmittedRequest {
-    pub fn classify_work(&self, book: &ReferenceBook) -> WorkClass {
-        let request = self.request.as_ref();
-        request.map_or(WorkClass::Ordinary, |request| {
-            book.classify_work(&self.context, request)
-        })
+    pub fn classify_work(&self, book: &ReferenceBook) -> Classification {
+        let (context, request) = (&self.context, self.request.as_ref());
+        let class = request.map_or(WorkClass::Ordinary, |request| {
+            book.classify_work(context, request)
+        });
+        let is_stall = class == WorkClass::Stalling
+            && request.is_some_and(|request| book.confirm_stall(context, request));
+        Classification { class, is_stall }
     }
 
     /// Returns the result and the work units.
@@ -390,7 +393,14 @@ impl StepHandler for BookHandler<'_> {
             ),
             Step::Administration {
                 sender, conditions, ..
-            } => (*conditions, sender, WorkClass::Costly),
+            } => (
+                *conditions,
+                sender,
+                Classification {
+                    class: WorkClass::Costly,
+                    is_stall: false,
+                },
+            ),
         };
         self.work_rules.decide_admission(conditions, context, class)
     }

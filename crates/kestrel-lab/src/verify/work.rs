@@ -3,8 +3,8 @@
 use foldhash::HashMap;
 use kestrel_engine::work::{
     CLIENT_DEBT_BURST_US, CLIENT_US_PER_WORK_UNIT, CONTENTION_DURATION_US, FIRM_DEBT_BURST_US,
-    FIRM_DEBT_MAX_US, LONE_BATCH_WORK_UNITS, STALL_CHARGE_MIN_US, STALL_WINDOW_US,
-    V2_STALL_US_PER_WORK_UNIT,
+    FIRM_DEBT_MAX_US, LONE_BATCH_WORK_UNITS, STALL_CHARGE_DIVISOR, STALL_CHARGE_MIN_US,
+    STALL_US_PER_WORK_UNIT_MAX, STALL_WINDOW_US,
 };
 use kestrel_protocol::admin::REFUSAL_DELAY_US;
 use kestrel_protocol::batch::Batch;
@@ -51,6 +51,14 @@ impl ContentionTracker {
     }
 }
 
+/// What is known of a request's work before it executes.
+#[derive(Clone, Copy)]
+pub(super) struct Classification {
+    pub class: WorkClass,
+    /// Whether a count of its makers confirms [`WorkClass::Stalling`].
+    pub is_stall: bool,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Stall {
     began_us: u64,
@@ -90,7 +98,7 @@ impl WorkRules {
         &mut self,
         conditions: BatchConditions,
         context: &Context,
-        class: WorkClass,
+        Classification { class, is_stall }: Classification,
     ) -> RequestDecision {
         self.set_conditions(conditions);
         if class == WorkClass::Ordinary {
@@ -101,18 +109,6 @@ impl WorkRules {
         let stall = self.stalls.get(&context.firm).copied().unwrap_or_default();
         let window_us = STALL_WINDOW_US * u64::from(context.rules_version >= RulesVersion::V3);
         let exceeds_share = stall.refill_deadline_us.saturating_sub(now_us) > window_us;
-        if conditions.is_contended && class == WorkClass::Stalling && exceeds_share {
-            let since_us = self.throttled_since_us.entry(context.client).or_default();
-            if *since_us < stall.began_us {
-                *since_us = now_us;
-            }
-            return if now_us - *since_us >= REFUSAL_DELAY_US {
-                RequestDecision::Refused
-            } else {
-                RequestDecision::Deferred
-            };
-        }
-
         let get_debt = |refill_deadline_us: Option<&u64>| {
             refill_deadline_us.unwrap_or(&0).saturating_sub(now_us)
         };
@@ -124,6 +120,25 @@ impl WorkRules {
         } else {
             self.lone_units >= LONE_BATCH_WORK_UNITS
         };
+
+        let may_exceed_share =
+            conditions.is_contended && class == WorkClass::Stalling && exceeds_share;
+        let is_counted = may_exceed_share && context.rules_version >= RulesVersion::V3;
+        if is_counted && !is_throttled {
+            self.charge_work(context, STALL_WORK_UNITS);
+        }
+        if may_exceed_share && (!is_counted || (is_stall && !is_throttled)) {
+            let since_us = self.throttled_since_us.entry(context.client).or_default();
+            if *since_us < stall.began_us {
+                *since_us = now_us;
+            }
+            return if now_us - *since_us >= REFUSAL_DELAY_US {
+                RequestDecision::Refused
+            } else {
+                RequestDecision::Deferred
+            };
+        }
+
         if is_throttled {
             RequestDecision::Deferred
         } else {
@@ -157,8 +172,11 @@ impl WorkRules {
             let stall = self.stalls.entry(context.firm).or_default();
             stall.began_us = now_us;
             let duration_us = match context.rules_version {
-                RulesVersion::V2 => (units - STALL_WORK_UNITS) * V2_STALL_US_PER_WORK_UNIT,
-                _ => STALL_CHARGE_MIN_US.max(units),
+                RulesVersion::V2 => (units - STALL_WORK_UNITS) * STALL_US_PER_WORK_UNIT_MAX,
+                _ => STALL_CHARGE_MIN_US.max(
+                    units * units.min(STALL_US_PER_WORK_UNIT_MAX * STALL_CHARGE_DIVISOR)
+                        / STALL_CHARGE_DIVISOR,
+                ),
             };
             add_debt(&mut stall.refill_deadline_us, duration_us);
         }

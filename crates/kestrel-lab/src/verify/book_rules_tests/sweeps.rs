@@ -1,6 +1,6 @@
 //! A firm's share of large sweeps.
 
-use kestrel_engine::work::{STALL_CHARGE_MIN_US, STALL_WINDOW_US};
+use kestrel_engine::work::{STALL_CHARGE_DIVISOR, STALL_CHARGE_MIN_US, STALL_WINDOW_US};
 
 use super::*;
 
@@ -27,6 +27,10 @@ fn firm_within_its_share_is_neither_delayed_nor_refused_after_its_sweeps() {
     assert_eq!(venue.count_orders(), 0);
 }
 
+fn count_orders_for_charge(charge_us: u64) -> u64 {
+    (charge_us * STALL_CHARGE_DIVISOR).isqrt()
+}
+
 /// Rests `order_count` orders at once, and sweeps them `step_us` later.
 fn sweep_after(venue: &mut Venue, step_us: u64, order_count: u64) -> Answer {
     let sells = venue.create_sells(order_count.saturating_sub(venue.count_orders() as u64), 1);
@@ -51,7 +55,11 @@ fn flood_of_sweeps_is_paced_at_its_share_and_refused_far_beyond_it() {
         STALL_WINDOW_US / (STALL_CHARGE_MIN_US - STEP_US) + 1
     );
 
-    let answer = sweep_after(&mut venue, 7 * STEP_US, REFUSAL_DELAY_US + 2 * STEP_US);
+    let answer = sweep_after(
+        &mut venue,
+        7 * STEP_US,
+        count_orders_for_charge(REFUSAL_DELAY_US + 2 * STEP_US),
+    );
     assert_eq!(answer, Answer::Executed);
     let answers = [STEP_US, REFUSAL_DELAY_US, STEP_US]
         .map(|step_us| sweep_after(&mut venue, step_us, SWEEP_ORDER_COUNT));
@@ -65,7 +73,11 @@ fn flood_of_sweeps_is_paced_at_its_share_and_refused_far_beyond_it() {
 fn firm_beyond_its_share_keeps_its_small_sweeps_and_cancels() {
     let mut venue = Venue::new();
     while sweep_after(&mut venue, 10_000, SWEEP_ORDER_COUNT) == Answer::Executed {}
-    let answer = sweep_after(&mut venue, 70_000, REFUSAL_DELAY_US + 50_000);
+    let answer = sweep_after(
+        &mut venue,
+        70_000,
+        count_orders_for_charge(REFUSAL_DELAY_US + 50_000),
+    );
     assert_eq!((answer, venue.count_orders()), (Answer::Executed, 0));
 
     venue.rest_sells(RIVAL, SWEEP_ORDER_COUNT + 100);
