@@ -14,8 +14,9 @@ use crate::matching::Reach;
 use crate::spans::LadderId;
 use crate::store::{LEVEL_LIST, Links, Store};
 
-/// A search reads fewer ended orders or levels than this again, instead of recording them.
-const RUN_LENGTH_MIN: usize = 32;
+/// A search reads fewer ended orders or levels than this again, instead of recording them. No work unit counts
+/// those reads, so it must be small.
+const RUN_LENGTH_MIN: usize = 4;
 /// The most queues whose cache misses a search overlaps.
 const READ_AHEAD_LEVEL_COUNT_MAX: usize = 64;
 /// After this many ended orders, a search reads the rest of their queue from many sampled orders at once.

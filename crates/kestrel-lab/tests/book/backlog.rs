@@ -119,6 +119,44 @@ fn takers_skip_the_orders_of_a_suspended_firm() {
     });
 }
 
+#[test]
+fn repeated_fok_check_reads_few_ended_orders_for_each_work_unit() {
+    for (period, is_spread) in [(4, false), (30, false), (2, true), (15, true)] {
+        let mut venue = Venue::create_default();
+        let expiring = TimeInForce::Gtt(Timestamp(venue.now.0 + 1));
+        for id in 0..100 * period {
+            let order = NewOrder {
+                price: Some(Price(1 + id * u64::from(is_spread))),
+                time_in_force: if id % period == 0 {
+                    TimeInForce::Gtc
+                } else {
+                    expiring
+                },
+                ..create_order(id, Side::Sell, 1)
+            };
+            venue.enter(0, order).unwrap();
+        }
+        venue.advance_time(1);
+
+        let [first_count, second_count] = [0, 1].map(|id| {
+            let order = NewOrder {
+                time_in_force: TimeInForce::Fok,
+                ..create_priced_order(id, Side::Buy, 101, "market")
+            };
+            assert_eq!(venue.enter(4, order), Ok(0));
+            venue.books.book.get_backlog_read_count()
+        });
+        let (read_count, work_units) = (
+            second_count - first_count,
+            venue.books.book.get_work_units(),
+        );
+        assert!(
+            read_count <= 6 * work_units,
+            "{read_count} reads for {work_units} units"
+        );
+    }
+}
+
 fn set_kill_switch(venue: &mut Venue, owner: u32, is_engaged: bool) {
     let operation = MarketOperation::SetKillSwitch {
         session: None,
