@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use crate::executor::ExecutionTask;
 use crate::quorum_check::QuorumCheck;
+use kestrel_engine::ClientReply;
 use kestrel_protocol::batch::{Batch, FinalRun};
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, View, WritePosition};
-use kestrel_protocol::message::client::ToClient;
+use kestrel_protocol::message::client::{Reply, ReplyHeader, ToClient};
 use kestrel_protocol::message::consensus::Equivocation;
 use kestrel_protocol::message::peer::{PeerMessage, Progress};
 use kestrel_protocol::record::Record;
@@ -98,13 +99,58 @@ impl Recipient {
     }
 }
 
+/// The replies to one batch.
+#[derive(Debug)]
+pub struct BatchReplies {
+    pub header: ReplyHeader,
+    pub replies: Vec<ClientReply>,
+    /// The total size of the bodies.
+    pub byte_count: usize,
+}
+
+/// What a replica may do for all clients of a batch. The steps follow in this order, and the first can be left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnswerStep {
+    /// The batch has executed and is not yet durable. A driver can encode its answers meanwhile, and sends nothing.
+    Prepare,
+    SendReplies,
+    SendLocalCommits,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct ClientMessages {
+    /// They precede `messages`.
+    pub steps: Vec<(AnswerStep, Arc<BatchReplies>)>,
+
     pub messages: Vec<(ClientId, ToClient)>,
     /// Each is sent before its client's messages.
     pub traces: Vec<(ClientId, Trace)>,
     /// When the node released the messages, on its monotonic clock.
     pub released_at: Duration,
+}
+
+impl ClientMessages {
+    /// Returns the message of each client for each step, and then `messages`.
+    pub fn into_messages(self) -> Vec<(ClientId, ToClient)> {
+        let mut messages = Vec::new();
+        for (step, batch) in self.steps {
+            messages.extend(batch.replies.iter().filter_map(|reply| {
+                let message = match step {
+                    AnswerStep::Prepare => return None,
+                    AnswerStep::SendReplies => ToClient::Reply(Reply {
+                        header: batch.header,
+                        body: reply.body.clone(),
+                        body_digest: reply.digest,
+                        processes: reply.processes,
+                    }),
+                    AnswerStep::SendLocalCommits => ToClient::LocalCommit(batch.header.get_rank()),
+                };
+                Some((reply.client, message))
+            }));
+        }
+        messages.extend(self.messages);
+        messages
+    }
 }
 
 /// Work for the ledger, which applies final batches to a second engine and owns the checkpoints and the archive.

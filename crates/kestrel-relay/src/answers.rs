@@ -154,10 +154,30 @@ impl Relay {
             FromReplica::Status(_) => return Ok(()),
         };
 
-        // Closing a link changes the list, so the last one goes first.
-        for index in (0..upstream.get_tokens(client).len()).rev() {
-            let token = self.upstreams[replica.to_index()].get_tokens(client)[index];
+        let is_local_commit = matches!(
+            message,
+            FromReplica::Message {
+                message: ToClient::LocalCommit(_),
+                ..
+            }
+        );
+        let links = self.clients.get_links(client);
+        let Some(links) = links.filter(|links| links.has_incomplete_replies || !is_local_commit)
+        else {
+            return Ok(());
+        };
+
+        let mut has_incomplete_replies = false;
+        // Closing a link changes the list.
+        for token in links.tokens.clone() {
             self.pass_to_client(token, replica, &message, frame, now);
+            has_incomplete_replies |= self
+                .downstreams
+                .get(&token)
+                .is_some_and(Downstream::has_incomplete_replies);
+        }
+        if let Some(links) = self.clients.get_links(client) {
+            links.has_incomplete_replies = has_incomplete_replies;
         }
         Ok(())
     }
@@ -192,6 +212,7 @@ impl Relay {
                 {
                     downstream
                         .link
+                        .lock()
                         .mark_authenticated(ConnectionOwner::Client(attach.client));
                 }
                 u64::from(downstream.deliver_frame(replica, frame))
@@ -231,8 +252,8 @@ impl Relay {
             self.bundle.note_answer(bundle_number);
         }
         self.statistics.frames_to_clients += frame_count + reply_count;
-        if frame_count + reply_count > 0 && !mem::replace(&mut downstream.is_unflushed, true) {
-            self.unflushed.push(token);
+        if frame_count + reply_count > 0 && self.writer.queue_link(&downstream.link) {
+            self.statistics.writes_to_clients += 1;
         }
     }
 

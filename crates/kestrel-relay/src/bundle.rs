@@ -59,15 +59,23 @@ impl Bundle {
         self.answered_number = self.answered_number.max(bundle_number);
     }
 
+    /// Returns the earliest time for a bundle that is not full.
+    pub fn get_spacing_end(&self) -> Instant {
+        let in_flight_count = self.written_count.saturating_sub(self.answered_number);
+        self.written_at
+            + compute_spacing(
+                in_flight_count as usize + kestrel_protocol::knob!("K_EXTRA", 0) as usize,
+            )
+            .min(SPACING_MAX)
+    }
+
     /// Returns when to write the bundle, unless it is empty.
     pub fn get_deadline(&self) -> Option<Instant> {
-        let in_flight_count = match self.byte_count {
-            0 => return None,
-            BUNDLE_BYTES_MAX.. => 0,
-            _ => self.written_count.saturating_sub(self.answered_number),
-        };
-        let spacing = compute_spacing(in_flight_count as usize);
-        Some(self.written_at + spacing.min(SPACING_MAX))
+        match self.byte_count {
+            0 => None,
+            BUNDLE_BYTES_MAX.. => Some(self.written_at),
+            _ => Some(self.get_spacing_end()),
+        }
     }
 }
 
@@ -88,7 +96,9 @@ impl Relay {
 
         let primary = self.cluster.get_primary(self.bundle.submissions[0].view);
         let primary_link = self.upstreams[primary.to_index()].dialer.get_link();
-        let is_copied = is_large && primary_link.is_some_and(|link| !link.is_local());
+        let is_copied = is_large
+            && kestrel_protocol::knob!("K_COPY", 1) == 1
+            && primary_link.is_some_and(|link| !link.is_local());
         for bundled in self.bundle.submissions.drain(..) {
             let Some(downstream) = self.downstreams.get_mut(&bundled.token) else {
                 continue;
@@ -119,7 +129,7 @@ impl Relay {
                 upstream.expedite_write(now);
             }
         }
-        // The copies leave first, so that no proposal names one that this thread has yet to write.
-        self.write_to_replicas(Some(primary));
+        // The primary needs longer to propose the envelopes than this thread needs to write their copies.
+        self.write_to_replica(primary, now);
     }
 }

@@ -1,6 +1,7 @@
 //! The link to one client, and the replies that are collected for it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Instant;
 
 use kestrel_protocol::client::{Path, ReplicaSet, Replies, ReplyGroup, ReplyLimits};
@@ -13,6 +14,8 @@ use kestrel_protocol::message::consensus::Rank;
 use kestrel_protocol::message::relay::FromRelay;
 use kestrel_protocol::trace::{Stage, Trace};
 use kestrel_transport::{Link, LinkError};
+
+use crate::writer::ClientLink;
 
 /// The count is twice the largest speculation window. The relay also limits each replica's total over all clients.
 const REPLY_LIMITS: ReplyLimits = ReplyLimits {
@@ -38,7 +41,7 @@ struct TracedEnvelope {
 }
 
 pub struct Downstream {
-    pub link: Link,
+    pub link: Arc<ClientLink>,
     /// The only client that this link may name, once it has named one.
     pub client: Option<ClientId>,
     /// When the link was accepted, until a replica has authenticated its client.
@@ -53,8 +56,7 @@ pub struct Downstream {
     submissions: VecDeque<(Digest, u64)>,
     /// The bundle of the latest answered envelope, until [`Self::take_answered_bundle`].
     answered_bundle: Option<u64>,
-    /// The link is in the relay's list of links to flush.
-    pub is_unflushed: bool,
+
     /// Indexed by replica id: the bytes that have been queued since the link's backlog was last empty.
     unsent_bytes: Vec<usize>,
     replies: Replies<Mac>,
@@ -65,7 +67,7 @@ pub struct Downstream {
 impl Downstream {
     pub fn new(link: Link, cluster: &Cluster, now: Instant) -> Self {
         Self {
-            link,
+            link: ClientLink::new(link),
             client: None,
             anonymous_since: Some(now),
             pending_attaches: vec![None; cluster.get_replica_count()],
@@ -73,7 +75,7 @@ impl Downstream {
             distrusted: ReplicaSet::default(),
             submissions: VecDeque::new(),
             answered_bundle: None,
-            is_unflushed: false,
+
             unsent_bytes: vec![0; cluster.get_replica_count()],
             replies: Replies::new(cluster, REPLY_LIMITS),
             completed_rank: Rank::default(),
@@ -94,7 +96,7 @@ impl Downstream {
 
     /// Queues one of `replica`'s frames, and returns whether its share of the link allowed that.
     pub fn deliver_frame(&mut self, replica: ReplicaId, frame: &[u8]) -> bool {
-        if self.link.get_unsent_bytes() == 0 {
+        if self.link.lock().get_unsent_bytes() == 0 {
             self.unsent_bytes.fill(0);
         }
 
@@ -104,6 +106,7 @@ impl Downstream {
         is_within_share
             && self
                 .link
+                .lock()
                 .queue_message(&FromRelay::Deliver { replica, frame })
                 .is_ok()
     }
@@ -119,6 +122,10 @@ impl Downstream {
         if !self.replies.is_empty() && !self.distrusted.contains(replica) {
             self.replies.add_local_commit(replica, rank, mac);
         }
+    }
+
+    pub fn has_incomplete_replies(&self) -> bool {
+        !self.replies.is_empty()
     }
 
     /// Returns what the incomplete replies of `replica` count as.
@@ -178,7 +185,7 @@ impl Downstream {
                         .any(|(committer, ..)| committer == replica)
                 }),
             }
-            self.link.queue_message(&FromRelay::Replies {
+            self.link.lock().queue_message(&FromRelay::Replies {
                 header,
                 body: &body.0,
                 reply_macs: replies,
@@ -238,6 +245,6 @@ impl Downstream {
 
         trace.set_duration(Stage::RelayForward, forwarded_at - received_at);
         trace.set_remainder(Stage::Network, now - received_at);
-        self.link.queue_message(&FromRelay::Trace(trace))
+        self.link.lock().queue_message(&FromRelay::Trace(trace))
     }
 }

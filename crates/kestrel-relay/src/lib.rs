@@ -9,11 +9,13 @@
 
 mod answers;
 mod bundle;
+mod clients;
 mod downstream;
 mod metrics;
 mod relay;
 mod requests;
 mod upstream;
+mod writer;
 
 pub use metrics::RelayMetrics;
 pub use relay::{Relay, RelayOptions, RelayStatistics};

@@ -1,15 +1,9 @@
-//! The link to one replica, and the client links that it has accepted.
-//!
-//! A client's messages must reach only links that hold its key, and the relay cannot check an attach. So it passes each
-//! attach on, and the replica's answer repeats it.
+//! The link to one replica.
 
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
-use kestrel_protocol::ids::ClientId;
-use kestrel_protocol::message::client::{Attach, ReplyHeader, ToReplica};
+use kestrel_protocol::message::client::{ReplyHeader, ToReplica};
 use kestrel_transport::Dialer;
-use mio::Token;
 
 /// No request waits for an envelope that a backup only watches, so writes of those are this far apart.
 const BACKGROUND_WRITE_INTERVAL: Duration = Duration::from_millis(4);
@@ -27,8 +21,6 @@ pub struct Upstream {
     pub large_frames_paid_at: Instant,
     /// The link is not read before this time.
     pub paused_until: Instant,
-    /// The client links that have sent an attach for each client. Each link names one client, which bounds the entries.
-    tokens: HashMap<ClientId, Vec<Token>>,
 }
 
 impl Upstream {
@@ -42,7 +34,6 @@ impl Upstream {
             uncounted_bytes: 0,
             large_frames_paid_at: now,
             paused_until: now,
-            tokens: HashMap::default(),
         }
     }
 
@@ -51,11 +42,6 @@ impl Upstream {
         self.write_deadline = None;
 
         self.reply_header = None;
-        self.tokens.clear();
-    }
-
-    pub fn get_tokens(&self, client: ClientId) -> &[Token] {
-        self.tokens.get(&client).map_or(&[], Vec::as_slice)
     }
 
     pub fn schedule_write(&mut self, deadline: Instant) {
@@ -80,30 +66,5 @@ impl Upstream {
             self.schedule_write(self.written_at + BACKGROUND_WRITE_INTERVAL);
         }
         is_queued
-    }
-
-    /// Returns whether the attach has been passed on.
-    pub fn forward_attach(&mut self, token: Token, attach: Attach) -> bool {
-        if !self.queue_message(&ToReplica::Attach(attach)) {
-            return false;
-        }
-
-        let tokens = self.tokens.entry(attach.client).or_default();
-        if !tokens.contains(&token) {
-            tokens.push(token);
-        }
-        true
-    }
-
-    /// Forgets a closed client link, and detaches its client if that has no other.
-    pub fn remove_token(&mut self, token: Token, client: ClientId) {
-        let Some(tokens) = self.tokens.get_mut(&client) else {
-            return;
-        };
-        tokens.retain(|other| *other != token);
-        if tokens.is_empty() {
-            self.tokens.remove(&client);
-            self.queue_message(&ToReplica::Detach { client });
-        }
     }
 }

@@ -24,6 +24,11 @@ pub trait MessageFilter: Send {
     /// Appends to `output` whatever is to be delivered now instead of `traffic`.
     fn filter_traffic(&mut self, now: Instant, traffic: Traffic, output: &mut Vec<Traffic>);
 
+    /// Returns whether it must see [`Traffic::ToClient`] now. Otherwise the answers take their usual path.
+    fn affects_answers(&self) -> bool {
+        true
+    }
+
     /// Appends the held or invented messages that are due, and returns when it must be called again.
     fn release_traffic(&mut self, _now: Instant, _output: &mut Vec<Traffic>) -> Option<Instant> {
         None

@@ -393,8 +393,14 @@ impl<'a> NodeAccess<'a> {
                     self.filter_traffic(Traffic::ToPeer(peer, message.clone()));
                 }
             }
-            Effect::SendToClients(output) if self.core.filter.is_some() => {
-                for (client, message) in output.messages {
+            Effect::SendToClients(output)
+                if self
+                    .core
+                    .filter
+                    .as_ref()
+                    .is_some_and(|filter| filter.affects_answers()) =>
+            {
+                for (client, message) in output.into_messages() {
                     self.filter_traffic(Traffic::ToClient(client, message));
                 }
             }

@@ -32,7 +32,7 @@ pub use dialer::{DialEvent, Dialer};
 pub use error::{LinkError, Mismatch};
 pub use handshake::{HANDSHAKE_TIMEOUT, Identity, Target};
 pub use limiter::{ConnectionLimits, ConnectionOwner, ConnectionSlot, raise_descriptor_limit};
-pub use link::{Link, LinkLimits};
+pub use link::{FrameBuffer, Link, LinkLimits};
 pub use listener::Listener;
 pub use monitoring::{Monitored, serve_monitoring, spawn_monitoring};
 pub use poller::Poller;

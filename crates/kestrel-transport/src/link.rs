@@ -49,6 +49,33 @@ impl LinkLimits {
     };
 }
 
+/// Frames with their length prefixes.
+#[derive(Default)]
+pub struct FrameBuffer(Vec<u8>);
+
+impl FrameBuffer {
+    /// Appends the encoding of `message` as one frame.
+    pub fn push_message<T: Serialize + ?Sized>(&mut self, message: &T) {
+        self.push_with(|output| codec::encode_into(message, output));
+    }
+
+    pub fn reserve_bytes(&mut self, byte_count: usize) {
+        self.0.reserve(byte_count);
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.0.len()
+    }
+
+    fn push_with(&mut self, append_frame: impl FnOnce(&mut Vec<u8>)) {
+        self.0.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
+        let start = self.0.len();
+        append_frame(&mut self.0);
+        let length = u32::try_from(self.0.len() - start).expect("no message reaches 4 GiB");
+        self.0[start - FRAME_HEADER_BYTES..start].copy_from_slice(&length.to_le_bytes());
+    }
+}
+
 /// One authenticated, encrypted connection. Queued frames leave together at the next [`Self::flush`].
 pub struct Link {
     socket: Socket,
@@ -59,7 +86,7 @@ pub struct Link {
     /// Decrypted bytes that have not been returned as frames.
     received: Buffer,
     /// Frames that have not been encrypted.
-    queued: Vec<u8>,
+    queued: FrameBuffer,
     /// Whether the last call of `receive_frame` found nothing.
     is_drained: bool,
     is_local: bool,
@@ -200,21 +227,29 @@ impl Link {
 
     /// Queues, as one frame, the bytes that `append_frame` appends to its argument.
     pub fn queue_with(&mut self, append_frame: impl FnOnce(&mut Vec<u8>)) -> Result<(), LinkError> {
+        self.check_capacity()?;
+        self.queued.push_with(append_frame);
+        Ok(())
+    }
+
+    /// Queues all of `frames`, or none.
+    pub fn queue_frames(&mut self, frames: &FrameBuffer) -> Result<(), LinkError> {
+        self.check_capacity()?;
+        self.queued.0.extend_from_slice(&frames.0);
+        Ok(())
+    }
+
+    fn check_capacity(&self) -> Result<(), LinkError> {
         let unsent_bytes = self.get_unsent_bytes();
         if unsent_bytes >= self.limits.unsent_bytes_max {
             return Err(LinkError::Backlog { unsent_bytes });
         }
-        self.queued.extend_from_slice(&[0; FRAME_HEADER_BYTES]);
-        let start = self.queued.len();
-        append_frame(&mut self.queued);
-        let length = u32::try_from(self.queued.len() - start).expect("no message reaches 4 GiB");
-        self.queued[start - FRAME_HEADER_BYTES..start].copy_from_slice(&length.to_le_bytes());
         Ok(())
     }
 
     /// Returns the bytes that are queued and that the kernel has not yet accepted.
     pub fn get_unsent_bytes(&self) -> usize {
-        self.queued.len() + self.socket.output.len()
+        self.queued.get_size() + self.socket.output.len()
     }
 
     /// Encrypts and writes the queued frames. If the socket fills, call it again after the link's next event.
@@ -222,11 +257,11 @@ impl Link {
         if !self.socket.is_writable() {
             return Ok(());
         }
-        for plaintext in self.queued.chunks(RECORD_PLAINTEXT_BYTES_MAX) {
+        for plaintext in self.queued.0.chunks(RECORD_PLAINTEXT_BYTES_MAX) {
             encrypt_record(&mut self.cipher, plaintext, &mut self.socket)?;
         }
-        self.queued.clear();
-        self.queued.shrink_to(RETAINED_BYTES_MAX);
+        self.queued.0.clear();
+        self.queued.0.shrink_to(RETAINED_BYTES_MAX);
         self.socket.write()?;
         self.socket.output.release_if_oversized();
         Ok(())

@@ -197,6 +197,15 @@ impl FaultFilter {
 }
 
 impl MessageFilter for FaultFilter {
+    fn affects_answers(&self) -> bool {
+        let faults = &self.faults;
+        self.liar.is_some()
+            || faults.blocks_local_commits
+            || faults.blocks_clients
+            || !faults.delay.is_zero()
+            || !self.held.is_empty()
+    }
+
     fn filter_traffic(&mut self, now: Instant, traffic: Traffic, output: &mut Vec<Traffic>) {
         self.log_message_size(&traffic);
         let Some(liar) = &mut self.liar else {

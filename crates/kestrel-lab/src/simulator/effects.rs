@@ -57,7 +57,7 @@ impl Driver<'_> {
             Effect::SendToPeers { recipient, message } => {
                 self.release_to_peers(recipient, message)?
             }
-            Effect::SendToClients(output) => self.release_to_clients(output.messages)?,
+            Effect::SendToClients(output) => self.release_to_clients(output.into_messages())?,
             Effect::AnnounceView(view) => {
                 self.process.admission.set_view(view);
                 for client in Vec::from_iter(self.process.attached_clients.keys().copied()) {

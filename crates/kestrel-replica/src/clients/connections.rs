@@ -1,6 +1,6 @@
 //! The links of one client thread, and the clients that are attached to them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,15 +14,16 @@ use kestrel_protocol::directory::{ClientDirectory, ClientEntry};
 use kestrel_protocol::envelope::EnvelopeHeader;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::message::client::{Attach, AttachError, ReplyHeader, RouteId};
+use kestrel_protocol::message::client::{Attach, AttachError, RouteId};
 
 use kestrel_stream::LinkId;
 use kestrel_transport::{ConnectionOwner, Link, LinkLimits};
 use mio::{Registry, Token};
 use smallvec::SmallVec;
 
-use super::budget::{ClientUsage, OutputBudgets};
-use super::recipients::Attachment;
+use super::answers::EncodedBatch;
+use super::budget::{ClientUsage, DUPLICATE_UNSENT_BYTES_MAX, OutputBudgets};
+use super::recipients::{Attachment, CopyKind};
 use crate::mailbox::WAKE_TOKEN;
 use crate::metrics::Metrics;
 
@@ -58,8 +59,8 @@ pub struct Connection {
     attached_at: Duration,
     /// That of the first client that has attached and is not revoked.
     pub firm: Option<ReplicaId>,
-    /// The header of the latest reply on this link.
-    pub(super) reply_header: Option<ReplyHeader>,
+    /// The index of this link in the latest [`EncodedBatch`] that has it.
+    pub(super) answers_index: usize,
     /// The link is in `Connections::unflushed`.
     pub(super) is_unflushed: bool,
 }
@@ -88,7 +89,17 @@ pub struct Connections {
     pub(super) unflushed_bytes: usize,
     /// The links whose sockets were full at their last flush.
     pub(super) blocked: BTreeSet<Token>,
-    pub(super) frame: Vec<u8>,
+    /// The batches whose local commits have not been sent, oldest first.
+    pub(super) encoded_batches: VecDeque<EncodedBatch>,
+}
+
+impl Connection {
+    /// Returns whether the link has too large a backlog for a copy of `kind`.
+    pub(super) fn is_blocked_for(&self, kind: CopyKind, is_socket_full: bool) -> bool {
+        (kind.is_duplicate || !kind.is_requested)
+            && is_socket_full
+            && self.link.get_unsent_bytes() > DUPLICATE_UNSENT_BYTES_MAX
+    }
 }
 
 impl AttachedClient {
@@ -131,7 +142,7 @@ impl Connections {
             unflushed: Vec::new(),
             unflushed_bytes: 0,
             blocked: BTreeSet::new(),
-            frame: Vec::new(),
+            encoded_batches: VecDeque::new(),
         }
     }
 
@@ -144,7 +155,7 @@ impl Connections {
             clients: BTreeSet::new(),
             attached_at: now,
             firm: None,
-            reply_header: None,
+            answers_index: 0,
             is_unflushed: false,
         };
         self.links.insert(self.last_token, connection);

@@ -4,14 +4,16 @@ use std::mem;
 use std::time::{Duration, Instant};
 
 use kestrel_node::effect::ClientMessages;
-use kestrel_protocol::codec;
+
 use kestrel_protocol::ids::{ClientId, View};
-use kestrel_protocol::message::client::{FromReplica, ReplyHeader, ToClient};
+use kestrel_protocol::message::client::{FromReplica, ToClient};
 use kestrel_protocol::nonce::ProcessSet;
 use kestrel_protocol::trace::Stage;
+use kestrel_transport::FrameBuffer;
 use mio::Token;
+use smallvec::SmallVec;
 
-use super::budget::{CopyCost, DUPLICATE_UNSENT_BYTES_MAX, TrafficClass, select_links_to_close};
+use super::budget::{CopyCost, TrafficClass, select_links_to_close};
 use super::connections::Connections;
 use super::recipients::{Recipients, select_attachments};
 
@@ -24,16 +26,21 @@ impl Connections {
             let processes = ProcessSet::from_nonce(trace.nonce);
             let mut trace = Box::new(trace.clone());
             trace.set_interval(Stage::ReplySend, output.released_at, now);
-            self.queue_frame(
+            let mut frames = FrameBuffer::default();
+            frames.push_message(&FromReplica::Trace {
+                client: *client,
+                trace,
+            });
+            self.queue_copies(
                 *client,
-                &FromReplica::Trace {
-                    client: *client,
-                    trace,
-                },
-                None,
+                &frames,
+                TrafficClass::Answers,
                 Recipients::Processes(processes),
                 now,
             );
+        }
+        for (step, batch) in &output.steps {
+            self.handle_answer_step(*step, batch, now);
         }
         for (client, message) in &output.messages {
             self.queue_for_client(*client, message, None, now);
@@ -67,121 +74,78 @@ impl Connections {
         let recipients = match (only_token, message) {
             (Some(token), _) => Recipients::Link(token),
             (None, ToClient::Reply(reply)) => Recipients::Processes(reply.processes),
-            (None, ToClient::LocalCommit(_)) => Recipients::Uncommitted,
+
             (None, ToClient::View(_)) => Recipients::All,
             (None, _) => Recipients::Processes(ProcessSet::ALL),
         };
 
+        let class = match message {
+            ToClient::Stream(_) => TrafficClass::Streams,
+            _ => TrafficClass::Answers,
+        };
+
+        let mut frames = FrameBuffer::default();
         if let ToClient::Reply(reply) = message {
-            let frame = FromReplica::Reply {
-                client,
-                body: &reply.body.0,
-                mac,
-            };
-            self.queue_frame(client, &frame, Some(reply.header), recipients, now);
+            let body = &reply.body.0;
+            frames.push_message(&FromReplica::ReplyHeader(reply.header));
+            frames.push_message(&FromReplica::Reply { client, body, mac });
         } else {
-            self.queue_frame(
+            let message = message.clone();
+            frames.push_message(&FromReplica::Message {
                 client,
-                &FromReplica::Message {
-                    client,
-                    message: message.clone(),
-                    mac,
-                },
-                None,
-                recipients,
-                now,
-            );
+                message,
+                mac,
+            });
         }
+        self.queue_copies(client, &frames, class, recipients, now);
     }
 
-    fn queue_frame(
+    fn queue_copies(
         &mut self,
         client: ClientId,
-        frame: &FromReplica<'_>,
-        header: Option<ReplyHeader>,
+        frames: &FrameBuffer,
+        class: TrafficClass,
         recipients: Recipients,
         now: Duration,
     ) {
-        let class = match frame {
-            FromReplica::Message {
-                message: ToClient::Stream(_),
-                ..
-            } => TrafficClass::Streams,
-            _ => TrafficClass::Answers,
-        };
         let Some(attached) = self.clients.get_mut(&client) else {
             return;
         };
-        self.frame.clear();
-        codec::encode_into(frame, &mut self.frame);
-
-        let mut failures = Vec::new();
-        for (attachment, kind) in select_attachments(&mut attached.links, recipients) {
-            let token = attachment.token;
-            let connection = self
-                .links
-                .get_mut(&token)
-                .expect("closing a link detaches its clients");
-            let is_blocked = (kind.is_duplicate || !kind.is_requested)
-                && connection.link.get_unsent_bytes() > DUPLICATE_UNSENT_BYTES_MAX
-                && self.blocked.contains(&token);
-            let cost = CopyCost::new(class, kind, self.frame.len(), !connection.is_unflushed);
-            // The rate of views bounds their announcements, and each local commit follows a reply that has been charged.
-            let is_free = matches!(recipients, Recipients::All | Recipients::Uncommitted);
-            if !is_free && (is_blocked || !self.budgets.try_charge(&mut attached.usage, cost, now))
+        let mut tokens = SmallVec::<[Token; 1]>::new();
+        for (token, kind) in select_attachments(&attached.links, recipients) {
+            let connection = &self.links[&token];
+            let cost = CopyCost::new(class, kind, frames.get_size(), !connection.is_unflushed);
+            // The rate of views bounds their announcements, so those are free.
+            if matches!(recipients, Recipients::All)
+                || (!connection.is_blocked_for(kind, self.blocked.contains(&token))
+                    && self.budgets.try_charge(&mut attached.usage, cost, now))
             {
-                continue;
-            }
-
-            if let Some(header) = header {
-                attachment.uncommitted_rank = Some(header.get_rank());
-            } else if let FromReplica::Message {
-                message: ToClient::LocalCommit(rank),
-                ..
-            } = frame
-            {
-                attachment
-                    .uncommitted_rank
-                    .take_if(|reply_rank| *reply_rank <= *rank);
-            }
-            let mut result = Ok(());
-            if let Some(header) = header.filter(|header| connection.reply_header != Some(*header)) {
-                connection.reply_header = Some(header);
-                result = connection
-                    .link
-                    .queue_message(&FromReplica::ReplyHeader(header));
-            }
-            failures.extend(
-                result
-                    .and_then(|()| connection.link.queue_frame(&self.frame))
-                    .err()
-                    .map(|error| (token, error)),
-            );
-
-            self.unflushed_bytes += self.frame.len();
-            if !mem::replace(&mut connection.is_unflushed, true) {
-                self.unflushed.push(token);
+                tokens.push(token);
             }
         }
+        for token in tokens {
+            self.queue_frames(token, frames);
+        }
+    }
 
-        for (token, error) in failures {
+    /// Does nothing if the link has been closed.
+    pub fn queue_frames(&mut self, token: Token, frames: &FrameBuffer) {
+        self.mark_unflushed(token);
+        if let Some(connection) = self.links.get_mut(&token)
+            && let Err(error) = connection.link.queue_frames(frames)
+        {
             self.close(token, &error);
         }
+        self.unflushed_bytes += frames.get_size();
         if self.unflushed_bytes >= UNFLUSHED_BYTES_MAX {
-            self.frame = Vec::new();
             self.flush();
         }
     }
 
     pub fn queue_for_link(&mut self, token: Token, message: &FromReplica<'_>) {
-        self.mark_unflushed(token);
-        if let Some(Err(error)) = self
-            .links
-            .get_mut(&token)
-            .map(|connection| connection.link.queue_message(message))
-        {
-            self.close(token, &error);
-        }
+        let mut frames = FrameBuffer::default();
+        frames.push_message(message);
+        self.queue_frames(token, &frames);
     }
 
     pub fn mark_unflushed(&mut self, token: Token) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use kestrel_node::effect::ClientMessages;
+use kestrel_node::effect::{BatchReplies, ClientMessages};
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::View;
@@ -96,10 +96,14 @@ impl ClientOutput {
             ToClient::Reply(reply) => MESSAGE_BYTES_MIN + reply.body.0.len(),
             _ => MESSAGE_BYTES_MIN,
         };
-        output
+        let get_step_size =
+            |(_, batch): &(_, Arc<BatchReplies>)| MESSAGE_BYTES_MIN + batch.byte_count;
+        let message_sizes = output
             .messages
             .iter()
-            .map(|(_, message)| get_message_size(message))
+            .map(|(_, message)| get_message_size(message));
+        message_sizes
+            .chain(output.steps.iter().map(get_step_size))
             .sum()
     }
 }
@@ -172,7 +176,8 @@ impl ClientQueues {
             .threads
             .iter()
             .map(|thread| thread.link_count.load(Ordering::Relaxed));
-        let has_few_links = link_counts.sum::<usize>() <= INLINE_LINK_COUNT_MAX;
+        let has_few_links =
+            link_counts.sum::<usize>() <= kestrel_protocol::knob!("K_INLINE", 24) as usize;
         for thread in &self.threads {
             let output = thread.output.lock();
             if output.entries.is_empty() {

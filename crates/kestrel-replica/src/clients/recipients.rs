@@ -1,7 +1,7 @@
 //! Selects the links of one client that get a message, when several processes or routes share its key.
 
 use kestrel_protocol::message::client::RouteId;
-use kestrel_protocol::message::consensus::Rank;
+
 use kestrel_protocol::nonce::ProcessSet;
 use mio::Token;
 
@@ -11,8 +11,6 @@ pub struct Attachment {
     pub route: RouteId,
     /// The processes whose envelopes have arrived on the link. A backup receives only a sample of the envelopes.
     pub processes: ProcessSet,
-    /// The latest reply on the link, until a local commit that covers it has followed.
-    pub uncommitted_rank: Option<Rank>,
 }
 
 /// The links that a message is for.
@@ -21,8 +19,6 @@ pub enum Recipients {
     Link(Token),
     All,
     Processes(ProcessSet),
-    /// The links with an `uncommitted_rank`.
-    Uncommitted,
 }
 
 /// Why a link gets a copy of a message, which determines the cost of that copy.
@@ -40,7 +36,6 @@ impl Attachment {
             token,
             route,
             processes: ProcessSet::default(),
-            uncommitted_rank: None,
         }
     }
 
@@ -49,7 +44,6 @@ impl Attachment {
             Recipients::Link(token) => self.token == token,
             Recipients::All => true,
             Recipients::Processes(processes) => self.processes.intersects(processes),
-            Recipients::Uncommitted => self.uncommitted_rank.is_some(),
         }
     }
 
@@ -61,15 +55,15 @@ impl Attachment {
 
 /// Iterates over those of `attachments` that get a message for `recipients`, newest first.
 pub fn select_attachments(
-    attachments: &mut [Attachment],
+    attachments: &[Attachment],
     recipients: Recipients,
-) -> impl Iterator<Item = (&mut Attachment, CopyKind)> {
+) -> impl Iterator<Item = (Token, CopyKind)> {
     let is_only_link = attachments.len() == 1;
     let has_recipient = attachments.iter().any(|link| link.is_recipient(recipients));
     // Indexed by `is_requested`.
     let mut has_first_copy = [has_recipient, false];
 
-    attachments.iter_mut().rev().filter_map(move |attachment| {
+    attachments.iter().rev().filter_map(move |attachment| {
         let is_requested = attachment.is_recipient(recipients);
         let may_be_recipient = matches!(recipients, Recipients::Processes(_))
             && (is_only_link || attachment.may_have_unknown_process());
@@ -81,7 +75,7 @@ pub fn select_attachments(
                 ),
                 is_requested,
             };
-            (attachment, kind)
+            (attachment.token, kind)
         })
     })
 }
@@ -105,13 +99,11 @@ mod tests {
         for index in [0, 1, 3] {
             attachments[index].processes = create_process(index as u64);
         }
-        let mut list_copies = |process| {
-            let copies = select_attachments(
-                &mut attachments,
-                Recipients::Processes(create_process(process)),
-            );
+        let list_copies = |process| {
+            let copies =
+                select_attachments(&attachments, Recipients::Processes(create_process(process)));
             Vec::from_iter(
-                copies.map(|(link, kind)| (link.token.0, kind.is_requested, kind.is_duplicate)),
+                copies.map(|(token, kind)| (token.0, kind.is_requested, kind.is_duplicate)),
             )
         };
 

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::log::SyncTimes;
-use crate::effect::{ClientMessages, Effect};
+use crate::effect::{AnswerStep, BatchReplies, ClientMessages, Effect};
 use crate::node::outbox::Outbox;
 use kestrel_engine::ClientReply;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, Sequence, View, WritePosition};
-use kestrel_protocol::message::client::{ReceiptPart, Reply, ReplyHeader, ToClient};
+use kestrel_protocol::message::client::{ReceiptPart, ReplyHeader, ToClient};
 use kestrel_protocol::message::consensus::{LocalCommit, Rank, Statement};
 use kestrel_protocol::trace::{Stage, Trace};
 
@@ -21,6 +21,9 @@ use kestrel_protocol::trace::{Stage, Trace};
 const HELD_BYTES_MAX: usize = 32 << 20;
 /// A reply up to this size is held up to four times that, so that one client's large replies displace no others.
 const SMALL_REPLY_BYTES_MAX: usize = 4 << 10;
+
+/// Fewer replies take less time to encode than it takes to hand them to another thread.
+const PREPARED_REPLY_COUNT_MIN: usize = 32;
 
 /// The sampled envelopes of one proposal.
 #[derive(Default)]
@@ -33,8 +36,8 @@ pub(in crate::node) struct ProposalTraces {
 /// What a batch's execution has produced.
 struct Results {
     results_digest: Digest,
-    /// Empty once they have been sent.
-    replies: Vec<ClientReply>,
+    replies: Arc<BatchReplies>,
+    /// Empty if `receipt_clients` is.
     reply_digests: Vec<(ClientId, Digest)>,
     receipt_clients: Vec<ClientId>,
 }
@@ -43,8 +46,8 @@ struct VotedBatch {
     header: ReplyHeader,
     vote_position: WritePosition,
     results: Option<Results>,
-    /// The first certificate that covers the batch, and its write.
-    certificate: Option<(Rank, WritePosition)>,
+    /// The write of the first certificate that covers the batch.
+    certificate_position: Option<WritePosition>,
     traces: Vec<(ClientId, Trace)>,
     /// When the latest traced stage ended.
     stage_end: Duration,
@@ -59,18 +62,18 @@ impl VotedBatch {
         self.stage_end = self.stage_end.max(end);
     }
 
-    /// Removes the unsent replies, and deducts them from `held_bytes`.
-    fn take_replies(&mut self, held_bytes: &mut usize) -> Vec<ClientReply> {
-        let replies = self
-            .results
-            .as_mut()
-            .map(|results| std::mem::take(&mut results.replies));
-        let replies = replies.unwrap_or_default();
-        *held_bytes -= replies
-            .iter()
-            .map(|reply| reply.body.0.len())
-            .sum::<usize>();
-        replies
+    fn get_reply_bytes(&self) -> usize {
+        self.results
+            .as_ref()
+            .map_or(0, |results| results.replies.byte_count)
+    }
+
+    fn add_step(&self, step: AnswerStep, output: &mut ClientMessages) {
+        if let Some(results) = &self.results
+            && !results.replies.replies.is_empty()
+        {
+            output.steps.push((step, Arc::clone(&results.replies)));
+        }
     }
 }
 
@@ -80,6 +83,8 @@ pub(super) struct ReplyQueue {
     batches: VecDeque<VotedBatch>,
     /// The replies to this many of `batches` have been sent.
     answered_count: usize,
+    /// At least this many of `batches` have results, and have had their first step.
+    prepared_count: usize,
     held_bytes: usize,
 }
 
@@ -95,7 +100,7 @@ impl ReplyQueue {
             header,
             vote_position,
             results: None,
-            certificate: None,
+            certificate_position: None,
             traces: traces.traces,
             stage_end: traces.received_at,
             is_synced: false,
@@ -117,15 +122,17 @@ impl ReplyQueue {
             return;
         };
 
-        let reply_digests = replies
-            .iter()
-            .map(|reply| (reply.client, reply.digest))
-            .collect();
-        let receipt_clients = replies
+        let receipt_clients: Vec<_> = replies
             .iter()
             .filter(|reply| reply.needs_receipt)
             .map(|reply| reply.client)
             .collect();
+        let mut reply_digests = Vec::new();
+        if !receipt_clients.is_empty() {
+            reply_digests.extend(replies.iter().map(|reply| (reply.client, reply.digest)));
+        }
+
+        let initial_held_bytes = self.held_bytes;
         replies.retain(|reply| {
             let size = reply.body.0.len();
             let factor = if size <= SMALL_REPLY_BYTES_MAX { 4 } else { 1 };
@@ -135,7 +142,11 @@ impl ReplyQueue {
         });
         batch.results = Some(Results {
             results_digest,
-            replies,
+            replies: Arc::new(BatchReplies {
+                header: batch.header,
+                replies,
+                byte_count: self.held_bytes - initial_held_bytes,
+            }),
             reply_digests,
             receipt_clients,
         });
@@ -147,10 +158,10 @@ impl ReplyQueue {
             .batches
             .iter_mut()
             .rev()
-            .take_while(|batch| batch.certificate.is_none());
+            .take_while(|batch| batch.certificate_position.is_none());
         for batch in uncertified {
             if batch.header.view == rank.view && batch.header.point.sequence <= rank.sequence {
-                batch.certificate = Some((rank, position));
+                batch.certificate_position = Some(position);
             }
         }
     }
@@ -167,12 +178,13 @@ impl ReplyQueue {
 
     /// Forgets the batches after `sequence`.
     pub fn discard_after(&mut self, sequence: Sequence) {
-        while let Some(mut batch) = self
+        while let Some(batch) = self
             .batches
             .pop_back_if(|batch| batch.header.point.sequence > sequence)
         {
-            batch.take_replies(&mut self.held_bytes);
+            self.held_bytes -= batch.get_reply_bytes();
         }
+        self.prepared_count = self.prepared_count.min(self.batches.len());
         self.answered_count = self.answered_count.min(self.batches.len());
     }
 
@@ -198,53 +210,56 @@ impl ReplyQueue {
             batch.end_stage(Stage::Execution, now);
             output.traces.extend_from_slice(&batch.traces);
 
-            let header = batch.header;
-            let replies = batch.take_replies(&mut self.held_bytes);
-            output.messages.extend(replies.into_iter().map(|reply| {
-                (
-                    reply.client,
-                    ToClient::Reply(Reply {
-                        header,
-                        body: reply.body,
-                        body_digest: reply.digest,
-                        processes: reply.processes,
-                    }),
-                )
-            }));
+            batch.add_step(AnswerStep::SendReplies, &mut output);
         }
 
-        let is_finished = |batch: &mut VotedBatch| match batch.certificate {
-            Some((_, position)) => position <= synced,
+        self.prepared_count = self.prepared_count.max(self.answered_count);
+        while let Some(batch) = self.batches.get(self.prepared_count)
+            && let Some(results) = &batch.results
+        {
+            self.prepared_count += 1;
+            if results.replies.replies.len()
+                >= PREPARED_REPLY_COUNT_MIN.min(0)
+                    + kestrel_protocol::knob!("K_PREPARE", 32) as usize
+            {
+                batch.add_step(AnswerStep::Prepare, &mut output);
+            }
+        }
+
+        let is_finished = |batch: &mut VotedBatch| match batch.certificate_position {
+            Some(position) => position <= synced,
             None => batch.header.view < view,
         };
         while self.answered_count > 0
             && let Some(batch) = self.batches.pop_front_if(is_finished)
         {
             self.answered_count -= 1;
+            self.prepared_count -= 1;
+            self.held_bytes -= batch.get_reply_bytes();
             add_local_commits(batch, identity, &mut output);
         }
 
-        if !output.messages.is_empty() {
+        if !output.steps.is_empty() || !output.messages.is_empty() {
             outbox.effects.push(Effect::SendToClients(output));
         }
     }
 }
 
 fn add_local_commits(mut batch: VotedBatch, identity: &Identity, output: &mut ClientMessages) {
-    let Some(((rank, _), results)) = batch.certificate.zip(batch.results.take()) else {
+    if batch.certificate_position.is_none() {
         return;
-    };
+    }
     if batch.stage_end < output.released_at {
         batch.end_stage(Stage::Commit, output.released_at);
         output.traces.append(&mut batch.traces);
     }
 
-    let clients = results.reply_digests.iter().map(|(client, _)| *client);
-    output
-        .messages
-        .extend(clients.map(|client| (client, ToClient::LocalCommit(rank))));
+    batch.add_step(AnswerStep::SendLocalCommits, output);
 
-    if !results.receipt_clients.is_empty() {
+    if let Some(results) = batch
+        .results
+        .filter(|results| !results.receipt_clients.is_empty())
+    {
         let ReplyHeader { view, point } = batch.header;
         let local_commit = identity.sign(LocalCommit(Statement {
             view,
