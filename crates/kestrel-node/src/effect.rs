@@ -108,11 +108,9 @@ pub struct BatchReplies {
     pub byte_count: usize,
 }
 
-/// What a replica may do for all clients of a batch. The steps follow in this order, and the first can be left out.
+/// What a replica sends to all clients of a batch, in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AnswerStep {
-    /// The batch has executed and is not yet durable. A driver can encode its answers meanwhile, and sends nothing.
-    Prepare,
     SendReplies,
     SendLocalCommits,
 }
@@ -134,9 +132,8 @@ impl ClientMessages {
     pub fn into_messages(self) -> Vec<(ClientId, ToClient)> {
         let mut messages = Vec::new();
         for (step, batch) in self.steps {
-            messages.extend(batch.replies.iter().filter_map(|reply| {
+            messages.extend(batch.replies.iter().map(|reply| {
                 let message = match step {
-                    AnswerStep::Prepare => return None,
                     AnswerStep::SendReplies => ToClient::Reply(Reply {
                         header: batch.header,
                         body: reply.body.clone(),
@@ -145,7 +142,7 @@ impl ClientMessages {
                     }),
                     AnswerStep::SendLocalCommits => ToClient::LocalCommit(batch.header.get_rank()),
                 };
-                Some((reply.client, message))
+                (reply.client, message)
             }));
         }
         messages.extend(self.messages);

@@ -61,12 +61,9 @@ impl Bundle {
 
     /// Returns the earliest time for a bundle that is not full.
     pub fn get_spacing_end(&self) -> Instant {
-        let in_flight_count = self.written_count.saturating_sub(self.answered_number);
-        self.written_at
-            + compute_spacing(
-                in_flight_count as usize + kestrel_protocol::knob!("K_EXTRA", 0) as usize,
-            )
-            .min(SPACING_MAX)
+        // The open bundle counts too, because a bundle costs a packet per replica and an envelope only one.
+        let bundle_count = self.written_count.saturating_sub(self.answered_number) + 1;
+        self.written_at + compute_spacing(bundle_count as usize).min(SPACING_MAX)
     }
 
     /// Returns when to write the bundle, unless it is empty.
@@ -96,9 +93,7 @@ impl Relay {
 
         let primary = self.cluster.get_primary(self.bundle.submissions[0].view);
         let primary_link = self.upstreams[primary.to_index()].dialer.get_link();
-        let is_copied = is_large
-            && kestrel_protocol::knob!("K_COPY", 1) == 1
-            && primary_link.is_some_and(|link| !link.is_local());
+        let is_copied = is_large && primary_link.is_some_and(|link| !link.is_local());
         for bundled in self.bundle.submissions.drain(..) {
             let Some(downstream) = self.downstreams.get_mut(&bundled.token) else {
                 continue;

@@ -91,9 +91,7 @@ impl ClientWriter {
         links.push_back(Arc::clone(link));
         let link_count = links.len();
         drop(links);
-        if link_count
-            == SHARED_LINK_COUNT_MIN.min(0) + kestrel_protocol::knob!("K_WRITER", 16) as usize
-        {
+        if link_count == SHARED_LINK_COUNT_MIN {
             self.thread.unpark();
         }
         true

@@ -128,7 +128,6 @@ pub(crate) fn run_and_publish(
     let control = Control::register_signals()?;
     let output = ReportOutput::open(&arguments.output)?;
     let outcome = measure(&control)?;
-    stages::write_samples();
     output.publish_report(&outcome.report, arguments.quiet)?;
     outcome.result?;
     ensure!(!control.is_stopped.load(Relaxed), "the run was interrupted");

@@ -39,12 +39,6 @@ impl StageSums {
         let sums_us = std::array::from_fn(|index| {
             trace.get_duration(Stage::VARIANTS[index]).as_micros() as u64
         });
-        if let Some(samples) = &*SAMPLES {
-            samples.lock().unwrap().push((
-                std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64,
-                sums_us,
-            ));
-        }
         let index = compute_bucket_index(trace.get_total().as_micros() as u64);
         self.0.entry(index).or_default().merge(&Bucket {
             trace_count: 1,
@@ -171,22 +165,5 @@ mod tests {
             assert!(breakdown.stages_us.contains(&("sync".to_owned(), sync_us)));
         }
         assert_eq!(StageSums::default().compute_breakdown(1000), None);
-    }
-}
-
-type Sample = (u64, [u64; 13]);
-static SAMPLES: std::sync::LazyLock<Option<std::sync::Mutex<Vec<Sample>>>> =
-    std::sync::LazyLock::new(|| {
-        std::env::var("K_SAMPLES")
-            .ok()
-            .map(|_| Vec::with_capacity(1 << 18).into())
-    });
-pub fn write_samples() {
-    if let Some(samples) = &*SAMPLES {
-        std::fs::write(
-            std::env::var("K_SAMPLES").unwrap(),
-            serde_json::to_vec(&*samples.lock().unwrap()).unwrap(),
-        )
-        .unwrap();
     }
 }

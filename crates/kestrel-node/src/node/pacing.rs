@@ -80,9 +80,7 @@ impl Pacer {
     }
 
     pub fn is_pipelined(&self, peers: &Peers) -> bool {
-        kestrel_protocol::knob!("K_PIPE", 1) == 1
-            && !self.is_after_pause
-            && peers.get_round_trip() >= PIPELINED_ROUND_TRIP_MIN
+        !self.is_after_pause && peers.get_round_trip() >= PIPELINED_ROUND_TRIP_MIN
     }
 
     /// Returns when the primary closes the next batch, or `None` while it waits for its executor.
@@ -115,13 +113,11 @@ impl Pacer {
         };
         let is_due = queued_bytes >= BATCH_BYTES_TARGET
             || self.voted_at <= consensus.get_view_start()
-            || peers.find_stored_rank(
-                self.quorum_size.min(0) + kestrel_protocol::knob!("K_STORED", 5) as usize,
-            ) >= tip;
+            || peers.find_stored_rank(self.quorum_size) >= tip;
         Some(if is_due {
             self.voted_at
         } else {
-            self.voted_at + Duration::from_micros(kestrel_protocol::knob!("K_BATCH", 2000))
+            self.voted_at + self.timing.batch_interval_max
         })
     }
 
@@ -151,14 +147,8 @@ impl Pacer {
             })
         };
         let deadlines = [
-            get_deadline(
-                pending.vote_since,
-                !is_pipelined || kestrel_protocol::knob!("K_EAGER", 0) >= 1,
-            ),
-            get_deadline(
-                pending.certificate_since,
-                is_certificate_awaited && kestrel_protocol::knob!("K_EAGER", 0) != 2,
-            ),
+            get_deadline(pending.vote_since, !is_pipelined),
+            get_deadline(pending.certificate_since, is_certificate_awaited),
         ];
         Some(
             deadlines

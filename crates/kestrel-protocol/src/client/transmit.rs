@@ -127,9 +127,8 @@ impl Client {
         while self.can_send() {
             let mut draft = self.create_draft(self.coalesced_count.clamp(1, COALESCED_COUNT_MAX));
             self.sessions.fill_envelope(&mut draft);
-            draft.needs_watch |= self.uses_backups
-                || self.random.gen_ratio(1, self.tuning.watch_one_in.max(1))
-                    && crate::knob!("K_WATCH", 1) == 1;
+            draft.needs_watch |=
+                self.uses_backups || self.random.gen_ratio(1, self.tuning.watch_one_in.max(1));
             self.send_envelope(now, draft, environment);
             self.sessions.release_capped();
         }
@@ -243,9 +242,6 @@ impl Client {
         let (Some(view), Some(sent)) = (self.view, self.flight.get_mut(index)) else {
             return;
         };
-        if crate::knob!("K_WATCH", 1) == 0 {
-            return;
-        }
         let mut backups = ReplicaSet::from_count(self.cluster.get_replica_count());
         backups.remove(self.cluster.get_primary(view));
         self.statistics.watched_count += 1;

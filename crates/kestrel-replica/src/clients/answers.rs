@@ -1,6 +1,4 @@
 //! Encodes the replies and local commits of a whole batch in one pass, and sends each kind when the node allows it.
-//!
-//! With many clients the pass runs during the batch's sync, so that one copy per link remains after it.
 
 use std::mem;
 use std::time::Duration;
@@ -49,7 +47,6 @@ impl Connections {
             });
 
         match step {
-            AnswerStep::Prepare => {}
             AnswerStep::SendReplies => {
                 let mut links = mem::take(&mut self.encoded_batches[index].links);
                 for link in &mut links {

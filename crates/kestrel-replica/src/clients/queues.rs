@@ -176,8 +176,7 @@ impl ClientQueues {
             .threads
             .iter()
             .map(|thread| thread.link_count.load(Ordering::Relaxed));
-        let has_few_links =
-            link_counts.sum::<usize>() <= kestrel_protocol::knob!("K_INLINE", 24) as usize;
+        let has_few_links = link_counts.sum::<usize>() <= INLINE_LINK_COUNT_MAX;
         for thread in &self.threads {
             let output = thread.output.lock();
             if output.entries.is_empty() {

@@ -22,9 +22,6 @@ const HELD_BYTES_MAX: usize = 32 << 20;
 /// A reply up to this size is held up to four times that, so that one client's large replies displace no others.
 const SMALL_REPLY_BYTES_MAX: usize = 4 << 10;
 
-/// Fewer replies take less time to encode than it takes to hand them to another thread.
-const PREPARED_REPLY_COUNT_MIN: usize = 32;
-
 /// The sampled envelopes of one proposal.
 #[derive(Default)]
 pub(in crate::node) struct ProposalTraces {
@@ -83,8 +80,6 @@ pub(super) struct ReplyQueue {
     batches: VecDeque<VotedBatch>,
     /// The replies to this many of `batches` have been sent.
     answered_count: usize,
-    /// At least this many of `batches` have results, and have had their first step.
-    prepared_count: usize,
     held_bytes: usize,
 }
 
@@ -184,7 +179,7 @@ impl ReplyQueue {
         {
             self.held_bytes -= batch.get_reply_bytes();
         }
-        self.prepared_count = self.prepared_count.min(self.batches.len());
+
         self.answered_count = self.answered_count.min(self.batches.len());
     }
 
@@ -213,19 +208,6 @@ impl ReplyQueue {
             batch.add_step(AnswerStep::SendReplies, &mut output);
         }
 
-        self.prepared_count = self.prepared_count.max(self.answered_count);
-        while let Some(batch) = self.batches.get(self.prepared_count)
-            && let Some(results) = &batch.results
-        {
-            self.prepared_count += 1;
-            if results.replies.replies.len()
-                >= PREPARED_REPLY_COUNT_MIN.min(0)
-                    + kestrel_protocol::knob!("K_PREPARE", 32) as usize
-            {
-                batch.add_step(AnswerStep::Prepare, &mut output);
-            }
-        }
-
         let is_finished = |batch: &mut VotedBatch| match batch.certificate_position {
             Some(position) => position <= synced,
             None => batch.header.view < view,
@@ -234,7 +216,7 @@ impl ReplyQueue {
             && let Some(batch) = self.batches.pop_front_if(is_finished)
         {
             self.answered_count -= 1;
-            self.prepared_count -= 1;
+
             self.held_bytes -= batch.get_reply_bytes();
             add_local_commits(batch, identity, &mut output);
         }
