@@ -2,12 +2,16 @@
 //! can be prefetched. `journal/book-memory-layout.md` has the measurements.
 
 mod array;
+#[cfg(target_os = "linux")]
+mod exit_helper;
 mod forest;
 mod index;
 mod segment;
 mod undo_queue;
 
 pub use array::{NO_SLOT, SegmentedArray, Slab, Slot};
+#[cfg(target_os = "linux")]
+pub use exit_helper::start_exit_helper;
 pub use forest::{Descent, Forest, Tree};
 pub use index::SlotIndex;
 pub use segment::start_prefault_thread;

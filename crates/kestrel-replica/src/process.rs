@@ -54,6 +54,9 @@ fn run_process<S: StateMachine>(
 ) -> Result<(), ServerError> {
     let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let signal_handle = signals.handle();
+    if let Err(error) = kestrel_memory::start_exit_helper() {
+        tracing::warn!(%error, "cannot start the exit helper; peers will notice a crash later");
+    }
     kestrel_memory::start_prefault_thread()?;
 
     let mut server = Server::start::<S>(options)?;
