@@ -17,6 +17,9 @@ use crate::request::Outcome;
 
 /// First pause after "retry later", unless the latency is longer.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
+/// This many unanswered probes show an outage, after which the window is this fraction of its maximum.
+const OUTAGE_PROBE_COUNT_MIN: u32 = 3;
+const RESTART_WINDOW_DIVISOR: usize = 8;
 /// After a slow envelope, this many `slow_latency_min` pass before sampling returns to its normal rate.
 const SUSPICIOUS_INTERVAL_COUNT: u32 = 5;
 
@@ -168,8 +171,21 @@ impl Client {
             self.view = view;
             self.window_bytes = self.tuning.in_flight_bytes_max;
             self.restart_transmission();
-            (self.probe_deadline, self.unanswered_probe_count) = (None, 0);
+            self.stop_probing();
         }
+    }
+
+    /// After an outage the window starts small. Otherwise all clients would send their backlogs at once, and the
+    /// replicas would hold a result for each of those requests.
+    fn stop_probing(&mut self) {
+        if self.unanswered_probe_count >= OUTAGE_PROBE_COUNT_MIN {
+            let restart_bytes = self
+                .tuning
+                .in_flight_bytes_max
+                .div_ceil(RESTART_WINDOW_DIVISOR);
+            self.window_bytes = self.window_bytes.min(restart_bytes);
+        }
+        (self.probe_deadline, self.unanswered_probe_count) = (None, 0);
     }
 
     /// Schedules everything unfinished for retransmission, in order.
@@ -349,8 +365,7 @@ impl Client {
         self.overload = None;
         self.statistics.completed_envelope_count += 1;
         self.highest_completed = self.highest_completed.max(index);
-        self.probe_deadline = None;
-        self.unanswered_probe_count = 0;
+        self.stop_probing();
         self.flight.discard_superseded(index, usize::MAX);
     }
 

@@ -127,6 +127,29 @@ fn outage_of_five_seconds_costs_under_two_transmissions_per_request() {
 }
 
 #[test]
+fn backlog_of_an_outage_is_sent_within_an_eighth_of_the_window() {
+    let mut harness = Harness::start();
+    let sessions = Vec::from_iter((100..120).map(SessionId));
+    for session in &sessions {
+        harness
+            .client
+            .open_session(*session, Acknowledgement::OnDelivery);
+    }
+    harness.settle();
+    for session in sessions.iter().cycle().take(60_000) {
+        harness.submit_with(*session, RequestOptions::default());
+    }
+    (0..100).for_each(|_| harness.advance(10 * MILLISECOND));
+    harness.output.submissions.clear();
+
+    (0..3).for_each(|replica| harness.send(replica, ToClient::View(View(2))));
+    harness.advance(Duration::ZERO);
+    let envelopes = harness.take_envelopes();
+    let byte_count: usize = envelopes.iter().map(|envelope| envelope.get_size()).sum();
+    assert!((128 << 10..160 << 10).contains(&byte_count), "{byte_count}");
+}
+
+#[test]
 fn dropped_envelope_is_resent_to_all_replicas_with_its_successors() {
     let mut harness = Harness::start();
     harness.send_requests(2);
