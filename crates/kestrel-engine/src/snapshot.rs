@@ -140,6 +140,14 @@ impl<S: StateMachine> Engine<S> {
         }
     }
 
+    /// Like [`Self::restore`], but frees the current state first, so that only one is in memory at a time. After an
+    /// error the engine holds the genesis state.
+    pub fn replace_state(&mut self, snapshot: &[u8]) -> Result<(), DecodeError> {
+        *self = Self::create(Arc::clone(&self.cluster), self.mode)?;
+        *self = Self::restore(Arc::clone(&self.cluster), snapshot, self.mode)?;
+        Ok(())
+    }
+
     /// Returns the engine whose state [`Self::write_snapshot`] wrote to `snapshot`.
     pub fn restore(
         cluster: Arc<Cluster>,

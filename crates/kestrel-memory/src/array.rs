@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::ptr::NonNull;
 
 use crate::prefetch_line;
-use crate::segment::{SEGMENT_BYTES, allocate_memory, take_segment};
+use crate::segment::{SEGMENT_BYTES, allocate_memory, free_memory, take_segment};
 
 /// An array starts at this size, so that an empty book stays small.
 const INITIAL_BYTES: usize = 1024;
@@ -154,7 +154,7 @@ impl<T> Drop for SegmentedArray<T> {
         for segment in &self.segments {
             let layout = Self::compute_layout(self.capacity.min(Self::SEGMENT_LENGTH));
             // SAFETY: All segments were allocated with this layout.
-            unsafe { alloc::dealloc(segment.as_ptr().cast(), layout) };
+            unsafe { free_memory(segment.cast(), layout) };
         }
     }
 }

@@ -71,6 +71,22 @@ fn allocate_segment() -> Segment {
     Segment(segment)
 }
 
+/// Deallocates `memory`. The pages of a segment return to the kernel at once, because the allocator would keep them for
+/// the thread that allocated it.
+///
+/// # Safety
+///
+/// `memory` must have been allocated with `layout`, and must not be used again.
+pub(crate) unsafe fn free_memory(memory: NonNull<u8>, layout: Layout) {
+    #[cfg(all(target_os = "linux", not(miri)))]
+    if layout.align() == SEGMENT_BYTES {
+        // SAFETY: The range is page-aligned and exclusively ours.
+        unsafe { libc::madvise(memory.as_ptr().cast(), layout.size(), libc::MADV_DONTNEED) };
+    }
+    // SAFETY: The caller guarantees the layout.
+    unsafe { alloc::dealloc(memory.as_ptr(), layout) };
+}
+
 pub(crate) fn allocate_memory(layout: Layout) -> NonNull<u8> {
     assert!(layout.size() > 0, "layout.size() must be above 0");
     // SAFETY: The layout's size is not zero.

@@ -8,7 +8,7 @@ use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{Sequence, Timestamp};
-use kestrel_protocol::state_machine::{Mode, NoEvents, StateMachine};
+use kestrel_protocol::state_machine::{NoEvents, StateMachine};
 
 #[derive(Debug)]
 pub enum ExecutionTask {
@@ -99,13 +99,11 @@ impl<S: StateMachine> Executor<S> {
     }
 
     fn install_snapshot(&mut self, point: HistoryPoint, snapshot: &[u8]) -> Option<Timestamp> {
-        let cluster = Arc::clone(&self.identity.cluster);
-        let engine = Engine::restore(cluster, snapshot, Mode::Speculative).ok()?;
-        if engine.get_point() != point {
+        self.engine.replace_state(snapshot).ok()?;
+        if self.engine.get_point() != point {
             return None;
         }
 
-        self.engine = engine;
         self.directory
             .publish_clients(&self.identity, self.engine.iter_clients());
         Some(self.engine.get_timestamp())

@@ -6,7 +6,7 @@ use kestrel_engine::{Engine, ExecutionPipeline};
 use kestrel_node::effect::LedgerTask;
 use kestrel_protocol::batch::{Batch, FinalRun};
 use kestrel_protocol::ids::Sequence;
-use kestrel_protocol::state_machine::{EventSink, Mode, StateMachine};
+use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
 use crate::archive::file::{SequenceRange, trim_run};
 use crate::checkpoint::writer::Snapshot;
@@ -89,8 +89,10 @@ impl<S: StateMachine> Ledger<S> {
                     self.final_sequence = point.sequence;
                     self.snapshots.clear();
                     self.partial_snapshot = None;
-                    self.engine =
-                        Engine::restore(self.store.cluster.clone(), &snapshot, Mode::Final)?;
+                    // `snapshot` becomes the next buffer.
+                    let previous_buffer = std::mem::take(&mut self.shared.lock().snapshot_buffer);
+                    drop(previous_buffer);
+                    self.engine.replace_state(&snapshot)?;
                     self.push_snapshot(Snapshot {
                         point,
                         bytes: snapshot,

@@ -63,7 +63,7 @@ impl Default for StorageOptions {
             archive_file_bytes: 64 << 20,
             slice_bytes: 128 << 10,
             slice_interval: Duration::from_millis(5),
-            queued_bytes_max: 128 << 20,
+            queued_bytes_max: 32 << 20,
             peer_bytes_per_second: 64 << 20,
             backfill_interval: Duration::from_millis(50),
             backfill_timeout: Duration::from_secs(2),

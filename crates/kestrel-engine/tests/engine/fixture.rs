@@ -1,5 +1,6 @@
 //! A state machine that records its operations, and an engine that executes hand-made batches.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use kestrel_engine::{Engine, Execution};
@@ -36,6 +37,18 @@ pub struct Call {
 pub struct Recorder {
     pub calls: Vec<Call>,
     discarded_through: UndoMark,
+}
+
+thread_local! {
+    /// The calls of all the recorders that this thread has dropped, and that count at its latest `restore`.
+    pub static DROPPED_CALL_COUNT: Cell<usize> = const { Cell::new(0) };
+    pub static DROPPED_CALL_COUNT_AT_RESTORE: Cell<usize> = const { Cell::new(0) };
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        DROPPED_CALL_COUNT.set(DROPPED_CALL_COUNT.get() + self.calls.len());
+    }
 }
 
 impl Call {
@@ -99,9 +112,10 @@ impl StateMachine for Recorder {
     }
 
     fn restore(snapshot: &[u8], _: Mode, _: &FindFirm<'_>) -> Result<Self, DecodeError> {
+        DROPPED_CALL_COUNT_AT_RESTORE.set(DROPPED_CALL_COUNT.get());
         Ok(Self {
             calls: codec::decode(snapshot)?,
-            ..Self::default()
+            discarded_through: UndoMark::default(),
         })
     }
 }

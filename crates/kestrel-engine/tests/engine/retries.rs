@@ -102,3 +102,15 @@ fn outcome_that_is_not_known_to_belong_to_the_request_is_marked_as_unbound() {
         fixture.assert_outcome(create_request(number, action), expected);
     }
 }
+
+#[test]
+fn replaced_state_is_freed_before_the_snapshot_is_restored_and_answers_retries() {
+    let mut fixture = Fixture::new(Limits::default());
+    fixture.assert_outcome(create_request(1, Execute(b"a")), create_executed(0, b"a"));
+    let snapshot = create_snapshot(&fixture.engine);
+
+    DROPPED_CALL_COUNT.set(0);
+    fixture.engine.replace_state(&snapshot).unwrap();
+    assert_eq!(DROPPED_CALL_COUNT_AT_RESTORE.get(), 1);
+    fixture.assert_outcome(create_request(1, Execute(b"a")), create_executed(0, b"a"));
+}

@@ -53,7 +53,7 @@ impl EngineThread {
             match task {
                 Task::FillQuotas => fill_quotas(&mut engine, quotas)?,
                 Task::WriteSnapshot => engine.write_snapshot(&mut snapshot),
-                Task::Restore(bytes) => engine = Engine::restore(cluster.clone(), &bytes, mode)?,
+                Task::Restore(bytes) => engine.replace_state(&bytes)?,
             }
             Ok(snapshot)
         };
