@@ -24,7 +24,7 @@ pub struct Book {
     pub(crate) configuration: BookConfiguration,
     pub(crate) store: Store,
     pub(crate) undo_log: UndoLog,
-    /// Those of the latest operation.
+    /// The work units that the latest operation has cost.
     pub(crate) work_units: u64,
     chains: Chains,
     /// Reused by each [`Call`].

@@ -33,7 +33,7 @@ use super::sessions::ReferenceEngine;
 use crate::engine_bench::create_cluster;
 
 const FLOODER: u32 = 0;
-const COLLEAGUE: u32 = 7;
+const SAME_FIRM_CLIENT: u32 = 7;
 const RIVAL: u32 = 1;
 const FIRM_KEY: u32 = ClientId::RANGE_SIZE;
 const BATCH_INTERVAL_US: u64 = 1000;
@@ -237,7 +237,7 @@ fn create_cancel(id: u64) -> Command {
 #[test]
 fn flood_gets_its_firms_share_and_throttles_no_other_client() {
     let mut venue = Venue::new();
-    for client in [FLOODER, COLLEAGUE, RIVAL] {
+    for client in [FLOODER, SAME_FIRM_CLIENT, RIVAL] {
         venue.rest_sells(client, 30);
     }
     let query = Command::Admin(AdminOperation::GetQuotas(None));
@@ -246,12 +246,13 @@ fn flood_gets_its_firms_share_and_throttles_no_other_client() {
     for _ in 0..200 {
         let answers = venue.execute_batch(&[
             (FLOODER, &[LISTING; 300]),
-            (COLLEAGUE, &[LISTING]),
+            (SAME_FIRM_CLIENT, &[LISTING]),
             (RIVAL, &[LISTING; 20]),
             (FIRM_KEY, &[query]),
         ]);
         flood_units.push(count_executed(&answers[&FLOODER]) * LISTING_UNITS);
-        let counts = [COLLEAGUE, RIVAL, FIRM_KEY].map(|client| count_executed(&answers[&client]));
+        let counts =
+            [SAME_FIRM_CLIENT, RIVAL, FIRM_KEY].map(|client| count_executed(&answers[&client]));
         assert_eq!(counts, [1, 20, 1]);
     }
 
@@ -328,11 +329,12 @@ fn sweep_is_atomic_and_under_rules_version_2_refuses_the_firms_next_large_sweep(
     let refill_deadline = Timestamp(venue.timestamp.0 + 2 * STALL_WORK_UNITS * 50);
 
     let small_sweep = venue.create_buy(100);
-    let answers = venue.execute_contended(COLLEAGUE, &[small_sweep, sweep, create_cancel(1)]);
+    let answers =
+        venue.execute_contended(SAME_FIRM_CLIENT, &[small_sweep, sweep, create_cancel(1)]);
     assert_eq!(count_executed(&answers), 1);
     venue.timestamp.0 += REFUSAL_DELAY_US;
     assert_eq!(
-        venue.execute_contended(COLLEAGUE, &[sweep, create_cancel(1)]),
+        venue.execute_contended(SAME_FIRM_CLIENT, &[sweep, create_cancel(1)]),
         [Answer::Refused, Answer::Executed]
     );
 
@@ -455,7 +457,7 @@ fn checker_rollback_and_snapshot_agree_on_random_costly_histories() {
             }
 
             let client_count = random.gen_range(1..4);
-            let mut clients = [FLOODER, COLLEAGUE, RIVAL, FIRM_KEY];
+            let mut clients = [FLOODER, SAME_FIRM_CLIENT, RIVAL, FIRM_KEY];
             clients.shuffle(&mut random);
             let lists = clients.map(|client| generate_commands(&mut venue, &mut random, client));
             let commands = clients.into_iter().zip(lists.iter().map(Vec::as_slice));

@@ -57,7 +57,7 @@ pub struct Connection {
     pub link: Link,
     clients: BTreeSet<ClientId>,
     attached_at: Duration,
-    /// That of the first client that has attached and is not revoked.
+    /// The firm of the first client that has attached and is not revoked.
     pub firm: Option<ReplicaId>,
     /// The index of this link in the latest [`EncodedBatch`] that has it.
     pub(super) answers_index: usize,

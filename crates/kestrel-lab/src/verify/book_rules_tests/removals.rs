@@ -73,7 +73,7 @@ const REVOCATION: AdminOperation<'_> = AdminOperation::RevokeClient {
 fn no_order_of_a_suspended_firm_trades() {
     for is_revoked in [false, true] {
         let fill_count = count_fills_after(|venue| {
-            venue.rest_sells(COLLEAGUE, 10);
+            venue.rest_sells(SAME_FIRM_CLIENT, 10);
             if is_revoked {
                 administer_as_firm(venue, REVOCATION);
             }

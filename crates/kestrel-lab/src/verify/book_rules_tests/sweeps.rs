@@ -82,11 +82,12 @@ fn firm_beyond_its_share_keeps_its_small_sweeps_and_cancels() {
 
     venue.rest_sells(RIVAL, SWEEP_ORDER_COUNT + 100);
     let [small_sweep, sweep] = [100, SWEEP_ORDER_COUNT].map(|count| venue.create_buy(count));
-    let answers = venue.execute_contended(COLLEAGUE, &[small_sweep, sweep, create_cancel(1)]);
+    let answers =
+        venue.execute_contended(SAME_FIRM_CLIENT, &[small_sweep, sweep, create_cancel(1)]);
     assert_eq!(count_executed(&answers), 1);
     venue.timestamp.0 += REFUSAL_DELAY_US;
     assert_eq!(
-        venue.execute_contended(COLLEAGUE, &[sweep, create_cancel(1)]),
+        venue.execute_contended(SAME_FIRM_CLIENT, &[sweep, create_cancel(1)]),
         [Answer::Refused, Answer::Executed]
     );
 }
@@ -134,6 +135,6 @@ fn firm_beyond_its_share_still_takes_a_small_part_of_a_deep_queue() {
     assert_eq!(venue.count_orders(), 8900);
 
     // Counting the makers is charged, so a flood of such orders is throttled.
-    let answers = venue.execute_contended(COLLEAGUE, &[unfillable; 10]);
+    let answers = venue.execute_contended(SAME_FIRM_CLIENT, &[unfillable; 10]);
     assert!((1..=4).contains(&count_executed(&answers)), "{answers:?}");
 }
