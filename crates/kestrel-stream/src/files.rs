@@ -2,7 +2,7 @@
 //! fetches from other replicas, and never stops the replica.
 
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::{Receiver, SendError, Sender};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -21,6 +21,8 @@ pub(crate) enum FileJob {
     /// The sender is dropped once the attempt has ended.
     WriteIndex(Vec<u8>, Sender<()>),
 }
+
+pub(crate) type SendJob = Box<dyn Fn(FileJob) -> Result<(), SendError<FileJob>> + Send>;
 
 pub(crate) enum FileResult {
     /// `file_bytes` is `None` if the write has failed.

@@ -16,7 +16,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::backfill::{self, Backfill};
 use crate::block_store::BlockStore;
-use crate::files::{FileResult, FileWorker};
+use crate::files::{FileJob, FileResult, FileWorker, SendJob};
 use crate::history::History;
 use crate::inbox::{Input, Request};
 use crate::partition::PartitionMap;
@@ -50,8 +50,11 @@ impl StreamService {
         options: StreamOptions,
         send: impl FnMut(Vec<StreamMessage>) + Send + 'static,
     ) -> io::Result<(Self, EventRecorder)> {
+        let (sender, jobs) = mpsc::sync_channel(FILE_JOB_COUNT_MAX);
+        let send_job: SendJob = Box::new(move |job| sender.send(job));
+        let (job_queue, now) = ((send_job, jobs), Instant::now());
         let (service, mut recorder, workers) =
-            Self::create_without_threads(disk, cluster, directory, options, send, Instant::now());
+            Self::create(disk, cluster, directory, options, send, job_queue, now);
         let create_builder = |name: &str| thread::Builder::new().name(name.into());
         let StreamWorkers { requests, files } = workers;
         recorder
@@ -72,8 +75,23 @@ impl StreamService {
         send: impl FnMut(Vec<StreamMessage>) + Send + 'static,
         now: Instant,
     ) -> (Self, EventRecorder, StreamWorkers) {
+        // The thread that records also runs the file jobs, so a full queue would block it forever.
+        let (sender, jobs) = mpsc::channel();
+        let send_job: SendJob = Box::new(move |job| sender.send(job));
+        let job_queue = (send_job, jobs);
+        Self::create(disk, cluster, directory, options, send, job_queue, now)
+    }
+
+    fn create(
+        disk: Arc<dyn Disk>,
+        cluster: &Cluster,
+        directory: ClientDirectory,
+        options: StreamOptions,
+        send: impl FnMut(Vec<StreamMessage>) + Send + 'static,
+        (job_sender, jobs): (SendJob, mpsc::Receiver<FileJob>),
+        now: Instant,
+    ) -> (Self, EventRecorder, StreamWorkers) {
         let shared = Arc::new(Shared::default());
-        let (job_sender, jobs) = mpsc::sync_channel(FILE_JOB_COUNT_MAX);
         let store = BlockStore::new(disk, cluster.id, options.get_extent_bytes());
         let store = Arc::new(Mutex::new(store));
         let workers = StreamWorkers {
@@ -159,7 +177,7 @@ impl StreamWorkers {
         );
     }
 
-    /// Runs the queued reads and writes. The recorder blocks while `FILE_JOB_COUNT_MAX` of them wait.
+    /// Runs the queued reads and writes.
     pub fn run_file_jobs(&mut self) {
         for job in self.files.jobs.try_iter() {
             self.files.run_job(job);
