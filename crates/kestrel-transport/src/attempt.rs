@@ -67,7 +67,11 @@ impl Attempt {
                 Ok(true) => {
                     let (address, mut initiator) = self.handshakes.swap_remove(index);
                     initiator.socket.repeat_event(registry, options.token)?;
-                    return Ok(Some((address, initiator.finish()?)));
+                    initiator.socket.deregister(registry)?;
+                    let mut link =
+                        initiator.finish(crate::datagrams::is_enabled_for(&options.target))?;
+                    link.register(registry, options.token)?;
+                    return Ok(Some((address, link)));
                 }
                 Ok(false) => index += 1,
                 Err(error) => {

@@ -12,6 +12,7 @@ mod backlog;
 mod blocking_link;
 mod buffer;
 mod configurations;
+mod datagrams;
 mod dialer;
 mod error;
 mod handshake;
