@@ -67,11 +67,7 @@ impl Attempt {
                 Ok(true) => {
                     let (address, mut initiator) = self.handshakes.swap_remove(index);
                     initiator.socket.repeat_event(registry, options.token)?;
-                    initiator.socket.deregister(registry)?;
-                    let mut link =
-                        initiator.finish(crate::datagrams::is_enabled_for(&options.target))?;
-                    link.register(registry, options.token)?;
-                    return Ok(Some((address, link)));
+                    return Ok(Some((address, initiator.finish()?)));
                 }
                 Ok(false) => index += 1,
                 Err(error) => {

@@ -231,9 +231,9 @@ impl Initiator {
         }
     }
 
-    pub fn finish(self, uses_datagrams: bool) -> Result<Link, LinkError> {
+    pub fn finish(self) -> Result<Link, LinkError> {
         let mut link = Link::new(self.socket, self.noise, None, self.limits)?;
-        link.send_confirmation(uses_datagrams)?;
+        link.send_confirmation()?;
         Ok(link)
     }
 }

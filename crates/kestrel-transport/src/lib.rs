@@ -12,7 +12,6 @@ mod backlog;
 mod blocking_link;
 mod buffer;
 mod configurations;
-mod datagrams;
 mod dialer;
 mod error;
 mod handshake;

@@ -267,23 +267,9 @@ impl Link {
         Ok(())
     }
 
-    /// A confirmation of one byte selects datagrams.
-    pub(crate) fn send_confirmation(&mut self, uses_datagrams: bool) -> Result<(), LinkError> {
-        if uses_datagrams {
-            encrypt_record(&mut self.cipher, &[1], &mut self.socket)?;
-            return self.socket.enable_datagrams();
-        }
+    pub(crate) fn send_confirmation(&mut self) -> Result<(), LinkError> {
         encrypt_record(&mut self.cipher, &[], &mut self.socket)?;
         self.socket.write()
-    }
-
-    /// Applies the decrypted confirmation. The link must not be registered.
-    pub(crate) fn apply_confirmation(&mut self) -> Result<(), LinkError> {
-        match self.received.consume(self.received.len()) {
-            [] => Ok(()),
-            [1] => self.socket.enable_datagrams(),
-            _ => Err(LinkError::UnknownProtocol),
-        }
     }
 }
 

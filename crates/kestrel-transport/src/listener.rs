@@ -216,7 +216,6 @@ impl Listener {
             link.mark_authenticated(ConnectionOwner::Replica(peer));
         }
         link.deregister(registry)?;
-        link.apply_confirmation()?;
         match kind {
             LinkKind::Backfill => self.backfill_links.push(link),
             _ => links.push(link),

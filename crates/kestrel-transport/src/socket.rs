@@ -13,7 +13,6 @@ use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 
 use crate::buffer::Buffer;
-use crate::datagrams::DatagramChannel;
 use crate::error::LinkError;
 use crate::limiter::{ConnectionLimiter, ConnectionOwner, ConnectionSlot};
 
@@ -33,8 +32,6 @@ pub(crate) struct Socket {
     stream: Arc<TcpStream>,
     /// `None` for a dialed connection.
     slot: Option<ConnectionSlot>,
-    /// If set, it carries the records, and the TCP stream carries its packets.
-    datagrams: Option<Box<DatagramChannel>>,
     pub input: Buffer,
     pub output: Buffer,
     read_bytes: usize,
@@ -58,7 +55,6 @@ impl Socket {
         Ok(Self {
             stream: Arc::new(stream),
             slot: None,
-            datagrams: None,
             input: Buffer::default(),
             output: Buffer::default(),
             read_bytes: READ_BYTES_MIN,
@@ -85,28 +81,11 @@ impl Socket {
         }
     }
 
-    /// The socket must not be registered.
-    pub fn enable_datagrams(&mut self) -> Result<(), LinkError> {
-        let channel = DatagramChannel::bind(
-            self.stream.local_addr()?,
-            self.stream.peer_addr()?,
-            &mut self.output,
-        )?;
-        self.datagrams = Some(Box::new(channel));
-        self.write()
-    }
-
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        if let Some(channel) = &mut self.datagrams {
-            channel.register(registry, token)?;
-        }
         registry.register(&mut SourceFd(&self.stream.as_raw_fd()), token, INTERESTS)
     }
 
     pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
-        if let Some(channel) = &mut self.datagrams {
-            channel.deregister(registry)?;
-        }
         registry.deregister(&mut SourceFd(&self.stream.as_raw_fd()))
     }
 
@@ -127,9 +106,6 @@ impl Socket {
         self.is_closing |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_closing;
         self.is_writable |= event.is_writable();
-        if let Some(channel) = &mut self.datagrams {
-            channel.is_readable |= self.is_readable;
-        }
     }
 
     pub fn is_local(&self) -> bool {
@@ -183,29 +159,16 @@ impl Socket {
         Ok(true)
     }
 
-    fn get_record_input(&mut self) -> &mut Buffer {
-        self.datagrams
-            .as_mut()
-            .map_or(&mut self.input, |channel| &mut channel.input)
-    }
-
     /// Removes and returns the next record, reading as needed.
     pub fn receive_record(&mut self) -> Result<Option<&[u8]>, LinkError> {
         loop {
-            if let Some(length) = get_record_length(self.get_record_input()) {
-                return Ok(Some(
-                    &self.get_record_input().consume(length)[RECORD_HEADER_BYTES..],
-                ));
-            }
-            if let Some(channel) = &mut self.datagrams {
-                if let Some(length) = get_record_length(&self.input) {
-                    channel.handle_packet(&self.input.consume(length)[RECORD_HEADER_BYTES..])?;
-                    continue;
+            if let Some((header, body)) = self.input.get_data().split_first_chunk() {
+                let length = usize::from(u16::from_be_bytes(*header));
+                if body.len() >= length {
+                    return Ok(Some(
+                        &self.input.consume(RECORD_HEADER_BYTES + length)[RECORD_HEADER_BYTES..],
+                    ));
                 }
-                if channel.receive_datagram(&mut self.output)? {
-                    continue;
-                }
-                self.write()?;
             }
             if !self.read()? {
                 return Ok(None);
@@ -219,11 +182,8 @@ impl Socket {
         length_max: usize,
         write_message: impl FnOnce(&mut [u8]) -> Result<usize, snow::Error>,
     ) -> Result<(), LinkError> {
-        let output = self
-            .datagrams
-            .as_mut()
-            .map_or(&mut self.output, |channel| &mut channel.output);
-        let (header, body) = output
+        let (header, body) = self
+            .output
             .reserve(RECORD_HEADER_BYTES + length_max)
             .split_at_mut(RECORD_HEADER_BYTES);
         let length = write_message(body)?;
@@ -232,15 +192,12 @@ impl Socket {
                 .expect("a Noise message fits 16 bits")
                 .to_be_bytes(),
         );
-        output.commit(RECORD_HEADER_BYTES + length);
+        self.output.commit(RECORD_HEADER_BYTES + length);
         Ok(())
     }
 
     /// Writes `output` until it is empty or the socket is full.
     pub fn write(&mut self) -> Result<(), LinkError> {
-        if let Some(channel) = &mut self.datagrams {
-            channel.send_output(&mut self.output);
-        }
         while self.is_writable && !self.output.is_empty() {
             match (&*self.stream).write(self.output.get_data()) {
                 Ok(0) => return Err(LinkError::Closed),
@@ -252,21 +209,4 @@ impl Socket {
         }
         Ok(())
     }
-}
-
-impl Drop for Socket {
-    /// Leaves the delivery of unacknowledged datagrams to the kernel.
-    fn drop(&mut self) {
-        if let Some(channel) = &mut self.datagrams {
-            channel.move_segments_to_tcp(&mut self.output);
-            _ = self.write();
-        }
-    }
-}
-
-/// Returns the length of the first record of `input` with its header, if it is complete.
-fn get_record_length(input: &Buffer) -> Option<usize> {
-    let length =
-        RECORD_HEADER_BYTES + usize::from(u16::from_be_bytes(*input.get_data().first_chunk()?));
-    (input.len() >= length).then_some(length)
 }

@@ -33,14 +33,6 @@ impl Timer {
         let delay = deadline
             .saturating_duration_since(Instant::now())
             .max(DELAY_MIN);
-        self.set_delay(delay);
-    }
-
-    pub(crate) fn clear_deadline(&self) {
-        self.set_delay(Duration::ZERO);
-    }
-
-    fn set_delay(&self, delay: Duration) {
         let it_value = Timespec::try_from(delay).expect("the delay to an instant fits a timespec");
         let setting = Itimerspec {
             it_interval: Timespec::default(),
