@@ -10,10 +10,16 @@ after an attribute load or a return between Python frames. So the native call bu
 as a property. Converted events are kept, or a signal every 0.3 ms would restart a long update for ever.
 
 The built-in `next` is such a call in the program's own frame: the handler runs after the library has returned, with the event on the
-caller's stack. No library can prevent that. On CPython 3.11.7 with a signal every 0.3 ms, `append(next(iterator))` on the built-in
+caller's stack. On CPython 3.11.7 with a signal every 0.3 ms, `append(next(iterator))` on the built-in
 `iter(range(3_000_000))` lost 634 values in 765 interruptions, and a `for` loop lost none in 604. Returning an event again when its reference
-count shows that it was dropped would repeat every event that a caller skips or only reads. So that signal is beyond the library's reach.
-So is an exception inside asyncio's `call_soon`, which left the task unscheduled in 9 of 48 runs of a test that raised there too.
+count shows that it was dropped would repeat every event that a caller skips or only reads.
+
+The conclusion that no library can prevent this was wrong. That event is deallocated while an exception is pending whose traceback
+points at the very instruction that read it, which never holds for an event that the caller has received. So the event carries a
+native object that checks this on deallocation, and makes the event unread. With signals in the caller's frame too, `append(next(stream))`
+lost 10 of 3,000 fills before, and none after (`test_signals_in_the_callers_frame_lose_no_event`).
+
+An exception inside asyncio's `call_soon` is beyond the library's reach. It left the task unscheduled in 9 of 48 runs of a test that raised there too.
 
 ## D4 and D5: leases
 
@@ -55,3 +61,21 @@ An execution gets its labels from the other events of its batch, so no event for
   are now multiples of 2^32 divided by the golden ratio. Test: `label_lookups_end_no_lease_among_sessions_with_round_ids`.
 - **An arming replaced the earlier lease when it began.** If it was then canceled, a session with a lost lease accepted orders again,
   without protection. It now replaces that lease when it has succeeded. Test: `dropped_arming_keeps_the_earlier_lease_and_its_loss`.
+
+## The Rust tests without their fixes
+
+Each fix was disabled by itself in one build, in which all nine tests otherwise passed.
+
+| Row | Disabled fix | Failing test |
+|---|---|---|
+| D3 | A new candidate keeps the earlier ones | `slow_direct_handshakes_finish_*`, `client_without_direct_access_finds_*`: no completion |
+| D3 | The limit on handshakes per round | `driver_with_many_keys_spreads_its_handshakes`: 640 in one poll |
+| D3 | Only one key probes a relay | `keys_of_one_driver_share_*`: 256 dials |
+| D3 | Shared direct links | `keys_of_one_driver_share_*`: 1 of 128 sessions opened |
+| D4 | A dropped arming disarms | `dropped_arming_and_dropped_ending_leave_no_lease` |
+| D4 | An ending is sent before its first poll | The same |
+| D4 | An arming replaces a lease only on success | `dropped_arming_keeps_the_earlier_lease_and_its_loss` |
+| D5 | A lapse is reported | `lease_that_another_request_ends_is_reported_and_armed_again` |
+| D5 | A lost lease refuses orders | The same, and `dropped_arming_keeps_*` |
+| D5 | Renewals ignore the backlog limit | `full_backlog_refuses_no_request_of_a_lease` |
+| D5 | One renewal session per lease; offsets that are not round | `label_lookups_end_no_lease_among_sessions_with_round_ids`, for each |

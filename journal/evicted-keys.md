@@ -36,3 +36,17 @@ that was written for it is gone.
 | Backfill, repair | `kestrel-storage`: `evicted_keys::` |
 | Catch-up, state transfer | `kestrel-lab`: `evicted_keys::` |
 | Logs, receipts | `kestrel-audit`: `evicted_keys::` |
+
+## A restarted gateway or relay (D10)
+
+Both ran as an unprivileged user, in a mount namespace with the writable paths, modes and umask of their systemd units, but without
+systemd itself. Three of seven members were replaced, and all processes were killed. The two then restarted against copies of five
+earlier replicas, three of them with evicted keys.
+
+| Units | Stored configurations | After the restart |
+|---|---|---|
+| Those in `deploy/` | 3 each | Neither became ready |
+| Those of 0.2.0, with the new binary | None | Both became ready, and the gateway acquired its lease from the evicted keys |
+
+Any read-only directory had the second result, with only a warning. Both now refuse to start there
+(`relay_and_gateway_do_not_start_if_they_could_not_store_an_eviction`). A library client or a command still only warns.
