@@ -3,10 +3,10 @@
 //! From the highest bit down, a nonce holds the client's view, a random series and a counter. The client signs it, so
 //! nobody else can make an old envelope look new. A replay is still valid, and only has a lower priority.
 
+use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
-use smallvec::SmallVec;
 
 use crate::cluster::REPLICA_COUNT_MAX;
 use crate::envelope::EnvelopeHeader;
@@ -74,12 +74,62 @@ impl NonceGenerator {
     }
 }
 
+/// The nonces of one client, as disjoint ranges. A new nonce usually extends `highest`, and needs no other memory.
+struct NonceRanges {
+    highest: RangeInclusive<u64>,
+    /// In increasing order.
+    lower: Vec<RangeInclusive<u64>>,
+}
+
+impl NonceRanges {
+    fn contains(&self, nonce: u64) -> bool {
+        if nonce >= *self.highest.start() {
+            return nonce <= *self.highest.end();
+        }
+        let index = self.lower.partition_point(|range| *range.end() < nonce);
+        self.lower
+            .get(index)
+            .is_some_and(|range| range.contains(&nonce))
+    }
+
+    /// Returns false if `nonce` has been inserted before.
+    fn insert(&mut self, nonce: u64) -> bool {
+        let range_count = 1 + self.lower.len();
+        let lower_index = (nonce < *self.highest.start())
+            .then(|| self.lower.partition_point(|range| *range.start() <= nonce));
+        let previous = match lower_index {
+            Some(index) => self.lower[..index].last_mut(),
+            None => Some(&mut self.highest),
+        };
+        if let Some(previous) = previous {
+            let end = *previous.end();
+            if nonce <= end {
+                return false;
+            }
+            if nonce == end + 1 || (range_count >= RANGE_COUNT_MAX / 2 && is_successor(nonce, end))
+            {
+                *previous = *previous.start()..=nonce;
+                return true;
+            }
+        }
+
+        if range_count < RANGE_COUNT_MAX {
+            match lower_index {
+                Some(index) => self.lower.insert(index, nonce..=nonce),
+                None => self
+                    .lower
+                    .push(std::mem::replace(&mut self.highest, nonce..=nonce)),
+            }
+        }
+        true
+    }
+}
+
 /// The nonces that have been seen in one view.
 #[derive(Default)]
 pub struct ReplayFilter {
     view: View,
-    /// Disjoint, in increasing order.
-    ranges: HashMap<ClientId, SmallVec<[RangeInclusive<u64>; 1]>>,
+    ranges: HashMap<ClientId, NonceRanges>,
 }
 
 impl ReplayFilter {
@@ -97,12 +147,10 @@ impl ReplayFilter {
     pub fn is_replay(&self, header: &EnvelopeHeader) -> bool {
         let nonce = header.nonce;
         self.is_stale(nonce)
-            || self.ranges.get(&header.client).is_some_and(|ranges| {
-                let index = ranges.partition_point(|range| *range.end() < nonce);
-                ranges
-                    .get(index)
-                    .is_some_and(|range| range.contains(&nonce))
-            })
+            || self
+                .ranges
+                .get(&header.client)
+                .is_some_and(|ranges| ranges.contains(nonce))
     }
 
     /// Inserts the nonce of `header`. Returns false if it is a replay.
@@ -112,24 +160,16 @@ impl ReplayFilter {
             return false;
         }
 
-        let ranges = self.ranges.entry(header.client).or_default();
-        let range_count = ranges.len();
-        let index = ranges.partition_point(|range| *range.start() <= nonce);
-        if let Some(previous) = ranges[..index].last_mut() {
-            let end = *previous.end();
-            if nonce <= end {
-                return false;
-            }
-            if nonce == end + 1 || (range_count >= RANGE_COUNT_MAX / 2 && is_successor(nonce, end))
-            {
-                *previous = *previous.start()..=nonce;
-                return true;
+        match self.ranges.entry(header.client) {
+            Entry::Occupied(entry) => entry.into_mut().insert(nonce),
+            Entry::Vacant(entry) => {
+                entry.insert(NonceRanges {
+                    highest: nonce..=nonce,
+                    lower: Vec::new(),
+                });
+                true
             }
         }
-        if range_count < RANGE_COUNT_MAX {
-            ranges.insert(index, nonce..=nonce);
-        }
-        true
     }
 }
 
@@ -203,6 +243,6 @@ mod tests {
                 .step_by(2)
                 .all(|header| filter.is_replay(header))
         );
-        assert!(filter.ranges[&ClientId(1)].len() <= RANGE_COUNT_MAX);
+        assert!(filter.ranges[&ClientId(1)].lower.len() < RANGE_COUNT_MAX);
     }
 }

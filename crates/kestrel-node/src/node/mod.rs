@@ -5,11 +5,11 @@
 //!
 //! | Part | Job |
 //! |---|---|
-//! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change and the gate |
+//! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change, the fence and the gate |
 //! | `proposer`, `queue`, `quota`, `mac_reports` | Admits envelopes at the primary, and shares the log fairly |
 //! | `pacing`, `headroom` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
-//! | `fetch`, `transfer`, `startup`, `checkpoint` | Bring the replica up to date |
+//! | `fetch`, `transfer`, `checkpoint` | Bring the replica up to date |
 //! | `handover` | Moves to the next configuration once the firms' approval of it is final |
 //! | `messages`, `poll`, `serve`, `heartbeat` | Route messages and timers to those parts, and answer peers |
 
@@ -35,7 +35,6 @@ mod proposer;
 mod queue;
 mod quota;
 mod serve;
-mod startup;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -46,8 +45,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::checkpoint::Checkpoints;
-use self::consensus::Consensus;
-pub use self::consensus::selection;
+use self::consensus::{Consensus, Startup};
+pub use self::consensus::{REJOIN_VIEW_DISTANCE, selection};
 use self::detector::{FailureDetector, Observation};
 use self::fetch::Fetcher;
 use self::handover::Handover;
@@ -59,8 +58,6 @@ use self::pacing::{BATCH_BYTES_TARGET, Pacer};
 use self::peers::Peers;
 use self::proposer::Proposer;
 use self::quota::QuotaAuditor;
-pub use self::startup::REJOIN_VIEW_DISTANCE;
-use self::startup::Startup;
 pub use self::timing::Timing;
 use self::transfer::Transfer;
 use self::watch::Watcher;

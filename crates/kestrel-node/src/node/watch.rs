@@ -154,15 +154,14 @@ impl Watcher {
         }
         for waiting in &mut self.waiting {
             waiting.retain(|watch| {
-                ordered
-                    .find_sequence(&watch.admitted.submission.envelope.get_digest())
-                    .is_none()
+                !ordered.is_in_latest_batch(&watch.admitted.submission.envelope.get_digest())
             });
         }
 
+        self.poll_at = self.poll_at.filter(|_| self.is_watching());
         for watch in &mut self.forwarded {
             let digest = watch.admitted.submission.envelope.get_digest();
-            watch.is_ordered |= ordered.find_sequence(&digest).is_some();
+            watch.is_ordered |= ordered.is_in_latest_batch(&digest);
         }
 
         // One batch in three can be reserved for the fair queue.
@@ -207,10 +206,12 @@ impl Watcher {
         self.forwarded = forwarded;
         self.forward_due_envelopes(conditions, outbox);
 
-        let is_watching =
-            !self.forwarded.is_empty() || self.waiting.iter().any(|waiting| !waiting.is_empty());
-        self.poll_at = is_watching.then_some(now + POLL_INTERVAL);
+        self.poll_at = self.is_watching().then_some(now + POLL_INTERVAL);
         suspicion
+    }
+
+    fn is_watching(&self) -> bool {
+        !self.forwarded.is_empty() || self.waiting.iter().any(|waiting| !waiting.is_empty())
     }
 
     fn forward_due_envelopes(&mut self, conditions: &WatchConditions<'_>, outbox: &mut Outbox) {

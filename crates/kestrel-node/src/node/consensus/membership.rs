@@ -27,7 +27,7 @@ impl Consensus {
     }
 
     /// Ends the catch-up once the final history has reached `sequence`, the highest that the startup answers proved.
-    pub fn finish_catch_up(&mut self, sequence: Sequence, outbox: &mut Outbox) {
+    pub(super) fn finish_catch_up(&mut self, sequence: Sequence, outbox: &mut Outbox) {
         if self.participation == Participation::Starting && self.get_final_sequence() >= sequence {
             self.participation = Participation::CaughtUp;
             outbox.report_event(Event::Started);
@@ -35,7 +35,7 @@ impl Consensus {
     }
 
     /// Rule R2.
-    pub fn set_fence(&mut self, outbox: &mut Outbox) {
+    pub(super) fn set_fence(&mut self, outbox: &mut Outbox) {
         self.log.append(Record::Fenced(true), outbox);
         self.replies = Default::default();
         self.current.unsigned_votes.clear();
@@ -45,7 +45,7 @@ impl Consensus {
     }
 
     /// Rule R3: lifts the fence once this replica holds a certificate of `rejoin_view` or a later view.
-    pub fn lift_fence(&mut self, rejoin_view: View, outbox: &mut Outbox) {
+    pub(super) fn lift_fence(&mut self, rejoin_view: View, outbox: &mut Outbox) {
         if self.is_fenced()
             && self.is_active()
             && self.get_view() >= rejoin_view

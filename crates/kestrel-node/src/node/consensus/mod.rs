@@ -1,8 +1,9 @@
 //! The state that safety depends on, and the rules that change it.
 //!
-//! A batch passes through `proposal`, `vote`, `certify` and `finalize`, and `view_change` moves to the next view. The
-//! rest of the node decides when to propose, to sync, to fetch and to suspect a primary. It can read this state, and
-//! changes it only through methods that are safe at any time. Rule numbers refer to `docs/protocol.md`.
+//! A batch passes through `proposal`, `vote`, `certify` and `finalize`, and `view_change` moves to the next view.
+//! `startup` and `membership` decide whether the replica may sign at all. The rest of the node decides when to propose,
+//! to sync, to fetch and to suspect a primary. It can read this state, and changes it only through methods that are safe
+//! at any time. Rule numbers refer to `docs/protocol.md`.
 
 mod catch_up;
 mod certify;
@@ -15,6 +16,7 @@ mod membership;
 mod proposal;
 mod replies;
 pub mod selection;
+mod startup;
 mod timestamps;
 mod view_change;
 mod vote;
@@ -27,6 +29,8 @@ pub(super) use self::chain::Chain;
 pub(super) use self::collector::Collector;
 pub(super) use self::log::{PendingWrites, SyncTimes, WriteLog};
 use self::replies::ReplyQueue;
+pub use self::startup::REJOIN_VIEW_DISTANCE;
+pub(super) use self::startup::Startup;
 use super::outbox::{Outbox, Target};
 use super::{Capacity, Rejection};
 use crate::effect::{Suspicion, SyncedPosition};

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Rejection;
-use super::consensus::Consensus;
-use super::outbox::{Outbox, Target};
+use super::Consensus;
+use crate::node::Rejection;
+use crate::node::outbox::{Outbox, Target};
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::peer::{LatestMessages, PeerMessage, Progress, StartupAnswer};
@@ -24,7 +24,7 @@ enum Phase {
     Answered { catch_up_sequence: Sequence },
 }
 
-pub(super) struct Startup {
+pub(in crate::node) struct Startup {
     identity: Identity,
     nonce: u64,
     phase: Phase,
