@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use kestrel_engine::{ConfigurationState, Engine, Execution, ExecutionPipeline};
+use kestrel_engine::{ClientReply, ConfigurationState, Engine, Execution, ExecutionPipeline};
 use kestrel_protocol::batch::{Batch, HistoryPoint};
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::state_machine::{NoEvents, StateMachine};
+
+/// A smaller reply is not charged (rule F5), which keeps the common case free of work per client.
+const CHARGED_REPLY_BYTES_MIN: usize = 1 << 10;
 
 #[derive(Debug)]
 pub enum ExecutionTask {
@@ -31,6 +34,8 @@ pub enum ExecutionResult {
     ExecutedBatch {
         point: HistoryPoint,
         execution: Execution,
+        /// Those of `execution.replies` that count against the log quotas.
+        charged_replies: Vec<ClientReply>,
     },
     /// `timestamp` is that of the checkpoint's last batch, or `None` if the snapshot is not valid.
     InstalledCheckpoint {
@@ -74,7 +79,15 @@ impl<S: StateMachine> Executor<S> {
                     }
                     None => self.engine.execute(&batch, &mut NoEvents),
                 };
+                let is_charged =
+                    |reply: &&ClientReply| reply.body.0.len() >= CHARGED_REPLY_BYTES_MIN;
                 Some(ExecutionResult::ExecutedBatch {
+                    charged_replies: execution
+                        .replies
+                        .iter()
+                        .filter(is_charged)
+                        .cloned()
+                        .collect(),
                     point: batch.get_point(),
                     execution,
                 })

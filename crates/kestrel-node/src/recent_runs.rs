@@ -32,18 +32,21 @@ impl RecentRuns {
         }
     }
 
-    /// Appends the successor of the latest run, and drops the oldest runs that exceed a limit.
-    pub fn push_run(&mut self, run: Arc<FinalRun>) {
+    /// Appends the successor of the latest run, and returns the oldest runs that exceed a limit.
+    pub fn push_run(&mut self, run: Arc<FinalRun>) -> Vec<Arc<FinalRun>> {
+        let mut evicted_runs = Vec::new();
         while (self.batch_count >= self.batch_count_max || self.byte_count > self.byte_count_max)
             && let Some(oldest) = self.runs.pop_front()
         {
             self.batch_count -= oldest.batches.len();
             self.byte_count -= oldest.get_size();
+            evicted_runs.push(oldest);
         }
 
         self.batch_count += run.batches.len();
         self.byte_count += run.get_size();
         self.runs.push_back(run);
+        evicted_runs
     }
 
     pub fn get_latest(&self) -> Option<&Arc<FinalRun>> {

@@ -1,8 +1,24 @@
-//! Runs the [`Node`] on whichever thread has input for it, and routes its effects to the other threads.
+//! Runs the [`Node`] and the [`Mempool`] on whichever thread has input for them.
 //!
 //! Waking a sleeping thread costs as much as a signature verification, and a request would pass five such hand-offs if
-//! the node had a thread of its own (journal/threads.md). So the node is behind a lock. Its effects are queued under
-//! that lock, which keeps their order, and the system calls that they need are made after it has been released.
+//! the node had a thread of its own (journal/threads.md). So the thread that brings an input runs every step that follows
+//! from it, in [`NodeRunner::run_node`].
+//!
+//! | Input | Thread | What usually follows |
+//! |---|---|---|
+//! | Envelopes | `clients-N` | They enter the mempool. The node runs only for a batch's first envelope, or a full batch |
+//! | A proposal | `peers` | It wakes `log` and `executor`, signs and sends the vote, and then indexes the batch |
+//! | Votes, local commits | `peers` | It verifies the quorum |
+//! | `Stored` notices, a timer | `peers` | The primary takes the next batch from the mempool, and signs and sends it |
+//! | A finished sync | `log` | It sends its notice, and the replies |
+//! | An executed batch | `executor` | The replies, if the sync has finished first |
+//! | A fetched history, a stored checkpoint | `decoder`, `background` | Catch-up, or a checkpoint's vote |
+//!
+//! The node's lock covers work per batch, and the mempool's lock work per envelope. No thread holds both. A batch's
+//! signatures, all system calls and all logging happen outside them (journal/mempool.md).
+
+mod access;
+mod followup;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -11,19 +27,16 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, SystemTime};
 
 use kestrel_node::admission::AdmittedSubmission;
-use kestrel_node::effect::{ClientMessages, Effect, Event};
 use kestrel_node::executor::{ExecutionResult, ExecutionTask};
-use kestrel_node::node::Node;
+use kestrel_node::node::{Mempool, MempoolReport, MempoolTask, Node, SigningTask};
 use kestrel_node::quorum_check::QuorumCheck;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{Now, ReplicaId, Timestamp};
-use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::record::Record;
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
-use crate::clients::{ClientOutput, ClientQueues};
-use crate::error::ServerError;
-use crate::events::log_event;
+use self::access::{Core, NodeAccess};
+use crate::clients::ClientQueues;
 use crate::filter::{MachineFaults, MessageFilter, Traffic};
 use crate::ledger::LedgerQueue;
 use crate::log_writer::LogWrite;
@@ -32,37 +45,6 @@ use crate::metrics::Metrics;
 use crate::peers::PeerLinks;
 use crate::shutdown::Shutdown;
 use crate::work_queue::WorkQueue;
-
-/// What is behind the node's lock.
-struct Core {
-    node: Node,
-    /// The records that no sync has been requested for.
-    records: Vec<Record>,
-    filter: Option<Box<dyn MessageFilter>>,
-    filter_deadline: Option<Instant>,
-    /// The deadline that the timer is set to.
-    timer_deadline: Duration,
-}
-
-/// Input that waits for the next thread that runs the node.
-#[derive(Default)]
-struct Inbox {
-    submissions: Vec<AdmittedSubmission>,
-    results: Vec<ExecutionResult>,
-    /// Up to this many more bytes of envelopes can wait, because the node will run before their batch closes.
-    free_bytes: usize,
-}
-
-/// The threads and links that have new work.
-#[derive(Default)]
-struct Followup {
-    has_log_write: bool,
-    has_peer_messages: bool,
-    has_proposals: bool,
-    has_execution_tasks: bool,
-    has_client_output: bool,
-    has_ledger_tasks: bool,
-}
 
 /// Whether the calling thread has the time to write to the clients' links.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,57 +85,123 @@ pub fn read_clocks(start_time: Instant) -> Now {
     }
 }
 
+/// What passes between the node, the mempool and the timer. Each producer appends under its own lock, which keeps the order.
+#[derive(Default)]
+struct Exchange {
+    results: Vec<ExecutionResult>,
+    reports: Vec<MempoolReport>,
+    mempool_tasks: Vec<MempoolTask>,
+    /// The envelopes that a filter has released.
+    submissions: Vec<AdmittedSubmission>,
+    node_deadline: Duration,
+}
+
+/// The steps that one thread has yet to run without the node's lock.
+#[derive(Default)]
+struct PendingSteps {
+    has_urgent_mempool_task: bool,
+    signing_tasks: VecDeque<SigningTask>,
+    quorum_checks: VecDeque<QuorumCheck>,
+    has_mempool_input: bool,
+}
+
 pub struct NodeRunner {
     context: NodeContext,
     core: Mutex<Core>,
-    inbox: Mutex<Inbox>,
-}
-
-/// A thread's access to the node, for one call of [`NodeRunner::run_node`].
-pub struct NodeAccess<'a> {
-    runner: &'a NodeRunner,
-    core: MutexGuard<'a, Core>,
-    followup: Followup,
-    /// This thread verifies them after it has released the lock.
-    quorum_checks: VecDeque<QuorumCheck>,
-    /// The node's monotonic time.
-    now: Duration,
+    mempool: Mutex<Mempool>,
+    exchange: Mutex<Exchange>,
+    /// The deadline that the timer is set to.
+    timer_deadline: Mutex<Duration>,
+    has_filter: bool,
 }
 
 impl NodeRunner {
-    pub fn new(node: Node, filter: Option<Box<dyn MessageFilter>>, context: NodeContext) -> Self {
-        let core = Core {
-            node,
-            records: Vec::new(),
-            filter,
-            filter_deadline: None,
-            timer_deadline: Duration::MAX,
-        };
+    pub fn new(
+        node: Node,
+        mempool: Mempool,
+        filter: Option<Box<dyn MessageFilter>>,
+        context: NodeContext,
+    ) -> Self {
         Self {
             context,
-            core: Mutex::new(core),
-            inbox: Mutex::default(),
+            has_filter: filter.is_some(),
+            core: Mutex::new(Core::new(node, filter)),
+            mempool: Mutex::new(mempool),
+            exchange: Mutex::default(),
+            timer_deadline: Mutex::new(Duration::MAX),
         }
     }
 
-    /// Removes the records that the log thread has not been given, or has not taken, in order.
-    pub fn take_unsynced_records(&self) -> Vec<Record> {
-        let mut core = self.core.lock();
-        let mut records: Vec<_> = self
-            .context
-            .queues
-            .log
-            .take_all()
-            .into_iter()
-            .flat_map(|write| write.records)
-            .collect();
-        records.append(&mut core.records);
-        records
+    /// Gives the node the input that `provide_input` has, and runs every step that follows from it, the most urgent first.
+    pub fn run_node(
+        &self,
+        client_writes: ClientWrites,
+        provide_input: impl FnOnce(&mut NodeAccess<'_>),
+    ) {
+        let identity = &self.context.identity;
+        let steps = &mut PendingSteps::default();
+        self.poll_node(steps, client_writes, provide_input);
+
+        loop {
+            if mem::take(&mut steps.has_urgent_mempool_task) {
+                steps.has_mempool_input = false;
+                if self.run_mempool(Vec::new()) {
+                    self.poll_node(steps, client_writes, |_| ());
+                }
+            } else if let Some(task) = steps.signing_tasks.pop_front_if(|task| task.is_urgent()) {
+                let result = task.sign(identity);
+                self.poll_node(steps, client_writes, |access| {
+                    access.get_node().handle_signed(result)
+                });
+            } else if !steps.signing_tasks.is_empty() {
+                let results = Vec::from_iter(
+                    steps
+                        .signing_tasks
+                        .drain(..)
+                        .map(|task| task.sign(identity)),
+                );
+                self.poll_node(steps, client_writes, |access| {
+                    for result in results {
+                        access.get_node().handle_signed(result);
+                    }
+                });
+            } else if let Some(check) = steps.quorum_checks.pop_front() {
+                let verdict = check.verify_signatures(identity);
+                self.poll_node(steps, client_writes, |access| {
+                    access.get_node().handle_quorum_verdict(verdict)
+                });
+            } else if steps.has_mempool_input {
+                steps.has_urgent_mempool_task = true;
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Passes verified envelopes to the mempool, and has the node run if they could close a batch. A caller that
+    /// `has_backlog` leaves that to the peers thread.
+    pub fn submit_envelopes(&self, submissions: Vec<AdmittedSubmission>, has_backlog: bool) {
+        if self.has_filter {
+            return self.run_node(ClientWrites::Delegated, |access| {
+                for submission in submissions {
+                    access.filter_traffic(Traffic::FromClient(submission));
+                }
+            });
+        }
+
+        if !self.run_mempool(submissions) {
+            return;
+        }
+        if has_backlog {
+            self.delegate_run();
+        } else {
+            self.run_node(ClientWrites::Delegated, |_| ());
+        }
     }
 
     /// Leaves `result` to the next thread that runs the node.
     pub fn defer_result(&self, result: ExecutionResult) {
-        self.inbox.lock().results.push(result);
+        self.exchange.lock().results.push(result);
     }
 
     /// Has the peers thread run the node.
@@ -161,338 +209,74 @@ impl NodeRunner {
         self.context.queues.peers.mailbox.wake();
     }
 
-    /// Gives the node the input that `provide_input` has, and carries out everything that follows from it.
-    pub fn run_node(
+    /// Removes the records that the log thread has not been given, or has not taken, in order.
+    pub fn take_unsynced_records(&self) -> Vec<Record> {
+        let mut core = self.core.lock();
+        let writes = self.context.queues.log.take_all().into_iter();
+        let mut records = Vec::from_iter(writes.flat_map(|write| write.records));
+        records.append(&mut core.records);
+        records
+    }
+
+    /// The only step that holds the node's lock. It then wakes the other threads, and writes the messages.
+    fn poll_node(
         &self,
+        steps: &mut PendingSteps,
         client_writes: ClientWrites,
         provide_input: impl FnOnce(&mut NodeAccess<'_>),
     ) {
-        let mut access = NodeAccess::new(self, self.core.lock());
-        access.refresh_inputs();
-        let started_at = access.now;
+        let mut access = NodeAccess::lock(self, steps);
         provide_input(&mut access);
+        let followup = access.poll_and_unlock();
 
-        // The slower poll indexes the envelopes, for which proposals, votes and replies must not wait.
-        access.core.node.poll_urgent();
-        access.route_effects();
-        if access.followup.is_urgent() {
-            let followup = mem::take(&mut access.followup);
-            MutexGuard::unlocked(&mut access.core, || {
-                followup.carry_out(&self.context, client_writes)
-            });
-            access.refresh_inputs();
-        }
-
-        while !access.poll_node() || !access.quorum_checks.is_empty() {
-            if let Some(check) = access.quorum_checks.pop_front() {
-                let followup = mem::take(&mut access.followup);
-                let verdict = MutexGuard::unlocked(&mut access.core, || {
-                    followup.carry_out(&self.context, client_writes);
-                    check.verify_signatures(&self.context.identity)
-                });
-                access.core.node.handle_quorum_verdict(verdict);
-            }
-            access.refresh_inputs();
-        }
-        let NodeAccess { core, followup, .. } = access;
-        drop(core);
+        let has_new_deadline = followup.has_new_deadline;
         followup.carry_out(&self.context, client_writes);
-        self.context
-            .metrics
-            .consensus_iteration_seconds
-            .observe((self.context.start_time.elapsed() - started_at).as_secs_f64());
-    }
-
-    /// Passes verified envelopes to the node, and has it run if that could close a batch. A caller that `has_backlog`, or
-    /// that would wait for the lock, leaves that to the peers thread.
-    pub fn submit_envelopes(&self, submissions: Vec<AdmittedSubmission>, has_backlog: bool) {
-        let byte_count: usize = submissions.iter().map(AdmittedSubmission::get_size).sum();
-        let mut inbox = self.inbox.lock();
-        inbox.submissions.extend(submissions);
-        inbox.free_bytes = inbox.free_bytes.saturating_sub(byte_count);
-        let can_wait = inbox.free_bytes > 0;
-        drop(inbox);
-        if can_wait {
-            // Queueing them now takes that work out of the time between the close of their batch and its proposal.
-            if let Some(core) = self.core.try_lock().filter(|core| core.filter.is_none()) {
-                NodeAccess::new(self, core).refresh_inputs();
-            }
-            return;
-        }
-
-        if has_backlog || self.core.is_locked() {
-            self.delegate_run();
-        } else {
-            self.run_node(ClientWrites::Delegated, |_| ());
-        }
-    }
-}
-
-impl Followup {
-    fn is_urgent(&self) -> bool {
-        self.has_log_write
-            || self.has_peer_messages
-            || self.has_execution_tasks
-            || self.has_client_output
-    }
-
-    fn carry_out(self, context: &NodeContext, client_writes: ClientWrites) {
-        if self.has_log_write {
-            context.queues.log.notify();
-        }
-        // The primary needs this replica's notice to close the next batch. The other peers can wait for the replies.
-        let is_idle =
-            || client_writes == ClientWrites::InlineIfIdle && context.queues.log.is_empty();
-        if self.has_client_output && !self.has_proposals && is_idle() {
-            context.queues.peers.flush_primary();
-            context
-                .queues
-                .clients
-                .send_output(is_idle, context.start_time);
-        }
-        if self.has_peer_messages {
-            context.queues.peers.flush_all();
-        }
-        if self.has_execution_tasks {
-            context.queues.executor.notify();
-        }
-        if self.has_client_output {
-            context
-                .queues
-                .clients
-                .send_output(is_idle, context.start_time);
-        }
-        if self.has_ledger_tasks {
-            context.queues.ledger.tasks.notify();
-        }
-    }
-}
-
-impl<'a> NodeAccess<'a> {
-    fn new(runner: &'a NodeRunner, core: MutexGuard<'a, Core>) -> Self {
-        Self {
-            runner,
-            core,
-            followup: Followup::default(),
-            quorum_checks: VecDeque::new(),
-            now: Duration::ZERO,
+        if has_new_deadline {
+            self.update_timer();
         }
     }
 
-    pub fn get_node(&mut self) -> &mut Node {
-        &mut self.core.node
-    }
+    /// Runs the queued tasks, and then adds `submissions`. Returns whether the node must be polled.
+    fn run_mempool(&self, submissions: Vec<AdmittedSubmission>) -> bool {
+        let metrics = &self.context.metrics;
+        let mut mempool = self.mempool.lock();
+        let mut exchange = self.exchange.lock();
+        let tasks = mem::take(&mut exchange.mempool_tasks);
+        let filtered_submissions = mem::take(&mut exchange.submissions);
+        drop(exchange);
 
-    /// Handles a message that was read at the monotonic time `received_at`.
-    pub fn handle_peer_message(
-        &mut self,
-        peer: ReplicaId,
-        message: PeerMessage,
-        received_at: Duration,
-    ) {
-        if self.core.filter.is_some() {
-            return self.filter_traffic(Traffic::FromPeer(peer, message));
+        mempool.set_time(self.read_node_clocks());
+        for task in tasks {
+            metrics.record_result("peer", mempool.run_task(task));
         }
-        let result = self
-            .core
-            .node
-            .handle_peer_message(peer, message, received_at);
-        self.runner.context.metrics.record_result("peer", result);
-    }
-
-    /// Sets the node's time, and empties the inbox.
-    fn refresh_inputs(&mut self) {
-        let mut inbox = self.runner.inbox.lock();
-        let submissions = mem::take(&mut inbox.submissions);
-        let results = mem::take(&mut inbox.results);
-        drop(inbox);
-
-        let mut now = read_clocks(self.runner.context.start_time);
-        let clock_offset_us = self
-            .runner
-            .context
-            .machine_faults
-            .clock_offset_us
-            .load(Ordering::Relaxed);
-        now.wall.0 = now.wall.0.saturating_add_signed(clock_offset_us);
-        self.now = now.monotonic;
-        self.core.node.set_time(now);
-        self.core
-            .node
-            .handle_ledger_progress(self.runner.context.queues.ledger.get_finished_bytes());
-        for result in results {
-            self.core.node.handle_executed(result);
-        }
-        for submission in submissions {
-            self.filter_traffic(Traffic::FromClient(submission));
-        }
-    }
-
-    /// Returns false if envelopes have arrived meanwhile that no later run is certain to take.
-    fn poll_node(&mut self) -> bool {
-        self.release_filtered_traffic();
-        self.core.node.poll();
-        // A filter can turn an outgoing message into input.
-        while self.route_effects() && self.core.filter.is_some() {
-            self.core.node.poll();
+        for submission in filtered_submissions.into_iter().chain(submissions) {
+            metrics.record_result("client", mempool.handle_submission(submission));
         }
 
-        let filter_deadline = self
-            .core
-            .filter_deadline
-            .map(|deadline| deadline.saturating_duration_since(self.runner.context.start_time));
-        let deadline = self
-            .core
-            .node
-            .get_next_deadline()
-            .min(filter_deadline.unwrap_or(Duration::MAX));
-        if mem::replace(&mut self.core.timer_deadline, deadline) != deadline {
-            self.runner
-                .context
-                .queues
-                .peers
-                .timer
-                .set_deadline(self.runner.context.start_time + deadline);
-        }
-
-        let node = &self.core.node;
-        let free_bytes = if node.is_batch_pending() {
-            node.get_missing_batch_bytes()
-        } else {
-            0
+        let Some(report) = mempool.take_report() else {
+            return false;
         };
-        let mut inbox = self.runner.inbox.lock();
-        let was_waiting = mem::replace(&mut inbox.free_bytes, free_bytes) > 0;
-        inbox.submissions.is_empty() || free_bytes > 0 || !was_waiting
+        let is_urgent = report.is_urgent();
+        self.exchange.lock().reports.push(report);
+        is_urgent
     }
 
-    /// Returns whether there were any.
-    fn route_effects(&mut self) -> bool {
-        let effects = self.core.node.take_effects();
-        let has_effects = !effects.is_empty();
-        for effect in effects {
-            self.route_effect(effect);
-        }
-        has_effects
-    }
-
-    fn route_effect(&mut self, effect: Effect) {
-        let context = &self.runner.context;
-        match effect {
-            Effect::AppendRecord(record) => self.core.records.push(record),
-            Effect::SyncLog(request) => {
-                context.queues.log.push(LogWrite {
-                    records: mem::take(&mut self.core.records),
-                    request,
-                });
-                self.followup.has_log_write = true;
-            }
-            Effect::SendToPeers { recipient, message } => {
-                let peers = context.identity.iter_peers();
-                for peer in peers.filter(|peer| recipient.includes(context.identity.id, *peer)) {
-                    self.filter_traffic(Traffic::ToPeer(peer, message.clone()));
-                }
-            }
-            Effect::SendToClients(output)
-                if self
-                    .core
-                    .filter
-                    .as_ref()
-                    .is_some_and(|filter| filter.affects_answers()) =>
-            {
-                for (client, message) in output.into_messages() {
-                    self.filter_traffic(Traffic::ToClient(client, message));
-                }
-            }
-            Effect::SendToClients(output) => {
-                self.queue_client_output(ClientOutput::Messages(output))
-            }
-            Effect::AnnounceView(view) => self.queue_client_output(ClientOutput::View(view)),
-            Effect::Execute(task) => {
-                context.queues.executor.push(task);
-                self.followup.has_execution_tasks = true;
-            }
-            Effect::VerifyQuorum(check) => self.quorum_checks.push_back(check),
-            Effect::SubmitLedgerTask(task) => {
-                context.queues.ledger.tasks.push(task);
-                self.followup.has_ledger_tasks = true;
-            }
-            Effect::Report(event) => {
-                log_event(&event);
-                context.metrics.record_event(&event);
-                match event {
-                    Event::Diverged(sequence) => context
-                        .shutdown
-                        .stop_threads(Err(ServerError::Diverged(sequence))),
-                    Event::Evicted(number) => context
-                        .shutdown
-                        .stop_threads(Err(ServerError::Evicted(number))),
-                    Event::EnteredConfiguration(_) => context.queues.connector.wake(),
-                    Event::Started | Event::EnteredView(_) => context
-                        .queues
-                        .peers
-                        .set_primary(self.core.node.get_primary()),
-                    _ => {}
-                }
-            }
+    fn update_timer(&self) {
+        let mut timer_deadline = self.timer_deadline.lock();
+        let deadline = self.exchange.lock().node_deadline;
+        if mem::replace(&mut *timer_deadline, deadline) != deadline {
+            let timer = &self.context.queues.peers.timer;
+            timer.set_deadline(self.context.start_time + deadline);
         }
     }
 
-    fn queue_client_output(&mut self, output: ClientOutput) {
-        self.runner.context.queues.clients.queue_output(output);
-        self.followup.has_client_output = true;
-    }
-
-    /// Delivers `traffic` through the filter, if there is one.
-    fn filter_traffic(&mut self, traffic: Traffic) {
-        let Some(filter) = &mut self.core.filter else {
-            return self.deliver_traffic(traffic);
-        };
-        let mut output = Vec::new();
-        filter.filter_traffic(Instant::now(), traffic, &mut output);
-        // The filter may have held the message back, and names its deadline at the next release.
-        self.core.filter_deadline = filter.release_traffic(Instant::now(), &mut output);
-        for traffic in output {
-            self.deliver_traffic(traffic);
-        }
-    }
-
-    fn release_filtered_traffic(&mut self) {
-        let Some(filter) = &mut self.core.filter else {
-            return;
-        };
-        let mut output = Vec::new();
-        self.core.filter_deadline = filter.release_traffic(Instant::now(), &mut output);
-        for traffic in output {
-            self.deliver_traffic(traffic);
-        }
-    }
-
-    fn deliver_traffic(&mut self, traffic: Traffic) {
-        let context = &self.runner.context;
-        match traffic {
-            Traffic::FromPeer(peer, message) => {
-                let result =
-                    self.core
-                        .node
-                        .handle_peer_message(peer, message, context.start_time.elapsed());
-                context.metrics.record_result("peer", result);
-            }
-            Traffic::FromClient(submission) => context
-                .metrics
-                .record_result("client", self.core.node.handle_submission(submission)),
-            Traffic::ToPeer(peer, message) => {
-                self.followup.has_proposals |= matches!(message, PeerMessage::Proposal(_));
-                context.queues.peers.queue_message(peer, message, self.now);
-                self.followup.has_peer_messages = true;
-            }
-            Traffic::ToClient(client, message) => {
-                let output = ClientMessages {
-                    messages: vec![(client, message)],
-                    ..ClientMessages::default()
-                };
-                self.queue_client_output(ClientOutput::Messages(output));
-            }
-        }
+    fn read_node_clocks(&self) -> Now {
+        let mut now = read_clocks(self.context.start_time);
+        let offset_us = &self.context.machine_faults.clock_offset_us;
+        now.wall.0 = now
+            .wall
+            .0
+            .saturating_add_signed(offset_us.load(Ordering::Relaxed));
+        now
     }
 }

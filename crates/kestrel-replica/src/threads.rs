@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use kestrel_engine::{ExecutionPipeline, PIPELINED_BYTES_MIN, RegularBatches};
 use kestrel_node::executor::Executor;
-use kestrel_node::node::{Capacity, Node, NodeOptions};
+use kestrel_node::node::{Capacity, Mempool, Node, NodeOptions};
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::state_machine::StateMachine;
@@ -88,7 +88,13 @@ pub fn start_threads<S: StateMachine>(mut options: ServerOptions) -> Result<Serv
         shutdown: shutdown.clone(),
         start_time: builder.start_time,
     };
-    let node = Arc::new(NodeRunner::new(node, options.filter.take(), context));
+    let mempool = Mempool::new(builder.identity.clone(), builder.directory.clone());
+    let node = Arc::new(NodeRunner::new(
+        node,
+        mempool,
+        options.filter.take(),
+        context,
+    ));
 
     builder.start_listeners(&mut server, &options, polls.connector, &streams)?;
     builder.start_storage(&mut server, &options, &node, opened.log, opened.background)?;

@@ -85,6 +85,7 @@ impl Driver<'_> {
                 return Ok(());
             }
             NodeInput::Timer(TimerKind::Drain | TimerKind::Deadline) => return self.poll_node(now),
+            NodeInput::Timer(TimerKind::Tasks) => self.finish_tasks(),
             NodeInput::Timer(TimerKind::Executor) => self.run_executor(),
             NodeInput::Timer(TimerKind::Ledger) => self.run_ledger(now)?,
             NodeInput::Start => self.arm_timer(TimerKind::Ledger, Duration::ZERO),
@@ -102,12 +103,14 @@ impl Driver<'_> {
         }
 
         self.process.node.poll_urgent();
+        self.start_tasks();
         self.arm_timer(TimerKind::Drain, self.context.configuration.poll_delay);
         self.apply_effects()
     }
 
     fn poll_node(&mut self, now: Now) -> StepResult {
         self.process.node.poll();
+        self.start_tasks();
         self.apply_effects()?;
 
         let Process {
@@ -211,6 +214,10 @@ impl Driver<'_> {
             _ => Ok(()),
         };
 
+        self.record_result(result);
+    }
+
+    pub(super) fn record_result(&mut self, result: Result<(), Rejection>) {
         if let Err(rejection) = result {
             self.context.write_trace(format_args!(
                 "node {}: rejected: {rejection}",
@@ -250,7 +257,7 @@ impl Driver<'_> {
             .admitted
             .pop()
         {
-            Some(admitted) => self.process.node.handle_submission(admitted),
+            Some(admitted) => self.submit_envelope(admitted),
             None => {
                 self.process
                     .admission

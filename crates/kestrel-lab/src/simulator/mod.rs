@@ -24,6 +24,7 @@ mod script;
 mod seeded_run;
 pub mod signature;
 mod streams;
+mod tasks;
 mod trace;
 mod workload;
 mod world;

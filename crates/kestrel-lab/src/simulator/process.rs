@@ -7,7 +7,7 @@ use kestrel_book::Book;
 use kestrel_node::admission::Admission;
 use kestrel_node::effect::{LedgerTask, SyncRequest};
 use kestrel_node::executor::{ExecutionTask, Executor};
-use kestrel_node::node::{Node, NodeOptions};
+use kestrel_node::node::{Mempool, MempoolTask, Node, NodeOptions, SigningTask};
 use kestrel_protocol::crypto::MacKey;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::{ClientId, Now, WritePosition};
@@ -34,12 +34,17 @@ pub(super) enum TimerKind {
     Drain,
     /// The node's own deadline.
     Deadline,
+    /// The signatures, and the mempool's tasks that no request waits for.
+    Tasks,
     Executor,
     Ledger,
 }
 
 pub(super) struct Process {
     pub node: Node,
+    pub mempool: Mempool,
+    pub mempool_tasks: Vec<MempoolTask>,
+    pub signing_tasks: Vec<SigningTask>,
     pub admission: Admission,
     pub executor: Executor<Book>,
     pub log: Log,
@@ -69,10 +74,14 @@ impl Process {
         started_at: Duration,
     ) -> Self {
         let admission = Admission::new(options.identity.clone(), options.directory.clone());
+        let mempool = Mempool::new(options.identity.clone(), options.directory.clone());
         let directory = options.directory.clone();
         let (node, executor) = Node::new(options, opened.state, Now::default());
         Self {
             node,
+            mempool,
+            mempool_tasks: Vec::new(),
+            signing_tasks: Vec::new(),
             admission,
             executor,
             log: opened.log,

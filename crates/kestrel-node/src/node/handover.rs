@@ -120,16 +120,4 @@ impl Node {
         self.handover = Handover::default();
         self.checkpoints.reset_votes();
     }
-
-    /// Returns the view from which to measure how far a client's later `announced_view` is ahead: the first view of an
-    /// approved configuration if it belongs to that, and otherwise the current view.
-    pub(super) fn get_next_base_view(&self, announced_view: View) -> View {
-        let view = self.consensus.get_view();
-        let approved_number = self.consensus.get_final_configuration().membership.number;
-        if announced_view.get_configuration_number() == approved_number {
-            view.max(View::from_configuration(approved_number))
-        } else {
-            view
-        }
-    }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Node;
 use super::detector::Observation;
+use super::mempool::Task;
 use super::outbox::Target;
 use kestrel_protocol::ids::{Now, ReplicaId, View};
 use kestrel_protocol::message::peer::{Heartbeat, PeerMessage};
@@ -44,6 +45,8 @@ impl Node {
             self.send_heartbeat(peer);
             self.send_missing_configuration(peer);
         }
+        self.outbox
+            .submit_mempool_task(Task::SetForwardDelay(self.get_forward_delay()));
 
         if now >= self.schedule.retransmit_at {
             self.retransmit_messages();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::mempool::Task;
 use super::outbox::Target;
 use super::proposer::Forward;
 use super::transfer::Transfer;
@@ -240,15 +241,9 @@ impl Node {
         if !self.consensus.is_primary() {
             return Err(Rejection::WrongSender);
         }
-        self.index_ordered_batches();
-        self.proposer.handle_forward(
-            forward,
-            self.consensus.get_view(),
-            &self.identity.cluster,
-            &self.directory,
-            &self.ordered,
-            self.outbox.now.monotonic,
-        )
+        self.outbox
+            .submit_mempool_task(Task::HandleForward(Box::new(forward)));
+        Ok(())
     }
 
     fn handle_invalid_macs(
@@ -265,14 +260,11 @@ impl Node {
 
         let is_unavailable = |peer: &ReplicaId| !self.detector.is_available(*peer, self.observe());
         let unavailable: ReplicaSet = self.identity.iter_peers().filter(is_unavailable).collect();
-        self.proposer.handle_invalid_macs(
+        self.outbox.submit_mempool_task(Task::ChargeInvalidMacs {
             sender,
-            &envelope_counts,
+            envelope_counts,
             unavailable,
-            &self.identity.cluster,
-            &self.directory,
-            now,
-        );
+        });
         Ok(())
     }
 

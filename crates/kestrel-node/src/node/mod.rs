@@ -1,11 +1,13 @@
 //! One replica without I/O. The server and the simulator drive the same [`Node`].
 //!
 //! The driver passes in messages and the results of syncs and executions, calls [`Node::poll`], and carries out the
-//! [`Effect`]s. It polls again at [`Node::get_next_deadline`]. Rule numbers refer to `docs/protocol.md`.
+//! [`Effect`]s, the signing tasks and the mempool's tasks. It polls again at [`Node::get_next_deadline`].
+//! Rule numbers refer to `docs/protocol.md`.
 //!
 //! | Part | Job |
 //! |---|---|
 //! | `consensus` | The state that safety depends on: votes, certificates, finality, the view change, the fence and the gate |
+//! | `mempool` | Holds `proposer`, `watch` and all else that works per envelope. The driver runs it beside the node |
 //! | `proposer`, `queue`, `quota`, `mac_reports` | Admits envelopes at the primary, and shares the log fairly |
 //! | `pacing`, `headroom` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
@@ -25,6 +27,7 @@ mod headroom;
 mod health;
 mod heartbeat;
 mod mac_reports;
+mod mempool;
 mod messages;
 mod ordered;
 mod outbox;
@@ -46,27 +49,23 @@ use std::time::Duration;
 
 use self::checkpoint::Checkpoints;
 use self::consensus::{Consensus, Startup};
-pub use self::consensus::{REJOIN_VIEW_DISTANCE, selection};
+pub use self::consensus::{REJOIN_VIEW_DISTANCE, SigningResult, SigningTask, selection};
 use self::detector::{FailureDetector, Observation};
 use self::fetch::Fetcher;
 use self::handover::Handover;
 use self::headroom::Headroom;
 use self::health::Health;
-use self::ordered::OrderedEnvelopes;
+pub use self::mempool::{Mempool, MempoolReport, MempoolTask};
+use self::mempool::{MempoolSummary, Role, Task};
 use self::outbox::{Outbox, Target};
-use self::pacing::{BATCH_BYTES_TARGET, Pacer};
+use self::pacing::Pacer;
 use self::peers::Peers;
-use self::proposer::Proposer;
-use self::quota::QuotaAuditor;
 pub use self::timing::Timing;
 use self::transfer::Transfer;
-use self::watch::Watcher;
-use crate::admission::AdmittedSubmission;
-use crate::effect::{Effect, SyncedPosition};
+use crate::effect::{Effect, Suspicion, SyncedPosition};
 use crate::executor::{ExecutionResult, Executor};
 use crate::quorum_check::QuorumVerdict;
 use crate::replay::RecoveredState;
-use kestrel_protocol::batch::Batch;
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::identity::Identity;
@@ -120,19 +119,15 @@ pub struct Node {
     identity: Identity,
     timing: Timing,
     capacity: Capacity,
-    directory: ClientDirectory,
     outbox: Outbox,
     consensus: Consensus,
-    proposer: Proposer,
+    mempool: MempoolSummary,
+    /// The latest role that the mempool has been given.
+    mempool_role: Role,
     pacer: Pacer,
     headroom: Headroom,
     peers: Peers,
     detector: FailureDetector,
-    watcher: Watcher,
-    ordered: OrderedEnvelopes,
-    /// The batches that `ordered` lacks until the next poll, and whether each was proposed in the current view.
-    unindexed_batches: Vec<(Arc<Batch>, bool)>,
-    quota_auditor: QuotaAuditor,
     health: Health,
     fetcher: Fetcher,
     transfer: Option<Transfer>,
@@ -166,18 +161,15 @@ impl Node {
         let diverged_sequence = recovered.diverged_sequence;
         let (consensus, engine) =
             Consensus::new(identity.clone(), directory.clone(), capacity, recovered);
-        let executor = Executor::new(identity.clone(), directory.clone(), engine);
+        let executor = Executor::new(identity.clone(), directory, engine);
 
         let mut node = Self {
             outbox: Outbox::new(identity.clone()),
-            proposer: Proposer::new(&cluster),
+            mempool: MempoolSummary::default(),
+            mempool_role: Role::default(),
             pacer: Pacer::new(timing, &cluster),
             peers: Peers::new(&identity),
             detector: FailureDetector::new(Arc::clone(&cluster), timing, consensus.get_view()),
-            watcher: Watcher::new(Arc::clone(&cluster), directory.clone()),
-            ordered: OrderedEnvelopes::new(consensus.get_view()),
-            unindexed_batches: Vec::new(),
-            quota_auditor: QuotaAuditor::new(&cluster),
             health: Health::default(),
             headroom: Headroom::default(),
             fetcher: Fetcher::default(),
@@ -195,7 +187,6 @@ impl Node {
             identity,
             timing,
             capacity,
-            directory,
         };
         node.outbox.now = now;
         if let Some(sequence) = diverged_sequence {
@@ -213,46 +204,36 @@ impl Node {
         self.outbox.now = now;
     }
 
+    /// Removes the tasks for the [`Mempool`], in order. The driver passes its reports to [`Self::handle_mempool_report`].
+    pub fn drain_mempool_tasks(&mut self) -> impl Iterator<Item = MempoolTask> {
+        self.outbox.mempool_tasks.drain(..)
+    }
+
+    /// Removes what is to be signed. The driver passes the results to [`Self::handle_signed`], in any order.
+    pub fn drain_signing_tasks(&mut self) -> impl Iterator<Item = SigningTask> {
+        self.outbox.signing_tasks.drain(..)
+    }
+
     /// Removes the effects so far, in order.
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.outbox.effects)
     }
 
-    /// Handles an envelope that [`crate::admission::Admission`] has admitted.
-    pub fn handle_submission(&mut self, mut admitted: AdmittedSubmission) -> Result<(), Rejection> {
-        if !self.consensus.is_voting() {
-            return Err(Rejection::Starting);
+    pub fn handle_mempool_report(&mut self, mut report: MempoolReport) {
+        self.mempool = report.summary;
+        self.outbox.effects.append(&mut report.effects);
+        self.outbox.signing_tasks.append(&mut report.signing_tasks);
+        for (view, reason) in report.suspicions {
+            match reason {
+                _ if view != self.consensus.get_view() => {}
+                Suspicion::InvalidProposal => self.consensus.halt_view(reason, &mut self.outbox),
+                _ => self.consensus.suspect_view(reason, &mut self.outbox),
+            }
         }
+    }
 
-        admitted.account.is_replay |= self.ordered.is_replay(&admitted.submission.envelope);
-        let now = self.outbox.now.monotonic;
-        let view = self.consensus.get_view();
-        let is_addressed_as_primary =
-            self.identity.cluster.get_primary(admitted.view) == self.identity.id;
-        // The client can learn of a view before its primary does.
-        let cycle_length = self.identity.cluster.get_replica_count() as u64;
-        let is_early = is_addressed_as_primary
-            && admitted.view > view
-            && admitted.view.0 - self.get_next_base_view(admitted.view).0 <= cycle_length;
-        if is_early || (self.consensus.is_primary() && admitted.submission.is_verified()) {
-            let target_view = if is_early { admitted.view } else { view };
-            return self
-                .proposer
-                .enqueue_submission(admitted, target_view, &mut self.outbox);
-        }
-        if is_addressed_as_primary || self.consensus.is_primary() {
-            // The client resends the envelope when it sees the announcements of this view.
-            return self.consensus.check_view(admitted.view);
-        }
-
-        if !self
-            .quota_auditor
-            .has_credit(&admitted, self.outbox.now.wall)
-        {
-            return Err(Rejection::QuotaExceeded);
-        }
-        self.watcher
-            .watch_envelope(admitted, &self.ordered, now + self.get_forward_delay(), now)
+    pub fn handle_signed(&mut self, result: SigningResult) {
+        self.consensus.handle_signed(result, &mut self.outbox);
     }
 
     pub fn handle_link_change(&mut self, peer: ReplicaId, is_connected: bool) {
@@ -274,15 +255,24 @@ impl Node {
         self.consensus.handle_quorum_verdict(verdict);
     }
 
-    pub fn handle_executed(&mut self, result: ExecutionResult) {
-        match &result {
-            ExecutionResult::ExecutedBatch { execution, .. } => {
-                self.charge_replies(&execution.replies);
+    pub fn handle_executed(&mut self, mut result: ExecutionResult) {
+        match &mut result {
+            ExecutionResult::ExecutedBatch {
+                execution,
+                charged_replies,
+                ..
+            } => {
                 self.pacer.set_pending_work(execution.has_pending_work);
-                if self.consensus.can_vote_on_proposals() && self.consensus.is_primary() {
-                    let now = self.outbox.now.monotonic;
-                    self.proposer
-                        .pause_clients(&execution.throttled_envelopes, now);
+                let is_primary = self.consensus.is_primary();
+                let can_vote = self.consensus.can_vote_on_proposals();
+                if (is_primary || can_vote) && !charged_replies.is_empty() {
+                    let task = Task::ChargeReplies(std::mem::take(charged_replies));
+                    self.outbox.submit_mempool_task(task);
+                }
+                if is_primary && can_vote && !execution.throttled_envelopes.is_empty() {
+                    let task =
+                        Task::PauseClients(std::mem::take(&mut execution.throttled_envelopes));
+                    self.outbox.submit_mempool_task(task);
                 }
             }
             ExecutionResult::InstalledCheckpoint { .. } => self.extend_log_preference(),
@@ -322,7 +312,6 @@ impl Node {
         self.poll_startup();
         self.poll_heartbeat();
         self.advance_consensus();
-        self.index_ordered_batches();
 
         if self.startup.is_answered() {
             self.poll_catch_up();
@@ -340,12 +329,11 @@ impl Node {
         let is_ledger_full = self.outbox.get_ledger_bytes() >= self.capacity.ledger_bytes_max;
         let deadlines = [
             self.get_batch_deadline(),
-            self.proposer.get_resume_deadline(),
             self.get_sync_deadline(),
             self.consensus.get_proof_deadline(now),
             self.outbox.get_deadline(),
             self.fetcher.get_deadline(),
-            self.watcher.get_deadline(),
+            self.mempool.poll_at,
             self.detector.get_deadline(self.observe()),
             is_ledger_full.then_some(now + self.timing.fetch_delay),
         ];
@@ -355,17 +343,6 @@ impl Node {
             .fold(self.schedule.heartbeat_at, Duration::min)
     }
 
-    /// Returns whether a further envelope would change nothing until the next poll, so that the driver may hold it
-    /// back until then. That is so while the primary has a batch queued that is not yet due.
-    pub fn is_batch_pending(&self) -> bool {
-        self.proposer.get_queued_bytes() > 0
-    }
-
-    /// Returns how many more bytes of envelopes make the pending batch due at once.
-    pub fn get_missing_batch_bytes(&self) -> usize {
-        BATCH_BYTES_TARGET.saturating_sub(self.proposer.get_queued_bytes())
-    }
-
     /// Returns what this replica has promised, including records that are not synced yet.
     pub fn get_durable_state(&self) -> &DurableState {
         self.consensus.get_durable_state()
@@ -373,7 +350,7 @@ impl Node {
 
     pub fn get_backlog(&self) -> Backlog {
         Backlog {
-            queued_bytes: self.proposer.get_queued_bytes(),
+            queued_bytes: self.mempool.queued_bytes,
             unsynced_bytes: self.consensus.get_log().get_unsynced_bytes(),
             unexecuted_bytes: self.consensus.get_chain().get_unexecuted_bytes(),
             ledger_bytes: self.outbox.get_ledger_bytes(),

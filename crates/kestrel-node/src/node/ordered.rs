@@ -63,12 +63,6 @@ impl Default for OrderedEnvelopes {
 }
 
 impl OrderedEnvelopes {
-    pub fn new(view: View) -> Self {
-        let mut ordered = Self::default();
-        ordered.begin_view(view);
-        ordered
-    }
-
     /// Inserts and classifies the envelopes of `batch`.
     pub fn insert_batch<'a>(&mut self, batch: &'a Batch) -> Vec<OrderedEnvelope<'a>> {
         if let BatchKind::ViewStart(view) = batch.kind {

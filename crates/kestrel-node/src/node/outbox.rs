@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::consensus::SigningTask;
+use super::mempool::{MempoolTask, Task};
 use crate::effect::{ClientMessages, Effect, Event, LedgerTask, Recipient};
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{ClientId, Now, ReplicaId};
@@ -28,6 +30,8 @@ pub(super) struct Outbox {
     /// The time of the call that is being handled.
     pub now: Now,
     pub effects: Vec<Effect>,
+    pub mempool_tasks: Vec<MempoolTask>,
+    pub signing_tasks: Vec<SigningTask>,
     /// The node's messages to itself.
     pub loopback: VecDeque<PeerMessage>,
     /// Until when a deferred message may wait.
@@ -44,6 +48,8 @@ impl Outbox {
             identity,
             now: Now::default(),
             effects: Vec::new(),
+            mempool_tasks: Vec::new(),
+            signing_tasks: Vec::new(),
             loopback: VecDeque::new(),
             deferral_end: Duration::ZERO,
             deferred: Vec::new(),
@@ -116,6 +122,10 @@ impl Outbox {
             ..ClientMessages::default()
         };
         self.effects.push(Effect::SendToClients(messages));
+    }
+
+    pub fn submit_mempool_task(&mut self, task: Task) {
+        self.mempool_tasks.push(MempoolTask(task));
     }
 
     pub fn report_event(&mut self, event: Event) {

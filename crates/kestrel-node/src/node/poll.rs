@@ -8,15 +8,10 @@ use super::consensus::{EndedView, Notice};
 use super::detector::Observation;
 use super::fetch::FetchConditions;
 use super::forward::ExclusionReason;
+use super::mempool::{Role, Task};
 use super::pacing::{BACKLOG_BATCH_BYTES_MAX, UNEXECUTED_COUNT_MAX};
-use super::proposer::Proposer;
-use super::quota::{CHARGED_REPLY_BYTES_MIN, QuotaAuditor};
-use super::watch::{WatchConditions, Watcher};
-use crate::admission::LogAccount;
-
+use super::watch::WatchConditions;
 use crate::effect::{Effect, Suspicion};
-use kestrel_engine::ClientReply;
-use kestrel_protocol::ids::ClientId;
 
 impl Node {
     /// Runs the consensus rules, and everything that reacts to them, until nothing changes.
@@ -67,7 +62,9 @@ impl Node {
                     // A replica that catches up also executes the batches of earlier views.
                     let is_of_current_view = self.consensus.is_active()
                         && batch.get_sequence() > self.consensus.get_certified().point.sequence;
-                    self.unindexed_batches.push((batch, is_of_current_view));
+                    let is_audited = is_of_current_view && !self.consensus.is_primary();
+                    self.outbox
+                        .submit_mempool_task(Task::IndexBatch { batch, is_audited });
                 }
                 Notice::Voted => {
                     self.outbox.deferral_end = self.pacer.note_vote(now, self.get_sync_duration())
@@ -79,63 +76,22 @@ impl Node {
                 Notice::Finalized(view) => self.detector.note_progress(view, now, &self.peers),
                 Notice::ViewEnded(ended) => self.begin_view(ended),
                 Notice::Activated => {
-                    self.quota_auditor = QuotaAuditor::new(&self.identity.cluster);
+                    self.outbox.submit_mempool_task(Task::ResetAudit);
                     self.announce_view();
                 }
             }
         }
+        self.update_mempool_role();
     }
 
-    /// Does the work per envelope that neither the sync nor the vote has to wait for.
-    pub(super) fn index_ordered_batches(&mut self) {
-        for (batch, is_of_current_view) in std::mem::take(&mut self.unindexed_batches) {
-            let envelopes = self.ordered.insert_batch(&batch);
-            self.watcher
-                .note_ordered_batch(&batch, &envelopes, &self.ordered);
-            if is_of_current_view
-                && !self.consensus.is_primary()
-                && !self
-                    .quota_auditor
-                    .charge_batch(batch.timestamp, &envelopes, &self.directory)
-            {
-                self.consensus
-                    .halt_view(Suspicion::InvalidProposal, &mut self.outbox);
-            }
-        }
-    }
-
-    /// Rule F5: charges the large replies of an executed batch to their clients.
-    pub(super) fn charge_replies(&mut self, replies: &[ClientReply]) {
-        for reply in replies {
-            if reply.body.0.len() < CHARGED_REPLY_BYTES_MIN {
-                continue;
-            }
-            self.index_ordered_batches();
-            let replay_bytes = (reply.body.iter_envelopes())
-                .filter(|(digest, _)| self.ordered.was_replay(digest))
-                .map(|(digest, outcomes)| size_of_val(&digest) + size_of::<u32>() + outcomes.len())
-                .sum();
-            self.charge_reply(reply.client, reply.body.0.len() - replay_bytes, false);
-            self.charge_reply(reply.client, replay_bytes, true);
-        }
-    }
-
-    fn charge_reply(&mut self, client: ClientId, reply_bytes: usize, is_replay: bool) {
-        if reply_bytes > 0
-            && let Some(entry) = self.directory.get_entry(client)
-        {
-            let account = LogAccount::from_profile(&entry.profile, is_replay);
-            if self.consensus.is_primary() {
-                self.proposer.charge_reply(
-                    client,
-                    &account,
-                    reply_bytes,
-                    self.outbox.now.monotonic,
-                );
-            } else if self.consensus.can_vote_on_proposals() {
-                self.quota_auditor
-                    .charge_reply(client, &account, reply_bytes);
-            }
+    fn update_mempool_role(&mut self) {
+        let role = Role {
+            view: self.consensus.get_view(),
+            is_voting: self.consensus.is_voting(),
+            approved_number: self.consensus.get_final_configuration().membership.number,
+        };
+        if std::mem::replace(&mut self.mempool_role, role) != role {
+            self.outbox.submit_mempool_task(Task::SetRole(role));
         }
     }
 
@@ -154,22 +110,13 @@ impl Node {
         self.detector.note_view_end(ended, observation);
         let should_skip_view = self.detector.should_skip_view(observation);
 
-        self.reset_watches();
-        if !self.consensus.is_primary() && self.proposer.get_view() <= self.consensus.get_view() {
-            self.proposer = Proposer::new(&self.identity.cluster);
-        }
+        self.update_mempool_role();
         if should_skip_view {
             self.consensus
                 .suspect_view(Suspicion::Skipped, &mut self.outbox);
         } else {
             self.announce_view();
         }
-    }
-
-    fn reset_watches(&mut self) {
-        self.watcher = Watcher::new(Arc::clone(&self.identity.cluster), self.directory.clone());
-        self.ordered.begin_view(self.consensus.get_view());
-        self.unindexed_batches.clear();
     }
 
     /// Tells the clients to resend to the new primary, which queues their envelopes during the view change.
@@ -180,19 +127,11 @@ impl Node {
         }
     }
 
-    fn get_batch_bytes_max(&self) -> usize {
-        let cluster = &self.identity.cluster;
-        let byte_count = self
-            .proposer
-            .compute_batch_bytes_max(cluster.get_fault_limit());
-        byte_count.min(cluster.get_limits().batch_bytes_max)
-    }
-
     pub(super) fn get_batch_deadline(&self) -> Option<Duration> {
-        let queued_bytes = self.proposer.get_queued_bytes();
+        let queued_bytes = self.mempool.queued_bytes;
         if !self
             .consensus
-            .can_propose(queued_bytes.min(self.get_batch_bytes_max()), &self.outbox)
+            .can_propose(self.mempool.batch_bytes_max, &self.outbox)
         {
             return None;
         }
@@ -203,27 +142,26 @@ impl Node {
     }
 
     pub(super) fn poll_proposal(&mut self) {
-        self.proposer.resume_clients(self.outbox.now.monotonic);
-        while self
+        if self
             .get_batch_deadline()
             .is_some_and(|deadline| deadline <= self.outbox.now.monotonic)
         {
-            self.proposer.close_batch(
-                self.get_batch_bytes_max(),
-                &self.identity.cluster,
-                &mut self.consensus,
-                &mut self.outbox,
-            );
+            let bytes_max = self.mempool.batch_bytes_max;
+            let template = self.consensus.begin_proposal(bytes_max, &self.outbox);
+            self.outbox.submit_mempool_task(Task::CloseBatch(template));
             self.headroom.note_batch(
-                self.proposer.get_queued_bytes() > 0,
+                self.mempool.queued_bytes > bytes_max,
                 self.detector.get_lateness_limit(&self.peers),
                 self.outbox.now.monotonic,
             );
-            self.handle_notices();
         }
     }
 
     pub(super) fn get_sync_deadline(&self) -> Option<Duration> {
+        // The batch shares the next sync, instead of waiting for its end.
+        if self.consensus.is_signing_batch() {
+            return None;
+        }
         let pending = self.consensus.get_log().get_pending_writes()?;
         self.pacer.get_sync_deadline(pending, self.observe())
     }
@@ -272,7 +210,7 @@ impl Node {
             self.checkpoints.set_stable(Arc::clone(&checkpoint));
             self.consensus
                 .install_checkpoint(checkpoint, snapshot, &mut self.outbox);
-            self.reset_watches();
+            self.outbox.submit_mempool_task(Task::ResetWatches);
             return self.fetcher.suspend();
         }
         if let Some(transfer) = &mut self.transfer {
@@ -337,25 +275,26 @@ impl Node {
             consensus: &self.consensus,
             peers: &self.peers,
         };
-        let mut suspicion = self.detector.poll_suspicion(observation);
+        let suspicion = self.detector.poll_suspicion(observation);
 
         if self
-            .watcher
-            .get_deadline()
-            .is_some_and(|deadline| deadline <= now)
+            .mempool
+            .poll_at
+            .take_if(|deadline| *deadline <= now)
+            .is_some()
         {
             let consensus = &self.consensus;
             let conditions = WatchConditions {
                 view: consensus.get_view(),
                 checked_sequence: consensus.get_chain().get_issued_point().sequence,
                 exclusion_reason: self.find_exclusion_reason(),
-                quota_auditor: &self.quota_auditor,
                 forward_delay: self.get_forward_delay(),
                 lateness_limit: self.detector.get_lateness_limit(&self.peers),
                 censorship_timeout: self.detector.get_censorship_timeout(&self.peers),
                 evidence_duration: self.timing.delay_evidence_duration,
             };
-            suspicion = suspicion.or(self.watcher.poll(&conditions, &mut self.outbox));
+            self.outbox
+                .submit_mempool_task(Task::PollWatches(conditions));
         }
 
         if let Some(reason) = suspicion {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Rejection;
-use super::consensus::Consensus;
 use super::flood_limit::{FloodLimit, OrderedBytes};
 use super::mac_reports::MacReports;
 use super::ordered::OrderedEnvelopes;
@@ -22,15 +21,12 @@ use kestrel_protocol::envelope::Submission;
 use kestrel_protocol::ids::{ClientId, ReplicaId, Sequence, View};
 use kestrel_protocol::message::client::{Overload, ToClient};
 use kestrel_protocol::token_bucket::{TokenBucket, compute_byte_cost};
-use kestrel_protocol::trace::{Stage, Trace};
 
 /// The primary accepts this multiple of the burst that a correct backup allows itself. That covers the forwards which
 /// the backup has yet to charge, and those that the network delivers together.
 const FORWARD_BURST_FACTOR: u32 = 8;
 /// A client is paused for the time that each of its throttled envelopes takes at this rate.
 const THROTTLED_BYTES_PER_SECOND: u64 = 2 << 20;
-/// Traces per batch.
-const TRACE_COUNT_MAX: usize = 16;
 
 /// The state of one term as primary.
 pub(super) struct Proposer {
@@ -247,38 +243,14 @@ impl Proposer {
         Ok(())
     }
 
-    /// Proposes up to `bytes_max` of the queued envelopes, or the clock check that must precede them.
-    pub fn close_batch(
-        &mut self,
-        bytes_max: usize,
-        cluster: &Cluster,
-        consensus: &mut Consensus,
-        outbox: &mut Outbox,
-    ) {
-        if consensus.needs_clock_check(outbox) {
-            return consensus.propose(Vec::new(), Vec::new(), outbox);
+    /// Removes up to `bytes_max` of the queued envelopes.
+    pub fn take_batch(&mut self, bytes_max: usize, now: Duration) -> Vec<AdmittedSubmission> {
+        if bytes_max == 0 {
+            return Vec::new();
         }
-
-        let mut taken = self.queue.take_batch(bytes_max);
-        // Rule M7: an envelope can have been verified under the firm key of another configuration.
-        let number = consensus.get_view().get_configuration_number();
-        taken.retain(|admitted| {
-            let firm_key = cluster.find_firm_key(admitted.get_client(), number);
-            firm_key.is_none_or(|key| admitted.submission.is_verified_under(&key))
-        });
-        self.limit_flood(&taken, outbox.now.monotonic);
-
-        let mut traces = Vec::new();
-        for admitted in &taken {
-            if let Some(times) = admitted.trace.filter(|_| traces.len() < TRACE_COUNT_MAX) {
-                let mut trace = Trace::new(admitted.submission.envelope.get_header().nonce);
-                trace.set_interval(Stage::Authentication, times.received_at, times.verified_at);
-                trace.set_interval(Stage::BatchWait, times.verified_at, outbox.now.monotonic);
-                traces.push((admitted.get_client(), trace));
-            }
-        }
-
-        consensus.propose(taken, traces, outbox);
+        let submissions = self.queue.take_batch(bytes_max);
+        self.limit_flood(&submissions, now);
+        submissions
     }
 
     fn limit_flood(&mut self, batch: &[AdmittedSubmission], now: Duration) {

@@ -24,8 +24,6 @@ const INVALID_MAC_KEY_FACTOR: u32 = 10;
 
 /// A short request can have a result of a kilobyte. So this many bytes of a large reply count as one of the log.
 const REPLY_BYTES_PER_LOG_BYTE: usize = 8;
-/// A smaller reply is not charged, which keeps the common case free of work per client.
-pub(super) const CHARGED_REPLY_BYTES_MIN: usize = 1 << 10;
 /// Replies are charged as if a quota were at most this. A replica sends a firm no more than that allows.
 const REPLY_QUOTA_MAX: u64 = 16 << 20;
 

@@ -42,12 +42,11 @@ const FIRM_WATCH_COUNT_MAX: usize = 32;
 const CLIENT_WATCH_COUNT_MAX: usize = 2;
 
 /// The conditions that apply to every watch in one poll.
-pub(super) struct WatchConditions<'a> {
+pub(super) struct WatchConditions {
     pub view: View,
     /// The latest batch that the watches have been compared with.
     pub checked_sequence: Sequence,
     pub exclusion_reason: Option<ExclusionReason>,
-    pub quota_auditor: &'a QuotaAuditor,
     pub forward_delay: Duration,
     pub lateness_limit: Duration,
     pub censorship_timeout: Duration,
@@ -179,7 +178,8 @@ impl Watcher {
     /// Forwards and times the watched envelopes. Returns the reason to time the view out, if there is one.
     pub fn poll(
         &mut self,
-        conditions: &WatchConditions<'_>,
+        conditions: &WatchConditions,
+        quota_auditor: &QuotaAuditor,
         outbox: &mut Outbox,
     ) -> Option<Suspicion> {
         let now = outbox.now.monotonic;
@@ -204,7 +204,7 @@ impl Watcher {
             }
         });
         self.forwarded = forwarded;
-        self.forward_due_envelopes(conditions, outbox);
+        self.forward_due_envelopes(conditions, quota_auditor, outbox);
 
         self.poll_at = self.is_watching().then_some(now + POLL_INTERVAL);
         suspicion
@@ -214,7 +214,12 @@ impl Watcher {
         !self.forwarded.is_empty() || self.waiting.iter().any(|waiting| !waiting.is_empty())
     }
 
-    fn forward_due_envelopes(&mut self, conditions: &WatchConditions<'_>, outbox: &mut Outbox) {
+    fn forward_due_envelopes(
+        &mut self,
+        conditions: &WatchConditions,
+        quota_auditor: &QuotaAuditor,
+        outbox: &mut Outbox,
+    ) {
         let now = outbox.now.monotonic;
         for _ in 0..self.waiting.len() {
             let is_initial = |watch: &&ForwardedEnvelope| watch.phase == Phase::Initial;
@@ -240,10 +245,7 @@ impl Watcher {
                 continue;
             };
 
-            if !conditions
-                .quota_auditor
-                .has_credit(&admitted, outbox.now.wall)
-            {
+            if !quota_auditor.has_credit(&admitted, outbox.now.wall) {
                 continue;
             }
 
@@ -261,7 +263,7 @@ impl Watcher {
     fn send_forward(
         &self,
         submission: &Submission,
-        conditions: &WatchConditions<'_>,
+        conditions: &WatchConditions,
         outbox: &mut Outbox,
     ) {
         let forward = PeerMessage::Forward {
@@ -279,7 +281,7 @@ impl Watcher {
     fn poll_forwarded(
         &mut self,
         watch: &mut ForwardedEnvelope,
-        conditions: &WatchConditions<'_>,
+        conditions: &WatchConditions,
         suspicion: &mut Option<Suspicion>,
         outbox: &mut Outbox,
     ) -> bool {
@@ -337,7 +339,7 @@ impl Watcher {
     fn poll_deferred(
         &self,
         watch: &mut ForwardedEnvelope,
-        conditions: &WatchConditions<'_>,
+        conditions: &WatchConditions,
         suspicion: &mut Option<Suspicion>,
         outbox: &mut Outbox,
     ) -> bool {

@@ -1,5 +1,6 @@
 //! Certificates: assembling them, accepting them, and answering with local commits (rules O4 and V5).
 
+use super::signing::UnsignedStatement;
 use super::{Consensus, Notice};
 use crate::batch_tree::PathError;
 use crate::effect::{Effect, Event, Suspicion};
@@ -10,7 +11,6 @@ use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::consensus::{Certificate, LocalCommit, Statement, Vote};
-use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::record::Record;
 use kestrel_protocol::signed::Signed;
 
@@ -203,13 +203,9 @@ impl Consensus {
                     point,
                     results_digest,
                 };
-                let message = PeerMessage::LocalCommit(self.identity.sign(LocalCommit(statement)));
-                self.log.send_after(
-                    position,
-                    Target::AllDeferred { prompt: None },
-                    message,
-                    outbox,
-                );
+                let local_commit = UnsignedStatement::LocalCommit(LocalCommit(statement));
+                let target = Target::AllDeferred { prompt: None };
+                self.send_statement(local_commit, position, target, outbox);
             } else if self.chain.is_issued(&point) {
                 return;
             }

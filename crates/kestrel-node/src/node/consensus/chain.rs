@@ -7,6 +7,7 @@ use super::timestamps::CheckedTime;
 use crate::batch_tree::{BatchTree, PathError};
 use crate::effect::{Effect, LedgerTask};
 use crate::executor::ExecutionTask;
+use crate::node::mempool::Task;
 use crate::node::outbox::Outbox;
 use crate::recent_runs::RecentRuns;
 use kestrel_engine::ConfigurationState;
@@ -264,6 +265,7 @@ impl Chain {
         &mut self,
         batches: Vec<Arc<Batch>>,
         proof: CommitProof,
+        outbox: &mut Outbox,
     ) -> Arc<FinalRun> {
         let statement = proof.body.0;
         assert!(
@@ -282,7 +284,8 @@ impl Chain {
         self.tree.drop_through(statement.point.sequence);
 
         let run = Arc::new(FinalRun { batches, proof });
-        self.recent_runs.push_run(Arc::clone(&run));
+        let evicted_runs = self.recent_runs.push_run(Arc::clone(&run));
+        outbox.submit_mempool_task(Task::FreeRuns(evicted_runs));
         run
     }
 

@@ -136,7 +136,7 @@ impl Consensus {
 
         self.issue_path(&path, outbox);
         self.log.append(Record::Committed(proof.clone()), outbox);
-        let run = self.chain.finalize(path, proof);
+        let run = self.chain.finalize(path, proof, outbox);
         self.settle_batches(outbox);
         self.discard_final_messages();
 
@@ -244,7 +244,9 @@ impl Consensus {
 
     pub fn handle_executed(&mut self, result: ExecutionResult, outbox: &mut Outbox) {
         match result {
-            ExecutionResult::ExecutedBatch { point, execution } => {
+            ExecutionResult::ExecutedBatch {
+                point, execution, ..
+            } => {
                 let results_digest = execution.results_digest;
                 self.replies
                     .store_results(&point, results_digest, execution.replies);

@@ -16,6 +16,7 @@ mod membership;
 mod proposal;
 mod replies;
 pub mod selection;
+mod signing;
 mod startup;
 mod timestamps;
 mod view_change;
@@ -29,6 +30,8 @@ pub(super) use self::chain::Chain;
 pub(super) use self::collector::Collector;
 pub(super) use self::log::{PendingWrites, SyncTimes, WriteLog};
 use self::replies::ReplyQueue;
+pub(super) use self::signing::BatchTemplate;
+pub use self::signing::{SigningResult, SigningTask};
 pub use self::startup::REJOIN_VIEW_DISTANCE;
 pub(super) use self::startup::Startup;
 use super::outbox::{Outbox, Target};
@@ -104,6 +107,8 @@ struct ViewState {
     next_proof_at: Duration,
     /// A verified certificate whose history this replica does not hold yet.
     pending_certificate: Option<Certificate>,
+    /// At the primary: a batch has closed, and its signature has not returned.
+    is_signing_batch: bool,
     /// Votes that are still to be signed.
     unsigned_votes: Vec<HistoryPoint>,
     /// Likewise the notice that follows the running sync, with its write.
@@ -191,7 +196,7 @@ impl Consensus {
         }
     }
 
-    /// Signs the queued statements. That is best done while a sync runs.
+    /// Has the queued statements signed. That is best done while a sync runs.
     pub fn sign_held_statements(&mut self, outbox: &mut Outbox) {
         if self.is_voting() {
             self.sign_votes(outbox);

@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use super::Consensus;
 use super::replies::ProposalTraces;
-use crate::admission::AdmittedSubmission;
+use super::signing::{BatchTemplate, SignedBatch};
 use crate::effect::{Event, LedgerTask, Suspicion};
 use crate::node::Rejection;
 use crate::node::outbox::{Outbox, Target};
 use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind};
 use kestrel_protocol::crypto::Mac;
-use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::consensus::{Equivocation, ProposalHeader, Statement};
-use kestrel_protocol::message::peer::{PeerMessage, Proposal, ProposalAnnotations};
+use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use kestrel_protocol::signed::Signed;
-use kestrel_protocol::trace::Trace;
+use kestrel_protocol::trace::Stage;
 
 /// The primary pauses once its tip is this much later than its certificate. Batch time then stops during an outage,
 /// which the application sees as one step, and not as time in which its clients were silent.
@@ -51,6 +51,7 @@ impl Consensus {
     /// Returns whether this replica is the primary, and may extend the chain by `envelope_bytes` of envelopes.
     pub fn can_propose(&self, envelope_bytes: usize, outbox: &Outbox) -> bool {
         self.is_primary()
+            && !self.current.is_signing_batch
             && self.current.suspicion.is_none()
             && self.can_vote_on_proposals()
             && self.can_extend_chain(envelope_bytes + BATCH_OVERHEAD_BYTES)
@@ -68,93 +69,74 @@ impl Consensus {
             || rule.needs_clock_check(rule.choose_timestamp())
     }
 
-    /// Returns whether the next proposal is a [`BatchKind::ClockCheck`], which holds no envelope.
-    pub fn needs_clock_check(&self, outbox: &Outbox) -> bool {
-        let rule = self.create_timestamp_rule(&self.get_tip(), outbox);
-        rule.needs_clock_check(rule.choose_timestamp())
-    }
-
-    /// Closes a batch of verified `submissions`, sends it and votes for it.
+    /// Returns the template of the next batch, for up to `bytes_max` of envelopes. No other batch closes until it has
+    /// been signed.
     ///
     /// # Panics
-    /// Unless [`Self::can_propose`], or if [`Self::needs_clock_check`] and `submissions` is not empty.
-    pub fn propose(
-        &mut self,
-        submissions: Vec<AdmittedSubmission>,
-        traces: Vec<(ClientId, Trace)>,
-        outbox: &mut Outbox,
-    ) {
+    /// Unless [`Self::can_propose`] holds for `bytes_max`.
+    pub fn begin_proposal(&mut self, bytes_max: usize, outbox: &Outbox) -> BatchTemplate {
         assert!(
-            self.can_propose(0, outbox),
+            self.can_propose(bytes_max, outbox),
             "the caller has checked can_propose"
         );
-        let collect_macs = |backup: ReplicaId| {
-            let macs = submissions
-                .iter()
-                .map(|admitted| admitted.submission.macs[backup.to_index()]);
-            (backup, macs.collect::<Vec<_>>())
-        };
-        let backup_macs: Vec<_> = self.identity.iter_peers().map(collect_macs).collect();
-
-        let mut local = ProposalAnnotations::default();
-        if submissions.iter().any(|admitted| admitted.is_copied) {
-            let get_firm =
-                |admitted: &AdmittedSubmission| admitted.is_copied.then_some(admitted.account.firm);
-            local.copying_firms = submissions.iter().map(get_firm).collect();
-        }
+        self.current.is_signing_batch = true;
 
         let parent = self.get_tip();
         let rule = self.create_timestamp_rule(&parent, outbox);
-        let (timestamp, kind) = match rule.choose_timestamp() {
+        let (timestamp, kind, bytes_max) = match rule.choose_timestamp() {
             time if rule.needs_clock_check(time) => {
-                assert!(submissions.is_empty(), "a clock check holds no envelope");
                 let is_second = rule.is_near_certificate(time);
-                (rule.parent, BatchKind::ClockCheck { time, is_second })
+                (rule.parent, BatchKind::ClockCheck { time, is_second }, 0)
             }
-            time => (time, BatchKind::PROPOSED),
+            time => (time, BatchKind::PROPOSED, bytes_max),
         };
-        let batch = Arc::new(Batch::from(BatchContent {
-            parent,
-            timestamp,
-            kind,
-            envelopes: submissions
-                .into_iter()
-                .map(|admitted| admitted.submission.envelope)
-                .collect(),
-        }));
-        let header = self.identity.sign(ProposalHeader {
+        BatchTemplate {
             view: self.get_view(),
-            parent,
-            batch_digest: batch.get_digest(),
-        });
-        for (backup, macs) in backup_macs {
-            let proposal = Proposal {
-                header,
-                batch: Arc::clone(&batch),
-                macs,
-                traces: traces.clone(),
-                local: local.clone(),
-            };
-            self.send_in_view(Target::One(backup), PeerMessage::Proposal(proposal), outbox);
+            content: BatchContent {
+                parent,
+                timestamp,
+                kind,
+                envelopes: Vec::new(),
+            },
+            bytes_max,
+            closed_at: outbox.now.monotonic,
+        }
+    }
+
+    pub fn is_signing_batch(&self) -> bool {
+        self.current.is_signing_batch
+    }
+
+    /// Sends a signed batch and votes for it. If its view has ended meanwhile, the clients resend its envelopes.
+    pub(super) fn finish_proposal(&mut self, signed: SignedBatch, outbox: &mut Outbox) {
+        let SignedBatch { header, batch, .. } = signed;
+        if header.body.view != self.get_view() {
+            return;
+        }
+        self.current.is_signing_batch = false;
+        if batch.parent != self.get_tip() || !self.can_vote_on_batch(batch.get_size()) {
+            return;
         }
 
-        let traces = ProposalTraces {
-            traces,
-            received_at: outbox.now.monotonic,
-        };
-        self.current.proposals.insert(
-            batch.get_sequence(),
-            ReceivedProposal {
-                header,
-                macs: Vec::new(),
-                has_valid_macs: false,
-                traces,
+        for (backup, mut proposal) in signed.proposals {
+            for (_, trace) in &mut proposal.traces {
+                trace.set_interval(Stage::ProposalSend, signed.closed_at, outbox.now.monotonic);
+            }
+            self.send_in_view(Target::One(backup), PeerMessage::Proposal(proposal), outbox);
+        }
+        let received = ReceivedProposal {
+            traces: ProposalTraces {
+                traces: signed.traces,
+                received_at: signed.closed_at,
             },
-        );
+            ..ReceivedProposal::from_header(header)
+        };
+        self.current
+            .proposals
+            .insert(batch.get_sequence(), received);
         self.chain.tree.insert(Arc::clone(&batch));
-        self.cast_vote(batch, outbox);
-        // The vote shares the packets of the proposal.
-        self.sign_votes(outbox);
+        self.record_vote(batch, outbox);
+        self.send_in_view(Target::All, PeerMessage::Vote(signed.vote), outbox);
     }
 
     pub fn handle_proposal(

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::signing::UnsignedStatement;
 use super::timestamps::TimestampRule;
 use super::{Consensus, Notice};
 use crate::batch_tree::PathError;
@@ -194,8 +195,13 @@ impl Consensus {
         }
     }
 
-    /// Writes and executes `batch`. The replies leave once the write is durable, and the vote may leave before.
     pub(super) fn cast_vote(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
+        self.current.unsigned_votes.push(batch.get_point());
+        self.record_vote(batch, outbox);
+    }
+
+    /// Writes and executes `batch`. The replies leave once the write is durable, and the vote may leave before.
+    pub(super) fn record_vote(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
         let header = ReplyHeader {
             view: self.get_view(),
             point: batch.get_point(),
@@ -217,22 +223,19 @@ impl Consensus {
             outbox.now.monotonic,
         );
         self.issue_batch(batch, outbox);
-
-        self.current.unsigned_votes.push(header.point);
         self.notices.push_back(Notice::Voted);
     }
 
     pub(super) fn sign_votes(&mut self, outbox: &mut Outbox) {
         let view = self.get_view();
         for point in std::mem::take(&mut self.current.unsigned_votes) {
-            let vote = self.identity.sign(Vote::new(view, point));
-            self.send_in_view(Target::All, PeerMessage::Vote(vote), outbox);
+            let vote = UnsignedStatement::Vote(Vote::new(view, point));
+            self.send_statement(vote, self.current.position, Target::All, outbox);
         }
 
         if let Some((point, position, target)) = self.current.unsigned_notice.take() {
-            let stored = self.identity.sign(Stored { view, point });
-            self.log
-                .send_after(position, target, PeerMessage::Stored(stored), outbox);
+            let stored = UnsignedStatement::Stored(Stored { view, point });
+            self.send_statement(stored, position, target, outbox);
         }
     }
 
