@@ -24,6 +24,7 @@ pub struct Answer {
 
 #[derive(Clone, Debug)]
 pub struct EncodedAnswer {
+    pub(crate) is_tagged: bool,
     position: Position,
     result: SmallVec<[u8; INLINE_RESULT_BYTES]>,
 }
@@ -31,6 +32,7 @@ pub struct EncodedAnswer {
 impl EncodedAnswer {
     pub fn from_answer(answer: &Answer) -> Self {
         Self {
+            is_tagged: matches!(answer.result, OperationResult::Tagged(_)),
             position: answer.position,
             result: SmallVec::from_slice(&codec::encode(&answer.result)),
         }

@@ -20,7 +20,7 @@ pub struct JournalOptions {
     pub storage: StorageOptions,
     /// No sweep begins while the log is shorter.
     pub log_bytes_min: usize,
-    /// Rows that a sweep adds to a record, in addition to as many bytes as the previous record had changes.
+    /// Rows that a sweep adds to a record, in addition to half as many bytes as the previous record had changes.
     pub sweep_slice_bytes: usize,
 }
 
@@ -144,7 +144,8 @@ impl Journal {
             position,
         } = self.sweep
         {
-            let initial_budget = self.options.sweep_slice_bytes + self.change_bytes;
+            let initial_budget =
+                self.options.sweep_slice_bytes + self.change_bytes / (SWEEP_RATIO - 1);
             let mut byte_budget = initial_budget;
             self.sweep = match store.sweep_rows(position, &mut byte_budget) {
                 Some(position) => Sweep::Running {

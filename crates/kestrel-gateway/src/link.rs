@@ -1,32 +1,17 @@
 //! The gateway's connection to the cluster: its sessions and its private event stream.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
-use kestrel_book::{EventKind, Symbol};
+use kestrel_book::Symbol;
 use kestrel_client::{
-    Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber,
-    RequestOptions, SessionId, Start, StreamError, Topic, Tuning,
+    Acknowledgement, ClientId, Command, Cursor, RequestNumber, RequestOptions, SessionId, Start,
 };
-use kestrel_labels::{LabelCipher, LabelKeyring};
-use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::codec;
-use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{Epoch, Timestamp};
 use kestrel_protocol::quota::ReachedLimit;
-use kestrel_protocol::request::{Outcome, SessionError};
-use kestrel_protocol::stream::{StreamEvent, Subscriber, SubscriptionId};
+use kestrel_protocol::request::SessionError;
 
-use crate::encoded::Answer;
-use crate::metrics::{Metrics, Stage};
-use crate::{EncodedAnswer, EncodedEvents, GatewayError};
-
-/// The driver has one client.
-const CLIENT_INDEX: usize = 0;
-
-/// One request in this many is timed.
-const SAMPLE_PERIOD: u64 = 16;
+use crate::GatewayError;
+use crate::encoded::{Answer, EncodedAnswer, EncodedEvents};
 
 #[derive(Clone, Debug)]
 pub enum LinkEvent {
@@ -80,7 +65,7 @@ pub enum LinkEvent {
     },
 }
 
-/// What the trading application needs from the cluster. [`DriverLink`] is the real one.
+/// What the trading application needs from the cluster. [`crate::DriverLink`] is the real one.
 pub trait ClusterLink {
     /// Reads a monotonic clock.
     fn get_time(&self) -> Duration;
@@ -125,381 +110,21 @@ pub trait ClusterLink {
         reads_events: bool,
     ) -> Result<Vec<LinkEvent>, GatewayError>;
 
+    /// Like [`Self::poll_events`], but a prefix of the events may go to `take_results` instead, which may remove
+    /// them. Those are results of tagged operations, and [`Self::get_reply_cursor`] does not cover them yet.
+    fn poll_events_in_parts(
+        &mut self,
+        timeout: Duration,
+        reads_events: bool,
+        _take_results: &mut dyn FnMut(&mut Vec<LinkEvent>),
+    ) -> Result<Vec<LinkEvent>, GatewayError> {
+        self.poll_events(timeout, reads_events)
+    }
+
     fn get_waker(&self) -> Box<dyn Fn() + Send + Sync>;
 }
 
 pub(crate) fn read_wall_clock() -> Timestamp {
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     Timestamp(time.as_micros() as u64)
-}
-
-pub struct DriverLink {
-    driver: Driver,
-    labels: LabelCipher,
-    cluster: Arc<Cluster>,
-    start_time: Instant,
-    open_sessions: BTreeMap<SessionId, Epoch>,
-    subscriber: Option<Subscriber>,
-    topic: Topic,
-    has_reported_start: bool,
-    public_subscriber: Option<Subscriber>,
-    has_reported_public_start: bool,
-    /// The subscriber may hold an update that needs no further input.
-    has_buffered_update: bool,
-    reply_cursor: Cursor,
-    /// The submission times of the unanswered requests that [`Stage::Cluster`] samples.
-    sample_times: BTreeMap<(SessionId, RequestNumber), Instant>,
-    metrics: Arc<Metrics>,
-    events: Vec<LinkEvent>,
-}
-
-fn is_sampled(number: RequestNumber) -> bool {
-    number.0 % SAMPLE_PERIOD == 1
-}
-
-fn decode_answer(outcome: Outcome<'_>, keyring: &LabelKeyring) -> Option<Answer> {
-    let Outcome::Executed { position, result } = outcome else {
-        return None;
-    };
-    let mut result = codec::decode(result).expect("a completed result is the book's");
-    keyring.decrypt_result(&mut result);
-    Some(Answer { position, result })
-}
-
-fn decode_symbol_status(event: &StreamEvent) -> Option<LinkEvent> {
-    match event.decode::<kestrel_book::Event>().ok()?.kind {
-        EventKind::SymbolStatus { symbol, is_halted } => {
-            Some(LinkEvent::SymbolStatus { symbol, is_halted })
-        }
-        _ => None,
-    }
-}
-
-fn convert_completion(
-    session: SessionId,
-    token: u64,
-    outcome: Outcome<'_>,
-    keyring: &LabelKeyring,
-) -> LinkEvent {
-    match outcome {
-        Outcome::OverLimit(limit) => LinkEvent::Refused {
-            session,
-            token,
-            limit,
-        },
-        Outcome::Expired => LinkEvent::Expired { session, token },
-        _ => LinkEvent::Completed {
-            session,
-            token,
-            answer: EncodedAnswer::from_answer(
-                &decode_answer(outcome, keyring).expect("the gateway voids no request"),
-            ),
-        },
-    }
-}
-
-impl DriverLink {
-    pub(crate) fn connect(
-        endpoints: Endpoints,
-        client: ClientId,
-        key: Arc<dyn Signer>,
-        metrics: Arc<Metrics>,
-    ) -> Result<Self, GatewayError> {
-        let cluster = endpoints.cluster.clone();
-        let labels = endpoints.create_label_cipher(client, key.clone());
-        let mut driver = Driver::new(endpoints)
-            .map_err(GatewayError::from_action("start the cluster client"))?;
-        driver.add_client(client, key, Tuning::default());
-
-        Ok(Self {
-            driver,
-            labels,
-            cluster,
-            start_time: Instant::now(),
-            open_sessions: BTreeMap::new(),
-            subscriber: None,
-            topic: Topic::Private,
-            has_reported_start: false,
-            public_subscriber: None,
-            has_reported_public_start: false,
-            has_buffered_update: false,
-            reply_cursor: Cursor::GENESIS,
-            sample_times: BTreeMap::new(),
-            metrics,
-            events: Vec::new(),
-        })
-    }
-
-    fn poll_driver(&mut self, timeout: Duration) -> Result<(), GatewayError> {
-        let keyring = self.labels.get_keyring();
-        let handle_event = |_, event: Event<'_>| match event {
-            Event::Stream { replica, payload } => {
-                for subscriber in self
-                    .subscriber
-                    .iter_mut()
-                    .chain(&mut self.public_subscriber)
-                {
-                    subscriber.handle_response(replica, &payload);
-                }
-            }
-            Event::Recovered {
-                session,
-                number,
-                outcome,
-            } => {
-                let answer = decode_answer(outcome, keyring);
-                self.events.push(LinkEvent::Recovered {
-                    session,
-                    number,
-                    answer,
-                });
-            }
-            Event::Opened {
-                session,
-                epoch,
-                next_number,
-            } => {
-                self.open_sessions.insert(session, epoch);
-                self.events.push(LinkEvent::Opened {
-                    session,
-                    epoch,
-                    next_number,
-                });
-            }
-            Event::Completed(completion) => {
-                let key = (completion.session, completion.number);
-                if is_sampled(completion.number)
-                    && let Some(time) = self.sample_times.remove(&key)
-                {
-                    self.metrics.record_stage(Stage::Cluster, time.elapsed());
-                }
-                self.events.push(convert_completion(
-                    completion.session,
-                    completion.token,
-                    completion.outcome,
-                    keyring,
-                ));
-            }
-            Event::SessionFailed { session, error } => {
-                self.open_sessions.remove(&session);
-                self.sample_times.retain(|(id, _), _| *id != session);
-                self.events.push(LinkEvent::Failed { session, error });
-            }
-            Event::Abandoned { .. } => {}
-        };
-        self.driver
-            .poll(timeout, handle_event)
-            .map_err(GatewayError::from_action("wait for the cluster"))?;
-
-        if !self.events.is_empty()
-            && let Some(sequence) = self.driver.get_client(CLIENT_INDEX).take_reply_sequence()
-        {
-            self.reply_cursor = Cursor::from_sequence(sequence.next());
-        }
-        Ok(())
-    }
-
-    /// Without the key, the handover would take the predecessor's orders for those of another program, and omit their fills.
-    fn check_predecessor_key(&self) -> Result<(), GatewayError> {
-        let keyring = self.labels.get_keyring();
-        match self.topic {
-            Topic::Predecessor(client) if keyring.is_missing_key(client) => {
-                Err(GatewayError::MissingLabelKey(client))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// Ends `previous`, and returns the subscriber that replaces it.
-    fn replace_subscriber(
-        &mut self,
-        previous: Option<Subscriber>,
-        topic: Topic,
-        start: Option<Start>,
-    ) -> Option<Subscriber> {
-        if let Some(subscriber) = previous {
-            subscriber.send_unsubscribe(|replica, request| {
-                self.driver
-                    .send_stream_request(CLIENT_INDEX, replica, request);
-            });
-        }
-        let id = SubscriptionId(rand::random());
-        start.map(|start| Subscriber::new(&self.cluster, id, topic, start))
-    }
-
-    fn subscribe_to_topic(&mut self, topic: Topic, start: Option<Start>) {
-        let previous = self.subscriber.take();
-        self.subscriber = self.replace_subscriber(previous, topic, start);
-        self.topic = topic;
-        self.has_reported_start = false;
-        self.has_buffered_update = true;
-    }
-
-    fn read_public_updates(&mut self) {
-        let now = self.get_time();
-        while let Some(subscriber) = &mut self.public_subscriber {
-            let result = subscriber.poll_update(now);
-            if subscriber.get_cursor().is_some()
-                && !std::mem::replace(&mut self.has_reported_public_start, true)
-            {
-                self.events.push(LinkEvent::PublicStreamStarted);
-            }
-
-            match result {
-                Ok(Some(update)) => self
-                    .events
-                    .extend(update.events.iter().filter_map(decode_symbol_status)),
-                Err(StreamError::Expired { .. }) => return self.set_public_subscription(true),
-                // The private stream has the other errors too.
-                Ok(None) | Err(_) => return,
-            }
-        }
-    }
-
-    /// Takes at most one update, so that a long replay does not delay the traders' input.
-    fn read_update(&mut self) -> Result<(), GatewayError> {
-        let now = self.get_time();
-        let Some(subscriber) = &mut self.subscriber else {
-            return Ok(());
-        };
-        if !self.has_reported_start
-            && let Some(cursor) = subscriber.get_cursor()
-        {
-            self.has_reported_start = true;
-            let events = EncodedEvents::default();
-            self.events.push(LinkEvent::Events { events, cursor });
-        }
-
-        let result = subscriber.poll_update(now);
-        self.has_buffered_update = matches!(result, Ok(Some(_)));
-        match result {
-            Ok(None) => {}
-            Ok(Some(update)) => {
-                let events = update.events.iter().map(|event| {
-                    let mut decoded: kestrel_book::Event =
-                        event.decode().expect("f + 1 replicas sent it");
-                    self.labels.get_keyring().decrypt_event(&mut decoded.kind);
-                    (event.cursor, decoded)
-                });
-                self.events.push(LinkEvent::Events {
-                    events: events.collect(),
-                    cursor: update.cursor,
-                });
-            }
-            Err(StreamError::Expired { resume, .. }) => {
-                self.subscribe_to_topic(self.topic, Some(Start::At(resume)));
-                self.events.push(LinkEvent::Gap { resume });
-            }
-            // The subscriber keeps asking, and those of ended processes expire.
-            Err(StreamError::TooManySubscriptions) => {}
-            Err(StreamError::Revoked) => return Err(GatewayError::Key(SessionError::Revoked)),
-            Err(error) => return Err(error.into()),
-        }
-        Ok(())
-    }
-}
-
-impl ClusterLink for DriverLink {
-    fn get_time(&self) -> Duration {
-        self.start_time.elapsed()
-    }
-
-    fn get_wall_time(&self) -> Timestamp {
-        read_wall_clock()
-    }
-
-    fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement) {
-        if let Some(&epoch) = self.open_sessions.get(&session) {
-            let next_number = RequestNumber(u64::MAX);
-            self.events.push(LinkEvent::Opened {
-                session,
-                epoch,
-                next_number,
-            });
-        } else {
-            let client = self.driver.get_client(CLIENT_INDEX);
-            client.open_session(session, acknowledgement);
-        }
-    }
-
-    fn submit_command(&mut self, session: SessionId, command: Command<'_>) -> bool {
-        // Only a tag from an earlier release can be too long to encrypt, and the log holds that in plain text already.
-        let encrypted = self
-            .labels
-            .encrypt_operation(command.operation)
-            .unwrap_or_default();
-        let command = Command {
-            operation: encrypted.as_deref().unwrap_or(command.operation),
-            ..command
-        };
-
-        let client = self.driver.get_client(CLIENT_INDEX);
-        let result = client.submit(session, command);
-        if let Ok(number) = result
-            && is_sampled(number)
-        {
-            self.sample_times.insert((session, number), Instant::now());
-        }
-        result.is_ok()
-    }
-
-    fn get_reply_cursor(&self) -> Cursor {
-        self.reply_cursor
-    }
-
-    fn set_subscription(&mut self, start: Option<Start>) {
-        self.subscribe_to_topic(Topic::Private, start);
-    }
-
-    fn subscribe_to_predecessor(&mut self, predecessor: ClientId, cursor: Cursor) {
-        self.subscribe_to_topic(Topic::Predecessor(predecessor), Some(Start::At(cursor)));
-    }
-
-    fn set_public_subscription(&mut self, is_enabled: bool) {
-        let previous = self.public_subscriber.take();
-        let start = is_enabled.then_some(Start::Latest);
-        self.public_subscriber = self.replace_subscriber(previous, Topic::Public, start);
-        self.has_reported_public_start = false;
-    }
-
-    fn poll_events(
-        &mut self,
-        mut timeout: Duration,
-        reads_events: bool,
-    ) -> Result<Vec<LinkEvent>, GatewayError> {
-        let now = self.get_time();
-        for subscriber in self
-            .subscriber
-            .iter_mut()
-            .chain(&mut self.public_subscriber)
-        {
-            subscriber.send_requests(now, |replica, request| {
-                self.driver
-                    .send_stream_request(CLIENT_INDEX, replica, request);
-            });
-            timeout = timeout.min(subscriber.get_next_deadline().saturating_sub(now));
-        }
-        if self.subscriber.is_some() {
-            self.has_buffered_update |= !reads_events;
-            if reads_events && self.has_buffered_update {
-                timeout = Duration::ZERO;
-            }
-        }
-        if !self.events.is_empty() {
-            timeout = Duration::ZERO;
-        }
-
-        self.poll_driver(timeout)?;
-        if reads_events {
-            self.read_update()?;
-        }
-        self.read_public_updates();
-        self.check_predecessor_key()?;
-        Ok(std::mem::take(&mut self.events))
-    }
-
-    fn get_waker(&self) -> Box<dyn Fn() + Send + Sync> {
-        let waker = self.driver.get_waker();
-        Box::new(move || waker.wake())
-    }
 }

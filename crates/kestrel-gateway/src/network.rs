@@ -22,6 +22,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::acceptor::LOGON_TIMEOUT;
 use crate::metrics::{Metrics, Stage};
+use crate::threads::{PlaceThread, spawn_placed_thread};
 use crate::{ConnectionId, GatewayError, OutputBuffer, ParsedInput, TlsConfig};
 
 /// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds the queue to the main thread. Further input waits in the sockets.
@@ -116,15 +117,15 @@ impl Network {
         self,
         listener: std::net::TcpListener,
         limits: ConnectionLimits,
+        place_thread: &PlaceThread,
     ) -> io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
         let acceptor = runtime.block_on(async { AsyncAcceptor::new(listener, limits) })?;
-        std::thread::Builder::new()
-            .name("gateway-network".into())
-            .spawn(move || runtime.block_on(Arc::new(self).accept_connections(acceptor)))
-            .map(drop)
+        spawn_placed_thread("gateway-network", place_thread, move || {
+            runtime.block_on(Arc::new(self).accept_connections(acceptor))
+        })
     }
 
     async fn accept_connections(self: Arc<Self>, mut acceptor: AsyncAcceptor) {

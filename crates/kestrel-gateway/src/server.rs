@@ -17,13 +17,15 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::acceptor::TIMER_INTERVAL;
 use crate::disk_threads::DiskThreads;
+use crate::driver_link::DriverLink;
 use crate::gateway::RoundOutput;
 use crate::journal::JournalOptions;
-use crate::link::{DriverLink, read_wall_clock};
+use crate::link::read_wall_clock;
 use crate::metrics::{Metrics, Stage};
 use crate::network::{CLOSE_TIMEOUT, INPUTS_MAX, Input, Network, Writer, load_tls};
 use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
+use crate::threads::PlaceThread;
 use crate::upgrade::{check_added_sessions, convert_released_states};
 use crate::{
     Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, GatewayState, Store,
@@ -99,6 +101,7 @@ pub struct Server<A> {
     metrics: Arc<Metrics>,
     port: Port,
     compactor: Option<Compactor>,
+    place_thread: PlaceThread,
 }
 
 impl Server<Echo> {
@@ -111,6 +114,7 @@ impl Server<Echo> {
             config,
             metrics,
             compactor: None,
+            place_thread: Arc::new(|| {}),
         })
     }
 }
@@ -121,6 +125,7 @@ impl Server<Trading<ThreadedLink>> {
         config: GatewayConfig,
         directory: &ClusterDirectory,
         cluster_config: &ClusterConfig,
+        place_thread: PlaceThread,
     ) -> Result<Self, GatewayError> {
         let metrics = Arc::<Metrics>::default();
         let connect = |client: ClientId| {
@@ -157,13 +162,15 @@ impl Server<Trading<ThreadedLink>> {
         convert_released_states(&mut opened, &*disk, cluster_id, &config, connect)?;
         convert_state(&mut opened, config.client, connect)?;
 
-        let trading = Trading::new(&config, ThreadedLink::spawn(link)?, rand::random());
+        let link = ThreadedLink::spawn(link, &place_thread)?;
+        let trading = Trading::new(&config, link, rand::random());
         Ok(Self {
             gateway: Gateway::new(config.clone(), trading, opened.store, Some(opened.journal)),
             config,
             metrics,
             port,
             compactor: Some(opened.compactor),
+            place_thread,
         })
     }
 }
@@ -239,8 +246,10 @@ impl<A: Application> Server<A> {
             wake: application.get_waker(),
         };
         network
-            .spawn_thread(listener, limits)
+            .spawn_thread(listener, limits, &self.place_thread)
             .map_err(GatewayError::from_action("start the network thread"))?;
+        // It comes last, because a thread inherits the placement of the one that starts it.
+        (self.place_thread)();
 
         Ok(EventLoop {
             gateway: self.gateway,

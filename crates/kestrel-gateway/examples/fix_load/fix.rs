@@ -10,6 +10,7 @@ use kestrel_book::{Operation, Side};
 use kestrel_gateway::message::{Fields, FixTime, Frame, Header, Message, find_frame};
 use kestrel_gateway::tag;
 use kestrel_protocol::ids::Timestamp;
+use kestrel_replica::Placement;
 
 use crate::schedule::{Schedule, TIMEOUT};
 
@@ -169,7 +170,11 @@ fn receive_reports(
 }
 
 /// Returns the latency of each request.
-pub fn run_load(arguments: GatewayArguments, schedule: &Schedule) -> anyhow::Result<Vec<Duration>> {
+pub fn run_load(
+    arguments: GatewayArguments,
+    schedule: &Schedule,
+    writer_placement: Placement,
+) -> anyhow::Result<Vec<Duration>> {
     let address = arguments.address;
     let socket =
         TcpStream::connect(address).with_context(|| format!("cannot connect to {address}"))?;
@@ -180,6 +185,7 @@ pub fn run_load(arguments: GatewayArguments, schedule: &Schedule) -> anyhow::Res
     let writer_socket = socket.try_clone()?;
     let writer_schedule = schedule.clone();
     std::thread::spawn(move || {
+        writer_placement.apply();
         send_requests(writer_socket, &arguments, &writer_schedule, &id_receiver)
     });
     receive_reports(socket, schedule, &id_sender)

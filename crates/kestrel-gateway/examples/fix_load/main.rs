@@ -6,11 +6,14 @@ mod fix;
 mod schedule;
 
 use clap::Parser;
+use kestrel_replica::CpuLayout;
 
 use crate::schedule::Schedule;
 
 /// The first second opens connections and the stream, and is not reported.
 const WARMUP_SECONDS: u64 = 1;
+/// The threads keep off the CPUs of this many replicas on the host.
+const REPLICA_COUNT: usize = 7;
 
 #[derive(Parser)]
 struct Arguments {
@@ -39,8 +42,10 @@ fn main() -> anyhow::Result<()> {
         arguments.seconds + WARMUP_SECONDS,
         arguments.resting,
     );
+    let mut layout = CpuLayout::detect(REPLICA_COUNT, None)?;
+    layout.place_client().apply();
     let mut latencies = match arguments.route {
-        Route::Gateway(arguments) => fix::run_load(arguments, &schedule)?,
+        Route::Gateway(arguments) => fix::run_load(arguments, &schedule, layout.place_client())?,
         Route::Direct(arguments) => direct::run_load(arguments, &schedule)?,
     };
 

@@ -22,6 +22,7 @@ use self::worker::Worker;
 use crate::GatewayError;
 use crate::link::read_wall_clock;
 use crate::link::{ClusterLink, LinkEvent};
+use crate::threads::{PlaceThread, spawn_placed_thread};
 
 /// The thread ends when this is dropped.
 pub struct ThreadedLink {
@@ -35,12 +36,17 @@ pub struct ThreadedLink {
 }
 
 impl ThreadedLink {
-    pub fn spawn(link: impl ClusterLink + Send + 'static) -> Result<Self, GatewayError> {
+    pub fn spawn(
+        link: impl ClusterLink + Send + 'static,
+        place_thread: &PlaceThread,
+    ) -> Result<Self, GatewayError> {
         let (threaded_link, mut worker) = Self::create_pair(link);
-        thread::Builder::new()
-            .name("gateway-cluster".into())
-            .spawn(move || while worker.run_round() {})
-            .map_err(GatewayError::from_action("start the cluster thread"))?;
+        spawn_placed_thread(
+            "gateway-cluster",
+            place_thread,
+            move || while worker.run_round() {},
+        )
+        .map_err(GatewayError::from_action("start the cluster thread"))?;
         Ok(threaded_link)
     }
 

@@ -1,7 +1,7 @@
 //! The side of a [`super::ThreadedLink`] that owns the real link.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kestrel_client::{Command, SessionId};
@@ -50,6 +50,15 @@ fn queue_private_event(queue: &mut VecDeque<LinkEvent>, event: LinkEvent) {
     }
 }
 
+fn wake_caller(mut mailbox: MutexGuard<'_, Mailbox>) {
+    let has_events = mailbox.has_events(true);
+    let caller = mailbox.caller.take_if(|_| has_events);
+    drop(mailbox);
+    if let Some(caller) = caller {
+        caller.unpark();
+    }
+}
+
 impl<L: ClusterLink> Worker<L> {
     pub fn new(link: L, mailbox: Arc<Mutex<Mailbox>>) -> Self {
         Self {
@@ -82,7 +91,14 @@ impl<L: ClusterLink> Worker<L> {
             }
         }
 
-        let result = self.link.poll_events(POLL_TIMEOUT, reads_events);
+        let mut publish_results = |results: &mut Vec<LinkEvent>| {
+            let mut mailbox = lock_mailbox(&self.mailbox);
+            mailbox.session_events.append(results);
+            wake_caller(mailbox);
+        };
+        let result =
+            self.link
+                .poll_events_in_parts(POLL_TIMEOUT, reads_events, &mut publish_results);
         let is_running = result.is_ok();
         let shared_mailbox = self.mailbox.clone();
         let mut mailbox = lock_mailbox(&shared_mailbox);
@@ -90,13 +106,7 @@ impl<L: ClusterLink> Worker<L> {
             Ok(events) => self.publish_events(events, &mut mailbox),
             Err(error) => mailbox.error = Some(error),
         }
-        let has_events = mailbox.has_events(true);
-        let caller = mailbox.caller.take_if(|_| has_events);
-        drop(mailbox);
-
-        if let Some(caller) = caller {
-            caller.unpark();
-        }
+        wake_caller(mailbox);
         is_running
     }
 

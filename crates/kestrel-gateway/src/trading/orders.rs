@@ -3,6 +3,7 @@
 //! An order keeps its client order id in the book through all replaces. Any ClOrdID of its chain therefore resolves to
 //! the same order, whichever of the pending replaces the book accepts.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_book::{ClientOrderId, ClientTag, Operation};
@@ -16,6 +17,8 @@ use crate::store::{Row, SessionStore, Table};
 
 /// ClOrdIDs per session that are kept for status requests and duplicate detection after they stop naming an open order.
 const RETIRED_NAMES_MAX: usize = 250_000;
+/// ClOrdIDs beyond that limit that are forgotten together, so that their pages are freed whole.
+const FORGOTTEN_NAME_COUNT: usize = 64;
 
 /// Stands for a ClOrdID. Unlike the text, it keeps a search within the tree's nodes.
 ///
@@ -288,18 +291,27 @@ impl SessionOrders<'_> {
         self.store.put_row(key, &name);
         self.index.retired.insert(hash, key);
 
-        if self.store.count_rows(Table::RetiredNames) > RETIRED_NAMES_MAX {
-            self.forget_oldest_name();
+        if self.store.count_rows(Table::RetiredNames) >= RETIRED_NAMES_MAX + FORGOTTEN_NAME_COUNT {
+            self.forget_oldest_names();
         }
     }
 
-    fn forget_oldest_name(&mut self) {
-        let oldest = self.store.iter_rows::<RetiredName>(..).next();
-        let (key, name) = oldest.expect("the table is full");
-        self.store.remove_row(Table::RetiredNames, key);
+    fn forget_oldest_names(&mut self) {
+        let names = Vec::from_iter(self.store.iter_rows(..).take(FORGOTTEN_NAME_COUNT));
+        let &(last_key, _) = names.last().expect("the table is full");
+        self.store
+            .remove_rows_before(Table::RetiredNames, last_key + 1);
         self.store.counters.has_incomplete_history = true;
-        if self.index.retired.get(&name.hash) == Some(&key) {
-            self.index.retired.remove(&name.hash);
+        for (key, name) in names {
+            self.forget_name(key, name);
+        }
+    }
+
+    fn forget_name(&mut self, key: u64, name: RetiredName) {
+        if let Entry::Occupied(entry) = self.index.retired.entry(name.hash)
+            && *entry.get() == key
+        {
+            entry.remove();
         }
 
         if name.retirement == Retirement::Closed

@@ -74,7 +74,13 @@ pub fn run_gateway(arguments: &Arguments) -> anyhow::Result<()> {
         str::parse::<String>,
     )?;
     gateway_config.listen_address = arguments.listen_address;
-    Ok(Server::bind(gateway_config, &directory, &config)?.run(|| None)?)
+    Ok(Server::bind(
+        gateway_config,
+        &directory,
+        &config,
+        std::sync::Arc::new(|| {}),
+    )?
+    .run(|| None)?)
 }
 
 /// A child process other than a replica of the [`super::LocalCluster`]. Dropping it kills the process.

@@ -2,8 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
 
 use kestrel_gateway::{Application, GatewayConfig, Server, ServerCommand};
+use kestrel_replica::CpuLayout;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use crate::arguments::DirectoryArgument;
@@ -39,7 +41,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 
     let (directory, config) = arguments.directory.load_writable()?;
-    run_server(Server::bind(gateway_config, &directory, &config)?, &path)
+    let layout = Mutex::new(CpuLayout::detect(config.cluster.get_replica_count(), None)?);
+    let place_thread = move || {
+        layout
+            .lock()
+            .expect("no holder panics")
+            .place_client()
+            .apply()
+    };
+    let server = Server::bind(gateway_config, &directory, &config, Arc::new(place_thread))?;
+    run_server(server, &path)
 }
 
 /// Until here a signal ends the process at once, which is safe: no trader is logged on, and the start can be repeated.
