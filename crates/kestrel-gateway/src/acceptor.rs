@@ -19,6 +19,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long it waits for the verification of a stored state. Then it is answered, so that a trader can log on during a
 /// long recovery.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long it waits at a standby, because the active gateway may be releasing the lease. An engine that is refused
+/// may not try again for 30 s.
+const STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The resolution of the session timers, whose unit is a second.
 pub const TIMER_INTERVAL: Duration = Duration::from_millis(50);
 /// Queued messages that one session sends per round, so that a trader's return does not delay the others. It exceeds
@@ -318,6 +321,7 @@ impl Acceptor {
             Readiness::Unverified => waiting_time < VERIFICATION_TIMEOUT,
             Readiness::Unknown if waiting_time < RECOVERY_TIMEOUT => true,
             Readiness::Unknown => return Err(LogonRefusal::NotRecovered),
+            Readiness::Standby if waiting_time < STANDBY_TIMEOUT => true,
             Readiness::Standby => return Err(LogonRefusal::Standby),
             Readiness::Refused(_) => false,
         };

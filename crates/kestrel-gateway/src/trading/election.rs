@@ -145,6 +145,8 @@ pub struct Election {
     observed_lease: Option<Lease>,
     /// Counted in reads, so that an outage of the cluster does not count as the holder's silence.
     silent_time: Duration,
+    /// An earlier read, which a Logon has caused, adds nothing to `silent_time`.
+    periodic_read_time: Duration,
     has_seen_renewal: bool,
     /// A trader has sent a Logon since `observed_lease` was released.
     has_waiting_logon: bool,
@@ -164,6 +166,7 @@ impl Election {
             },
             observed_lease: None,
             silent_time: Duration::ZERO,
+            periodic_read_time: Duration::ZERO,
             has_seen_renewal: false,
             has_waiting_logon: false,
             successor: None,
@@ -185,13 +188,11 @@ impl Election {
         lease.is_some_and(|lease| LeaseNote::from_lease(lease).is_released)
     }
 
-    /// Takes a released lease at once. Without a Logon the timeout still applies, so that a restart of the holder keeps
-    /// its sequences.
+    /// Reads the lease at once, and takes it if it is released. Without a Logon the timeout still applies, so that a
+    /// restart of the holder keeps its sequences.
     pub fn handle_logon(&mut self) {
         self.has_waiting_logon = self.is_lease_released();
-        if self.has_waiting_logon
-            && let Step::Idle { read_time } = &mut self.step
-        {
+        if let Step::Idle { read_time } = &mut self.step {
             *read_time = Duration::ZERO;
         }
     }
@@ -324,13 +325,13 @@ impl Election {
         }
 
         if !is_own_lease(&lease, &store.header) {
-            self.observe_lease(&lease);
+            self.observe_lease(&lease, now);
             // A state that has just come from another key has reports that this key's events cannot replace.
             if store.header.client.is_some() && (!store.header.is_moved || self.has_seen_renewal) {
                 return Err(GatewayError::StaleState);
             }
             if self.silent_time < self.takeover_timeout && !self.has_waiting_logon {
-                let read_time = now + READ_INTERVAL;
+                let read_time = self.periodic_read_time;
                 self.step = Step::Idle { read_time };
                 return Ok(());
             }
@@ -349,12 +350,13 @@ impl Election {
         Ok(())
     }
 
-    fn observe_lease(&mut self, lease: &Lease) {
+    fn observe_lease(&mut self, lease: &Lease, now: Duration) {
         match self.observed_lease.replace(lease.clone()) {
             None => tracing::info!(
                 term = lease.term,
                 "another state directory holds the lease; waiting as a standby"
             ),
+            Some(previous) if previous == *lease && now < self.periodic_read_time => return,
             Some(previous) if previous == *lease => self.silent_time += READ_INTERVAL,
             Some(_) => {
                 self.silent_time = Duration::ZERO;
@@ -362,6 +364,7 @@ impl Election {
                 self.has_waiting_logon = false;
             }
         }
+        self.periodic_read_time = now + READ_INTERVAL;
     }
 }
 

@@ -350,6 +350,32 @@ fn standby_takes_over_at_the_first_logon_after_a_clean_stop() {
 }
 
 #[test]
+fn standby_accepts_a_logon_that_precedes_its_next_read_of_the_released_lease() {
+    for delay_ms in (0..500).step_by(100) {
+        let mut world = start_with_orders();
+        world.start_gateway(1).unwrap();
+        world.run_for(Duration::from_millis(3000 + delay_ms));
+        world.stop_gateway(0);
+        assert!(world.try_log_on(ALPHA, 1, true), "delay_ms {delay_ms}");
+    }
+}
+
+#[test]
+fn logons_at_a_standby_do_not_shorten_the_takeover_timeout() {
+    let mut world = start_with_orders();
+    world.start_gateway(1).unwrap();
+    world.run_for(Duration::from_secs(3));
+    world.kill_gateway(0);
+    for _ in 0..35 {
+        world.connect(ALPHA, 1, true);
+        world.run_for(Duration::from_millis(100));
+    }
+    world.start_gateway(0).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    assert_eq!(get_states(&world), ["active", "standby"]);
+}
+
+#[test]
 fn restart_keeps_its_sequences_if_no_trader_has_gone_to_the_standby() {
     let mut world = stop_with_standby();
     assert_eq!(get_states(&world), ["stopped", "lease_released"]);
