@@ -88,8 +88,10 @@ pub fn move_to_client<L: ClusterLink>(
 
 /// `cursor` is where the events of `new_client` begin to matter, or `None` for their current end.
 pub fn assign_client(store: &mut Store, new_client: ClientId, cursor: Option<Cursor>) {
+    let end_cursor = store.header.cursor.unwrap_or_default();
     for id in store.list_sessions() {
         let session = store.change_session(id);
+        session.counters.move_cursor = session.counters.move_cursor.max(end_cursor);
         session.counters.is_tracked = true;
         session.counters.irreplaceable_end_index = session.counters.next_message_index;
         session.counters.applied_cursor = Cursor::default();

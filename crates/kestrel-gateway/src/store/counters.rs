@@ -98,6 +98,8 @@ pub struct Counters {
     pub missed_report_time: Option<Timestamp>,
     /// When the session last came from another key, whose orders the current key's events lack.
     pub key_change_time: Option<Timestamp>,
+    /// The end of the events of the keys from which the state has moved.
+    pub move_cursor: Cursor,
     /// The cause of `has_missed_events` is that the cluster has lost the end of its history.
     pub has_lost_history: bool,
     /// The session's events before it have been applied, even if the header's cursor is earlier.

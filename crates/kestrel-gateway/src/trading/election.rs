@@ -300,9 +300,8 @@ impl Election {
         store: &mut Store,
         random: &mut StdRng,
     ) -> Result<(), GatewayError> {
-        let successor = LeaseNote::from_lease(&lease)
-            .successor
-            .filter(|_| !store.header.is_moved);
+        let note = LeaseNote::from_lease(&lease);
+        let successor = note.successor.filter(|_| !is_returning_state(store, &note));
         let previous_successor = std::mem::replace(&mut self.successor, successor);
         if let Some(successor) = successor {
             if previous_successor.is_none() {
@@ -366,6 +365,13 @@ impl Election {
         }
         self.periodic_read_time = now + READ_INTERVAL;
     }
+}
+
+/// Returns whether `store` has moved to the key of `note` from a later key. A copy from an earlier key has moved too.
+fn is_returning_state(store: &Store, note: &LeaseNote) -> bool {
+    let mut sessions = store.iter_sessions();
+    store.header.is_moved
+        && sessions.any(|session| Some(session.counters.move_cursor) > note.history_cursor)
 }
 
 fn draw_holder(random: &mut StdRng) -> u64 {

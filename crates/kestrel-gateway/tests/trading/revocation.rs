@@ -8,6 +8,7 @@ use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::Authority;
 
 use crate::drop_copy::{COPY_HOST, enter_untagged_order, start_drop_copy};
+use crate::failover::{TAKEOVER_DURATION, get_states};
 use crate::recovery::BUY;
 use crate::world::{ALPHA, BETA, CLIENT, World};
 
@@ -82,6 +83,28 @@ fn older_copy_that_moves_twice_reports_the_orders_of_the_second_revoked_key() {
     world.log_on(ALPHA, true);
     world.expect_message("150=0|11=a|97=Y");
     world.expect_message("150=F|11=a");
+}
+
+#[test]
+fn replaced_key_is_served_again_by_the_current_directory_and_not_by_an_older_copy() {
+    let mut world = World::start();
+    world.hosts[1]
+        .disk
+        .restore_image(world.hosts[0].disk.copy_image());
+    let start_with_key = |world: &mut World, host_index: usize, client| {
+        world.kill_gateway(host_index);
+        world.hosts[host_index].config.client = client;
+        world.start_gateway(host_index).unwrap();
+        world.run_for(TAKEOVER_DURATION);
+    };
+    world.get_cluster().revoke_client(CLIENT);
+    start_with_key(&mut world, 0, SUCCESSOR);
+    start_with_key(&mut world, 0, ClientId(6));
+    start_with_key(&mut world, 1, SUCCESSOR);
+    assert_eq!(get_states(&world), ["active", "key_replaced"]);
+
+    start_with_key(&mut world, 0, SUCCESSOR);
+    assert_eq!(get_states(&world), ["active", "standby"]);
 }
 
 #[test]
