@@ -9,73 +9,96 @@ use std::ops::Range;
 
 /// A page holds the keys that differ only in this many low bits.
 const SLOT_BITS: u32 = 4;
-const SLOT_MASK: u64 = (1 << SLOT_BITS) - 1;
-/// A row's header is a `u32` with its length above its slot.
-const HEADER_BYTES: usize = size_of::<u32>();
-/// A page releases its spare capacity when it uses less than one part in this many.
-const SHRINK_RATIO: usize = 4;
-/// A new page has room for this many rows like its first.
-const INITIAL_ROW_COUNT: usize = 1 << SLOT_BITS;
+const SLOT_COUNT: usize = 1 << SLOT_BITS;
+/// A page is compacted when its rows use less than one part in this many of its capacity.
+const COMPACTION_RATIO: usize = 4;
+/// A page that is no longer the last may keep one part in this many as spare capacity.
+const SPARE_RATIO: usize = 8;
 
-/// Rows in the order of their slots, each behind its header. It is never empty.
+/// Rows in the order of their slots. It is never empty.
 struct Page {
+    /// A removed row stays in it until its slot is used again or the page is compacted.
     bytes: Vec<u8>,
-    /// One bit for each slot with a row. An append, and a search for an absent key, then read none of `bytes`.
+    /// Where each slot ends in `bytes`.
+    ends: [u32; SLOT_COUNT],
+    /// One bit for each slot with a row.
     slot_mask: u32,
+    row_byte_count: u32,
 }
 
-fn get_slot_bit(key: u64) -> u32 {
-    1 << (key & SLOT_MASK)
+fn get_slot(key: u64) -> usize {
+    key as usize % SLOT_COUNT
+}
+
+fn iter_slots(mut slot_mask: u32) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let slot = slot_mask.trailing_zeros() as usize;
+        slot_mask &= slot_mask.checked_sub(1)?;
+        Some(slot)
+    })
 }
 
 impl Page {
-    /// Iterates over the slots, each with the range of its header and value.
-    fn iter_ranges(&self) -> impl Iterator<Item = (u64, Range<usize>)> {
-        let mut end = 0;
-        std::iter::from_fn(move || {
-            let header = u32::from_le_bytes(*self.bytes[end..].first_chunk()?);
-            let start = end;
-            end += HEADER_BYTES + (header >> SLOT_BITS) as usize;
-            Some((u64::from(header) & SLOT_MASK, start..end))
-        })
-    }
-
-    /// Returns the range of the row of `key`, or the empty range where it belongs.
-    fn find_range(&self, key: u64) -> Range<usize> {
-        if self.slot_mask < get_slot_bit(key) {
-            return self.bytes.len()..self.bytes.len();
-        }
-        let row = self
-            .iter_ranges()
-            .find(|(slot, _)| *slot >= key & SLOT_MASK);
-        match row.expect("slot_mask has this slot or a later one") {
-            (slot, range) if slot == key & SLOT_MASK => range,
-            (_, range) => range.start..range.start,
+    fn with_capacity(byte_count: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(byte_count),
+            ends: [0; SLOT_COUNT],
+            slot_mask: 0,
+            row_byte_count: 0,
         }
     }
 
-    fn get_value(&self, range: Range<usize>) -> &[u8] {
-        &self.bytes[range.start + HEADER_BYTES..range.end]
+    fn get_range(&self, slot: usize) -> Range<usize> {
+        let start = slot.checked_sub(1).map_or(0, |slot| self.ends[slot]);
+        start as usize..self.ends[slot] as usize
     }
 
-    fn replace_range(&mut self, range: Range<usize>, key: u64, value: &[u8]) {
-        let header = u32::try_from((value.len() as u64) << SLOT_BITS | key & SLOT_MASK);
-        let header = header.expect("a row is no longer than a few FIX messages");
-        self.slot_mask |= get_slot_bit(key);
+    fn get_value(&self, slot: usize) -> &[u8] {
+        &self.bytes[self.get_range(slot)]
+    }
+
+    /// `slot` must have no row.
+    fn insert_value(&mut self, slot: usize, value: &[u8]) {
+        let range = self.get_range(slot);
+        let length = u32::try_from(value.len()).expect("a row has a few FIX messages at most");
+        for end in &mut self.ends[slot..] {
+            *end = *end + length - range.len() as u32;
+        }
+        self.slot_mask |= 1 << slot;
+        self.row_byte_count += length;
+
         let old_length = self.bytes.len();
-        if range.start == old_length {
-            self.bytes.extend_from_slice(&header.to_le_bytes());
+        if range.end == old_length {
+            self.bytes.truncate(range.start);
             return self.bytes.extend_from_slice(value);
         }
+        let end = range.start + value.len();
+        if end != range.end {
+            let new_length = end + (old_length - range.end);
+            self.bytes.resize(old_length.max(new_length), 0);
+            self.bytes.copy_within(range.end..old_length, end);
+            self.bytes.truncate(new_length);
+        }
+        self.bytes[range.start..end].copy_from_slice(value);
+    }
 
-        let end = range.start + HEADER_BYTES + value.len();
-        let new_length = end + (old_length - range.end);
+    /// Returns the count and the bytes of the removed rows.
+    fn remove_slots(&mut self, slot_mask: u32) -> (usize, usize) {
+        let removed_mask = self.slot_mask & slot_mask;
+        let byte_count: usize = iter_slots(removed_mask)
+            .map(|slot| self.get_range(slot).len())
+            .sum();
+        self.slot_mask &= !removed_mask;
+        self.row_byte_count -= byte_count as u32;
+        (removed_mask.count_ones() as usize, byte_count)
+    }
 
-        self.bytes.resize(old_length.max(new_length), 0);
-        self.bytes.copy_within(range.end..old_length, end);
-        self.bytes.truncate(new_length);
-        self.bytes[range.start..][..HEADER_BYTES].copy_from_slice(&header.to_le_bytes());
-        self.bytes[range.start + HEADER_BYTES..end].copy_from_slice(value);
+    fn compact_rows(&mut self) {
+        let mut page = Self::with_capacity(self.row_byte_count as usize);
+        for slot in iter_slots(self.slot_mask) {
+            page.insert_value(slot, self.get_value(slot));
+        }
+        *self = page;
     }
 }
 
@@ -92,7 +115,7 @@ impl Rows {
         self.row_count
     }
 
-    /// Returns the bytes of all values and their headers.
+    /// Returns the bytes of all values.
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
     }
@@ -103,17 +126,18 @@ impl Rows {
             (&page_key, page) if page_key == key >> SLOT_BITS => page,
             _ => self.pages.get(&(key >> SLOT_BITS))?,
         };
-        (page.slot_mask & get_slot_bit(key) != 0).then(|| page.get_value(page.find_range(key)))
+        let slot = get_slot(key);
+        (page.slot_mask & 1 << slot != 0).then(|| page.get_value(slot))
     }
 
     /// Iterates over the rows from `first_key` on.
     pub fn iter_rows(&self, first_key: u64) -> impl Iterator<Item = (u64, &[u8])> {
         let pages = self.pages.range(first_key >> SLOT_BITS..);
-        let rows = pages.flat_map(|(&page_key, page)| {
-            page.iter_ranges()
-                .map(move |(slot, range)| (page_key << SLOT_BITS | slot, page.get_value(range)))
-        });
-        rows.skip_while(move |(key, _)| *key < first_key)
+        pages.flat_map(move |(&page_key, page)| {
+            let base_key = page_key << SLOT_BITS;
+            let slots = iter_slots(page.slot_mask & u32::MAX << first_key.saturating_sub(base_key));
+            slots.map(move |slot| (base_key | slot as u64, page.get_value(slot)))
+        })
     }
 
     pub fn find_first_key(&self) -> Option<u64> {
@@ -131,73 +155,68 @@ impl Rows {
 
         let mut pages = self.pages.range(..=key_max >> SLOT_BITS).rev();
         pages.find_map(|(page_key, page)| {
-            let keys = page
-                .iter_ranges()
-                .map(|(slot, _)| page_key << SLOT_BITS | slot);
+            let keys = iter_slots(page.slot_mask).map(|slot| page_key << SLOT_BITS | slot as u64);
             keys.take_while(|key| *key <= key_max).last()
         })
     }
 
     pub fn put_row(&mut self, key: u64, value: &[u8]) {
-        let row_bytes = HEADER_BYTES + value.len();
         let page_key = key >> SLOT_BITS;
         let page = match self.pages.last_entry() {
             Some(entry) if *entry.key() == page_key => entry.into_mut(),
             last_entry => {
+                let mut capacity = SLOT_COUNT * value.len();
+                // A page is usually as long as the previous one, and then needs one allocation.
                 if let Some(entry) = last_entry.filter(|entry| *entry.key() < page_key) {
-                    entry.into_mut().bytes.shrink_to_fit();
+                    let bytes = &mut entry.into_mut().bytes;
+                    capacity = bytes.len() + bytes.len() / (2 * SPARE_RATIO);
+                    if bytes.capacity() > bytes.len() + bytes.len() / SPARE_RATIO {
+                        bytes.shrink_to_fit();
+                    }
                 }
-                let create_page = || Page {
-                    bytes: Vec::with_capacity(INITIAL_ROW_COUNT * row_bytes),
-                    slot_mask: 0,
-                };
-                self.pages.entry(page_key).or_insert_with(create_page)
+                let entry = self.pages.entry(page_key);
+                entry.or_insert_with(|| Page::with_capacity(capacity))
             }
         };
 
-        let range = page.find_range(key);
-        self.row_count += usize::from(range.is_empty());
-        self.byte_count = self.byte_count + row_bytes - range.len();
-        page.replace_range(range, key, value);
+        let (old_row_count, old_byte_count) = page.remove_slots(1 << get_slot(key));
+        page.insert_value(get_slot(key), value);
+        self.row_count = self.row_count + 1 - old_row_count;
+        self.byte_count = self.byte_count + value.len() - old_byte_count;
     }
 
     pub fn remove_row(&mut self, key: u64) {
-        self.remove_bytes(key, |page| {
-            (page.slot_mask & get_slot_bit(key), page.find_range(key))
-        });
+        self.remove_slots(key >> SLOT_BITS, 1 << get_slot(key));
     }
 
     pub fn remove_rows_before(&mut self, end_key: u64) {
         while let Some(key) = self.find_first_key().filter(|key| *key < end_key) {
-            self.remove_bytes(key, |page| {
-                let rows = page
-                    .iter_ranges()
-                    .take_while(|(slot, _)| key & !SLOT_MASK | slot < end_key);
-                rows.fold((0, 0..0), |(slot_mask, _), (slot, range)| {
-                    (slot_mask | get_slot_bit(slot), 0..range.end)
-                })
-            });
+            let page_key = key >> SLOT_BITS;
+            let slot_count = (end_key - (page_key << SLOT_BITS)).min(SLOT_COUNT as u64);
+            self.remove_slots(page_key, (1 << slot_count) - 1);
         }
     }
 
-    /// Removes from the page of `key` the rows whose slot mask and range `select_rows` returns.
-    fn remove_bytes(&mut self, key: u64, select_rows: impl Fn(&Page) -> (u32, Range<usize>)) {
-        // In a table that is used as a queue, the first page is about to become empty, so it is not shrunk.
-        let is_first_page = self.pages.keys().next() == Some(&(key >> SLOT_BITS));
-        let Entry::Occupied(mut entry) = self.pages.entry(key >> SLOT_BITS) else {
+    fn remove_slots(&mut self, page_key: u64, slot_mask: u32) {
+        // In a table that is used as a queue, the first page is about to become empty, so it is not compacted.
+        let is_first_page = self
+            .pages
+            .first_key_value()
+            .is_some_and(|(key, _)| *key == page_key);
+        let Entry::Occupied(mut entry) = self.pages.entry(page_key) else {
             return;
         };
-        let (slot_mask, range) = select_rows(entry.get());
-        self.row_count -= slot_mask.count_ones() as usize;
-        self.byte_count -= range.len();
+        let page = entry.get_mut();
+        let (row_count, byte_count) = page.remove_slots(slot_mask);
+        self.row_count -= row_count;
+        self.byte_count -= byte_count;
 
-        entry.get_mut().slot_mask &= !slot_mask;
-        let bytes = &mut entry.get_mut().bytes;
-        bytes.drain(range);
-        if bytes.is_empty() {
+        if page.slot_mask == 0 {
             entry.remove();
-        } else if !is_first_page && bytes.len() < bytes.capacity() / SHRINK_RATIO {
-            bytes.shrink_to_fit();
+        } else if !is_first_page
+            && (page.row_byte_count as usize) < page.bytes.capacity() / COMPACTION_RATIO
+        {
+            page.compact_rows();
         }
     }
 }
@@ -244,10 +263,7 @@ mod tests {
                     expected.range(..=key).next_back().map(|row| *row.0)
                 );
                 assert_eq!(rows.get_row_count(), expected.len());
-                let byte_count = expected
-                    .values()
-                    .map(|value| HEADER_BYTES + value.len())
-                    .sum();
+                let byte_count = expected.values().map(Vec::len).sum();
                 assert_eq!(rows.get_byte_count(), byte_count);
             }
         }

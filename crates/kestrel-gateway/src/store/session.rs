@@ -216,7 +216,9 @@ impl SessionStore {
     }
 
     pub(super) fn get_row_bytes(&self) -> usize {
-        self.tables.iter().map(Rows::get_byte_count).sum()
+        let count_bytes =
+            |rows: &Rows| rows.get_byte_count() + rows.get_row_count() * ROW_OVERHEAD_BYTES;
+        self.tables.iter().map(count_bytes).sum()
     }
 
     /// Logs rows from `position` on, and advances it. Returns whether it has reached the end of the last table.
