@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_book::EventKind;
+use kestrel_book::{ClientTag, EventKind};
 use kestrel_client::{
     Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber, SessionId,
     Start, StreamError, Topic, Tuning,
 };
-use kestrel_labels::{LabelCipher, LabelKeyring};
+use kestrel_labels::{LabelCipher, visit_event_tags, visit_result_tags};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
@@ -18,6 +18,7 @@ use kestrel_protocol::request::{Outcome, SessionError};
 use kestrel_protocol::stream::{StreamEvent, Subscriber, SubscriptionId};
 
 use crate::encoded::Answer;
+use crate::label_cache::LabelCache;
 use crate::link::{ClusterLink, LinkEvent, read_wall_clock};
 use crate::metrics::{Metrics, Stage};
 use crate::{EncodedAnswer, EncodedEvents, GatewayError};
@@ -34,6 +35,7 @@ const EARLY_RESULT_COUNT: usize = 12;
 pub struct DriverLink {
     driver: Driver,
     labels: LabelCipher,
+    label_cache: LabelCache,
     cluster: Arc<Cluster>,
     start_time: Instant,
     open_sessions: BTreeMap<SessionId, Epoch>,
@@ -59,12 +61,19 @@ fn is_sampled(number: RequestNumber) -> bool {
     number.0 % SAMPLE_PERIOD == 1
 }
 
-fn decode_answer(outcome: Outcome<'_>, keyring: &LabelKeyring) -> Option<Answer> {
+fn create_decrypter(labels: &LabelCipher, cache: &mut LabelCache) -> impl FnMut(&mut ClientTag) {
+    |tag| cache.decrypt_tag(tag, |tag| labels.get_keyring().decrypt_tag(tag))
+}
+
+fn decode_answer(
+    outcome: Outcome<'_>,
+    decrypt_tag: &mut impl FnMut(&mut ClientTag),
+) -> Option<Answer> {
     let Outcome::Executed { position, result } = outcome else {
         return None;
     };
     let mut result = codec::decode(result).expect("a completed result is the book's");
-    keyring.decrypt_result(&mut result);
+    visit_result_tags(&mut result, decrypt_tag);
     Some(Answer { position, result })
 }
 
@@ -81,7 +90,7 @@ fn convert_completion(
     session: SessionId,
     token: u64,
     outcome: Outcome<'_>,
-    keyring: &LabelKeyring,
+    decrypt_tag: &mut impl FnMut(&mut ClientTag),
 ) -> LinkEvent {
     match outcome {
         Outcome::OverLimit(limit) => LinkEvent::Refused {
@@ -94,7 +103,7 @@ fn convert_completion(
             session,
             token,
             answer: EncodedAnswer::from_answer(
-                &decode_answer(outcome, keyring).expect("the gateway voids no request"),
+                &decode_answer(outcome, decrypt_tag).expect("the gateway voids no request"),
             ),
         },
     }
@@ -116,6 +125,7 @@ impl DriverLink {
         Ok(Self {
             driver,
             labels,
+            label_cache: LabelCache::default(),
             cluster,
             start_time: Instant::now(),
             open_sessions: BTreeMap::new(),
@@ -137,7 +147,7 @@ impl DriverLink {
         timeout: Duration,
         take_results: &mut dyn FnMut(&mut Vec<LinkEvent>),
     ) -> Result<(), GatewayError> {
-        let keyring = self.labels.get_keyring();
+        let decrypt_tag = &mut create_decrypter(&self.labels, &mut self.label_cache);
         let handle_event = |_, event: Event<'_>| match event {
             Event::Stream { replica, payload } => {
                 for subscriber in self
@@ -153,7 +163,7 @@ impl DriverLink {
                 number,
                 outcome,
             } => {
-                let answer = decode_answer(outcome, keyring);
+                let answer = decode_answer(outcome, decrypt_tag);
                 self.events.push(LinkEvent::Recovered {
                     session,
                     number,
@@ -188,7 +198,7 @@ impl DriverLink {
                     completion.session,
                     completion.token,
                     completion.outcome,
-                    keyring,
+                    decrypt_tag,
                 ));
             }
             Event::SessionFailed { session, error } => {
@@ -286,10 +296,11 @@ impl DriverLink {
         match result {
             Ok(None) => {}
             Ok(Some(update)) => {
+                let decrypt_tag = &mut create_decrypter(&self.labels, &mut self.label_cache);
                 let events = update.events.iter().map(|event| {
                     let mut decoded: kestrel_book::Event =
                         event.decode().expect("f + 1 replicas sent it");
-                    self.labels.get_keyring().decrypt_event(&mut decoded.kind);
+                    visit_event_tags(&mut decoded.kind, decrypt_tag);
                     (event.cursor, decoded)
                 });
                 self.events.push(LinkEvent::Events {

@@ -31,10 +31,12 @@ pub struct EncodedAnswer {
 
 impl EncodedAnswer {
     pub fn from_answer(answer: &Answer) -> Self {
+        let mut bytes = Vec::with_capacity(INLINE_RESULT_BYTES);
+        compact_codec::encode_into(&answer.result, &mut bytes);
         Self {
             is_tagged: matches!(answer.result, OperationResult::Tagged(_)),
             position: answer.position,
-            result: SmallVec::from_slice(&codec::encode(&answer.result)),
+            result: SmallVec::from_slice(&bytes),
         }
     }
 

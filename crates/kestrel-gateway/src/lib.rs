@@ -31,6 +31,7 @@ mod gate;
 mod gateway;
 mod handover;
 mod journal;
+mod label_cache;
 mod link;
 pub mod message;
 mod metrics;

@@ -16,3 +16,4 @@ pub use cipher::LabelCipher;
 pub use files::{store_client_keys, store_derivable_keys, store_registered_key};
 pub use key::{find_encrypting_client, may_hold_encrypted_tag};
 pub use keyring::LabelKeyring;
+pub use traversal::{visit_event_tags, visit_result_tags};

@@ -4,7 +4,8 @@ use kestrel_book::{
     CancelCause, ClientTag, CopiedChange, EventKind, ListedOrder, OperationResult, OrderChange,
 };
 
-pub(crate) fn visit_event_tags(event: &mut EventKind, visit: &mut impl FnMut(&mut ClientTag)) {
+/// Calls `visit` with each tag of `event`.
+pub fn visit_event_tags(event: &mut EventKind, visit: &mut impl FnMut(&mut ClientTag)) {
     match event {
         EventKind::OrderUpdate(update) => visit_change_tags(&mut update.change, visit),
         EventKind::DropCopy(copy) => match &mut copy.change {
@@ -23,10 +24,8 @@ pub(crate) fn visit_event_tags(event: &mut EventKind, visit: &mut impl FnMut(&mu
     }
 }
 
-pub(crate) fn visit_result_tags(
-    result: &mut OperationResult,
-    visit: &mut impl FnMut(&mut ClientTag),
-) {
+/// Calls `visit` with each tag of `result`.
+pub fn visit_result_tags(result: &mut OperationResult, visit: &mut impl FnMut(&mut ClientTag)) {
     match result {
         OperationResult::Tagged(tagged) => {
             for update in &mut tagged.updates {
