@@ -40,6 +40,7 @@ mod notices;
 mod parsed_input;
 mod reports;
 mod schedule;
+mod proto;
 mod server;
 mod session;
 mod startup;
