@@ -148,7 +148,6 @@ impl DriverLink {
         take_results: &mut dyn FnMut(&mut Vec<LinkEvent>),
     ) -> Result<(), GatewayError> {
         let decrypt_tag = &mut create_decrypter(&self.labels, &mut self.label_cache);
-        let mut first: Option<Instant> = None;
         let handle_event = |_, event: Event<'_>| match event {
             Event::Stream { replica, payload } => {
                 for subscriber in self
@@ -190,7 +189,7 @@ impl DriverLink {
                 {
                     self.metrics.record_stage(Stage::Cluster, time.elapsed());
                 }
-                if crate::knob!("K_NOCHUNK") == 0 && self.events.len() == EARLY_RESULT_COUNT
+                if self.events.len() == EARLY_RESULT_COUNT
                     && self.events.iter().all(is_tagged_result)
                 {
                     take_results(&mut self.events);
@@ -201,7 +200,6 @@ impl DriverLink {
                     completion.outcome,
                     decrypt_tag,
                 ));
-                first.get_or_insert_with(Instant::now);
             }
             Event::SessionFailed { session, error } => {
                 self.open_sessions.remove(&session);
@@ -214,7 +212,6 @@ impl DriverLink {
             .poll(timeout, handle_event)
             .map_err(GatewayError::from_action("wait for the cluster"))?;
 
-        if let Some(t) = first { crate::proto::trace("decode", t.elapsed(), self.events.len()); }
         if !self.events.is_empty()
             && let Some(sequence) = self.driver.get_client(CLIENT_INDEX).take_reply_sequence()
         {
@@ -425,17 +422,12 @@ impl ClusterLink for DriverLink {
 
         self.poll_driver(timeout, take_results)?;
         // Results do not wait for the decryption of a new update. The next poll reads it in any case.
-        let defers_update = crate::knob!("K_NOCHUNK") == 0 &&
+        let defers_update =
             !self.events.is_empty() && !std::mem::replace(&mut self.has_buffered_update, true);
-        let (t, w) = (Instant::now(), self.events.len());
         if reads_events && !defers_update {
             self.read_update()?;
         }
         self.read_public_updates();
-        crate::proto::trace("stream", t.elapsed(), self.events.len() - w);
-        if crate::knob!("K_NOSTREAM") > 0 && self.subscriber.is_some() && crate::proto::age().as_millis() > 800 {
-            self.set_subscription(None); self.set_public_subscription(false);
-        }
         self.check_predecessor_key()?;
         Ok(std::mem::take(&mut self.events))
     }

@@ -281,15 +281,13 @@ impl<A: Application> Gateway<A> {
             return Ok(());
         };
         // After a kill, the log then holds every report that has left, so none is repeated.
-        if !output.releases.is_empty() && crate::knob!("K_NOWRITE") == 0 {
-            let t = std::time::Instant::now();
+        if !output.releases.is_empty() {
             journal.write_records()?;
-            crate::proto::trace("jwrite", t.elapsed(), 1);
         }
 
         let is_due = self.gate.is_holding()
             || self.store.header.lineage != self.durable_header.lineage
-            || now >= self.last_sync_time + SYNC_INTERVAL.max(Duration::from_millis(crate::knob!("K_SYNC")));
+            || now >= self.last_sync_time + SYNC_INTERVAL;
         if is_due && let Some(task) = journal.begin_sync()? {
             self.last_sync_time = now;
             self.syncing_header = Some(self.store.header);

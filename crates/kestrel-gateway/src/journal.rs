@@ -145,7 +145,7 @@ impl Journal {
         } = self.sweep
         {
             let initial_budget =
-                self.options.sweep_slice_bytes + self.change_bytes / (SWEEP_RATIO - 1 - crate::knob!("K_OLDSWEEP") as usize);
+                self.options.sweep_slice_bytes + self.change_bytes / (SWEEP_RATIO - 1);
             let mut byte_budget = initial_budget;
             self.sweep = match store.sweep_rows(position, &mut byte_budget) {
                 Some(position) => Sweep::Running {

@@ -40,7 +40,6 @@ mod notices;
 mod parsed_input;
 mod reports;
 mod schedule;
-mod proto;
 mod server;
 mod session;
 mod startup;

@@ -110,7 +110,6 @@ impl Default for Metrics {
 
 impl Metrics {
     pub fn record_stage(&self, stage: Stage, duration: Duration) {
-        crate::proto::trace(stage.into(), duration, 1);
         self.stage_seconds[stage as usize].observe(duration.as_secs_f64());
     }
 

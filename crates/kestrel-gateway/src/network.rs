@@ -129,7 +129,6 @@ impl Network {
     }
 
     async fn accept_connections(self: Arc<Self>, mut acceptor: AsyncAcceptor) {
-        if crate::knob!("K_SPIN") > 0 { tokio::spawn(async { loop { tokio::task::yield_now().await } }); }
         for id in 0.. {
             let connection = tokio::select! {
                 connection = acceptor.accept_connection() => connection,
@@ -200,7 +199,6 @@ impl Network {
                 writer.flush().await?;
                 self.metrics
                     .record_stage(Stage::OutputQueue, release_time.elapsed());
-crate::proto::trace("outw", release_time.elapsed(), byte_count / 200);
                 unsent_bytes.fetch_sub(byte_count, Ordering::Relaxed);
             }
             writer.shutdown().await

@@ -205,7 +205,6 @@ impl<A: Application> Server<A> {
             Ok(()) => "The gateway is stopping",
             Err(_) => "The gateway has lost its access to the cluster",
         };
-        crate::proto::dump();
         tracing::info!("stopping");
         let now = event_loop.read_clocks();
         event_loop.gateway.begin_stop(text, now);
@@ -250,7 +249,7 @@ impl<A: Application> Server<A> {
             .spawn_thread(listener, limits, &self.place_thread)
             .map_err(GatewayError::from_action("start the network thread"))?;
         // It comes last, because a thread inherits the placement of the one that starts it.
-        if crate::knob!("K_NOPLACE") == 0 { (self.place_thread)(); }
+        (self.place_thread)();
 
         Ok(EventLoop {
             gateway: self.gateway,
@@ -368,9 +367,7 @@ impl<A: Application> EventLoop<A> {
             _ if !self.inputs.is_empty() => Duration::ZERO,
             timeout => timeout.unwrap_or(TIMER_INTERVAL),
         };
-        let w: usize = output.releases.iter().map(|r| r.buffer.estimate_byte_count() / 200).sum();
         self.handle_output(output, now);
- crate::proto::trace("outround", self.start_time.elapsed() - now.monotonic, w);
 
         let duration = self.start_time.elapsed() - now.monotonic;
         self.metrics.record_stage(Stage::Round, duration);

@@ -14,7 +14,7 @@ pub fn spawn_placed_thread(
 ) -> io::Result<()> {
     let place_thread = place_thread.clone();
     let run_function = move || {
-        if crate::knob!("K_NOPLACE") == 0 { place_thread(); }
+        place_thread();
         function();
     };
     thread::Builder::new()

@@ -57,7 +57,7 @@ pub fn run_load(arguments: DirectArguments, schedule: &Schedule) -> anyhow::Resu
                 break;
             }
             let command = Command {
-                operation: &if kestrel_gateway::knob!("K_TAGGED") > 0 { kestrel_book::ExtendedOperation::Tagged(kestrel_book::TaggedOperation { term: 0, operation: schedule.create_operation(next_index), replaces_as_post_only: false, tag: kestrel_book::ClientTag::new(rand::random::<[[u8; 21]; 2]>().as_flattened()).unwrap() }).encode() } else { codec::encode(&schedule.create_operation(next_index)) },
+                operation: &codec::encode(&schedule.create_operation(next_index)),
                 token: next_index,
                 options: RequestOptions::default(),
             };

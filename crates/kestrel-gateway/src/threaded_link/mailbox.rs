@@ -47,7 +47,7 @@ pub struct Mailbox {
     pub error: Option<GatewayError>,
     /// The thread that waits for events.
     pub caller: Option<Thread>,
-    pub is_closed: bool, pub command_time: Option<std::time::Instant>, pub result_time: Option<std::time::Instant>,
+    pub is_closed: bool,
 }
 
 impl Mailbox {

@@ -79,7 +79,6 @@ impl ThreadedLink {
 
         self.reply_cursor = mailbox.reply_cursor.take().unwrap_or(self.reply_cursor);
         let mut events = std::mem::take(&mut mailbox.session_events);
-        if let Some(t) = mailbox.result_time.take() { crate::proto::trace("resq", t.elapsed(), events.len()); }
         events.extend(mailbox.private_events.pop_front_if(|_| reads_events));
         events.append(&mut mailbox.public_events);
         if !events.is_empty() && std::mem::take(&mut mailbox.is_full) {
@@ -151,7 +150,6 @@ impl ClusterLink for ThreadedLink {
         let has_commands = !self.commands.is_empty();
         let mut mailbox = lock_mailbox(&self.mailbox);
         move_commands(&mut self.commands, &mut mailbox.commands);
-        if has_commands { mailbox.command_time.get_or_insert_with(Instant::now); }
         let must_wait = !timeout.is_zero() && !mailbox.has_events(reads_events);
         mailbox.caller = must_wait.then(thread::current);
         drop(mailbox);
@@ -160,7 +158,7 @@ impl ClusterLink for ThreadedLink {
             (self.wake_worker)();
         }
         if must_wait {
-            if crate::knob!("K_SPIN") > 0 { let t = Instant::now(); while t.elapsed().as_micros() < 3 {} } else { thread::park_timeout(timeout); }
+            thread::park_timeout(timeout);
         }
 
         let events = self.take_events(reads_events)?;

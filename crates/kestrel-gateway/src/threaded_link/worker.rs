@@ -76,7 +76,6 @@ impl<L: ClusterLink> Worker<L> {
             return false;
         }
         move_commands(&mut mailbox.commands, &mut self.commands);
-        if let Some(t) = mailbox.command_time.take() { crate::proto::trace("cmdq", t.elapsed(), self.commands.len()); }
         mailbox.is_full = count_private_events(&mailbox) >= PRIVATE_EVENTS_MAX;
         let reads_events = !mailbox.is_full;
         if mailbox.public_events.len() > PUBLIC_EVENTS_MAX {
@@ -99,7 +98,7 @@ impl<L: ClusterLink> Worker<L> {
         };
         let result =
             self.link
-                .poll_events_in_parts(if crate::knob!("K_SPIN") > 0 { Duration::ZERO } else { POLL_TIMEOUT }, reads_events, &mut publish_results);
+                .poll_events_in_parts(POLL_TIMEOUT, reads_events, &mut publish_results);
         let is_running = result.is_ok();
         let shared_mailbox = self.mailbox.clone();
         let mut mailbox = lock_mailbox(&shared_mailbox);
@@ -173,7 +172,6 @@ impl<L: ClusterLink> Worker<L> {
                 | LinkEvent::Refused { .. }
                 | LinkEvent::Expired { .. }
                 | LinkEvent::Failed { .. } => {
-                    mailbox.result_time.get_or_insert_with(std::time::Instant::now);
                     let reply_cursor = Some(self.link.get_reply_cursor());
                     mailbox.reply_cursor = mailbox.reply_cursor.max(reply_cursor);
                     mailbox.session_events.push(event);

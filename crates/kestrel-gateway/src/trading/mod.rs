@@ -237,11 +237,9 @@ impl<L: ClusterLink> Application for Trading<L> {
             self.access_monitor.record_event(event, now);
         }
         self.update_access();
-        let t = std::time::Instant::now();
-        let w = events.iter().filter(|e| matches!(e, LinkEvent::Completed{..})).count();
-        let r = events.into_iter().try_for_each(|event| self.handle_event(event, store));
-        crate::proto::trace("apply", t.elapsed(), w);
-        r
+        events
+            .into_iter()
+            .try_for_each(|event| self.handle_event(event, store))
     }
 
     fn check_lease(&self) -> Result<(), Readiness> {
