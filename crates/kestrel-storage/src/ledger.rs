@@ -20,6 +20,9 @@ use crate::store::Store;
 const SNAPSHOT_COUNT_MAX: usize = 2;
 /// Records of a snapshot that one step writes, in about 0.1 ms. A batch that arrives meanwhile waits for it.
 const STEP_RECORD_COUNT: u32 = 4096;
+/// A snapshot uses only idle time until batches of this size have followed it, about a second at the reference load. So
+/// it delays no event unless the ledger has too little idle time (journal/fill-latency.md).
+const IDLE_SNAPSHOT_BATCH_BYTES: usize = 8 << 20;
 
 pub struct Ledger<S: StateMachine> {
     store: Store,
@@ -33,6 +36,8 @@ pub struct Ledger<S: StateMachine> {
     snapshots: Vec<Snapshot>,
     /// A later snapshot, which the engine is still writing.
     partial_snapshot: Option<Snapshot>,
+    /// The size of the batches that have executed since the latest snapshot began.
+    bytes_since_snapshot: usize,
 }
 
 impl<S: StateMachine> Ledger<S> {
@@ -45,6 +50,7 @@ impl<S: StateMachine> Ledger<S> {
             pipeline: None,
             snapshots: Vec::new(),
             partial_snapshot: None,
+            bytes_since_snapshot: 0,
         }
     }
 
@@ -183,7 +189,10 @@ impl<S: StateMachine> Ledger<S> {
             None => self.engine.execute(batch, events),
         };
         // Batches cost more during a snapshot, so a ledger that is never idle writes one record per byte of them.
-        self.write_records(batch.get_size() as u32);
+        self.bytes_since_snapshot += batch.get_size();
+        if self.bytes_since_snapshot > IDLE_SNAPSHOT_BATCH_BYTES {
+            self.write_records(batch.get_size() as u32);
+        }
 
         if execution.is_checkpoint {
             self.write_records(u32::MAX);
@@ -194,6 +203,7 @@ impl<S: StateMachine> Ledger<S> {
             let mut bytes = std::mem::take(&mut self.shared.lock().snapshot_buffer);
             bytes.clear();
             self.engine.begin_snapshot(&mut bytes);
+            self.bytes_since_snapshot = 0;
             self.partial_snapshot = Some(Snapshot {
                 point: batch.get_point(),
                 bytes,

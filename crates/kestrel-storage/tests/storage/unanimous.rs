@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use kestrel_lab::simulator::disk::SimulatedDisk;
 use kestrel_node::effect::LedgerTask;
+use kestrel_protocol::state_machine::NoEvents;
 
 use crate::fixture::{Node, check_final_runs, create_run, get_point};
 use crate::peers::{LAST_SEQUENCE, create_source};
@@ -37,4 +38,26 @@ fn nothing_is_stored_before_it_is_final() {
     let store = node.store.clone();
     node.shut_down();
     assert_eq!(check_final_runs(&store).unwrap(), (0, LAST_SEQUENCE));
+}
+
+#[test]
+fn batches_just_after_a_checkpoint_leave_its_snapshot_to_idle_time() {
+    let create_task = |sequence| LedgerTask::Finalize(Arc::new(create_run(sequence, sequence)));
+    let mut reference = Node::create(&SimulatedDisk::new(0));
+    while reference.stable.is_none() {
+        reference.run_task(create_task(reference.get_final_sequence() + 1));
+        reference.poll_until_idle();
+    }
+    let checkpoint = reference.stable.as_ref().unwrap().manifest.point;
+
+    let mut node = Node::create(&SimulatedDisk::new(1));
+    for task in (1..=checkpoint.sequence.0 + 3).map(create_task) {
+        node.opened.ledger.start_task(task, &mut NoEvents).unwrap();
+    }
+    node.poll_until_idle();
+    assert_eq!(node.stable, None);
+
+    while node.opened.ledger.advance_snapshot() {}
+    node.poll_until_idle();
+    assert_eq!(node.stable, reference.stable);
 }
