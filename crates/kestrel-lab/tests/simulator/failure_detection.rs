@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_lab::liars::Misbehaviour;
 use kestrel_lab::simulator::{
-    CheckResult, ClientMisbehaviour, Configuration, Counter, Endpoint, Verdict, World,
+    CheckResult, ClientMisbehaviour, Configuration, Counter, Endpoint, Verdict, Violation, World,
 };
 use kestrel_protocol::cluster::Limits;
 use rand::rngs::SmallRng;
@@ -230,4 +230,35 @@ fn primary_that_imitates_a_stall_of_30_ms_in_every_40_is_replaced() {
             Ok(())
         },
     );
+}
+
+/// Pauses the primary for each of `durations_ms` in turn, and returns which of the pauses have ended its view.
+fn run_primary_pauses(world: &mut World, durations_ms: &[u64]) -> Result<Vec<bool>, Violation> {
+    world.set_load(DENSE_LOAD_INTERVAL);
+    let run_pause = |duration_ms: &u64| {
+        world.run_for(to_duration(200))?;
+        let (primary, view) = (world.get_primary(), world.get_view());
+        world.pause_node(primary);
+        world.run_for(to_duration(*duration_ms))?;
+        let is_replaced = world.get_view() > view;
+        world.resume_node(primary)?;
+        Ok(is_replaced)
+    };
+    durations_ms.iter().map(run_pause).collect()
+}
+
+#[test]
+fn silent_primary_is_replaced_within_45_ms_unless_primaries_have_stalled_before() {
+    for (durations_ms, expected) in [
+        ([45, 70, 90], [true, false, true]),
+        ([30, 55, 90], [false, false, true]),
+    ] {
+        run_configured_scenario(
+            |configuration| use_production_limits(configuration, 16),
+            |world| {
+                assert_eq!(run_primary_pauses(world, &durations_ms)?, expected);
+                Ok(())
+            },
+        );
+    }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Timing;
 use super::consensus::{Consensus, EndedView};
 use super::peers::Peers;
+use super::silence::SilenceTimer;
 use crate::effect::Suspicion;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ReplicaId, View};
@@ -58,6 +59,7 @@ pub(super) struct FailureDetector {
     timing: Timing,
     records: Vec<ReplicaRecord>,
     backoff: u32,
+    silence_timer: SilenceTimer,
     /// How long a sync takes at the replicas that a quorum needs, by their heartbeats.
     quorum_sync_duration: Duration,
     /// Since when there has been work without progress.
@@ -84,6 +86,7 @@ impl FailureDetector {
             cluster,
             timing,
             backoff: 0,
+            silence_timer: SilenceTimer::default(),
             quorum_sync_duration: Duration::ZERO,
             waiting_since: None,
             last_stall_at: Duration::ZERO,
@@ -175,7 +178,11 @@ impl FailureDetector {
     }
 
     /// Returns the reason to time the current view out, if there is one.
-    pub fn poll_suspicion(&mut self, observation: Observation<'_>) -> Option<Suspicion> {
+    pub fn poll_suspicion(
+        &mut self,
+        observation: Observation<'_>,
+        is_client_waiting: bool,
+    ) -> Option<Suspicion> {
         let now = observation.now;
         let previous_poll = std::mem::replace(&mut self.polled_at, now);
         if now - previous_poll > 2 * self.timing.heartbeat_interval
@@ -191,6 +198,16 @@ impl FailureDetector {
                 .waiting_since
                 .map(|since| now.min(since + (now - previous_poll)));
         }
+
+        let Observation {
+            consensus, peers, ..
+        } = observation;
+        let heard_at = peers.get_peer(consensus.get_primary()).get_heard_time();
+        self.silence_timer.update_silence(
+            heard_at,
+            is_client_waiting && consensus.is_active(),
+            now,
+        );
 
         let has_work = observation.consensus.has_unfinished_work();
         self.waiting_since = has_work.then(|| self.waiting_since.unwrap_or(now));
@@ -215,6 +232,11 @@ impl FailureDetector {
             && observation.get_view_age() >= term + term / ROTATION_SLACK_DIVISOR
         {
             return Some(Suspicion::Rotation);
+        } else if self.silence_timer.has_expired(
+            self.timing.primary_silence_timeout_min * (1 << self.backoff),
+            observation.peers.get_round_trip(),
+        ) {
+            return Some(Suspicion::Unreachable);
         } else if (self.may_skip_view(consensus.get_view())
             || stall_duration >= progress_timeout / 4)
             && !self.is_available(consensus.get_primary(), observation)

@@ -38,6 +38,7 @@ mod proposer;
 mod queue;
 mod quota;
 mod serve;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -90,8 +91,8 @@ impl Default for Capacity {
             unsynced_bytes_max: 16 << 20,
             // About 100 ms of execution.
             unexecuted_bytes_max: 8 << 20,
-            // It covers a snapshot of a large book at the highest rate.
-            ledger_bytes_max: 128 << 20,
+            // About 1 s of the highest rate.
+            ledger_bytes_max: 64 << 20,
         }
     }
 }

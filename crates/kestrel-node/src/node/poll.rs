@@ -275,7 +275,8 @@ impl Node {
             consensus: &self.consensus,
             peers: &self.peers,
         };
-        let suspicion = self.detector.poll_suspicion(observation);
+        let is_client_waiting = !self.consensus.is_primary() && self.mempool.poll_at.is_some();
+        let suspicion = self.detector.poll_suspicion(observation, is_client_waiting);
 
         if self
             .mempool

@@ -15,6 +15,8 @@ pub struct Timing {
     pub retransmit_interval: Duration,
     /// A peer that has sent nothing for this long, plus round trips, counts as down.
     pub silence_timeout: Duration,
+    /// The shortest silence after which a primary is timed out while a client waits.
+    pub primary_silence_timeout_min: Duration,
     /// Initial time, plus round trips, in which a view must finalize its pending batches. It doubles (rule V1).
     pub progress_timeout: Duration,
     /// The primary resigns after this long. The backups allow an eighth more (rule F1).
@@ -47,6 +49,7 @@ impl Default for Timing {
             heartbeat_interval: Duration::from_millis(20),
             retransmit_interval: Duration::from_millis(40),
             silence_timeout: Duration::from_millis(80),
+            primary_silence_timeout_min: Duration::from_millis(41),
             progress_timeout: Duration::from_millis(200),
             rotation_interval: Duration::from_secs(8),
             idle_batch_interval: Duration::from_secs(1),

@@ -34,7 +34,7 @@ pub(super) const FORWARD_COST_MIN: Duration = Duration::from_millis(2);
 pub(super) const FORWARD_BURST: Duration = Duration::from_millis(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A longer interval between two polls shows a stall of this replica, and counts as only this much.
-const OBSERVED_INTERVAL_MAX: Duration = Duration::from_millis(3);
+pub(super) const OBSERVED_INTERVAL_MAX: Duration = Duration::from_millis(3);
 /// Forwards that may be in [`Phase::Initial`] at once.
 const FORWARDED_COUNT_MAX: usize = 4;
 /// Watches that may wait for their turn, per firm and per client. A client with delay evidence is exempt from the first.
