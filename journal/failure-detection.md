@@ -30,7 +30,7 @@ then stopped them for the whole term. Only a quorum's evidence that the backup i
 ## Left open
 
 Evidence expires after 600 ms, so that rare accidents never add up. A client with fewer than about two envelopes per second
-can therefore be delayed until the primary's term ends. So can one whose old envelopes the primary replays.
+can therefore be delayed until the primary's term ends.
 
 ## Withheld envelopes and chosen nonces (D1)
 
@@ -41,11 +41,19 @@ its whole window, which supplies the answers to the next forwards.
 |---|---|
 | 32 KiB of backlog end the watch | 9 s, by rotation |
 | The primary must order the envelope itself after 200 ms | Not built: it reorders correct clients at saturation |
-| **The backup forwards the same envelope again, whose backlog is finite** | 1.05 s |
+| The backup forwards the same envelope again, up to 65 times | 1.05 s, and by calculation 4 s on a shared key. The test's limit was wrongly raised to 1.5 s |
 | Also charge a forward's bytes once instead of twice | Under 1 s, but a primary that ignores a paused client's forwards was then not replaced within 1 s. Not kept |
+| Only the same process's envelopes are backlog, for 600 ms, and then the envelope itself is due in 200 ms | Just over 1 s: the budget for forwards delayed the first one by 188 ms |
+| **The same with 500 ms** | Under the restored limit of 1 s |
 
-By calculation, a liar still gains up to 4 s against a key whose other processes send over 1 MiB/s. The added forwards stay within their budget of
-1 MiB/s per backup, and their cost at saturation has not been measured.
+A bound in bytes cannot give a bound in time, because the liar's own firm can use up the backups' budget for forwards. The price of a bound in time: a correct primary whose
+queue for one process exceeds both 400 ms and 256 KiB orders the envelope out of turn, and the client retransmits those sessions.
+
+| Row | Test |
+|---|---|
+| D1, withheld | `replays::primary_that_answers_forwards_with_withheld_envelopes_is_replaced`, `primary_that_orders_a_long_backlog_slowly_is_replaced` |
+| T5, shared key | `replays::primary_that_answers_forwards_with_envelopes_of_another_process_is_replaced` |
+| T16 | `saturation::backlog_of_several_seconds_does_not_make_a_correct_primary_suspect` |
 
 A client could also make the backups take a correct answer for replays: with decreasing nonces after 128 gaps, or with repeated ones that overtook the
 promoted envelopes in the batch for the fair queue. `FairQueue` now prevents both.
