@@ -59,7 +59,8 @@ Test: `retries::backlog_of_an_outage_is_sent_within_an_eighth_of_the_window`.
 
 ## A rejoin (T10)
 
-The view change that the case counts is the early rotation that rule R3 requires; the traced rejoins had no suspicion.
+The view change that the case counts is the early rotation that rule R3 requires. No traced rejoin ended a view by suspicion, but during one the answers stopped for 53 ms
+for an unknown reason, and the 41 ms timeout expired at too few backups to end the view.
 The figures are the 99th percentile of each millisecond's slowest request, from successive rejoins in one run, so the later ones also bear the earlier ones' backfill.
 
 | Variant | ms |
@@ -69,7 +70,17 @@ The figures are the 99th percentile of each millisecond's slowest request, from 
 | The old directory is renamed instead of deleted | 10.8 |
 | Also, the new one is on tmpfs | 17.2 |
 
-So the shared disk is not the cause. The peaks follow the state transfer, when the peers send answers of 2 MiB over the links that carry their votes.
+So the shared disk is probably not the cause. The peaks follow the state transfer, when the peers send answers of 2 MiB over the links that carry their votes.
+A second run tried prototypes at the peers, one rejoin each. None explains the whole excess, so none was kept. A separate link for bulk transfers is untried.
+
+| Variant | ms |
+|---|---|
+| No rejoin | 6.1 |
+| As built | 11.4 |
+| The primary serves nothing | 10.2 |
+| No backfill of the archive or the events, from an early, small checkpoint | 10.0 |
+| Both, from that checkpoint | 10.3 |
+| No backfill, and answers of 256 KiB | 8.9 |
 
 ## Verified runs
 
