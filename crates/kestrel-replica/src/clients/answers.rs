@@ -83,7 +83,7 @@ impl Connections {
             };
 
             let recipients = Recipients::Processes(reply.processes);
-            for (token, kind) in select_attachments(&attached.links, recipients) {
+            for (token, mut kind) in select_attachments(&attached.links, recipients) {
                 let connection = self
                     .links
                     .get_mut(&token)
@@ -92,10 +92,13 @@ impl Connections {
                     .get(connection.answers_index)
                     .is_none_or(|link| link.token != token);
                 let byte_count = ANSWER_OVERHEAD_BYTES + body.len();
+                let is_socket_full = self.blocked.contains(&token);
+                let is_blocked = connection.is_blocked_for(kind, is_socket_full);
+                // Otherwise a key could fill one unread link after another at its firm's whole rate.
+                kind.is_duplicate |=
+                    attached.links.len() > 1 && connection.has_backlog(is_socket_full);
                 let cost = CopyCost::new(TrafficClass::Answers, kind, byte_count, is_first);
-                if connection.is_blocked_for(kind, self.blocked.contains(&token))
-                    || !self.budgets.try_charge(&mut attached.usage, cost, now)
-                {
+                if is_blocked || !self.budgets.try_charge(&mut attached.usage, cost, now) {
                     continue;
                 }
 

@@ -17,7 +17,7 @@ const FIRM_BYTES_PER_SECOND: u64 = 128 << 20;
 const DUPLICATE_FACTOR: usize = 8;
 /// What a duplicate counts as if it needs a write of its own: 8,000 system calls per second.
 const DUPLICATE_WRITE_BYTES: usize = 16 << 10;
-/// The rate for duplicates to links that have not asked for them: 1 MiB or 500 writes per second.
+/// The rate for large duplicates, and those to links that have not asked for them: 1 MiB or 500 writes per second.
 const UNREQUESTED_BYTES_PER_SECOND: u64 = 8 << 20;
 /// A link with this many unsent bytes gets only the first copy of a message that it has asked for.
 pub const DUPLICATE_UNSENT_BYTES_MAX: usize = 256 << 10;
@@ -45,8 +45,11 @@ impl CopyCost {
             DUPLICATE_FACTOR * frame_bytes + usize::from(needs_write) * DUPLICATE_WRITE_BYTES;
         let (class, byte_count, bytes_per_second) = match (kind.is_duplicate, kind.is_requested) {
             (false, _) => (class, frame_bytes, FIRM_BYTES_PER_SECOND),
-            (true, true) => (class, duplicate_bytes, FIRM_BYTES_PER_SECOND),
-            (true, false) => (
+            (true, true) if frame_bytes <= DUPLICATE_UNSENT_BYTES_MAX => {
+                (class, duplicate_bytes, FIRM_BYTES_PER_SECOND)
+            }
+            // One copy of a large frame occupies the thread for milliseconds, and any link can send an envelope.
+            (true, _) => (
                 TrafficClass::UnrequestedDuplicates,
                 duplicate_bytes,
                 UNREQUESTED_BYTES_PER_SECOND,
@@ -115,6 +118,22 @@ pub fn select_links_to_close(mut backlogs: Vec<(usize, Option<ReplicaId>, Token)
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn large_reply_is_duplicated_rarely_even_to_links_that_have_asked_for_it() {
+        let mut budgets = OutputBudgets::default();
+        let mut client = ClientUsage::new(ReplicaId(0));
+        let kind = CopyKind {
+            is_duplicate: true,
+            is_requested: true,
+        };
+        let cost = CopyCost::new(TrafficClass::Answers, kind, 2 << 20, true);
+        let times = (0..10_000).map(Duration::from_millis);
+        let copy_count = times
+            .filter(|now| budgets.try_charge(&mut client, cost, *now))
+            .count();
+        assert!((1..=6).contains(&copy_count), "{copy_count}");
+    }
 
     #[test]
     fn many_keys_get_no_more_copies_than_one_and_displace_nobody() {

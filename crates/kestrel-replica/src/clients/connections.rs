@@ -96,9 +96,11 @@ pub struct Connections {
 impl Connection {
     /// Returns whether the link has too large a backlog for a copy of `kind`.
     pub(super) fn is_blocked_for(&self, kind: CopyKind, is_socket_full: bool) -> bool {
-        (kind.is_duplicate || !kind.is_requested)
-            && is_socket_full
-            && self.link.get_unsent_bytes() > DUPLICATE_UNSENT_BYTES_MAX
+        (kind.is_duplicate || !kind.is_requested) && self.has_backlog(is_socket_full)
+    }
+
+    pub(super) fn has_backlog(&self, is_socket_full: bool) -> bool {
+        is_socket_full && self.link.get_unsent_bytes() > DUPLICATE_UNSENT_BYTES_MAX
     }
 }
 
