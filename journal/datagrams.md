@@ -50,3 +50,16 @@ were 0.1 to 0.2% of the datagrams of a replica, a relay and a client.
 TCP stays. The acknowledgements did disappear, but the guess that Kestrel would gain as much as bare I/O was wrong: it gains 7% at p50.
 That does not pay for a transport without congestion control below its window, three descriptors per link, a range of open UDP
 ports, and headers that would still need authentication.
+
+## At an MTU of 1,500, with 0.1% loss
+
+Alternating, unverified runs of 6 to 10 s, p50 / p99 in ms. The floor took 16.3 / 77 over TCP.
+
+| Transport | Runs |
+|---|---|
+| TCP with `bbr` | 20.0 / 79, 23.6 / 57, 25.9 / 61, 21.9 / 72, 24.5 / 59, 21.2 / 47; one run that started late, 34 / 264 |
+| TCP with `reno` | 20.6 / 81, 22.5 / 81, 22.6 / 54, 22.4 / 60 |
+| UDP on all links | 14.9 / 28, 17.4 / 57, 22.4 / 45, 17.4 / 38, 18.5 / 55, 19.4 / 38, 18.5 / 42 |
+
+Here UDP gains about 18% at p50 and 30% at p99, and the congestion control does not explain that. These runs came after the decision, and weaken it: datagrams are
+the largest gain that has been measured and not taken. They first need congestion control and authenticated headers.
