@@ -12,7 +12,8 @@ use kestrel_protocol::token_bucket::compute_byte_cost;
 use kestrel_transport::{ConnectionOwner, DialEvent, select_largest_backlogs};
 use mio::Token;
 
-use crate::downstream::{Downstream, REPLY_OVERHEAD_BYTES};
+use crate::collector::REPLY_OVERHEAD_BYTES;
+use crate::downstream::Downstream;
 use crate::relay::Relay;
 
 /// Frames and bytes that one replica link may deliver before the next link's turn.
@@ -116,17 +117,18 @@ impl Relay {
             return;
         }
         let upstream = &mut self.upstreams[replica.to_index()];
-        let paid_at = now.max(upstream.large_frames_paid_at)
+        let refill_deadline = now.max(upstream.large_frame_deadline)
             + compute_byte_cost(byte_count, LARGE_FRAME_BYTES_PER_SECOND);
-        upstream.large_frames_paid_at = paid_at;
+        upstream.large_frame_deadline = refill_deadline;
 
-        let mut paid_times: Vec<_> = self
+        let mut deadlines: Vec<_> = self
             .upstreams
             .iter()
-            .map(|upstream| now.max(upstream.large_frames_paid_at))
+            .map(|upstream| now.max(upstream.large_frame_deadline))
             .collect();
-        paid_times.sort_by(|left, right| right.cmp(left));
-        let lead = paid_at.saturating_duration_since(paid_times[self.cluster.get_fault_limit()]);
+        deadlines.sort_by(|left, right| right.cmp(left));
+        let lead =
+            refill_deadline.saturating_duration_since(deadlines[self.cluster.get_fault_limit()]);
         self.upstreams[replica.to_index()].paused_until =
             now + lead.saturating_sub(LARGE_FRAME_BURST);
     }
@@ -174,7 +176,7 @@ impl Relay {
             has_incomplete_replies |= self
                 .downstreams
                 .get(&token)
-                .is_some_and(Downstream::has_incomplete_replies);
+                .is_some_and(|downstream| downstream.replies.has_incomplete_replies());
         }
         if let Some(links) = self.clients.get_links(client) {
             links.has_incomplete_replies = has_incomplete_replies;
@@ -221,7 +223,7 @@ impl Relay {
             (FromReplica::Trace { trace, .. }, _) => return downstream.add_trace(trace),
             (FromReplica::Reply { body, mac, .. }, Some(header)) => {
                 upstream.uncounted_bytes += REPLY_OVERHEAD_BYTES + body.len();
-                downstream.add_reply(replica, header, body, *mac);
+                downstream.replies.add_reply(replica, header, body, *mac);
                 0
             }
             (
@@ -232,7 +234,7 @@ impl Relay {
                 },
                 _,
             ) => {
-                downstream.add_local_commit(replica, *rank, *mac);
+                downstream.replies.add_local_commit(replica, *rank, *mac);
                 0
             }
             _ => {
@@ -265,13 +267,14 @@ impl Relay {
         upstream.uncounted_bytes = 0;
 
         let get_held_bytes = |(token, downstream): (&Token, &Downstream)| {
-            (downstream.get_held_bytes(replica), *token)
+            (downstream.replies.get_held_bytes(replica), *token)
         };
         let backlogs = self.downstreams.iter().map(get_held_bytes).collect();
         for token in select_largest_backlogs(backlogs, HELD_BYTES_MAX) {
             self.downstreams
                 .get_mut(&token)
                 .expect("the token has just been listed")
+                .replies
                 .drop_replies(replica);
         }
     }

@@ -4,26 +4,19 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
-use kestrel_protocol::client::{Path, ReplicaSet, Replies, ReplyGroup, ReplyLimits};
+use kestrel_protocol::client::{ReplicaSet, ReplyGroup};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{Digest, Mac};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{ClientId, ReplicaId};
-use kestrel_protocol::message::client::{Attach, ReplyHeader};
-use kestrel_protocol::message::consensus::Rank;
+use kestrel_protocol::message::client::Attach;
 use kestrel_protocol::message::relay::FromRelay;
 use kestrel_protocol::trace::{Stage, Trace};
 use kestrel_transport::{Link, LinkError};
 
+use crate::collector::ReplyCollector;
 use crate::writer::ClientLink;
 
-/// The count is twice the largest speculation window. The relay also limits each replica's total over all clients.
-const REPLY_LIMITS: ReplyLimits = ReplyLimits {
-    reply_count_max: 1024,
-    reply_bytes_max: 8 << 20,
-};
-/// What each incomplete reply counts as toward that total, besides its body.
-pub const REPLY_OVERHEAD_BYTES: usize = 512;
 /// Bytes of one replica's own messages that may be unsent. Its further ones are dropped, so that it cannot fill the link.
 const REPLICA_UNSENT_BYTES_MAX: usize = 1 << 20;
 
@@ -50,8 +43,6 @@ pub struct Downstream {
     pub pending_attaches: Vec<Option<Attach>>,
     /// The replicas that have accepted the client on this link.
     pub attached: ReplicaSet,
-    /// Replicas whose messages the client could not authenticate.
-    pub distrusted: ReplicaSet,
     /// The digests of the latest unanswered envelopes, oldest first, each with the number of its bundle.
     submissions: VecDeque<(Digest, u64)>,
     /// The bundle of the latest answered envelope, until [`Self::take_answered_bundle`].
@@ -59,8 +50,7 @@ pub struct Downstream {
 
     /// Indexed by replica id: the bytes that have been queued since the link's backlog was last empty.
     unsent_bytes: Vec<usize>,
-    replies: Replies<Mac>,
-    completed_rank: Rank,
+    pub replies: ReplyCollector,
     traced: Option<TracedEnvelope>,
 }
 
@@ -72,13 +62,11 @@ impl Downstream {
             anonymous_since: Some(now),
             pending_attaches: vec![None; cluster.get_replica_count()],
             attached: ReplicaSet::default(),
-            distrusted: ReplicaSet::default(),
             submissions: VecDeque::new(),
             answered_bundle: None,
 
             unsent_bytes: vec![0; cluster.get_replica_count()],
-            replies: Replies::new(cluster, REPLY_LIMITS),
-            completed_rank: Rank::default(),
+            replies: ReplyCollector::new(cluster),
             traced: None,
         }
     }
@@ -111,50 +99,15 @@ impl Downstream {
                 .is_ok()
     }
 
-    pub fn add_reply(&mut self, replica: ReplicaId, header: ReplyHeader, body: &[u8], mac: Mac) {
-        let is_needed = header.get_rank() > self.completed_rank || self.replies.has_group(&header);
-        if is_needed && !self.distrusted.contains(replica) {
-            self.replies.add_reply(replica, header, body, mac);
-        }
-    }
-
-    pub fn add_local_commit(&mut self, replica: ReplicaId, rank: Rank, mac: Mac) {
-        if !self.replies.is_empty() && !self.distrusted.contains(replica) {
-            self.replies.add_local_commit(replica, rank, mac);
-        }
-    }
-
-    pub fn has_incomplete_replies(&self) -> bool {
-        !self.replies.is_empty()
-    }
-
-    /// Returns what the incomplete replies of `replica` count as.
-    pub fn get_held_bytes(&self, replica: ReplicaId) -> usize {
-        self.replies.get_reply_bytes(replica)
-            + REPLY_OVERHEAD_BYTES * self.replies.get_reply_count(replica)
-    }
-
-    pub fn drop_replies(&mut self, replica: ReplicaId) {
-        while self.replies.evict_oldest(replica) {}
-    }
-
-    /// Forgets what the previous holder of `replica` has sent.
-    pub fn forget_replica(&mut self, replica: ReplicaId) {
-        self.replies.remove_sender(replica);
-        self.distrusted.remove(replica);
-    }
-
-    /// Queues each reply that the client's own rules complete, and returns their count. The relay cannot check MACs,
-    /// so this only predicts.
+    /// Queues each reply that is complete, and returns their count.
     pub fn deliver_complete_replies(
         &mut self,
         cluster: &Cluster,
         now: Instant,
     ) -> Result<u64, LinkError> {
         let mut reply_count = 0;
-        while let Some((group, path)) = self.replies.take_complete(cluster) {
+        while let Some(group) = self.replies.take_complete_reply(cluster) {
             reply_count += 1;
-            self.completed_rank = self.completed_rank.max(group.header.get_rank());
             self.deliver_trace(&group, now)?;
             for (digest, _) in group.body.iter_envelopes() {
                 if let Some(index) = self
@@ -170,32 +123,12 @@ impl Downstream {
                 }
             }
 
-            let ReplyGroup {
-                header,
-                body,
-                mut replies,
-                mut local_commits,
-                ..
-            } = group;
-            match path {
-                Path::Fast => local_commits.clear(),
-                Path::Commit => replies.retain(|(replica, _)| {
-                    local_commits
-                        .iter()
-                        .any(|(committer, ..)| committer == replica)
-                }),
-            }
             self.link.lock().queue_message(&FromRelay::Replies {
-                header,
-                body: &body.0,
-                reply_macs: replies,
-                local_commits,
+                header: group.header,
+                body: &group.body.0,
+                reply_macs: group.replies,
+                local_commits: group.local_commits,
             })?;
-
-            // A quorum has answered this batch, so other replies to it and those of earlier views never complete.
-            self.replies.retain_groups(|other| {
-                other.header.view >= header.view && other.header.get_rank() != header.get_rank()
-            });
         }
         Ok(reply_count)
     }

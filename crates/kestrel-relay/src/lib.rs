@@ -10,6 +10,7 @@
 mod answers;
 mod bundle;
 mod clients;
+mod collector;
 mod downstream;
 mod metrics;
 mod relay;
@@ -17,5 +18,6 @@ mod requests;
 mod upstream;
 mod writer;
 
+pub use collector::ReplyCollector;
 pub use metrics::RelayMetrics;
 pub use relay::{Relay, RelayOptions, RelayStatistics};

@@ -17,8 +17,8 @@ pub struct Upstream {
     pub reply_header: Option<ReplyHeader>,
     /// What this replica's replies have counted as since the incomplete ones were last added up.
     pub uncounted_bytes: usize,
-    /// The time at which its large frames so far are paid for.
-    pub large_frames_paid_at: Instant,
+    /// The time at which its budget for large frames is full again.
+    pub large_frame_deadline: Instant,
     /// The link is not read before this time.
     pub paused_until: Instant,
 }
@@ -32,7 +32,7 @@ impl Upstream {
 
             reply_header: None,
             uncounted_bytes: 0,
-            large_frames_paid_at: now,
+            large_frame_deadline: now,
             paused_until: now,
         }
     }

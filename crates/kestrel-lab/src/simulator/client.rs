@@ -13,7 +13,8 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{ClientId, Epoch, ReplicaId, SessionId};
-use kestrel_protocol::message::client::ToReplica;
+use kestrel_protocol::message::client::{ToClient, ToReplica};
+use kestrel_relay::ReplyCollector;
 use rand::Rng;
 
 use super::check::history::{FinalOutcome, ObservedCompletion, RequestKey, SubmittedRequest};
@@ -46,6 +47,8 @@ pub(super) struct ClientMachine {
     /// The epoch of each open session.
     pub epochs: BTreeMap<SessionId, Epoch>,
     pub poll_timer: Timer,
+    /// The state of its link in a relay, with `Configuration::has_relays`.
+    pub relay: Option<ReplyCollector>,
 }
 
 /// Collects what the client does during one call.
@@ -206,6 +209,10 @@ impl ClientMachine {
             is_exempt: false,
             epochs: BTreeMap::new(),
             poll_timer: Timer::default(),
+            relay: context
+                .configuration
+                .has_relays
+                .then(|| ReplyCollector::new(&context.cluster)),
         };
         machine.request_poll(Duration::ZERO, context);
         machine
@@ -298,10 +305,40 @@ impl ClientMachine {
         };
         let replica = context.get_replica_id(index);
         self.request_poll(Duration::ZERO, context);
-        // Only a script can produce an invalid MAC, and the client then ignores the message.
-        self.call_client(context, |client, now, effects| {
-            _ = client.handle_message(now, replica, message, mac, effects)
-        })
+        match (&mut self.relay, message) {
+            (Some(relay), ToClient::Reply(reply)) => {
+                relay.add_reply(replica, reply.header, &reply.body.0, mac)
+            }
+            (Some(relay), ToClient::LocalCommit(rank)) => {
+                relay.add_local_commit(replica, rank, mac)
+            }
+            // Only a script can produce an invalid MAC, and the client then ignores the message.
+            (_, message) => self.call_client(context, |client, now, effects| {
+                _ = client.handle_message(now, replica, message, mac, effects)
+            })?,
+        }
+        self.deliver_collected_replies(context)
+    }
+
+    fn deliver_collected_replies(&mut self, context: &mut Context) -> CheckResult {
+        while let Some(relay) = &mut self.relay
+            && let Some(group) = relay.take_complete_reply(&self.cluster)
+        {
+            context.coverage.increment(Counter::RelayedReply);
+            self.call_client(context, |client, now, effects| {
+                _ = client.handle_reply(now, group.header, &group.body.0, &group.replies, effects);
+                for (replica, rank, mac) in group.local_commits {
+                    _ = client.handle_message(
+                        now,
+                        replica,
+                        ToClient::LocalCommit(rank),
+                        mac,
+                        effects,
+                    );
+                }
+            })?;
+        }
+        Ok(())
     }
 
     fn call_client(

@@ -41,6 +41,9 @@ pub struct Arguments {
     /// Let the firms replace one to three replicas during each run.
     #[arg(long = "replace-members")]
     replaces_members: bool,
+    /// Collect each client's replies as a relay does
+    #[arg(long = "relays")]
+    has_relays: bool,
     /// Print how many runs reached each path.
     #[arg(long = "coverage")]
     prints_coverage: bool,
@@ -73,11 +76,13 @@ fn run_one_seed(seed: u64, arguments: &Arguments) -> (RunReport, Option<String>)
     CURRENT_RUN.set(Some((seed, replica_count)));
     let report = run_seed(seed, replica_count, |configuration| {
         configuration.draws_replacements = arguments.replaces_members;
+        configuration.has_relays = arguments.has_relays;
         configuration.is_traced = arguments.is_traced;
     });
     let repeat_run = || {
         run_seed(seed, replica_count, |configuration| {
-            configuration.draws_replacements = arguments.replaces_members
+            configuration.draws_replacements = arguments.replaces_members;
+            configuration.has_relays = arguments.has_relays;
         })
     };
     let option = if arguments.replaces_members {

@@ -48,6 +48,8 @@ pub struct Configuration {
     pub replacements: Vec<ReplicaId>,
     /// Makes a random run draw `replacements`.
     pub draws_replacements: bool,
+    /// Passes each client's replies through a relay's `ReplyCollector`.
+    pub has_relays: bool,
     /// A healthy link takes from half of this to all of it.
     pub network_delay: Duration,
     /// A log sync takes from half of this to all of it.
@@ -101,6 +103,7 @@ impl Configuration {
             twins: Vec::new(),
             replacements: Vec::new(),
             draws_replacements: false,
+            has_relays: false,
             network_delay: Duration::from_micros(200),
             sync_delay: Duration::from_micros(500),
             ledger_delay: Duration::from_micros(500),

@@ -31,6 +31,7 @@ pub enum Counter {
     /// A subscriber has received events, and was required to reach the end without a gap.
     CompleteStream,
     FalsifiedStreamPage,
+    RelayedReply,
     Evicted,
     Suspected(Suspicion),
     Halted,

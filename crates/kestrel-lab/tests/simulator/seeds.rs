@@ -107,6 +107,25 @@ fn fixed_seeds_pass_and_reach_every_rare_path() {
 }
 
 #[test]
+fn clients_behind_relays_complete_on_both_paths() {
+    let mut coverage = Coverage::default();
+    for seed in 0..24 {
+        let report = run_seed(seed, choose_replica_count(seed), |configuration| {
+            configuration.has_relays = true
+        });
+        assert_eq!(report.result, Ok(()), "--relays --seed {seed}");
+        coverage.add_run(&report.coverage);
+    }
+    for counter in [
+        Counter::RelayedReply,
+        Counter::CompletedOnFastPath,
+        Counter::CompletedOnCommitPath,
+    ] {
+        assert!(coverage.get_count(counter) > 0, "{counter:?}");
+    }
+}
+
+#[test]
 fn same_seed_gives_the_same_trace() {
     for seed in 0..8 {
         assert_eq!(run_passing_seed(seed), run_passing_seed(seed));
