@@ -31,4 +31,8 @@ test that a checkpoint waits for that write. The event file never fills.
 drop requests, and changes them every few seconds. Routes and probes are models, so it checks the choice of route and not the links.
 It found no fault in 400 seeds of each of its four tests.
 
-The relay reads the clock and its sockets in its handlers, and is not simulated.
+## Relay
+
+`simulate --relays` passes each client's replies through the relay's `ReplyCollector`, which decides what to hold, drop and deliver.
+Seeds 0 to 599 pass. It is an option because it changes what a seed does. The relay's bundles, attaches and limits on links read
+sockets and the clock, and are not simulated.

@@ -46,11 +46,11 @@ impl Liar for FalseStatus {
                 }
             }
             Outbound::Peer(_, PeerMessage::StartupAnswer(answer)) => {
-                match &mut answer.signed_by_asker.vote {
-                    // A vote that the asker never signed must not fence it.
+                match &mut answer.signed_by_requester.vote {
+                    // A vote that the requester never signed must not fence it.
                     Some(vote) if context.random.r#gen() => vote.body.0.view = View(u64::MAX),
                     _ => {
-                        (answer.progress, answer.signed_by_asker) =
+                        (answer.progress, answer.signed_by_requester) =
                             (Progress::default(), LatestMessages::default())
                     }
                 }

@@ -329,14 +329,7 @@ fn sweep_is_atomic_and_under_rules_version_2_refuses_the_firms_next_large_sweep(
     let refill_deadline = Timestamp(venue.timestamp.0 + 2 * STALL_WORK_UNITS * 50);
 
     let small_sweep = venue.create_buy(100);
-    let answers =
-        venue.execute_contended(SAME_FIRM_CLIENT, &[small_sweep, sweep, create_cancel(1)]);
-    assert_eq!(count_executed(&answers), 1);
-    venue.timestamp.0 += REFUSAL_DELAY_US;
-    assert_eq!(
-        venue.execute_contended(SAME_FIRM_CLIENT, &[sweep, create_cancel(1)]),
-        [Answer::Refused, Answer::Executed]
-    );
+    assert_only_small_sweep_executes(&mut venue, small_sweep, sweep);
 
     venue.timestamp = refill_deadline;
     assert_eq!(
@@ -497,4 +490,15 @@ fn checker_and_rollback_agree_while_day_orders_expire_at_midnight() {
     (2..sells.len() / budget).for_each(|_| _ = venue.execute_batch(&[]));
     assert_eq!(count_orders(&venue), 1);
     assert_eq!(venue.reference.get_book().get_order_count(), 1);
+}
+
+fn assert_only_small_sweep_executes(venue: &mut Venue, small_sweep: Command, sweep: Command) {
+    let answers =
+        venue.execute_contended(SAME_FIRM_CLIENT, &[small_sweep, sweep, create_cancel(1)]);
+    assert_eq!(count_executed(&answers), 1);
+    venue.timestamp.0 += REFUSAL_DELAY_US;
+    assert_eq!(
+        venue.execute_contended(SAME_FIRM_CLIENT, &[sweep, create_cancel(1)]),
+        [Answer::Refused, Answer::Executed]
+    );
 }

@@ -244,7 +244,7 @@ fn false_heartbeats_and_startup_answers_fence_nobody() {
         ));
         assert!(has_lie(
             |message| matches!(message, PeerMessage::StartupAnswer(answer)
-            if answer.signed_by_asker.vote.is_some_and(|vote| vote.body.0.view.0 == u64::MAX))
+            if answer.signed_by_requester.vote.is_some_and(|vote| vote.body.0.view.0 == u64::MAX))
         ));
         assert_eq!(world.get_count(Counter::Fenced), 0);
         wait_for_catch_up(world, node)

@@ -266,7 +266,7 @@ fn checkpoint_proof_of_evicted_keys_stops_no_replica() {
                 checkpoint_proof: Some(forge_quorum(world.get_cluster(), forged_vote)),
                 ..Progress::default()
             },
-            signed_by_asker: Default::default(),
+            signed_by_requester: Default::default(),
         };
         let rejection = Counter::Rejected(RejectionKind::InvalidSignature);
         let rejection_count = world.get_count(rejection);

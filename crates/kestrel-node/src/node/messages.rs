@@ -286,7 +286,7 @@ impl Node {
             nonce,
             is_fenced: self.consensus.is_fenced(),
             progress: self.get_progress(),
-            signed_by_asker: self.peers.get_peer(sender).latest.clone(),
+            signed_by_requester: self.peers.get_peer(sender).latest.clone(),
         };
         self.outbox.send(
             Target::One(sender),

@@ -71,7 +71,7 @@ pub(super) struct Watcher {
     budget: TokenBucket,
     poll_at: Option<Duration>,
     polled_at: Duration,
-    /// That of the latest poll.
+    /// The wait after which a forwarded envelope is late, as the latest poll has computed it.
     lateness_limit: Duration,
 }
 

@@ -148,7 +148,7 @@ fn create_peer_messages() -> Vec<PeerMessage> {
         view: STATEMENT.view,
         point: STATEMENT.point,
     });
-    let signed_by_asker = LatestMessages {
+    let signed_by_requester = LatestMessages {
         vote: Some(vote),
         stored: Some(stored),
         local_commit: Some(local_commit),
@@ -237,7 +237,7 @@ fn create_peer_messages() -> Vec<PeerMessage> {
             nonce: 7,
             is_fenced: true,
             progress: Progress::default(),
-            signed_by_asker,
+            signed_by_requester,
         })),
         PeerMessage::BackfillRequest {
             first_sequence: SEQUENCE,

@@ -82,14 +82,7 @@ fn firm_beyond_its_share_keeps_its_small_sweeps_and_cancels() {
 
     venue.rest_sells(RIVAL, SWEEP_ORDER_COUNT + 100);
     let [small_sweep, sweep] = [100, SWEEP_ORDER_COUNT].map(|count| venue.create_buy(count));
-    let answers =
-        venue.execute_contended(SAME_FIRM_CLIENT, &[small_sweep, sweep, create_cancel(1)]);
-    assert_eq!(count_executed(&answers), 1);
-    venue.timestamp.0 += REFUSAL_DELAY_US;
-    assert_eq!(
-        venue.execute_contended(SAME_FIRM_CLIENT, &[sweep, create_cancel(1)]),
-        [Answer::Refused, Answer::Executed]
-    );
+    assert_only_small_sweep_executes(&mut venue, small_sweep, sweep);
 }
 
 const HUGE_SWEEP_ORDER_COUNT: u64 = 250_000;

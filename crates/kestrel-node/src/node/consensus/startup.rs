@@ -92,7 +92,12 @@ impl Startup {
         outbox: &mut Outbox,
     ) -> Result<Option<Progress>, Rejection> {
         let is_fresh = answer.nonce == self.nonce;
-        self.check_own_messages(&answer.signed_by_asker, &answer.progress, consensus, outbox);
+        self.check_own_messages(
+            &answer.signed_by_requester,
+            &answer.progress,
+            consensus,
+            outbox,
+        );
 
         // A detection just now has changed the nonce: this answer then counts for the startup, but not for the rejoin.
         if answer.nonce == self.nonce && !answer.is_fenced && self.is_rejoin_view_unknown(consensus)
