@@ -97,3 +97,52 @@ Seven 8-core replicas, 16 keys, 200,000 orders, single unverified runs of 6 s; p
 
 It stays off by default, because it costs two thirds of a core and gained nothing on one machine. Next: enable it by the host's idle cores, and
 pipeline batches with retries. The final engine takes as much CPU as the first, so applying the first one's effects would free most of a core.
+
+## Without the switch
+
+`pipeline_execution` is gone. A replica uses the second threads if its host has eight CPUs for each replica with the same host name. Seven replicas
+on 32 cores therefore stay serial. Retries still disable the pipeline.
+
+The figures are from an otherwise idle 32-core machine on a shared host. `bench-engine --acknowledgements --batch-requests 2048`, ns per request,
+three rounds, four processes at a time. One code varied from 422 to 590, so single differences under 15% are noise.
+
+| | Before | With the three changes below |
+|---|---|---|
+| Speculative, serial | 501, 627, 518 | 494, 590, 459 |
+| Speculative, two threads | 373, 562, 417 | 318, 522, 401 |
+| Ledger, serial | 608, 598, 536 | 498, 541, 539 |
+| Ledger, two threads | 421, 594, 448 | 390, 575, 446 |
+
+| Change | By itself |
+|---|---|
+| Execution checks the slots that the prefetch found, before it reads an index | Serial: 484, 563, 549 without, and 422, 502, 555 with. The profile had 4% on those loads |
+| An order's result is encoded from registers | Not timed alone. The copy had 3% of the samples, probably a failed store forwarding |
+| The final engine does not classify a regular batch | Not timed alone |
+
+**2,000,000/s is completed, but not held.** Four replicas and the load on that machine, 2 million orders, 6 s, not verified, alternating. The third
+run of each is `hot-symbol`, on a contended host. Threads are in percent of a core, on a backup:
+
+| | Executor | Ledger | Second threads | Archive | Refused | p50 / p99, ms |
+|---|---|---|---|---|---|---|
+| Serial | 99, 99, 97 | 100, 89, 98 | | 22, 18, 22 | 13, 27, 18% | |
+| Now | 97, 91, 94 | 98, 97, 95 | 48 to 57 each | 33, 31, 31 | None | 28 / 292, 174 / 730, 256 / 1,519 |
+
+A request has 500 ns at that rate, and the queue stays short only below about 400. The book's thread, from timers in a prototype, in the same three rounds:
+
+| | Decoding | Prefetch | Operations | Wait for the second thread | Whole |
+|---|---|---|---|---|---|
+| Speculative | 36, 41, 38 | 87, 171, 129 | 168, 199, 173 | 30, 41, 35 | 334, 468, 388 |
+| The same, `hot-symbol` | 35, 52, 36 | 85, 221, 103 | 150, 281, 158 | 34, 38, 36 | 315, 620, 346 |
+| Ledger | 37, 44, 37 | 102, 203, 142 | 197, 249, 206 | 25, 38, 33 | 390, 575, 446 |
+
+The prefetch doubles with the neighbours' use of the host's memory. The ledger is the slowest thread, and the archive has a factor of three to spare.
+Three structural alternatives for the prefetch and the operations, as prototypes that give wrong results and so bound the gain:
+
+| Prototype | Whole, against 334, 468, 388 | Verdict |
+|---|---|---|
+| Two books by symbol: this thread skips the new orders of odd symbols, and looks up every cancel | 294, 389, 356; `hot-symbol` 297, 425, 365 | 8 to 17% for another core, before any merging of slots, quotas and session lists |
+| No list of orders per session, which saves two lines per cancel | 331, 535, 382 | No gain |
+| No undo log in the book; a rollback would copy the ledger's state | 339, 472, 354 | No gain |
+
+On one machine, `peak@1000k:7` alternating with 30394c2, verified, before these changes: p50 5.8, 5.2, 5.2 and p99 13.1, 10.5, 11.1 ms, against 4.9, 4.8, 4.8 and
+10.8, 11.5, 11.5. So the p99 of 271 ms was the host's. The median and the CPU time are 6 to 8% worse than the release's.

@@ -54,3 +54,14 @@ cannot combine to revert it.
 | D25 | `no_mode_of_an_order_permits_a_trade_that_its_clients_rule_prevents`, `orders_mode_decides_within_its_session_and_the_rule_within_the_firm` |
 | D27 | The other tests of `book/protections.rs` |
 | D28 | `omitted_options_keep_their_values`, `time_zone_that_would_give_other_hours_is_refused`, `rule_with_a_misleading_sign_is_refused` |
+
+The command lines of D28's first two tests, run by a script against the binary of 30394c2, contradict each of the values below.
+`rule_with_a_misleading_sign_is_refused` calls a function that the release lacks, so only the last row stands for it.
+
+| Input | The test expects | 30394c2 |
+|---|---|---|
+| `schedule --hours 09:30-13:00` | `JST-9` and two weekdays stay | `UTC0`, all seven days |
+| `symbol-rules --band-percent 5`; `symbol-rules ACME,GLOBEX --tick-size 0.25` | Tick 0.0001; bands 20% and 5% | Tick 0.01; both bands 10% |
+| `client-rules --stp cancel-resting` | The notional limit stays 500 | 10,000,000 |
+| `set-limits` with one option | The other limit stays | A usage error |
+| `--time-zone` with `Etc/GMT+9`, an irregular zone, `UTC+9` | Refused, with the cause | Approved as `<-09>9`, `CET-1` and `UTC+9` |

@@ -38,8 +38,34 @@ removals a second. In the test, one batch with six buys removed 10,726 orders.
 | Close with 2 million day orders | 22.8 ms | 18.7 ms | waits of 3.2 s |
 
 **The cost:** an order behind a long backlog is refused for longer. In the kill switch runs, about 11,500 of 18,000 marketable orders got
-`RemovalInProgress`, which is 3.8 s of them. Their symbols held only ended orders. This part of E1 remains: only an index of each level by owner
-and expiry finds the first live order without reading the ended ones.
+`RemovalInProgress`, which is 3.8 s of them. Their symbols held only ended orders. The next section has replaced this design.
+
+## Skipping ended orders (E1)
+
+Matching now ignores ended orders and removes none, so the debt and both its limits are gone.
+
+| Option | Verdict |
+|---|---|
+| An index of each level by owner and expiry | A lookup for every order of the reference load, and still no bound: a firm may have 500,000 levels, and 40,000 leases can lapse. Not built |
+| Pointers between the ends of each run of one owner | The order record is full, and it would need one pair each for session, client, firm and expiry. Not built |
+| Replicated cursors that advance within a budget | A hard bound, but takers wait until the cursor arrives: about 0.6 s per million, by calculation. Not built |
+| **Record the runs and the price ranges that a search has passed** | Not replicated, and absent without a backlog, where it costs one branch per insertion and removal |
+
+**The bound is amortized, not per request.** Each ended order is read about once, by the first taker that passes it. Those reads follow many queues, or
+many sampled points of one queue, in turn, so that their misses overlap. `cargo run --release -p kestrel-lab --example skip_backlog`, one run
+on a quiet machine, with a million ended orders in random slots:
+
+| Symbols x prices | 1 x 1 | 20 x 1 | 20 x 1,000 | 5,000 x 20 | 1 x 500,000 |
+|---|---|---|---|---|---|
+| First taker of each symbol | 36 ms | 2.0 ms | 1.9 ms | 16 us | 47 ms |
+| Second taker | 10 us | 1.7 us | 2.8 us | 3.7 us | 12 us |
+
+So everyone waits for about 40 ms per million ended orders that lie in front of all live ones, once, and again after a rollback. The others' p99
+was not measured on real processes with this design. Next: skip a level unread if its counts show only firms whose orders have all ended.
+
+- An order can now rest across an ended one. A step back of time would have revived expired orders into a crossed book, so expiry is irreversible.
+- A client with a released kill switch, or a session with over 4,096 lapsed orders, waited behind a rival's million. Its own orders now remove its backlog.
+- **Wrong guess:** that runs below 32 orders need no record. A `fok` check then read 3,123 orders for 100 work units. The threshold is 4.
 
 ## The share of sweeps (E12, T9)
 
@@ -54,7 +80,7 @@ Each unit beyond 8,192 blocked a firm's next large order for 50 us, with no allo
 
 Without `fills_per_order`, E12 and T9 conflict: a sweep of 500,000 orders is within the share, and stops execution for about 75 ms. A development
 cluster now executes two of those a second, where it allowed one in 25 s. T9 names the quotas of `cluster assemble`, and must be measured under
-them. It has not been measured with this rule.
+them. `sweep-shares.md` has changed this rule again.
 
 ## Default quotas (E9)
 
@@ -73,6 +99,6 @@ both long runs. The loop over a batch, which is now inlined differently, has 3 m
 | Row | Tests in `kestrel-lab` |
 |---|---|
 | D26 | `no_order_of_a_suspended_firm_trades`, `orders_of_a_revoked_client_trade_only_if_its_firm_keeps_them` |
-| E1 | `marketable_orders_do_not_raise_the_removal_rate_of_*`, `market::backlog::*`, `idle_cluster_removes_the_orders_of_a_kill_switch_without_further_requests` |
+| E1 | `marketable_orders_do_not_raise_the_removal_rate_of_*`, `takers_skip_*`, the rest of `market::backlog`, `idle_cluster_removes_the_orders_of_a_kill_switch_without_further_requests` |
 | E12 | `firm_within_its_share_is_neither_delayed_nor_refused_after_its_sweeps`, `flood_of_sweeps_is_paced_at_its_share_and_refused_far_beyond_it` |
 | E9 | `default_quotas::*` |
