@@ -179,6 +179,7 @@ impl<'a> Worker<'a> {
     fn follow_schedule(&mut self, start_ns: u64) -> anyhow::Result<()> {
         let clock = self.control.clock;
         let send_interval_ns = self.arguments.send_interval_us * 1000;
+        let mut last_scheduled_ns = start_ns;
         while !self.control.should_stop() {
             let now_ns = clock.get_unix_ns();
             let end_ns = self.control.end_ns.get().copied().unwrap_or(u64::MAX);
@@ -191,6 +192,7 @@ impl<'a> Worker<'a> {
             let sleep = match next_due_ns.filter(|due_ns| *due_ns <= end_ns) {
                 Some(due_ns) => {
                     self.last_progress_ns = now_ns;
+                    last_scheduled_ns = now_ns;
                     let wake_ns = if due_ns <= now_ns {
                         0
                     } else {
@@ -199,6 +201,13 @@ impl<'a> Worker<'a> {
                     Duration::from_nanos(wake_ns.saturating_sub(clock.get_unix_ns()))
                 }
                 None if self.tracker.count_unfinished() == 0 || self.has_timed_out() => break,
+                // The backlog of a throttled flood would make progress for hours.
+                None if self.tracker.measurement.is_flooding
+                    && now_ns.saturating_sub(last_scheduled_ns) as f64
+                        > self.arguments.run.timeout * 1e9 =>
+                {
+                    break;
+                }
                 None => SLEEP_MAX,
             };
             self.poll_driver(sleep.min(SLEEP_MAX))?;

@@ -251,11 +251,33 @@ impl ReferenceBook {
 
     /// Returns whether the orders within the price of `taker`, its own included, hold its quantity.
     pub(super) fn is_covered(&self, taker: &Order) -> bool {
-        let mut total_quantity = 0;
-        self.iter_crossed_levels(taker).any(|level| {
-            total_quantity += level.quantity;
-            total_quantity >= u128::from(taker.open_quantity)
-        })
+        let is_enough = |quantity, _| quantity >= u128::from(taker.open_quantity);
+        is_enough(self.sum_crossed_levels(taker, is_enough).0, 0)
+    }
+
+    /// Returns the quantity and the number of the orders within the price of `taker`. It may stop once they are enough.
+    pub(super) fn sum_crossed_levels(
+        &self,
+        taker: &Order,
+        is_enough: impl Fn(u128, u64) -> bool,
+    ) -> (u128, u64) {
+        let side = taker.side.get_opposite();
+        if let Some(market) = self.markets.get(&taker.symbol)
+            && market.sides[side as usize].keys().next_back()
+                <= Some(&get_level_rank(side, taker.price.0))
+        {
+            return market.totals[side as usize];
+        }
+
+        let (mut quantity, mut order_count) = (0, 0);
+        for level in self.iter_crossed_levels(taker) {
+            quantity += level.quantity;
+            order_count += level.queue.len() as u64;
+            if is_enough(quantity, order_count) {
+                break;
+            }
+        }
+        (quantity, order_count)
     }
 
     fn can_fill_completely(&self, context: &Context, taker: &Order) -> Result<bool, RejectReason> {
@@ -265,6 +287,10 @@ impl ReferenceBook {
 
         let has_prevention = taker.has_prevention();
         let mut unfilled_quantity = taker.open_quantity;
+        // With more orders, the scan may end in a refusal, so it cannot stop early.
+        let count_max = self.get_fill_limit(context).min(FOK_SCAN_ORDERS_MAX as u64);
+        let (mut possible_quantity, order_count) =
+            self.sum_crossed_levels(taker, |_, count| count > count_max);
         for (index, maker) in self.iter_makers(taker).enumerate() {
             require(
                 !has_prevention || index < FOK_SCAN_ORDERS_MAX,
@@ -279,8 +305,13 @@ impl ReferenceBook {
                 if unfilled_quantity == 0 {
                     return Ok(true);
                 }
-            } else if taker.is_stopped_by(&maker) {
-                break;
+            } else {
+                possible_quantity = possible_quantity.saturating_sub(maker.open_quantity.into());
+                let is_unfillable =
+                    order_count <= count_max && possible_quantity < taker.open_quantity.into();
+                if is_unfillable || taker.is_stopped_by(&maker) {
+                    break;
+                }
             }
         }
         Ok(false)

@@ -105,6 +105,8 @@ struct Market {
     is_halted: bool,
     /// The bids and the asks, each keyed by [`get_level_rank`].
     sides: [BTreeMap<u64, Level>; 2],
+    /// The open quantity and the number of orders of each side.
+    totals: [(u128, u64); 2],
 }
 
 /// Maps a price to a key that ascends from the best price of `side`. The function is its own inverse.
@@ -427,8 +429,11 @@ impl ReferenceBook {
                 .expiring_orders
                 .insert((expiry, order.priority_number), order.key);
         }
-        let levels = &mut self.markets.entry(order.symbol).or_default().sides[order.side as usize];
-        let level = levels
+        let market = self.markets.entry(order.symbol).or_default();
+        let (quantity, order_count) = &mut market.totals[order.side as usize];
+        *quantity += u128::from(order.open_quantity);
+        *order_count += 1;
+        let level = market.sides[order.side as usize]
             .entry(get_level_rank(order.side, order.price.0))
             .or_default();
         level.queue.insert(order.priority_number, order.key);
@@ -469,6 +474,9 @@ impl ReferenceBook {
             .markets
             .get_mut(&order.symbol)
             .expect("a resting order has a market");
+        let (quantity, order_count) = &mut market.totals[order.side as usize];
+        *quantity -= u128::from(order.open_quantity);
+        *order_count -= 1;
         let (levels, rank) = (
             &mut market.sides[order.side as usize],
             get_level_rank(order.side, order.price.0),

@@ -63,7 +63,8 @@ impl ReferenceBook {
             return false;
         };
         let is_fok = matches!(operation, Some(Operation::New(order)) if order.time_in_force == TimeInForce::Fok);
-        if is_fok && !self.is_covered(&taker) {
+        let (_, order_count) = self.sum_crossed_levels(&taker, |_, count| count > STALL_WORK_UNITS);
+        if order_count <= STALL_WORK_UNITS || (is_fok && !self.is_covered(&taker)) {
             return false;
         }
 
@@ -180,15 +181,14 @@ impl ReferenceBook {
     /// Each order counts until the result is known. A level without an order of the firm counts once, within `limit`.
     fn count_scan_units(&self, taker: &Order, limit: u64) -> u64 {
         let has_prevention = taker.has_prevention();
-        let levels = Vec::from_iter(self.iter_crossed_levels(taker).take(limit as usize + 1));
-        let total_count: usize = levels.iter().map(|level| level.queue.len()).sum();
-        let mut possible_quantity: u128 = levels.iter().map(|level| level.quantity).sum();
+        let (mut possible_quantity, total_count) =
+            self.sum_crossed_levels(taker, |_, count| count > limit);
         let required_quantity = u128::from(taker.open_quantity);
 
         let mut units = 0;
         let mut order_count = 0;
         let mut quantity = 0;
-        for level in levels {
+        for level in self.iter_crossed_levels(taker) {
             let has_own_firm = self.iter_queue(level).any(|order| order.firm == taker.firm);
             let is_skipped = !(has_prevention && has_own_firm)
                 && order_count + level.queue.len() as u64 <= limit;
@@ -210,7 +210,7 @@ impl ReferenceBook {
                 }
                 let is_unfillable = !is_skipped
                     && order_count > ORDINARY_ORDER_COUNT as u64
-                    && total_count as u64 <= limit
+                    && total_count <= limit
                     && possible_quantity < required_quantity;
                 if quantity >= required_quantity || is_unfillable {
                     return units;

@@ -19,6 +19,8 @@ const CURVE_FACTORS: [f64; 5] = [0.02, 0.3, 0.5, 0.75, 1.25];
 const STANDARD_CLIENT_COUNT: u32 = 16;
 /// The schedule of a run that its scenario ends.
 const OPEN_ENDED_SECONDS: f64 = 3600.0;
+/// A flood abandons its backlog this long after the end of the load.
+const FLOOD_TIMEOUT_SECONDS: f64 = 3.0;
 /// For the estimate: start and removal of a cluster, and the speeds of the preload and of the verification.
 const SETUP_SECONDS: f64 = 1.5;
 const PRELOADED_PER_SECOND: f64 = 0.7e6;
@@ -124,6 +126,11 @@ impl Plan {
             run: RunArguments {
                 // A timeline has at most a million entries.
                 timeline_ms: (self.seconds / 900.0).ceil() as u64,
+                timeout: if self.case.workload.is_flood() {
+                    FLOOD_TIMEOUT_SECONDS
+                } else {
+                    defaults.run.timeout
+                },
                 ..RunArguments::default()
             },
             seed,

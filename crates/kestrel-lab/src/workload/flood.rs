@@ -98,7 +98,8 @@ impl CostlyFlood {
             FloodKind::Fok => Operation::New(NewOrder {
                 time_in_force: TimeInForce::Fok,
                 self_trade_prevention: SelfTradePrevention::CancelResting,
-                ..create_taker(self.order_count)
+                // It is one more than the other sessions hold, so the check ends only at the last own order.
+                ..create_taker(self.order_count - self.order_count / self.session_count + 1)
             }),
             FloodKind::Sweeps => {
                 self.resting_count = 0;

@@ -267,7 +267,7 @@ fn costly_floods_do_their_full_work_and_leave_the_book_unchanged() {
         for request in &later[..32] {
             let is_costly = match replay.execute_request(request) {
                 OperationResult::Accepted(result) => {
-                    result.canceled_quantity.0 == u64::from(order_count)
+                    result.filled_quantity.0 == 0 && replay.book.get_work_units() > 3900
                 }
                 OperationResult::MassCanceled { canceled_count, .. } => {
                     canceled_count == 0 && order_count as usize == 8 * MASS_CANCEL_ORDERS_MAX
