@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::Rejection;
-use super::flood_limit::{FloodLimit, OrderedBytes};
 use super::mac_reports::MacReports;
 use super::ordered::OrderedEnvelopes;
 use super::outbox::Outbox;
@@ -35,7 +34,6 @@ pub(super) struct Proposer {
     queue: FairQueue,
     quotas: LogQuotas,
     mac_reports: MacReports,
-    flood_limit: FloodLimit,
     /// Indexed by replica id.
     forward_budgets: Vec<TokenBucket>,
     /// When backlog first answered a forward of each envelope. The budgets allow about 32 entries per second and backup.
@@ -49,7 +47,6 @@ impl Proposer {
             queue: FairQueue::new(cluster),
             quotas: LogQuotas::new(cluster),
             mac_reports: MacReports::default(),
-            flood_limit: FloodLimit::default(),
             deferral_times: HashMap::default(),
             forward_budgets: vec![TokenBucket::default(); cluster.get_replica_count()],
         }
@@ -249,19 +246,8 @@ impl Proposer {
             return Vec::new();
         }
         let submissions = self.queue.take_batch(bytes_max);
-        self.limit_flood(&submissions, now);
+        self.queue.limit_flood(&submissions, now);
         submissions
-    }
-
-    fn limit_flood(&mut self, batch: &[AdmittedSubmission], now: Duration) {
-        let envelopes = batch.iter().map(|admitted| OrderedBytes {
-            client: admitted.get_client(),
-            byte_count: admitted.get_size(),
-            queued_bytes: self.queue.get_client_bytes(admitted.get_client()),
-        });
-        if let Some((client, duration)) = self.flood_limit.charge_batch(envelopes, now) {
-            self.queue.pause_client(client, duration, now);
-        }
     }
 }
 

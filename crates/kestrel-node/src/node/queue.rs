@@ -1,11 +1,13 @@
 //! The primary's queue: first in, first out for each client, with an equal share of bytes between firms, and between the
-//! clients of a firm. A client whose requests the engine throttles is paused, except for its forwarded envelopes.
+//! clients of a firm. A client whose requests the engine throttles is paused, and so is a firm that floods, except for their
+//! forwarded envelopes.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
 
+use super::flood_limit::{FloodLimit, OrderedBytes};
 use super::ordered::OrderedEnvelopes;
 use super::pacing::{BACKLOG_BATCH_BYTES_MAX, BATCH_BYTES_TARGET};
 use crate::admission::{AdmittedSubmission, LogAccount};
@@ -50,6 +52,8 @@ struct FirmQueue {
     /// The clients that may have envelopes queued, next first.
     round: VecDeque<ClientId>,
     queued_bytes: usize,
+    /// The part of `queued_bytes` in the queues of paused clients.
+    paused_bytes: usize,
     credit_bytes: isize,
 }
 
@@ -69,8 +73,9 @@ pub(super) struct FairQueue {
     queued_bytes: usize,
     /// The paused clients, by the end of their pause.
     pauses: BTreeSet<(Duration, ClientId)>,
-    /// The part of `queued_bytes` in their queues.
-    paused_bytes: usize,
+    flood_limit: FloodLimit,
+    /// The firm that `flood_limit` has paused, and the end of its pause.
+    firm_pause: Option<(ReplicaId, Duration)>,
 }
 
 /// The envelopes that have been taken for one batch.
@@ -105,13 +110,28 @@ impl FairQueue {
             firm_index: 0,
             queued_bytes: 0,
             pauses: BTreeSet::new(),
-            paused_bytes: 0,
+            flood_limit: FloodLimit::default(),
+            firm_pause: None,
         }
     }
 
     /// Returns the size of the envelopes that the next batches can take.
     pub fn get_queued_bytes(&self) -> usize {
-        self.queued_bytes - self.paused_bytes
+        if !self.has_pause() {
+            return self.queued_bytes;
+        }
+        let paused_bytes = self.firms.iter().enumerate().map(|(index, firm)| {
+            if self.is_firm_paused(index) {
+                firm.queued_bytes
+            } else {
+                firm.paused_bytes
+            }
+        });
+        self.queued_bytes - paused_bytes.sum::<usize>()
+    }
+
+    fn has_pause(&self) -> bool {
+        !self.pauses.is_empty() || self.firm_pause.is_some()
     }
 
     /// Returns the size limit of the next batch: the largest of which more than `fault_limit` firms can fill their share.
@@ -141,8 +161,8 @@ impl FairQueue {
         let queue = self.clients.entry(client).or_default();
         if let Some(deadline) = queue.paused_until {
             self.pauses.remove(&(deadline, client));
-        } else {
-            self.paused_bytes += queue.queued_bytes;
+        } else if let Some(first) = queue.submissions.front() {
+            self.firms[first.account.firm.to_index()].paused_bytes += queue.queued_bytes;
         }
 
         let deadline = queue.paused_until.unwrap_or(now) + duration;
@@ -150,23 +170,47 @@ impl FairQueue {
         self.pauses.insert((deadline, client));
     }
 
+    /// Accounts for `batch`, which has just been taken, and pauses a firm that floods.
+    pub fn limit_flood(&mut self, batch: &[AdmittedSubmission], now: Duration) {
+        let envelopes = batch.iter().map(|admitted| OrderedBytes {
+            firm: admitted.account.firm,
+            byte_count: admitted.get_size(),
+            queued_bytes: self.firms[admitted.account.firm.to_index()].queued_bytes,
+        });
+        if let Some((firm, duration)) = self.flood_limit.charge_batch(envelopes, now) {
+            let earlier_pause = self
+                .firm_pause
+                .filter(|(paused_firm, _)| *paused_firm == firm);
+            let start = earlier_pause.map_or(now, |(_, deadline)| deadline);
+            self.firm_pause = Some((firm, start + duration));
+        }
+    }
+
+    fn is_firm_paused(&self, firm_index: usize) -> bool {
+        (self.firm_pause).is_some_and(|(firm, _)| firm.to_index() == firm_index)
+    }
+
     pub fn get_resume_deadline(&self) -> Option<Duration> {
-        self.pauses.first().map(|(deadline, _)| *deadline)
+        let client_deadline = self.pauses.first().map(|(deadline, _)| *deadline);
+        let firm_deadline = self.firm_pause.map(|(_, deadline)| deadline);
+        client_deadline.into_iter().chain(firm_deadline).min()
     }
 
     /// Ends the pauses that are over at `now`.
     pub fn resume_clients(&mut self, now: Duration) {
+        self.firm_pause.take_if(|(_, deadline)| *deadline <= now);
         while let Some(&(deadline, client)) = self.pauses.first()
             && deadline <= now
         {
             self.pauses.pop_first();
             let queue = self.clients.entry(client).or_default();
             queue.paused_until = None;
-            self.paused_bytes -= queue.queued_bytes;
-            if let Some(first) = queue.submissions.front()
-                && !std::mem::replace(&mut queue.is_in_round, true)
-            {
-                let firm = &mut self.firms[first.account.firm.to_index()];
+            let Some(first) = queue.submissions.front() else {
+                continue;
+            };
+            let firm = &mut self.firms[first.account.firm.to_index()];
+            firm.paused_bytes -= queue.queued_bytes;
+            if !std::mem::replace(&mut queue.is_in_round, true) {
                 firm.round.push_back(client);
             }
         }
@@ -188,7 +232,7 @@ impl FairQueue {
 
     pub fn push(&mut self, submission: AdmittedSubmission) {
         let has_no_backlog =
-            !self.arrivals.is_empty() || (self.queued_bytes == 0 && self.pauses.is_empty());
+            !self.arrivals.is_empty() || (self.queued_bytes == 0 && !self.has_pause());
         self.queued_bytes += submission.get_size();
         self.arrivals.push(submission);
         if !has_no_backlog || self.queued_bytes > BATCH_BYTES_TARGET {
@@ -211,7 +255,7 @@ impl FairQueue {
         let firm = &mut self.firms[submission.account.firm.to_index()];
         let queue = self.clients.entry(client).or_default();
         if queue.paused_until.is_some() {
-            self.paused_bytes += size;
+            firm.paused_bytes += size;
         } else if !std::mem::replace(&mut queue.is_in_round, true) {
             firm.round.push_back(client);
         }
@@ -293,7 +337,11 @@ impl FairQueue {
             }
 
             removed_bytes += submission.get_size();
-            self.firms[submission.account.firm.to_index()].queued_bytes -= submission.get_size();
+            let firm = &mut self.firms[submission.account.firm.to_index()];
+            firm.queued_bytes -= submission.get_size();
+            if queue.paused_until.is_some() {
+                firm.paused_bytes -= submission.get_size();
+            }
             if index == last_index
                 || (!ordered.is_replay(&submission.submission.envelope)
                     && promoted_nonces.insert(nonce))
@@ -309,9 +357,6 @@ impl FairQueue {
             queue.submissions.push_front(submission);
         }
         queue.queued_bytes -= removed_bytes;
-        if queue.paused_until.is_some() {
-            self.paused_bytes -= removed_bytes;
-        }
         self.queued_bytes -= removed_bytes - promoted_bytes;
         self.promoted_bytes[sender.to_index()] += promoted_bytes;
         Some(promoted_bytes)
@@ -361,8 +406,9 @@ impl FairQueue {
     }
 
     fn take_fair_shares(&mut self, draft: &mut BatchDraft) {
-        while self.firms.iter().any(|firm| !firm.round.is_empty())
-            && self.take_firm_turn(draft).is_some()
+        while (self.firms.iter().enumerate())
+            .any(|(index, firm)| !firm.round.is_empty() && !self.is_firm_paused(index))
+            && (self.is_firm_paused(self.firm_index) || self.take_firm_turn(draft).is_some())
         {
             self.firm_index = (self.firm_index + 1) % self.firms.len();
         }

@@ -284,6 +284,51 @@ fn queue_refuses_a_flooding_client_and_gives_the_others_an_equal_share() {
 }
 
 #[test]
+fn firm_with_a_backlog_gets_the_same_excess_rate_from_any_number_of_keys() {
+    const QUIET_CLIENT: u32 = 99;
+    const OTHER_FIRM_CLIENT: u32 = 100;
+    for key_count in [1, 3, 90] {
+        let mut queue = FairQueue::new(&create_cluster("first"));
+        let submissions =
+            Vec::from_iter((0..key_count).map(|client| create_submission(client, 0, 8 << 10)));
+        let (mut flood_bytes, mut quiet_count) = (0, 0);
+        for step in 0..2000 {
+            let now = Duration::from_millis(1000 + step);
+            for submission in &submissions {
+                while queue.get_client_bytes(submission.get_client())
+                    < (1 << 20) / submissions.len()
+                {
+                    queue.push(submission.clone());
+                }
+            }
+            queue.push(create_submission(OTHER_FIRM_CLIENT, step, 200));
+            if step % 200 == 0 {
+                queue.push(create_submission(QUIET_CLIENT, step, 200));
+            }
+
+            queue.resume_clients(now);
+            let batch = queue.take_batch(BATCH_BYTES_TARGET);
+            queue.limit_flood(&batch, now);
+            assert_eq!(list_nonces(&batch, OTHER_FIRM_CLIENT), [step]);
+            assert_eq!(
+                queue.get_queued_bytes() == 0,
+                queue.get_resume_deadline().is_some()
+            );
+            quiet_count += list_nonces(&batch, QUIET_CLIENT).len();
+            let flood = batch
+                .iter()
+                .filter(|admitted| admitted.get_client().0 < key_count);
+            flood_bytes += flood.map(AdmittedSubmission::get_size).sum::<usize>();
+        }
+        assert_eq!(
+            ((flood_bytes / 2) >> 20, quiet_count),
+            (8, 10),
+            "{key_count} keys"
+        );
+    }
+}
+
+#[test]
 fn batches_grow_only_while_more_than_f_firms_have_a_backlog() {
     let cluster = create_cluster("first");
     let fault_limit = cluster.get_fault_limit();
