@@ -31,3 +31,27 @@ becomes ready, and takes over at the first valid Logon.
 | C, depth | `deep_book_is_read_in_few_rounds_whatever_its_prices`, `limited_read_returns_the_best_levels_and_reports_further_ones` |
 | C, `firm orders` | `firm_lists_large_and_small_sessions_in_order`, which checks the result and not the speed |
 | C, failover | `standby_takes_over_at_the_first_logon_after_a_clean_stop`, `restart_keeps_its_sequences_if_no_trader_has_gone_to_the_standby` |
+
+## Every command at full size
+
+`scripts/bench-commands.sh 15`, one run on a quiet 32-core machine: 2 million orders and 40,000 sessions. The first six rows ran beside the reference load.
+The library's calls were timed only through the commands that make them.
+
+| Commands | ms |
+|---|---|
+| `status`, `market`, `order` (`sell`, `replace`, `get`, `list`, `cancel`, `mass-cancel`, in a session with one order), `session close`, `book` | 10 to 23 |
+| `firm clients`, `quotas`, `approvals`, `set-limits` | 19 to 33 |
+| `book --snapshot` (`join_depth`) of the busiest symbol; `watch` until its first event | 40; 63 to 66 |
+| `firm sessions`, 2,500 of them; `symbols`, 5,000 | 308; 531 |
+| `data inspect`; `data backup` | 229; 1,187 |
+| `firm orders` of one client, 125,000 orders; of the firm, 375,000 | 1,663; 5,006 |
+| `firm close-sessions`, `revoke` and `kill-switch`; `cancel-orders`; 125,000 orders or 2,500 sessions each | 14 to 19; 251 |
+| `audit export --log`; as CSV; `verify`; `extract`; `prune`; 4.3 million requests | 636; 3,164; 2,624; 2,728; 1,605 |
+| `cluster init`; `data repair`; `restore`; `salvage` | 86; 66; 291; 1,953 |
+
+- `firm orders` is the slowest, and stays so. By calculation it costs 2.4 million work units, so the firm's share allows no less than 2.4 s beside other clients.
+- `firm clients` and `firm orders` took a round trip per client, which this cluster's three keys per firm hid. The clients now share them.
+- T19, on an idle cluster and with the preload as half of the history: the log export runs at 45 times the load, the prune at 18, `verify` at 11 and the
+  CSV export at 9. `audit-export.md` has the stages and the alternatives.
+- `kestrel-lab verify` of 3 s of `flood-fok` did not end within a minute. The engine decided each of about 600,000 `fok` orders after a few makers, and
+  the reference book read all 4,000. It now stops as early, from totals per side. The load also waited for the flood's throttled backlog, which it now abandons.
