@@ -10,10 +10,10 @@ use std::time::Duration;
 use clap::Parser;
 use kestrel_config::{DevelopmentOptions, find_free_ports};
 use kestrel_lab::bench::{BenchArguments, Control, Report, RunArguments};
+use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::chaos::cluster::LocalCluster;
 use kestrel_lab::chaos::filter::Faults;
 use kestrel_lab::chaos::{self, Outcome, run_chaos};
-use kestrel_lab::liars::Misbehaviour;
 use kestrel_node::effect::Suspicion;
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
 

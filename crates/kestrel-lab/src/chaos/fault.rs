@@ -6,7 +6,7 @@ use anyhow::bail;
 use clap::ValueEnum;
 
 use super::cluster::LocalCluster;
-use crate::liars::Misbehaviour;
+use crate::byzantine::Misbehaviour;
 
 /// Restoring the replica ends it sooner.
 const HUNG_SYNC_DELAY: Duration = Duration::from_secs(3600);

@@ -19,7 +19,7 @@ use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_replica::{MessageFilter, ServerOptions, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::liars::{Inbound, LiarContext, LyingReplica, Misbehaviour, Outbound};
+use crate::byzantine::{ByzantineContext, ByzantineReplica, Inbound, Misbehaviour, Outbound};
 
 /// Messages that may wait for their delay. Further ones are dropped.
 const HELD_MESSAGE_COUNT_MAX: usize = 1 << 18;
@@ -105,7 +105,7 @@ struct FaultFilter {
     id: ReplicaId,
     updates: mpsc::Receiver<Faults>,
     faults: Faults,
-    liar: Option<LyingReplica>,
+    liar: Option<ByzantineReplica>,
     origin: Instant,
     /// By release time, then by `held_total` at insertion.
     held: BTreeMap<(Instant, u64), Traffic>,
@@ -137,7 +137,7 @@ impl FaultFilter {
     /// A liar keeps its forks, its recorded messages and its random state while `misbehaviours` and `seed` are unchanged.
     fn replace_faults(&mut self, faults: Faults) {
         if (&faults.misbehaviours, faults.seed) != (&self.faults.misbehaviours, self.faults.seed) {
-            let context = LiarContext::new(
+            let context = ByzantineContext::new(
                 Arc::clone(&self.cluster),
                 self.id,
                 self.key.clone(),
@@ -145,7 +145,7 @@ impl FaultFilter {
                 faults.seed,
             );
             self.liar = (!faults.misbehaviours.is_empty())
-                .then(|| LyingReplica::new(context, &faults.misbehaviours));
+                .then(|| ByzantineReplica::new(context, &faults.misbehaviours));
         }
         self.faults = faults;
     }

@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{Arguments, Fault};
-use crate::liars::Misbehaviour;
+use crate::byzantine::Misbehaviour;
 
 /// These sign votes or reports that the liar's own disk lacks, so a peer can fence the liar.
 const FENCING_MISBEHAVIOURS: [Misbehaviour; 4] = [

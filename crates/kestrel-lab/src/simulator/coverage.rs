@@ -8,7 +8,7 @@ use kestrel_protocol::status::Impairment;
 
 use super::faults::Fault;
 use super::lying_client::ClientMisbehaviour;
-use crate::liars::Misbehaviour;
+use crate::byzantine::Misbehaviour;
 
 /// Something that happened in a run. Replica events are counted at correct replicas only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,12 +64,12 @@ pub enum Counter {
     RetryLaterOutcome,
     RefusedOutcome,
     Twins,
-    HealedWithLiars,
+    HealedWithByzantine,
     /// More than `f` replicas were fenced or faulty, so the healed phase was allowed to stall.
     StalledBeyondFaultLimit,
     Fault(Fault),
-    Liar(Misbehaviour),
-    LyingClient(ClientMisbehaviour),
+    ByzantineFilter(Misbehaviour),
+    ByzantineClient(ClientMisbehaviour),
 }
 
 impl Counter {

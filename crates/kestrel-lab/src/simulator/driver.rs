@@ -17,7 +17,7 @@ use super::coverage::Counter;
 use super::network::{Endpoint, Packet, Payload, generate_delay};
 use super::node::{Machine, NodeInput, Stop};
 use super::process::{Process, TimerKind};
-use crate::liars::{Inbound, Outbound};
+use crate::byzantine::{Inbound, Outbound};
 
 /// Idle time after which the log marks its last sync.
 const IDLE_MARK_DELAY: Duration = Duration::from_millis(100);

@@ -21,7 +21,7 @@ use super::network::{Endpoint, Packet, Payload, generate_delay};
 use super::node::NodeInput;
 use super::process::{Process, TimerKind};
 use super::trace::Brief;
-use crate::liars::Outbound;
+use crate::byzantine::Outbound;
 
 /// Claims that every record is durable. Only a [`DriverDefect`] uses it.
 struct UnsyncedLog;

@@ -22,7 +22,7 @@ use super::members::{copy_chain, copy_genesis};
 use super::network::Packet;
 use super::process::{Process, TimerKind};
 use super::streams::StreamHost;
-use crate::liars::LyingReplica;
+use crate::byzantine::ByzantineReplica;
 
 /// Packets that a paused process's socket buffers hold. Further ones are dropped.
 const PAUSED_INPUT_COUNT_MAX: usize = 2048;
@@ -88,7 +88,7 @@ pub(super) struct Machine {
     /// Speed of the monotonic clock.
     pub clock_rate_percent: u32,
     pub extra_sync_delay: Duration,
-    pub liar: Option<LyingReplica>,
+    pub liar: Option<ByzantineReplica>,
     pub promises: PromiseChecker,
     pub process_number: u64,
     /// What a halt of the disk stands for.

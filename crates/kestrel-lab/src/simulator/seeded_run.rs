@@ -16,7 +16,7 @@ use super::faults::FaultInjector;
 use super::lying_client::ClientMisbehaviour;
 use super::network::Endpoint;
 use super::world::World;
-use crate::liars::Misbehaviour;
+use crate::byzantine::Misbehaviour;
 
 /// Simulated milliseconds of faults. Many short runs reach more states than few long ones.
 const FAULT_PHASE_MILLISECONDS: [u64; 4] = [300, 600, 1000, 2000];
@@ -147,7 +147,10 @@ fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> Check
     {
         liars.iter().for_each(|node| world.stop_lying(*node));
     } else if !liars.is_empty() {
-        world.context.coverage.increment(Counter::HealedWithLiars);
+        world
+            .context
+            .coverage
+            .increment(Counter::HealedWithByzantine);
     }
     world.heal_and_check()?;
     world.check_streams()

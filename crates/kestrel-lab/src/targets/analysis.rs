@@ -15,10 +15,10 @@ use super::slow_disk::SYNC_DELAY;
 use super::timeline::{extract_trace, find_gap_end, measure_drain_time, measure_recovery_time};
 use super::usage::compute_growth;
 use crate::bench::{LatencyHistogram, Percentiles, Report};
+use crate::byzantine::Misbehaviour;
 use crate::chaos::Fault;
 use crate::chaos::cluster::LocalCluster;
 use crate::history::{Status, read_history};
-use crate::liars::Misbehaviour;
 use crate::workload::{BURST_PERIOD_NS, Workload};
 
 /// With a faulty backup, only a coincidence completes a request on the fast path.

@@ -1,8 +1,8 @@
 //! The load, the scenario and the limits of each performance target.
 
 use super::figures::*;
+use crate::byzantine::Misbehaviour;
 use crate::chaos::Fault;
-use crate::liars::Misbehaviour;
 use crate::workload::Workload;
 
 pub const REFERENCE_RATE: f64 = 150_000.0;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use kestrel_lab::liars::Misbehaviour;
+use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::{
     CheckResult, Counter, Crash, Endpoint, MessageKind, Packet, Payload, Verdict, Violation, World,
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lab::liars::Misbehaviour;
+use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::{
     Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lab::liars::Misbehaviour;
+use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::command::choose_replica_count;
 use kestrel_lab::simulator::{
     CheckResult, Configuration, Counter, Coverage, Crash, Endpoint, Packet, Payload, Verdict,

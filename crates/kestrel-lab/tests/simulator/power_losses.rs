@@ -1,7 +1,7 @@
 //! Power losses of random subsets of the replicas, beside slow syncs and `f` liars.
 
 use clap::ValueEnum;
-use kestrel_lab::liars::Misbehaviour;
+use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::{CheckResult, Configuration, Counter, Crash, World};
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};

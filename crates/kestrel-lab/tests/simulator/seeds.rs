@@ -1,7 +1,7 @@
 //! Fixed random seeds, and the seeds that once failed.
 
 use clap::ValueEnum;
-use kestrel_lab::liars::Misbehaviour;
+use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::command::choose_replica_count;
 use kestrel_lab::simulator::{ClientMisbehaviour, Counter, Coverage, Fault, RunReport, run_seed};
 use kestrel_node::effect::Suspicion;
@@ -34,7 +34,7 @@ fn list_expected_counters() -> Vec<Counter> {
         Backfilled, CrashWithUnsyncedRecords, CrashInViewChange, CrashInStateTransfer, CrashInRecovery,
         StoppedOnDiskError, OldDiskDetected, OldDiskUndetected, CompletedOnFastPath, CompletedOnCommitPath,
         CompletedWithReceipt, CompletedAsExpired, CompletedAsVoided, RecoveredResult, LateClientCompleted,
-        CachedOutcome, OutOfOrder, RetryLaterOutcome, RefusedOutcome, Twins, HealedWithLiars, ReadBackfilledArchive,
+        CachedOutcome, OutOfOrder, RetryLaterOutcome, RefusedOutcome, Twins, HealedWithByzantine, ReadBackfilledArchive,
         CompleteStream, FalsifiedStreamPage,
     ];
     let reasons = [
@@ -73,12 +73,17 @@ fn list_expected_counters() -> Vec<Counter> {
             .copied()
             .map(Counter::Fault),
     );
-    counters.extend(Misbehaviour::value_variants().iter().copied().map(Liar));
+    counters.extend(
+        Misbehaviour::value_variants()
+            .iter()
+            .copied()
+            .map(ByzantineFilter),
+    );
     counters.extend(
         ClientMisbehaviour::value_variants()
             .iter()
             .copied()
-            .map(LyingClient),
+            .map(ByzantineClient),
     );
     counters
 }

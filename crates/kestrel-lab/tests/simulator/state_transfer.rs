@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use kestrel_lab::liars::Misbehaviour;
+use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::{
     Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };

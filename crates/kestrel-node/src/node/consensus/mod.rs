@@ -111,7 +111,7 @@ struct ViewState {
     is_signing_batch: bool,
     /// Votes that are still to be signed.
     unsigned_votes: Vec<HistoryPoint>,
-    /// Likewise the notice that follows the running sync, with its write.
+    /// The notice that follows the running sync and is not signed yet, with the write that it promises.
     unsigned_notice: Option<(HistoryPoint, WritePosition, Target)>,
     /// Certified histories whose local commit waits for their results, each with the write of its certificate.
     unsigned_commits: VecDeque<(HistoryPoint, WritePosition)>,

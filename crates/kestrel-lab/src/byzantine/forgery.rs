@@ -9,7 +9,7 @@ use kestrel_protocol::request::{Action, Request};
 use rand::Rng;
 
 use super::fork::Fork;
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 const OLD_ENVELOPE_COUNT_MAX: usize = 64;
 
@@ -75,7 +75,7 @@ fn alter_requests(envelope: &Envelope, is_renumbered: bool) -> Vec<u8> {
 fn edit_batch(
     forgery: Forgery,
     old: &mut VecDeque<Envelope>,
-    context: &mut LiarContext,
+    context: &mut ByzantineContext,
     content: &mut BatchContent,
 ) {
     let Some(victim) = content.envelopes.first().cloned() else {
@@ -122,8 +122,8 @@ fn edit_batch(
     }
 }
 
-impl Liar for Forger {
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+impl ByzantineFilter for Forger {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let Outbound::Peer(recipient, message) = message else {
             return context.send_message(message);
         };

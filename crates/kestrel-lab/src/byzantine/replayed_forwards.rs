@@ -8,7 +8,7 @@ use kestrel_protocol::envelope::{Envelope, Submission};
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::peer::PeerMessage;
 
-use super::{Inbound, Liar, LiarContext};
+use super::{ByzantineContext, ByzantineFilter, Inbound};
 
 const OLD_ENVELOPE_COUNT_MAX: usize = 256;
 /// This exceeds a backup's budget of forwards while heartbeats alone arrive.
@@ -19,10 +19,10 @@ pub(super) struct ForwardReplayer {
     old_envelopes: VecDeque<Envelope>,
 }
 
-impl Liar for ForwardReplayer {
+impl ByzantineFilter for ForwardReplayer {
     fn filter_inbound(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
         match message {

@@ -8,7 +8,7 @@ use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::consensus::{LocalCommit, Rank, Timeout};
 use kestrel_protocol::message::peer::PeerMessage;
 
-use super::{Inbound, Liar, LiarContext};
+use super::{ByzantineContext, ByzantineFilter, Inbound};
 
 #[derive(Default)]
 pub(super) struct DoubleVoter {
@@ -16,10 +16,10 @@ pub(super) struct DoubleVoter {
     answered_ranks: BTreeMap<ReplicaId, Rank>,
 }
 
-impl Liar for DoubleVoter {
+impl ByzantineFilter for DoubleVoter {
     fn filter_inbound(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
         match message {

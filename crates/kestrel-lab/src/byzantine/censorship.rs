@@ -9,7 +9,7 @@ use kestrel_protocol::ids::SessionId;
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::request::{Action, Request};
 
-use super::{Inbound, Liar, LiarContext};
+use super::{ByzantineContext, ByzantineFilter, Inbound};
 
 /// The smallest delay that must get a primary replaced.
 const SELECTIVE_DELAY: Duration = Duration::from_millis(20);
@@ -44,7 +44,7 @@ impl Censor {
         }
     }
 
-    fn contains_victim(&self, context: &LiarContext, envelope: &Envelope) -> bool {
+    fn contains_victim(&self, context: &ByzantineContext, envelope: &Envelope) -> bool {
         let is_first_client = context
             .cluster
             .genesis
@@ -68,10 +68,10 @@ fn is_cancel(request: Request<'_>) -> bool {
     matches!(request.action, Action::Execute(bytes) if matches!(codec::decode(bytes), Ok(Operation::Cancel { .. })))
 }
 
-impl Liar for Censor {
+impl ByzantineFilter for Censor {
     fn filter_inbound(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
         let submission = match message {

@@ -5,7 +5,7 @@ use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
 
 use super::fork::Fork;
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 /// Backup `N` follows fork `N mod forks.len()`. Fork 0 is the real chain.
 pub(super) struct Equivocator {
@@ -20,8 +20,8 @@ impl Equivocator {
     }
 }
 
-impl Liar for Equivocator {
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+impl ByzantineFilter for Equivocator {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let Outbound::Peer(recipient, message) = message else {
             return context.send_message(message);
         };

@@ -6,7 +6,7 @@ use kestrel_protocol::message::client::ToClient;
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 use rand::Rng;
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 pub(super) struct SignatureCorrupter {
     /// Share of the messages to replicas that are corrupted. All messages to clients are.
@@ -14,15 +14,15 @@ pub(super) struct SignatureCorrupter {
 }
 
 impl SignatureCorrupter {
-    pub fn new(context: &mut LiarContext) -> Self {
+    pub fn new(context: &mut ByzantineContext) -> Self {
         Self {
             peer_probability: [0.0, 0.1, 1.0][context.random.gen_range(0..3)],
         }
     }
 }
 
-impl Liar for SignatureCorrupter {
-    fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
+impl ByzantineFilter for SignatureCorrupter {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, mut message: Outbound) {
         let signature = match &mut message {
             Outbound::Client(_, ToClient::ReceiptPart(part)) => {
                 Some(&mut Arc::make_mut(part).local_commit.signature)

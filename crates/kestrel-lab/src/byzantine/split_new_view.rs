@@ -11,22 +11,26 @@ use kestrel_protocol::signed::Signed;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use super::{Inbound, Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Inbound, Outbound};
 
 #[derive(Default)]
 pub(super) struct NewViewSplitter {
     view_changes: BTreeMap<ReplicaId, Signed<ViewChange>>,
 }
 
-impl Liar for NewViewSplitter {
-    fn filter_inbound(&mut self, _: &mut LiarContext, message: Inbound<'_>) -> Option<Duration> {
+impl ByzantineFilter for NewViewSplitter {
+    fn filter_inbound(
+        &mut self,
+        _: &mut ByzantineContext,
+        message: Inbound<'_>,
+    ) -> Option<Duration> {
         if let Inbound::Peer(sender, PeerMessage::ViewChange(view_change)) = message {
             self.view_changes.insert(sender, (**view_change).clone());
         }
         Some(Duration::ZERO)
     }
 
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let Outbound::Peer(recipient, PeerMessage::NewView(real)) = message else {
             return context.send_message(message);
         };

@@ -6,11 +6,11 @@ use kestrel_protocol::message::consensus::Rank;
 use kestrel_protocol::message::peer::{LatestMessages, PeerMessage, Progress};
 use rand::Rng;
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 pub(super) struct FalseStatus;
 
-fn distort_number(context: &mut LiarContext, real: u64) -> u64 {
+fn distort_number(context: &mut ByzantineContext, real: u64) -> u64 {
     [
         real,
         real,
@@ -21,8 +21,8 @@ fn distort_number(context: &mut LiarContext, real: u64) -> u64 {
     ][context.random.gen_range(0..6)]
 }
 
-impl Liar for FalseStatus {
-    fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
+impl ByzantineFilter for FalseStatus {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, mut message: Outbound) {
         match &mut message {
             Outbound::Peer(_, PeerMessage::Heartbeat(heartbeat)) => {
                 let Rank { view, sequence } = &mut heartbeat.certificate_rank;

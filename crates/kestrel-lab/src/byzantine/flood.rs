@@ -9,7 +9,7 @@ use kestrel_protocol::message::consensus::{LocalCommit, ProposalHeader, Statemen
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
 
-use super::{Inbound, Liar, LiarContext, Outbound, match_heartbeat};
+use super::{ByzantineContext, ByzantineFilter, Inbound, Outbound, match_heartbeat};
 
 /// A burst is charged about 38 ms on average, nearly twice the budget of one heartbeat interval.
 const BURST_MESSAGE_COUNT: usize = 32;
@@ -17,7 +17,7 @@ const QUERY_NONCE: u64 = 0;
 
 pub(super) struct Flooder;
 
-fn generate_message(context: &mut LiarContext, view: View) -> PeerMessage {
+fn generate_message(context: &mut ByzantineContext, view: View) -> PeerMessage {
     let sequence = Sequence(u64::MAX >> [0, 1, 32, 56, 58, 60, 63][context.random.gen_range(0..7)]);
     let point = HistoryPoint {
         sequence,
@@ -65,14 +65,18 @@ fn generate_message(context: &mut LiarContext, view: View) -> PeerMessage {
     }
 }
 
-impl Liar for Flooder {
+impl ByzantineFilter for Flooder {
     /// Drops the answers to its own startup queries. They show its useless votes, which would fence its replica.
-    fn filter_inbound(&mut self, _: &mut LiarContext, message: Inbound<'_>) -> Option<Duration> {
+    fn filter_inbound(
+        &mut self,
+        _: &mut ByzantineContext,
+        message: Inbound<'_>,
+    ) -> Option<Duration> {
         let is_own_answer = matches!(message, Inbound::Peer(_, PeerMessage::StartupAnswer(it)) if it.nonce == QUERY_NONCE);
         (!is_own_answer).then_some(Duration::ZERO)
     }
 
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let heartbeat = match_heartbeat(&message);
         context.send_message(message);
         if let Some((recipient, view)) = heartbeat {

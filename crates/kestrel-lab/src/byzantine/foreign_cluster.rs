@@ -6,14 +6,14 @@ use kestrel_protocol::cluster::{Cluster, Genesis};
 use kestrel_protocol::message::peer::PeerMessage;
 use kestrel_protocol::signed::{Signable, Signed};
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 pub(super) struct ForeignSigner {
     foreign_cluster: Cluster,
 }
 
 impl ForeignSigner {
-    pub fn new(context: &LiarContext) -> Self {
+    pub fn new(context: &ByzantineContext) -> Self {
         let Cluster {
             genesis, verifier, ..
         } = &*context.cluster;
@@ -27,15 +27,15 @@ impl ForeignSigner {
         }
     }
 
-    fn replace_signature<T: Signable>(&self, context: &LiarContext, signed: &mut Signed<T>) {
+    fn replace_signature<T: Signable>(&self, context: &ByzantineContext, signed: &mut Signed<T>) {
         signed.signature = context
             .key
             .sign(&signed.body.compute_signing_digest(&self.foreign_cluster));
     }
 }
 
-impl Liar for ForeignSigner {
-    fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
+impl ByzantineFilter for ForeignSigner {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, mut message: Outbound) {
         match &mut message {
             Outbound::Peer(_, PeerMessage::Vote(vote)) => {
                 self.replace_signature(context, vote);

@@ -3,14 +3,14 @@
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::peer::PeerMessage::{NewView, Proposal, ProposalHeader};
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 pub(super) struct BackupSkipper {
     pub victim: ReplicaId,
 }
 
-impl Liar for BackupSkipper {
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+impl ByzantineFilter for BackupSkipper {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         match message {
             Outbound::Peer(recipient, Proposal(_) | ProposalHeader(_) | NewView(_))
                 if recipient == self.victim => {}

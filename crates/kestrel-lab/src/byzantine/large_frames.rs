@@ -7,7 +7,7 @@ use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
 use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage};
 
-use super::{Inbound, Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Inbound, Outbound};
 
 /// The interval between two large messages to any peer. Encoding one occupies the liar's own node.
 const SEND_INTERVAL: Duration = Duration::from_millis(100);
@@ -18,7 +18,7 @@ pub(super) struct LargeFrameSender {
 }
 
 /// Empty batches are the costliest to decode per byte.
-fn create_history(context: &LiarContext) -> PeerMessage {
+fn create_history(context: &ByzantineContext) -> PeerMessage {
     let batch = Arc::new(Batch::from(BatchContent {
         parent: context.cluster.get_genesis_point(),
         timestamp: Timestamp(0),
@@ -36,10 +36,10 @@ fn create_history(context: &LiarContext) -> PeerMessage {
     }))
 }
 
-impl Liar for LargeFrameSender {
+impl ByzantineFilter for LargeFrameSender {
     fn filter_inbound(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
         let Inbound::Peer(sender, PeerMessage::Fetch { .. }) = message else {
@@ -52,7 +52,7 @@ impl Liar for LargeFrameSender {
         None
     }
 
-    fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, mut message: Outbound) {
         if let Outbound::Peer(recipient, PeerMessage::Heartbeat(heartbeat)) = &mut message {
             // This claim makes every second peer fetch.
             if recipient.0 % 2 == 0 {

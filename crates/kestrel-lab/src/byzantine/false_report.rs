@@ -6,7 +6,7 @@ use kestrel_protocol::message::consensus::{Certificate, Report, ViewChange};
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 const OLD_REPORT_COUNT_MAX: usize = 8;
 
@@ -15,8 +15,8 @@ pub(super) struct FalseReporter {
     old_reports: VecDeque<Report>,
 }
 
-impl Liar for FalseReporter {
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+impl ByzantineFilter for FalseReporter {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let Outbound::Peer(recipient, PeerMessage::ViewChange(real)) = message else {
             return context.send_message(message);
         };

@@ -9,7 +9,7 @@ use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::seq::IteratorRandom;
 
-use super::{Inbound, Liar, LiarContext, Outbound, match_heartbeat};
+use super::{ByzantineContext, ByzantineFilter, Inbound, Outbound, match_heartbeat};
 
 const CHECKPOINT_COUNT_MAX: usize = 4;
 
@@ -21,7 +21,7 @@ pub(super) struct ObsoleteOfferer {
 }
 
 impl ObsoleteOfferer {
-    fn choose_offer(&self, context: &mut LiarContext) -> Option<PeerMessage> {
+    fn choose_offer(&self, context: &mut ByzantineContext) -> Option<PeerMessage> {
         let obsolete = self.checkpoints.values().rev().skip(1);
         Some(PeerMessage::CheckpointOffer {
             checkpoint: Arc::clone(obsolete.choose(&mut context.random)?),
@@ -30,10 +30,10 @@ impl ObsoleteOfferer {
     }
 }
 
-impl Liar for ObsoleteOfferer {
+impl ByzantineFilter for ObsoleteOfferer {
     fn filter_inbound(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
         match message {
@@ -60,7 +60,7 @@ impl Liar for ObsoleteOfferer {
         Some(Duration::ZERO)
     }
 
-    fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, mut message: Outbound) {
         if let Some((recipient, _)) = match_heartbeat(&message)
             && let Some(offer) = self.choose_offer(context)
         {

@@ -4,15 +4,15 @@ use kestrel_protocol::ids::Timestamp;
 use rand::Rng;
 
 use super::fork::Fork;
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 #[derive(Default)]
 pub(super) struct WildClock {
     fork: Fork,
 }
 
-impl Liar for WildClock {
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+impl ByzantineFilter for WildClock {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let Outbound::Peer(recipient, message) = message else {
             return context.send_message(message);
         };

@@ -8,7 +8,7 @@ use kestrel_protocol::message::consensus::{LocalCommit, Rank, Statement, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 /// All such liars agree on the wrong values.
 const WRONG_DIGEST: Digest = Digest([0xee; 32]);
@@ -22,8 +22,8 @@ fn corrupt_statement(statement: Statement) -> Statement {
     }
 }
 
-impl Liar for ResultCorrupter {
-    fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
+impl ByzantineFilter for ResultCorrupter {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, mut message: Outbound) {
         match &mut message {
             Outbound::Client(_, ToClient::Reply(reply)) => {
                 let mut bytes = reply.body.0.to_vec();

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 /// Bit `N mod 32` of a mask is set if the party with id `N` gets messages.
 pub(super) struct SelectiveSilence {
@@ -11,7 +11,7 @@ pub(super) struct SelectiveSilence {
 }
 
 impl SelectiveSilence {
-    pub fn new(context: &mut LiarContext) -> Self {
+    pub fn new(context: &mut ByzantineContext) -> Self {
         let (client_mask, replica_mask) = match context.random.gen_range(0..3) {
             0 => (0, u32::MAX),
             1 => (0x5555_5555, u32::MAX),
@@ -24,8 +24,8 @@ impl SelectiveSilence {
     }
 }
 
-impl Liar for SelectiveSilence {
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+impl ByzantineFilter for SelectiveSilence {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let mask = match &message {
             Outbound::Peer(recipient, _) => self.replica_mask.rotate_right(recipient.0.into()),
             Outbound::Client(client, _) => self.client_mask.rotate_right(client.0),

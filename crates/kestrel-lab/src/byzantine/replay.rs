@@ -6,7 +6,7 @@ use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-use super::{Inbound, Liar, LiarContext, Outbound, match_heartbeat};
+use super::{ByzantineContext, ByzantineFilter, Inbound, Outbound, match_heartbeat};
 
 const OLD_MESSAGE_COUNT_MAX: usize = 128;
 /// One in this many votes, local commits, proposals and replies is kept. Every rarer message is.
@@ -18,7 +18,7 @@ pub(super) struct Replayer {
 }
 
 impl Replayer {
-    fn remember_message(&mut self, context: &mut LiarContext, message: Outbound) {
+    fn remember_message(&mut self, context: &mut ByzantineContext, message: Outbound) {
         use PeerMessage::{Heartbeat, LocalCommit, Proposal, Vote};
         let is_frequent = matches!(
             message,
@@ -35,10 +35,10 @@ impl Replayer {
     }
 }
 
-impl Liar for Replayer {
+impl ByzantineFilter for Replayer {
     fn filter_inbound(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
         if let Inbound::Peer(sender, message) = message {
@@ -47,7 +47,7 @@ impl Liar for Replayer {
         Some(Duration::ZERO)
     }
 
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         if let Some((recipient, _)) = match_heartbeat(&message) {
             match self.old_messages.choose(&mut context.random).cloned() {
                 Some(Outbound::Peer(_, old)) => context.send_to_peer(recipient, old),

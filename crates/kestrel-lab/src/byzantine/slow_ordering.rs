@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use kestrel_protocol::message::peer::PeerMessage;
 
-use super::{Inbound, Liar, LiarContext};
+use super::{ByzantineContext, ByzantineFilter, Inbound};
 
 pub(super) struct SlowPrimary;
 
-impl Liar for SlowPrimary {
+impl ByzantineFilter for SlowPrimary {
     fn filter_inbound(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: Inbound<'_>,
     ) -> Option<Duration> {
         let is_envelope = matches!(

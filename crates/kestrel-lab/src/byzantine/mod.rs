@@ -57,7 +57,7 @@ pub enum Outbound {
 }
 
 /// What a filter knows, and the messages that it has decided to send.
-pub struct LiarContext {
+pub struct ByzantineContext {
     pub cluster: Arc<Cluster>,
     pub id: ReplicaId,
     pub timing: Timing,
@@ -67,7 +67,7 @@ pub struct LiarContext {
     outbox: Vec<(Duration, Outbound)>,
 }
 
-impl LiarContext {
+impl ByzantineContext {
     pub fn new(
         cluster: Arc<Cluster>,
         id: ReplicaId,
@@ -114,23 +114,23 @@ impl LiarContext {
 }
 
 /// One misbehaviour. The default methods are honest.
-pub trait Liar: Send {
+pub trait ByzantineFilter: Send {
     /// Returns the delay before the replica gets `message`, or `None` to drop it.
     fn filter_inbound(
         &mut self,
-        _context: &mut LiarContext,
+        _context: &mut ByzantineContext,
         _message: Inbound<'_>,
     ) -> Option<Duration> {
         Some(Duration::ZERO)
     }
 
     /// Sends `message`, something else or nothing.
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         context.send_message(message);
     }
 }
 
-/// Names each misbehaviour. The seed of the [`LiarContext`] decides its victims and details.
+/// Names each misbehaviour. The seed of the [`ByzantineContext`] decides its victims and details.
 #[derive(
     Clone,
     Copy,
@@ -212,7 +212,7 @@ pub enum Misbehaviour {
 }
 
 impl Misbehaviour {
-    fn create_liar(self, context: &mut LiarContext) -> Box<dyn Liar> {
+    fn create_liar(self, context: &mut ByzantineContext) -> Box<dyn ByzantineFilter> {
         match self {
             Self::Equivocation => Box::new(equivocation::Equivocator::new(2)),
             Self::ForkEveryBackup => Box::new(equivocation::Equivocator::new(
@@ -253,13 +253,13 @@ impl Misbehaviour {
 }
 
 /// The filters of one lying replica. An outbound message passes through each in turn.
-pub struct LyingReplica {
-    context: LiarContext,
-    liars: Vec<Box<dyn Liar>>,
+pub struct ByzantineReplica {
+    context: ByzantineContext,
+    liars: Vec<Box<dyn ByzantineFilter>>,
 }
 
-impl LyingReplica {
-    pub fn new(mut context: LiarContext, misbehaviours: &[Misbehaviour]) -> Self {
+impl ByzantineReplica {
+    pub fn new(mut context: ByzantineContext, misbehaviours: &[Misbehaviour]) -> Self {
         let liars = misbehaviours
             .iter()
             .map(|misbehaviour| misbehaviour.create_liar(&mut context))

@@ -2,12 +2,12 @@
 
 use kestrel_protocol::message::peer::PeerMessage;
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 pub(super) struct EndlessRejoiner;
 
-impl Liar for EndlessRejoiner {
-    fn filter_outbound(&mut self, context: &mut LiarContext, mut message: Outbound) {
+impl ByzantineFilter for EndlessRejoiner {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, mut message: Outbound) {
         if let Outbound::Peer(_, PeerMessage::Heartbeat(heartbeat)) = &mut message {
             heartbeat.is_voting = false;
             heartbeat.rejoin_view = Some(heartbeat.view.next().next());

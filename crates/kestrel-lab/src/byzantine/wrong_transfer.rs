@@ -6,7 +6,7 @@ use kestrel_protocol::batch::{Batch, BatchContent, FinalRun};
 use kestrel_protocol::message::peer::PeerMessage;
 use rand::Rng;
 
-use super::{Liar, LiarContext, Outbound};
+use super::{ByzantineContext, ByzantineFilter, Outbound};
 
 pub(super) struct TransferCorrupter;
 
@@ -20,7 +20,7 @@ fn corrupt_batch(batch: &mut Arc<Batch>) {
     );
 }
 
-fn corrupt_runs(context: &mut LiarContext, runs: &mut [Arc<FinalRun>]) {
+fn corrupt_runs(context: &mut ByzantineContext, runs: &mut [Arc<FinalRun>]) {
     let Some(run) = runs.last_mut().map(Arc::make_mut) else {
         return;
     };
@@ -40,8 +40,8 @@ fn corrupt_runs(context: &mut LiarContext, runs: &mut [Arc<FinalRun>]) {
     }
 }
 
-impl Liar for TransferCorrupter {
-    fn filter_outbound(&mut self, context: &mut LiarContext, message: Outbound) {
+impl ByzantineFilter for TransferCorrupter {
+    fn filter_outbound(&mut self, context: &mut ByzantineContext, message: Outbound) {
         let Outbound::Peer(recipient, mut message) = message else {
             return context.send_message(message);
         };

@@ -8,7 +8,7 @@ use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::message::consensus::ProposalHeader;
 use kestrel_protocol::message::peer::{PeerMessage, Proposal};
 
-use super::LiarContext;
+use super::ByzantineContext;
 
 /// Substitutes that are remembered. It exceeds every speculation window.
 const SUBSTITUTE_COUNT_MAX: usize = 1024;
@@ -24,9 +24,9 @@ impl Fork {
     /// Returns the header on this chain that corresponds to `message`. `edit` runs once for each real batch.
     pub fn rewrite_header(
         &mut self,
-        context: &mut LiarContext,
+        context: &mut ByzantineContext,
         message: PeerMessage,
-        edit: impl FnOnce(&mut LiarContext, &mut BatchContent),
+        edit: impl FnOnce(&mut ByzantineContext, &mut BatchContent),
     ) -> PeerMessage {
         match message {
             PeerMessage::Proposal(Proposal {
