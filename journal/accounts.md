@@ -18,6 +18,22 @@ failed before the change. The test of reply copies was written with its fix, and
 
 On real processes, 65,000 envelopes/s with invalid MACs left the others' p50 / p99 at 2.7-3.2 / 4.5-5.6 ms, against 3.2-3.5 / 5.3-6.1 with valid ones.
 
-**Reply copies are not fixed.** One key with 60 unread links per replica, which retries a large result and reconnects every second, raised the others' p99
-from 3 to 49 ms, and memory to 650 MiB (one run, beside a build). The budget is per firm now, but 128 MiB/s per thread is too much for duplicates, and
-the system call per link is not charged. The case with 32 keys was not rerun. Next: send a reply only to the links that have sent its envelope's nonce series.
+Valid signatures, stream requests and attaches are charged to no account of the firm. They have a rate per key, and the firms take turns at each client thread.
+
+## Reply copies
+
+An answer went to every link of its key, each copy at the price of the first. Routing by nonce series is not enough alone: a backup sees only a sample of
+a direct client's envelopes, and a key can send one envelope on each of its links. A series in the attach has the second flaw too. So a process keeps six bits
+of its series, a link that has sent no envelope gets copies from a small budget, and each further copy costs a multiple of its size, and its write.
+
+| Keys x unread links; one run of 3 s each, in one cluster per column | Before: the others' p99, peak MiB | After |
+|---|---|---|
+| 1 x 0 | | 5.2 ms, 95 |
+| 1 x 60 | 86.5 ms, 439 | 10.2 ms, 152 |
+| 32 x 60 | 56.8 ms, 637 | 5.9 ms, 168 |
+
+With a firm over its log quota (E6), its quiet keys took 8.0 / 17.1 ms and a rival 7.7 / 16.7, in one run of 12 s beside builds.
+
+| Row | Test |
+|---|---|
+| E5 | `answers_go_only_to_the_process_that_has_sent_the_envelope`, `large_reply_is_copied_to_only_a_few_of_its_clients_links` |
