@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_protocol::state_machine::Audience;
-use kestrel_protocol::stream::{Cursor, PAGE_BYTES, PageTrace, Segment};
+use kestrel_protocol::stream::{Cursor, PageTrace, Segment};
 
 use crate::batch_times::BatchTimes;
 use crate::segment_writer::SegmentWriter;
@@ -71,16 +71,16 @@ impl Feeds {
         !self.pending_audiences.is_empty()
     }
 
-    /// Returns the audiences whose events `is_due` selects, or fill a page. The caller then takes their segments.
-    pub fn take_due_audiences(&mut self, is_due: impl Fn(Audience) -> bool) -> Vec<Audience> {
-        let is_full = |audience| {
-            self.feeds
-                .get(&audience)
-                .is_none_or(|feed| feed.unsent.get_length() >= PAGE_BYTES)
+    /// Returns the audiences that `is_due` selects, given their unsent bytes. The caller then takes their segments.
+    pub fn take_due_audiences(
+        &mut self,
+        is_due: impl Fn(Audience, usize) -> bool,
+    ) -> Vec<Audience> {
+        let is_taken = |audience: &mut Audience| {
+            let feed = self.feeds.get(audience);
+            feed.is_none_or(|feed| is_due(*audience, feed.unsent.get_length()))
         };
-        self.pending_audiences
-            .extract_if(.., |audience| is_due(*audience) || is_full(*audience))
-            .collect()
+        self.pending_audiences.extract_if(.., is_taken).collect()
     }
 
     /// Removes the unsent segments, and returns them with their recipients and trace. `end` is that of the history.

@@ -8,11 +8,14 @@ use std::time::Instant;
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink, PendingWrite};
-use kestrel_protocol::stream::{Cursor, SEGMENT_EVENT_COUNT};
+use kestrel_protocol::stream::{Cursor, PAGE_BYTES, SEGMENT_EVENT_COUNT};
 
 use crate::batch_times::BatchTimes;
 use crate::history::IndexWrite;
 use crate::state::{Phase, Shared, State};
+
+/// A feed is sent during a batch only from this size on, because the writes delay the batch's remaining events.
+const UNSENT_BYTES_MAX: usize = 8 * PAGE_BYTES;
 
 pub(crate) type OpenState = Box<dyn FnOnce() -> State + Send>;
 
@@ -168,7 +171,7 @@ impl EventSink for EventRecorder {
 
         // One order can sweep millions of others, so a batch's events have no useful bound.
         if self.events.len() == SEGMENT_EVENT_COUNT as usize {
-            self.update_state(|state| state.subscriptions.flush_feeds(&state.history, |_| false));
+            self.update_state(|state| state.flush_long_feeds(UNSENT_BYTES_MAX));
         }
     }
 
@@ -178,7 +181,7 @@ impl EventSink for EventRecorder {
             self.update_state(|state| {
                 state.history.end_batch(timestamp);
                 if has_backlog {
-                    state.subscriptions.flush_feeds(&state.history, |_| false);
+                    state.flush_long_feeds(PAGE_BYTES);
                 } else {
                     state.flush_private_feeds();
                 }

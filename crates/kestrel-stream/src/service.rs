@@ -238,7 +238,7 @@ impl ServiceThread {
         if state.is_public_flush_scheduled && now >= self.public_flush_time {
             state.is_public_flush_scheduled = state.subscriptions.feeds.has_pending_audiences();
             if state.is_public_flush_scheduled {
-                state.subscriptions.flush_feeds(&state.history, |_| true);
+                state.subscriptions.flush_feeds(&state.history, |_, _| true);
                 self.public_flush_time = now + PUBLIC_PAGE_INTERVAL;
             }
         }

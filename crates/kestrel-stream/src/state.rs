@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicBool;
 
 use kestrel_protocol::state_machine::Audience;
+use kestrel_protocol::stream::PAGE_BYTES;
 use parking_lot::{Condvar, Mutex};
 
 use crate::history::History;
@@ -17,10 +18,20 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// Sends the short private feeds first, so that a sweep's makers do not wait for its taker's pages or its trades.
     pub fn flush_private_feeds(&mut self) {
-        self.subscriptions.flush_feeds(&self.history, |audience| {
-            matches!(audience, Audience::Client(_))
-        });
+        self.subscriptions
+            .flush_feeds(&self.history, |audience, unsent_bytes| {
+                matches!(audience, Audience::Client(_)) && unsent_bytes < PAGE_BYTES
+            });
+        self.subscriptions.send_messages();
+        self.flush_long_feeds(PAGE_BYTES);
+    }
+
+    /// Queues the events of the feeds that have at least `unsent_bytes_min`.
+    pub fn flush_long_feeds(&mut self, unsent_bytes_min: usize) {
+        let is_due = |_, unsent_bytes| unsent_bytes >= unsent_bytes_min;
+        self.subscriptions.flush_feeds(&self.history, is_due);
     }
 }
 

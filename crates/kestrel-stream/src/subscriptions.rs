@@ -14,7 +14,7 @@ use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::ClientId;
 use kestrel_protocol::state_machine::Audience;
 use kestrel_protocol::stream::{
-    Cursor, Detail, Segment, StreamRequest, StreamResponse, SubscriptionId, Topic,
+    Cursor, Detail, PAGE_BYTES, Segment, StreamRequest, StreamResponse, SubscriptionId, Topic,
 };
 
 use crate::feeds::Feeds;
@@ -315,8 +315,8 @@ impl Subscriptions {
         true
     }
 
-    /// Queues the unsent events of the feeds that `is_due` selects, and of those that fill a page.
-    pub fn flush_feeds(&mut self, history: &History, is_due: impl Fn(Audience) -> bool) {
+    /// Queues the unsent events of the feeds that `is_due` selects by their audience and their unsent bytes.
+    pub fn flush_feeds(&mut self, history: &History, is_due: impl Fn(Audience, usize) -> bool) {
         for audience in self.feeds.take_due_audiences(is_due) {
             self.flush_feed(history, audience);
         }
@@ -327,39 +327,54 @@ impl Subscriptions {
         let Some((segments, members, trace)) = self.feeds.take_segments(audience, end) else {
             return;
         };
-        let first = segments[0].first;
         let summaries =
             LazyCell::new(|| segments.iter().map(Segment::summarize).collect::<Vec<_>>());
 
-        for key in members {
-            let subscription = &mut self
-                .entries
-                .get_mut(&key)
-                .expect("a member has an entry")
-                .subscription;
-            if subscription.get_sent_end() >= end {
-                // The subscriber has started beyond these events.
-                continue;
-            }
-            if subscription.get_sent_end() > first || !subscription.has_window() {
-                self.leave_feed(key, first);
-                continue;
-            }
-
-            let lease = subscription.lease;
-            let segments = if lease.detail == Detail::Events {
-                &segments
-            } else {
-                &*summaries
+        let (mut first_index, mut page_bytes) = (0, 0);
+        for (index, segment) in segments.iter().enumerate() {
+            page_bytes += segment.get_cost();
+            let page_end = match segments.get(index + 1) {
+                Some(_) if page_bytes < PAGE_BYTES => continue,
+                Some(next) => next.first,
+                None => end,
             };
-            let page = subscription.create_page(history, end, segments.clone(), trace);
-            self.queue_response(key, lease.link, page);
+            let first = segments[first_index].first;
+            for key in &members {
+                // An earlier page may have ended the subscription, or returned it to the scan.
+                let entry = self.entries.get_mut(key);
+                let Some(Entry {
+                    subscription,
+                    scan_state: ScanState::Finished,
+                    ..
+                }) = entry
+                else {
+                    continue;
+                };
+                if subscription.get_sent_end() >= page_end {
+                    // The subscriber has started beyond these events.
+                    continue;
+                }
+                if subscription.get_sent_end() > first || !subscription.has_window() {
+                    self.leave_feed(*key, first);
+                    continue;
+                }
+
+                let lease = subscription.lease;
+                let page_segments = match lease.detail {
+                    Detail::Events => &segments[first_index..=index],
+                    Detail::Digests => &summaries[first_index..=index],
+                };
+                let page =
+                    subscription.create_page(history, page_end, page_segments.to_vec(), trace);
+                self.queue_response(*key, lease.link, page);
+            }
+            (first_index, page_bytes) = (index + 1, 0);
         }
     }
 
     /// Returns every member of a feed to the scan, before the history continues after a gap.
     pub fn close_feeds(&mut self, history: &History) {
-        self.flush_feeds(history, |_| true);
+        self.flush_feeds(history, |_, _| true);
         for key in self.feeds.list_members() {
             self.leave_feed(key, history.get_end());
         }
