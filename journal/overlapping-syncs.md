@@ -30,10 +30,10 @@ device runs one flush at a time. The only gain is on one machine without the fas
 
 ## Decision
 
-Two writes can be in flight, and the second starts only while some replica is behind. That condition was added after the
-measurements. Without it, `backup_that_ignores_its_clients_adds_at_most_one_hop_and_one_sync` failed by 2 us (1,233 to 1,935 us): such a backup is
-not behind, so certificates still wait for the next batch. Healthy clusters had shown no gain, so they keep one sync at a time.
-That test has no margin: with the condition, one more random draw per sync in the simulator made it fail by 9 us.
+**Not adopted.** The commit "Keep two durable writes of the log in flight" has the implementation, and its successor removes it.
+It made `backup_that_ignores_its_clients_adds_at_most_one_hop_and_one_sync` fail: the backup added 702 us, and the limit is 700. With the second
+write allowed only while some replica is behind, the test passed once, and then failed with 709 and 727 us on later commits. The cause was not found.
+Such a backup is not behind, so certificates still wait for the next batch, and the test probably has no margin. That wait must go first.
 
 The stored format is unchanged. Each frame's header already held the synced offset, and recovery already dropped everything after a
 hole above it. New is that the offset, and the node's messages, follow the contiguous durable prefix. Damage can now pass for a torn

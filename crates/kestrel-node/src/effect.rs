@@ -25,8 +25,7 @@ const TASK_OVERHEAD_BYTES: usize = 512;
 pub enum Effect {
     /// Append the record to the write-ahead log, in memory.
     AppendRecord(Record),
-    /// Sync the appended records, and pass the results to `Node::handle_synced` in the order of the requests. At most
-    /// [`RUNNING_SYNC_COUNT_MAX`] are outstanding.
+    /// Sync the appended records, and pass the result to `Node::handle_synced`. At most one sync is outstanding.
     SyncLog(SyncRequest),
     /// The message may be dropped.
     SendToPeers {
@@ -46,20 +45,18 @@ pub enum Effect {
     Report(Event),
 }
 
-/// With two, a certificate's sync does not wait for that of its batch. More only queue in the device
-/// (journal/overlapping-syncs.md).
-pub const RUNNING_SYNC_COUNT_MAX: usize = 2;
-
 /// A write-ahead log. The first record that a process appends has write position 1.
 pub trait DurableLog {
-    /// Returns the number of records that are durable together with all records before them.
-    fn get_synced_position(&self) -> WritePosition;
+    type Error;
+
+    /// Makes every appended record durable, and returns their count.
+    fn sync_records(&mut self) -> Result<WritePosition, Self::Error>;
 }
 
 #[derive(Debug)]
 pub struct SyncRequest(pub(crate) WritePosition);
 
-/// Proves that the log is durable through a position. Only [`SyncRequest::confirm_sync`] creates one.
+/// Proves that the log is durable through a position. Only [`SyncRequest::sync_log`] creates one.
 #[derive(Debug)]
 pub struct SyncedPosition(WritePosition);
 
@@ -68,19 +65,16 @@ impl SyncRequest {
         self.0
     }
 
-    pub fn is_synced(&self, log: &impl DurableLog) -> bool {
-        log.get_synced_position() >= self.0
-    }
-
     /// # Panics
-    /// Unless [`Self::is_synced`] holds.
-    pub fn confirm_sync(self, log: &impl DurableLog) -> SyncedPosition {
+    /// If `log` lacks a record that the node appended before this request.
+    pub fn sync_log<L: DurableLog>(self, log: &mut L) -> Result<SyncedPosition, L::Error> {
+        let position = log.sync_records()?;
         assert!(
-            self.is_synced(log),
-            "the log is not synced through record {}",
+            position >= self.0,
+            "the log holds {position} records, and {} were appended",
             self.0
         );
-        SyncedPosition(self.0)
+        Ok(SyncedPosition(self.0))
     }
 }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kestrel_engine::{ExecutionPipeline, PIPELINED_BYTES_MIN, RegularBatches};
-use kestrel_node::effect::RUNNING_SYNC_COUNT_MAX;
 use kestrel_node::executor::Executor;
 use kestrel_node::node::{Capacity, Mempool, Node, NodeOptions};
 use kestrel_protocol::directory::ClientDirectory;
@@ -22,7 +21,7 @@ use crate::error::ServerError;
 use crate::executor::ExecutorThread;
 use crate::http::{self, HttpThread};
 use crate::ledger::LedgerThread;
-use crate::log_writer::{LogThread, SharedLog};
+use crate::log_writer::LogThread;
 use crate::mailbox::Mailbox;
 use crate::metrics::Metrics;
 use crate::node_runner::{NodeContext, NodeRunner, ThreadQueues, read_clocks};
@@ -270,10 +269,7 @@ impl ThreadBuilder {
             metrics: self.metrics.clone(),
             shutdown: self.shutdown.clone(),
         };
-        let log = Arc::new(SharedLog::new(log));
-        for (thread, log) in std::iter::repeat_n((thread, log), RUNNING_SYNC_COUNT_MAX) {
-            server.spawn("log", &self.placements.log, move || thread.run(log))?;
-        }
+        server.spawn("log", &self.placements.log, move || thread.run(log))?;
 
         let thread = BackgroundThread {
             node: node.clone(),

@@ -67,20 +67,6 @@ impl<T> WorkQueue<T> {
 
     /// Returns the next item, or `None` at `deadline` or once the queue is closed.
     pub fn wait_for_item(&self, deadline: Option<Instant>) -> Option<T> {
-        self.lock_when_ready(deadline)?.items.pop_front()
-    }
-
-    /// Like [`Self::wait_for_item`], but it leaves the item for [`Self::take_item`].
-    pub fn wait_until_ready(&self, deadline: Option<Instant>) {
-        drop(self.lock_when_ready(deadline));
-    }
-
-    pub fn take_item(&self) -> Option<T> {
-        self.state.lock().items.pop_front()
-    }
-
-    /// Waits for an item or `deadline`. Returns `None` once the queue is closed.
-    fn lock_when_ready(&self, deadline: Option<Instant>) -> Option<MutexGuard<'_, State<T>>> {
         let mut state = self.state.lock();
         while state.items.is_empty() && !state.is_closed {
             if std::mem::take(&mut state.is_announced) {
@@ -94,7 +80,11 @@ impl<T> WorkQueue<T> {
             }
         }
 
-        (!state.is_closed).then_some(state)
+        if state.is_closed {
+            None
+        } else {
+            state.items.pop_front()
+        }
     }
 
     fn poll_for_item(&self) {

@@ -46,7 +46,6 @@ pub use disk::{Disk, DiskFile, DiskLock, OpenMode};
 pub use error::StorageError;
 pub use inspect::Inspection;
 pub use ledger::Ledger;
-pub use log::overlap::{FrameWrite, SyncedFrame, WrittenFrame};
 pub use log::writer::Log;
 pub use open::{Opened, RecoveryReport};
 pub use options::StorageOptions;

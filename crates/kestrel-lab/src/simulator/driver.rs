@@ -120,7 +120,7 @@ impl Driver<'_> {
             spin_count,
             ..
         } = self.process;
-        if log_queue.running_requests.is_empty()
+        if log_queue.running_sync.is_none()
             && self.context.now >= log_queue.synced_at + IDLE_MARK_DELAY
         {
             log.mark_synced()?;

@@ -1,5 +1,6 @@
 //! Carries out the effects of one replica process, and shows each of them to the checkers.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use kestrel_node::effect::{
@@ -18,7 +19,7 @@ use super::coverage::Counter;
 use super::driver::{Driver, StepResult};
 use super::network::{Endpoint, Packet, Payload, generate_delay};
 use super::node::NodeInput;
-use super::process::{Process, RunningFrame, TimerKind};
+use super::process::{Process, TimerKind};
 use super::trace::Brief;
 use crate::byzantine::Outbound;
 
@@ -26,9 +27,16 @@ use crate::byzantine::Outbound;
 struct UnsyncedLog;
 
 impl DurableLog for UnsyncedLog {
-    fn get_synced_position(&self) -> WritePosition {
-        WritePosition(u64::MAX)
+    type Error = Infallible;
+
+    fn sync_records(&mut self) -> Result<WritePosition, Infallible> {
+        Ok(WritePosition(u64::MAX))
     }
+}
+
+fn skip_sync(request: SyncRequest) -> SyncedPosition {
+    let Ok(synced) = request.sync_log(&mut UnsyncedLog);
+    synced
 }
 
 impl Driver<'_> {
@@ -187,67 +195,39 @@ impl Driver<'_> {
         for record in log_queue.records.drain(..) {
             log.append(&record);
         }
-        let defect = self.context.configuration.defect;
-        if defect == Some(DriverDefect::ReleaseBeforeSync) {
-            log.write()?;
-            node.handle_synced(request.confirm_sync(&UnsyncedLog));
+        log.write()?;
+        if self.context.configuration.defect == Some(DriverDefect::ReleaseBeforeSync) {
+            node.handle_synced(skip_sync(request));
             self.arm_timer(TimerKind::Drain, Duration::ZERO);
             return Ok(());
         }
 
+        log_queue.running_sync = Some(request);
         let half_delay = self.context.configuration.sync_delay / 2;
-        let finish_time = self.context.now
-            + half_delay
+        let delay = half_delay
             + generate_delay(&mut self.context.random, half_delay)
             + self.machine.extra_sync_delay;
-        log_queue.running_requests.push_back(request);
-        if defect == Some(DriverDefect::SkipSync) {
-            log.write()?;
-        } else {
-            let write = log.begin_write()?;
-            let frame = if finish_time.as_micros().is_multiple_of(2) {
-                RunningFrame::Written(write.write_frame())
-            } else {
-                RunningFrame::Begun(write)
-            };
-            let frames = &mut log_queue.running_frames;
-            let index = frames.partition_point(|(time, _)| *time <= finish_time);
-            frames.insert(index, (finish_time, frame));
-        }
-        self.schedule_input(finish_time, NodeInput::SyncFinished);
+        self.schedule_input(self.context.now + delay, NodeInput::SyncFinished);
         Ok(())
     }
 
     pub(super) fn finish_sync(&mut self) -> StepResult {
-        let Process { log, log_queue, .. } = self.process;
-        let requests = &mut log_queue.running_requests;
-        let mut positions = Vec::new();
-        if self.context.configuration.defect == Some(DriverDefect::SkipSync) {
-            positions.extend(
-                requests
-                    .pop_front()
-                    .map(|request| request.confirm_sync(&UnsyncedLog)),
-            );
-        } else {
-            let running = log_queue.running_frames.pop_front();
-            let frame = match running.expect("each finished sync was started") {
-                (_, RunningFrame::Begun(write)) => write.write_frame(),
-                (_, RunningFrame::Written(frame)) => frame,
-            };
-            log.finish_write(frame.sync_frame())?;
-            while let Some(request) = requests.pop_front_if(|request| request.is_synced(log)) {
-                positions.push(request.confirm_sync(log));
-            }
-        }
-        positions
-            .into_iter()
-            .try_for_each(|synced| self.report_sync(synced))
-    }
-
-    fn report_sync(&mut self, synced: SyncedPosition) -> StepResult {
         let Process {
-            node, log_queue, ..
+            node,
+            log,
+            log_queue,
+            ..
         } = self.process;
+        let request = log_queue
+            .running_sync
+            .take()
+            .expect("each finished sync was started");
+        let is_skipped = self.context.configuration.defect == Some(DriverDefect::SkipSync);
+        let synced = if is_skipped {
+            skip_sync(request)
+        } else {
+            request.sync_log(log)?
+        };
         log_queue.synced_position = synced.get_position();
         log_queue.synced_at = self.context.now;
         node.handle_synced(synced);

@@ -12,26 +12,18 @@ use kestrel_protocol::crypto::MacKey;
 use kestrel_protocol::directory::ClientDirectory;
 use kestrel_protocol::ids::{ClientId, Now, WritePosition};
 use kestrel_protocol::record::Record;
-use kestrel_storage::{Background, FrameWrite, Ledger, Log, Opened, WrittenFrame};
+use kestrel_storage::{Background, Ledger, Log, Opened};
 
 use super::context::Timer;
 use super::node::NodeInput;
 use super::streams::StreamHost;
 
-/// A write in flight. A crash finds none of a begun frame on the disk, and any part of a written one.
-pub(super) enum RunningFrame {
-    Begun(FrameWrite),
-    Written(WrittenFrame),
-}
-
-/// The log threads' state.
+/// The log thread's state.
 #[derive(Default)]
 pub(super) struct LogQueue {
     /// Records that wait for the next write.
     pub records: Vec<Record>,
-    pub running_requests: VecDeque<SyncRequest>,
-    /// In order of the times at which their syncs finish, which can differ from the order of the log.
-    pub running_frames: VecDeque<(Duration, RunningFrame)>,
+    pub running_sync: Option<SyncRequest>,
     pub synced_position: WritePosition,
     pub synced_at: Duration,
 }

@@ -128,18 +128,15 @@ impl Pacer {
         observation: Observation<'_>,
     ) -> Option<Duration> {
         let record_since = pending.record_since?;
-        // Overlapping syncs cost further flushes, and shorten only the commit path.
-        let is_replica_behind = self.is_any_replica_behind(observation);
-        if observation.consensus.get_log().get_sync_start().is_some() && !is_replica_behind {
-            return None;
-        }
         if pending.has_urgent_record {
             return Some(record_since);
         }
 
         let is_pipelined = self.is_pipelined(observation.peers);
-        let is_certificate_awaited =
-            is_pipelined || self.is_after_pause || self.is_disk_idle || is_replica_behind;
+        let is_certificate_awaited = is_pipelined
+            || self.is_after_pause
+            || self.is_disk_idle
+            || self.is_any_replica_behind(observation);
         let get_deadline = |since: Option<Duration>, is_awaited: bool| {
             since.map(|since| {
                 if is_awaited {

@@ -16,13 +16,6 @@ use crate::error::{Result, StorageError};
 /// fit extends the file, which makes that one sync slower.
 const RESERVE_DIVISOR: u64 = 16;
 
-pub(crate) struct FrameLocation {
-    pub segment_number: u64,
-    pub file_position: u64,
-    /// The log offset after the frame.
-    pub end_offset: u64,
-}
-
 /// The end of a log. After a crash the log holds a prefix of the written frames that includes every synced one.
 pub(crate) struct FrameAppender {
     queues: Arc<SegmentQueues>,
@@ -124,11 +117,6 @@ impl FrameAppender {
         self.sequence_max
     }
 
-    /// Returns whether every finished frame is durable.
-    pub fn is_synced(&self) -> bool {
-        self.synced_offset >= self.end.offset
-    }
-
     /// Begins the next frame unless it has begun. Returns whether this call has begun the first frame of a segment.
     pub fn begin_frame(&mut self) -> bool {
         if !self.frame.is_empty() {
@@ -163,24 +151,6 @@ impl FrameAppender {
         if self.frame.is_empty() {
             return Ok(());
         }
-        let location = self.finish_frame();
-        let file = &mut self.segment.file;
-        file.write_at(location.file_position, &self.frame)?;
-        self.frame.clear();
-        Ok(())
-    }
-
-    /// Replaces the contents of `frame` with the frame that has begun. The caller writes and syncs it, and then calls
-    /// [`Self::finish_sync`].
-    pub fn take_frame(&mut self, frame: &mut Vec<u8>) -> FrameLocation {
-        let location = self.finish_frame();
-        frame.clear();
-        std::mem::swap(frame, &mut self.frame);
-        location
-    }
-
-    /// Fills in the header of the frame that has begun, and advances the end of the log past that frame.
-    fn finish_frame(&mut self) -> FrameLocation {
         let header = FrameHeader {
             previous: self.end,
             synced_offset: self.synced_offset,
@@ -191,21 +161,18 @@ impl FrameAppender {
         self.end = segment
             .header
             .finish_frame(&header, self.position, &mut self.frame);
-        let location = FrameLocation {
-            segment_number: segment.header.number,
-            file_position: self.position,
-            end_offset: self.end.offset,
-        };
+        segment.file.write_at(self.position, &self.frame)?;
 
         self.position += self.frame.len() as u64;
         segment.length = segment.length.max(self.position);
-        location
+        self.frame.clear();
+        Ok(())
     }
 
     /// Writes the frame that has begun, and makes all frames durable.
     pub fn sync(&mut self) -> Result<()> {
         self.write()?;
-        if !self.is_synced() {
+        if self.synced_offset < self.end.offset {
             self.run_unless_failed(Self::sync_segments)?;
         }
         Ok(())
@@ -263,10 +230,7 @@ impl FrameAppender {
     }
 
     /// A sync that follows a failed one can succeed although data was lost, so the first failure is permanent.
-    pub fn run_unless_failed<T>(
-        &mut self,
-        operation: impl FnOnce(&mut Self) -> Result<T>,
-    ) -> Result<T> {
+    fn run_unless_failed(&mut self, operation: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         if self.has_failed {
             return Err(StorageError::LogFailed);
         }

@@ -5,7 +5,6 @@
 
 pub(crate) mod appender;
 pub(crate) mod format;
-pub(crate) mod overlap;
 pub(crate) mod pool;
 pub(crate) mod records;
 pub(crate) mod scan;

@@ -69,7 +69,7 @@ impl DataDirectory {
     }
 
     /// Calls `visit` for each segment from `first_number` that holds frames. A running replica may be appending; the
-    /// scan then covers at least the frames that were synced when it began.
+    /// scan then covers at least the frames that were written when it began.
     pub(crate) fn scan_log(
         &self,
         first_number: u64,

@@ -7,7 +7,6 @@ mod fixture;
 mod formats;
 mod mutation;
 mod operators;
-mod overlap;
 mod peers;
 mod pins;
 mod real_disk;

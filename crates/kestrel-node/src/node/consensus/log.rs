@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::effect::{Effect, RUNNING_SYNC_COUNT_MAX, SyncRequest, SyncedPosition};
+use crate::effect::{Effect, SyncRequest, SyncedPosition};
 use crate::node::outbox::{Outbox, Target};
 use kestrel_protocol::ids::WritePosition;
 use kestrel_protocol::message::peer::PeerMessage;
@@ -46,8 +46,7 @@ pub(in crate::node) struct WriteLog {
     promise_position: WritePosition,
     synced_position: WritePosition,
     pending: PendingWrites,
-    /// Oldest first.
-    running: VecDeque<RunningSync>,
+    running: Option<RunningSync>,
     /// In order of position and, for one position, of insertion.
     held_messages: VecDeque<HeldMessage>,
 }
@@ -60,7 +59,7 @@ impl WriteLog {
             promise_position: WritePosition(0),
             synced_position: WritePosition(0),
             pending: PendingWrites::default(),
-            running: VecDeque::new(),
+            running: None,
             held_messages: VecDeque::new(),
         }
     }
@@ -77,19 +76,18 @@ impl WriteLog {
         self.synced_position
     }
 
-    /// Returns the records that wait for a sync, or `None` while no further sync may start.
+    /// Returns the records that wait for a sync, or `None` while one is running.
     pub fn get_pending_writes(&self) -> Option<&PendingWrites> {
-        (self.running.len() < RUNNING_SYNC_COUNT_MAX).then_some(&self.pending)
+        self.running.is_none().then_some(&self.pending)
     }
 
-    /// Returns when the oldest running sync was requested.
+    /// Returns when the running sync was requested.
     pub fn get_sync_start(&self) -> Option<Duration> {
-        self.running.front().map(|sync| sync.requested_at)
+        self.running.as_ref().map(|sync| sync.requested_at)
     }
 
     pub fn get_unsynced_bytes(&self) -> usize {
-        let running_bytes: usize = self.running.iter().map(|sync| sync.batch_bytes).sum();
-        self.pending.batch_bytes + running_bytes
+        self.pending.batch_bytes + self.running.as_ref().map_or(0, |sync| sync.batch_bytes)
     }
 
     pub(super) fn append(&mut self, record: Record, outbox: &mut Outbox) {
@@ -150,9 +148,9 @@ impl WriteLog {
     }
 
     pub(super) fn request_sync(&mut self, outbox: &mut Outbox) {
-        assert!(self.running.len() < RUNNING_SYNC_COUNT_MAX);
+        assert!(self.running.is_none(), "at most one sync is outstanding");
         let batch_bytes = std::mem::take(&mut self.pending).batch_bytes;
-        self.running.push_back(RunningSync {
+        self.running = Some(RunningSync {
             requested_at: outbox.now.monotonic,
             batch_bytes,
         });
@@ -168,12 +166,8 @@ impl WriteLog {
     ) -> SyncTimes {
         let sync = self
             .running
-            .pop_front()
+            .take()
             .expect("each synced position answers one request");
-        assert!(
-            synced.get_position() >= self.synced_position,
-            "syncs are reported in order"
-        );
         self.synced_position = synced.get_position();
         while let Some(held) = self
             .held_messages

@@ -213,7 +213,8 @@ impl Consensus {
         }
     }
 
-    /// Requests a sync of all appended records. If `is_notice_awaited`, the primary gets the notice of its end at once.
+    /// Requests a sync of all appended records. None may be running. If `is_notice_awaited`, the primary gets the notice
+    /// of its end at once.
     pub fn request_sync(&mut self, is_notice_awaited: bool, outbox: &mut Outbox) {
         let has_votes = self
             .log
