@@ -155,9 +155,9 @@ impl ClientMessages {
 pub enum LedgerTask {
     /// The next final batches. Recovery repeats the runs after the restored checkpoint.
     Finalize(Arc<FinalRun>),
-    /// The next batch, which every replica holds durably. It will be final (rule O10), so its events need not wait for
+    /// The next batch, which can no longer be reverted. It will be final (rule O10), so its events need not wait for
     /// its `Finalize`.
-    ApplyUnanimous(Arc<Batch>),
+    ApplyComplete(Arc<Batch>),
     /// A stored checkpoint has become stable.
     MarkStable(Arc<StableCheckpoint>),
     /// State transfer has fetched this checkpoint. The next run follows it.

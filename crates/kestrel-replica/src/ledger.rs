@@ -74,7 +74,7 @@ impl LedgerThread {
                     self.sample.offer_run(run);
                     events.trace_batches(&run.batches, queued_at);
                 }
-                LedgerTask::ApplyUnanimous(batch) => {
+                LedgerTask::ApplyComplete(batch) => {
                     events.trace_batches(std::slice::from_ref(batch), queued_at)
                 }
                 LedgerTask::StoreEvidence(_) => _ = self.metrics.equivocations.inc(),

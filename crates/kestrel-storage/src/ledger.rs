@@ -84,7 +84,7 @@ impl<S: StateMachine> Ledger<S> {
     pub fn start_task(&mut self, task: LedgerTask, events: &mut impl EventSink) -> Result<()> {
         match task {
             LedgerTask::Finalize(run) => self.finalize_run(run, events),
-            LedgerTask::ApplyUnanimous(batch) => self.execute_batch(&batch, events),
+            LedgerTask::ApplyComplete(batch) => self.execute_batch(&batch, events),
             LedgerTask::MarkStable(stable) => self.push_write_task(WriteTask::MarkStable(stable)),
             LedgerTask::Install {
                 checkpoint,

@@ -38,7 +38,7 @@ pub enum Counter {
     Rejected(RejectionKind),
     Congested,
     FullSpeculationWindow,
-    UnanimousBatch,
+    CompleteBatch,
     StoredEvidence,
     Backfilled,
     ReadBackfilledArchive,

@@ -127,12 +127,12 @@ impl Driver<'_> {
                     .promises
                     .record_finality(run.get_last_sequence());
             }
-            LedgerTask::ApplyUnanimous(batch) => {
+            LedgerTask::ApplyComplete(batch) => {
                 self.context.agreement.record_batch(batch);
                 self.context
                     .agreement
-                    .bind_history(batch.get_point(), "is unanimous")?;
-                self.context.coverage.increment(Counter::UnanimousBatch);
+                    .bind_history(batch.get_point(), "is complete")?;
+                self.context.coverage.increment(Counter::CompleteBatch);
             }
             LedgerTask::Install { checkpoint, .. } => {
                 self.machine.has_installed_checkpoint = true;

@@ -13,13 +13,13 @@ use crate::support::*;
 /// Orders one request that no certificate covers, and returns how many replicas take its batch for unanimous.
 fn count_unanimous(world: &mut World, skipped: Option<usize>) -> Result<u64, Violation> {
     world.run_for(to_duration(20))?;
-    let initial_count = world.get_count(Counter::UnanimousBatch);
+    let initial_count = world.get_count(Counter::CompleteBatch);
     drop_packets(world, move |packet| {
         is_vote(packet) || skipped.map(Endpoint::Node) == Some(packet.target)
     });
     world.submit_request(0);
     world.run_for(to_duration(15))?;
-    Ok(world.get_count(Counter::UnanimousBatch) - initial_count)
+    Ok(world.get_count(Counter::CompleteBatch) - initial_count)
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn batch_that_one_replica_lacks_is_not_unanimous() {
 /// form no commit proof. Returns how many replicas apply the batch.
 fn count_applications(world: &mut World, sender_count: usize) -> Result<u64, Violation> {
     world.run_for(to_duration(20))?;
-    let initial_count = world.get_count(Counter::UnanimousBatch);
+    let initial_count = world.get_count(Counter::CompleteBatch);
     let get_endpoint = |distance| Endpoint::Node(get_backup(world, distance));
     let skipped = get_endpoint(world.get_node_count() - 1);
     let senders: Vec<_> = (0..sender_count).map(get_endpoint).collect();
@@ -61,7 +61,7 @@ fn count_applications(world: &mut World, sender_count: usize) -> Result<u64, Vio
     });
     world.submit_request(0);
     world.run_for(to_duration(15))?;
-    Ok(world.get_count(Counter::UnanimousBatch) - initial_count)
+    Ok(world.get_count(Counter::CompleteBatch) - initial_count)
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn batch_with_one_local_commit_fewer_than_a_quorum_is_not_applied() {
 fn batches_from_a_revocation_on_are_not_applied_before_it_is_final() {
     run_scenario(|world| {
         world.run_for(to_duration(20))?;
-        let initial_count = world.get_count(Counter::UnanimousBatch);
+        let initial_count = world.get_count(Counter::CompleteBatch);
         drop_packets(world, is_vote);
         world.exempt_client(1);
         let revocation = codec::encode(&AdminOperation::RevokeClient {
@@ -105,7 +105,7 @@ fn batches_from_a_revocation_on_are_not_applied_before_it_is_final() {
         let request = world.submit_request(0);
         world.run_for(to_duration(15))?;
         assert!(world.get_completion(request).is_some());
-        assert_eq!(world.get_count(Counter::UnanimousBatch), initial_count);
+        assert_eq!(world.get_count(Counter::CompleteBatch), initial_count);
         Ok(())
     });
 }

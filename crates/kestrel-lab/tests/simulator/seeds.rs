@@ -30,7 +30,7 @@ fn list_expected_counters() -> Vec<Counter> {
     #[rustfmt::skip]
     let paths = [
         RolledBack, FetchedBatches,  ForwardedEnvelope, RefusedEnvelope, CheckpointStable,
-        StateTransferStarted, StateTransferFinished, Fenced, Rejoined, Congested, FullSpeculationWindow, UnanimousBatch, StoredEvidence,
+        StateTransferStarted, StateTransferFinished, Fenced, Rejoined, Congested, FullSpeculationWindow, CompleteBatch, StoredEvidence,
         Backfilled, CrashWithUnsyncedRecords, CrashInViewChange, CrashInStateTransfer, CrashInRecovery,
         StoppedOnDiskError, OldDiskDetected, OldDiskUndetected, CompletedOnFastPath, CompletedOnCommitPath,
         CompletedWithReceipt, CompletedAsExpired, CompletedAsVoided, RecoveredResult, LateClientCompleted,

@@ -14,7 +14,7 @@ fn nothing_is_stored_before_it_is_final() {
     let (_, source) = create_source();
     let mut node = Node::create(&SimulatedDisk::new(1));
     for batch in create_run(1, LAST_SEQUENCE).batches {
-        node.run_task(LedgerTask::ApplyUnanimous(batch));
+        node.run_task(LedgerTask::ApplyComplete(batch));
     }
     node.poll_until_idle();
     assert_eq!(

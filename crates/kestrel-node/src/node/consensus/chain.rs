@@ -306,7 +306,7 @@ impl Chain {
         {
             let batch = Arc::clone(&self.issued[index].batch);
             self.submitted_sequence = batch.get_sequence();
-            outbox.submit_ledger_task(LedgerTask::ApplyUnanimous(batch));
+            outbox.submit_ledger_task(LedgerTask::ApplyComplete(batch));
         }
     }
 
