@@ -315,7 +315,7 @@ impl FairQueue {
             let predecessors = queue
                 .submissions
                 .range(..last_index)
-                .filter(|it| is_predecessor(it));
+                .filter(|queued| is_predecessor(queued));
             let byte_count: usize = predecessors.map(AdmittedSubmission::get_size).sum();
             queue.paused_until.is_some()
                 || self.promoted_bytes[sender.to_index()] + byte_count
