@@ -118,7 +118,13 @@ impl SessionStore {
             }
         }
         self.skip_numbers(note.reserved_outgoing);
-        if self.counters.has_skipped_numbers && note.may_lack_refusals(control_epoch) {
+        if !note.may_lack_refusals(control_epoch) {
+            return;
+        }
+        // A gateway that the cluster refuses answers each Logon with a Logout, whose MsgSeqNum no note reserves.
+        let last_outgoing = &mut self.counters.last_outgoing;
+        *last_outgoing = (note.reserved_outgoing + RESERVED_NUMBER_COUNT).max(*last_outgoing);
+        if self.counters.has_skipped_numbers {
             self.declare_refusals_lost(now);
         }
     }

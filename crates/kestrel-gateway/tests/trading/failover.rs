@@ -155,6 +155,19 @@ fn copy_that_has_run_in_a_suspension_enters_no_refused_order_under_the_next_key(
 }
 
 #[test]
+fn copy_from_before_a_suspension_reuses_no_number_of_its_logouts() {
+    let mut world = World::start();
+    world.stop_gateway(0);
+    restore_copy_after(&mut world, |world| {
+        world.get_cluster().suspended_clients.insert(CLIENT);
+        world.start_gateway(0).unwrap();
+        assert!(!world.try_log_on(ALPHA, 0, false));
+        world.get_cluster().reinstate_clients();
+    });
+    world.log_on(ALPHA, false);
+}
+
+#[test]
 fn refusal_in_an_outage_waits_until_the_cluster_has_it() {
     let mut world = World::start();
     let session = get_session_id(ALPHA);
