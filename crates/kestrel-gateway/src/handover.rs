@@ -157,6 +157,7 @@ fn succeed_revoked_key(
         if index.has_open_orders() && !session.counters.needs_listing {
             return Err(GatewayError::RevokedOrdersRest(old_client));
         }
+        session.skip_unrecorded_reservation();
         if has_later_term {
             session.declare_state_lost();
         }

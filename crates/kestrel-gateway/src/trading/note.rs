@@ -85,6 +85,15 @@ impl SessionNote {
 }
 
 impl SessionStore {
+    /// Stands in for a note that a revocation has removed. A reset ends the reservation, and a power loss can take the
+    /// record of the next one, although reports have used it.
+    pub(crate) fn skip_unrecorded_reservation(&mut self) {
+        let last_outgoing = self.counters.last_outgoing;
+        if self.counters.reserved_outgoing < last_outgoing {
+            self.skip_numbers(last_outgoing + self.count_unsent_messages() + RESERVED_NUMBER_COUNT);
+        }
+    }
+
     /// Adopts what `note` has and the state lacks. `control_epoch` is that of the control session, opened by this term.
     pub(crate) fn apply_note(
         &mut self,

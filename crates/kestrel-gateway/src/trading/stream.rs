@@ -168,6 +168,7 @@ impl EventStream {
             rebuild_cursor.and(self.window.cursor),
         ];
         store.header.cursor = start_cursors.into_iter().flatten().min();
+        self.window.cursor = self.window.cursor.or(store.header.cursor);
         self.cursor = self.cursor.and(store.header.cursor);
         link.set_subscription(Some(store.header.cursor.map_or(Start::Latest, Start::At)));
 

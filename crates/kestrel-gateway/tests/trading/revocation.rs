@@ -8,7 +8,7 @@ use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::Authority;
 
 use crate::drop_copy::{COPY_HOST, enter_untagged_order, start_drop_copy};
-use crate::failover::{TAKEOVER_DURATION, get_states};
+use crate::failover::{TAKEOVER_DURATION, get_states, restore_copy_after};
 use crate::recovery::BUY;
 use crate::world::{ALPHA, BETA, CLIENT, World};
 
@@ -105,6 +105,25 @@ fn replaced_key_is_served_again_by_the_current_directory_and_not_by_an_older_cop
 
     start_with_key(&mut world, 0, SUCCESSOR);
     assert_eq!(get_states(&world), ["active", "standby"]);
+}
+
+#[test]
+fn successor_flags_a_fill_whose_reservation_was_lost_after_a_reset() {
+    let mut world = World::start();
+    world.send_message(&format!("D 11=a|{BUY}|38=1"));
+    world.run_for(TAKEOVER_DURATION);
+    world.expect_message("150=0");
+    world.connect(ALPHA, 0, true);
+    world.advance_clock();
+    world.step_host(0).unwrap();
+    restore_copy_after(&mut world, |world| {
+        world.enter_other_order(Side::Sell, 1, 10);
+        world.expect_message("150=F|97=");
+        world.get_cluster().revoke_client(CLIENT);
+        world.hosts[0].config.client = SUCCESSOR;
+    });
+    world.log_on(ALPHA, false);
+    world.expect_message("150=F|97=Y");
 }
 
 #[test]
