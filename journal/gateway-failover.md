@@ -79,9 +79,24 @@ matrix for it.
 
 With these changes the simulation passed 2,000 further seeds, and 800 in a trial whose refusals also hit up to 39 control operations.
 
-Left open: that gateway still becomes active, because the cluster cannot tell it from a second gateway of the firm. A resend with renewed
-times, or of an order that went to the old gateway after that first Logon, still executes at both. Excluding it needs an owner for each pair
-of CompIDs in the firm's replicated state. Also, a session without a note can reuse MsgSeqNums after the restoration of a cleanly stopped copy.
+That gateway still became active, until `gateway-ownership.md`. Left open: a session without a note can reuse MsgSeqNums after the restoration of a cleanly stopped copy.
+
+## Slow calls
+
+Release build without LTO, on 32 cores with a load of 30 to 50; single runs.
+
+| Call | Time |
+|---|---|
+| Planned failover, from SIGTERM to the standby's first report | 0.14 s; 1.3 s with 5,000 sessions; 1.8 and 2.6 s with 200,000 resting orders in one session |
+| 40 orders of another trader after a ResendRequest for 200,000 reports | Median 4.8 ms and worst 10.5, against 4.3 and 14.2 before it |
+| 5,000 simultaneous logons | 1.3 s, none closed |
+
+In those failovers the standby refused 4 to 32 connections, which were retried every 20 ms, before it had read the released lease. A real engine
+waits much longer. So a Logon now makes a standby read the lease, and waits for up to 0.5 s. My first version counted the shortened intervals as
+silence, so a waiting Logon stopped the takeover for good. Now only the periodic reads count.
+
+Left open: of the 1.65 s of a takeover with 200,000 orders, the listing takes 1.1 s in about 200 round trips, storing it 0.2 s, and the replay of
+the ClOrdIDs 0.35 s. The other sessions wait for it. A standby that follows the events would avoid all three.
 
 | Row | Tests, in `kestrel-gateway/tests/trading` |
 |---|---|
@@ -92,4 +107,5 @@ of CompIDs in the firm's replicated state. Also, a session without a note can re
 | D15 | `standby_of_a_replaced_key_does_not_take_over`, `key_is_not_replaced_after_its_standby_has_taken_over`, `key_change_at_any_step_of_a_takeover_loses_no_fill` |
 | D16 | `request_that_was_rejected_for_its_age_does_not_execute_as_a_resend`, `request_that_was_refused_at_a_limit_*` |
 | D20 | `order_that_may_have_executed_is_never_reported_as_rejected` |
+| C, planned failover | `standby_accepts_a_logon_that_precedes_its_next_read_of_the_released_lease` |
 | E3 | `gateway_with_a_hung_sync_logs_out_and_leaves_the_lease_to_its_standby`, `gateway_without_a_standby_continues_when_its_sync_returns` |

@@ -36,6 +36,17 @@ the gateway refuses to start, because starting discards the cursor and makes the
   have discarded that state as stale. Now nothing is written until both have succeeded, and a conversion under the same key acquires
   the lease first.
 
+## The tests of D18 and D19 without their fixes
+
+| Run | Result |
+|---|---|
+| D18's input, on the binary of 30394c2 | `150=3 14=0` for an order of which 60 had filled |
+| `move_to_client` without its arm for a revoked key | `successor_reports_the_last_fills_once_the_old_orders_are_canceled` fails, because the gateway starts. `successor_flags_the_fills_that_a_standby_of_the_revoked_key_has_reported` gets a News message instead of the fill. `gateway_moves_to_a_replacement_key` had not ended after 90 s |
+| D19's merge, from the binary of 0cd7bdb to that of 30394c2 | Neither fill of the second gateway's order arrives, and its cancel gets "unknown OrigClOrdID" while 70 rest |
+| The conversion without `read_sibling_states` and `check_sessions_are_unused` | `second_gateway_of_a_key_is_refused_and_can_be_merged_later` fails. `gateways_that_shared_a_key_are_merged_once_both_directories_are_present` had not ended after 90 s |
+
+With the fixes, all of the gateway's process tests together take 29 s.
+
 ## Status at a Logon (D22)
 
 Sending every symbol at every Logon costs sessions times symbols, and shifts the MsgSeqNums that existing tests and traders see. Each

@@ -51,7 +51,7 @@ differences below 10% are noise.
 | 150,000/s | After | 6.2 to 7.6 | 5.4 to 6.3 | 2.4 to 2.7 | 782, 425, 612 |
 
 At the lower rate, wake-ups and small rounds add to each request. At a load of 80, `scripts/bench-gateway.sh` gave a p99 of 70 to 500 ms at
-50,000 requests/s, and refusals at 150,000. So neither half of T18 has been shown, and 150,000 requests/s has little headroom.
+50,000 requests/s, and refusals at 150,000.
 
 ### The disk
 
@@ -66,14 +66,69 @@ that the replicas share is busy meanwhile. Two runs of 6 s each:
 
 No report waits for a sync or a timer: `sync_wait` counted one output in runs that kept up, the Logon.
 
+## The stages on a quiet machine
+
+32 AMD EPYC cores without IFMA, 50,000 requests/s, medians of three alternating runs of 3 or 4 s, p50 / p99 in us. The commit "Prototype gateway
+switches and traces" has the probes and the switches. The later stages are weighted by requests.
+
+| Stage | Before | Now |
+|---|---|---|
+| Network thread to main thread | 50 / 1,235 | 45 / 180 |
+| Main thread to cluster thread | 60 / 410 | 50 / 300 |
+| **The cluster, with tagged requests and a subscriber** | 1,765 / 2,980 | 1,840 / 3,125 |
+| Decryption of a reply; now until its last part | 95 / 300 | 110 / 265 |
+| Cluster thread to main thread | 45 / 1,200 | 55 / 260 |
+| Applying the results | 140 / 645 | 70 / 220 |
+| Numbering and the journal's write | 85 / 370 | 55 / 140 |
+| Main thread to the socket, with formatting | 165 / 1,090 | 90 / 200 |
+| Not traced: the generator's two threads, loopback and parsing | 530 | 180 |
+| Through the gateway | 2,939 / 5,752 | 2,493 / 3,882 |
+| Client library, plain orders | 1,756 / 2,943 | 1,600 / 2,658 |
+| Client library, tagged orders | 1,902 / 3,466 | 1,795 / 3,370 |
+
+The tail was in three hand-offs, and no stage before them was that long: a woken thread waited behind a replica's. The gateway now places its
+threads as the benchmark's load threads do, and so does `fix_load` on both routes.
+
+It adds 0.9 / 1.2 ms, so **the latency of T18 is missed** by 0.2 ms. Of the 1.2 ms, 0.7 is what a tagged request costs without any gateway: each of
+seven replies has the whole order. The gateway's own part is 0.7 / 0.5 ms.
+
+| Alternative | p50 / p99 | Without it | Verdict |
+|---|---|---|---|
+| A CPU and a short slice for each thread | 2,616 / 4,362 | 2,812 / 5,398 | Adopted |
+| Results passed on in twelves, before the stream's update | 2,612 / 4,589 | 2,812 / 5,398 | Adopted |
+| Both | 2,493 / 3,882, worst 4,066 | | |
+| Also all three threads busy-poll | 2,152 / 3,980 | 2,493 / 3,882 | Three whole cores, and no better p99 |
+| The journal on tmpfs | 2,973 / 5,653 | 2,939 / 5,752 | No gain |
+| A sync every 200 ms | 2,929 / 5,750 | 2,939 / 5,752 | No gain |
+| No event stream, as a bound for a stream thread (tmpfs) | 2,948 / 6,009 | 2,973 / 5,653 | No gain |
+
+Not built: a result that omits what its request said, which would attack the 0.7 ms.
+
+### 150,000 requests/s
+
+One session, three runs of 8 s, p99 in ms. Every request was accepted. The main thread takes 6.4 us a request, which is 96% of its time. Its
+profile is flat: results 39%, input 18%, the journal 12%, the allocator 8%.
+
+| Build | p50 | p99 |
+|---|---|---|
+| Now | 9.4, 5.8, 16 | 49, 32, 154 |
+| Without placement | 53, 8.1, 12 | 308, 35, 172 |
+| A sweep logs as many bytes as the changes, not half | 152, 9.2, 9.8 | 279, 80, 116 |
+| Output does not wait for the journal's write, and a sync every 50 ms | 9.9, 6.5, 8.5 | 55, 13, 55 |
+| Huge pages and larger caches in glibc's allocator | 28, 5.4, 6.8 | 108, 12, 27 |
+
+Three smaller changes were chosen from the profile, and not timed singly: offsets in each page of rows, ClOrdIDs that expire 64 at a time, and a
+cache of decrypted tags.
+
 ## Wrong guesses
 
 - A hash map of the pending names saved instructions, but took 7% of the time in cache misses once a backlog had grown it.
 - Fewer instructions did not show at 50,000 requests/s. Only a saturated thread measures capacity.
+- The journal's syncs on the replicas' disk, and the event stream, were the suspects for the latency. Neither costs any.
 - mimalloc was not tried again, because the replicas share the binary ([batch-closing.md](batch-closing.md)).
 
 ## Left open
 
 - Encoding, decoding and copying rows is a third of the main thread. Keeping pending requests and recent orders decoded would remove most of it.
 - One FIX session is one cluster session, so `session_window` (4,096) limits it to 150,000 requests/s at a latency of 27 ms.
-- While other clients are active, the flood limit gives a client with a backlog their rate plus 8 MiB/s. A tagged order has about twice the bytes of a plain one.
+- While other clients are active, the flood limit gives a client with a backlog their rate plus 8 MiB/s. A tagged order has about twice the bytes of a plain one. The runs above had no other client.
