@@ -16,12 +16,17 @@ const UNANSWERED_COUNT_MAX: u8 = 4;
 /// During a state transfer the fetches only look for a newer checkpoint, and are this many timeouts apart.
 const TRANSFER_TIMEOUT_FACTOR: u32 = 4;
 
+/// The timeout doubles with each timeout beyond `f`, at most this often. On a link that is too slow for it, each
+/// further fetch would otherwise add a duplicate answer to the backlog.
+const DOUBLING_COUNT_MAX: u32 = 3;
+
 /// The rest of the node's state that decides what is worth fetching.
 pub(super) struct FetchConditions {
     pub silence_timeout: Duration,
     /// The sequence of the stored checkpoint that lacks a proof.
     pub unstable_sequence: Option<Sequence>,
     pub is_transferring: bool,
+    pub fault_limit: u32,
 }
 
 #[derive(Default)]
@@ -33,6 +38,8 @@ pub(super) struct Fetcher {
     /// The peer that was asked last, and whether its answer is outstanding.
     peer: ReplicaId,
     is_outstanding: bool,
+    /// Rises with each timeout, and falls with each answer that arrives in time.
+    timeout_count: u32,
     unanswered_counts: [u8; REPLICA_COUNT_MAX],
     /// Set by a state transfer, and extended while runs keep arriving. Transferring each newer checkpoint in turn
     /// would never end if a transfer takes longer than the checkpoint interval.
@@ -77,6 +84,7 @@ impl Fetcher {
 
     /// Fetches nothing until the next [`Self::poll`].
     pub fn suspend(&mut self) {
+        self.timeout_count = 0;
         self.fetch_at = None;
         self.is_outstanding = false;
     }
@@ -123,10 +131,12 @@ impl Fetcher {
             return;
         }
 
+        self.timeout_count = (self.timeout_count + u32::from(self.is_outstanding))
+            .min(conditions.fault_limit + DOUBLING_COUNT_MAX);
         let timeout_factor = if conditions.is_transferring {
             TRANSFER_TIMEOUT_FACTOR
         } else {
-            1
+            1 << self.timeout_count.saturating_sub(conditions.fault_limit)
         };
         self.fetch_at = Some(now + timeout_factor * timing.get_fetch_timeout(peers));
         self.peer = source;
@@ -161,6 +171,7 @@ impl Fetcher {
         issued_sequence: Sequence,
     ) {
         if sender == self.peer && self.is_outstanding {
+            self.timeout_count = self.timeout_count.saturating_sub(1);
             self.fetch_at = Some(next_fetch_at);
             self.issued_sequence = issued_sequence;
             self.is_outstanding = false;

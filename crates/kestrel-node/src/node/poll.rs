@@ -225,6 +225,7 @@ impl Node {
             silence_timeout: self.detector.get_silence_timeout(&self.peers),
             unstable_sequence: self.checkpoints.get_unstable_sequence(),
             is_transferring: self.transfer.is_some(),
+            fault_limit: self.identity.cluster.get_fault_limit() as u32,
         };
         let observation = Observation {
             now: self.outbox.now.monotonic,
