@@ -33,7 +33,7 @@ use kestrel_node::quorum_check::QuorumCheck;
 use kestrel_protocol::identity::Identity;
 use kestrel_protocol::ids::{Now, ReplicaId, Timestamp};
 use kestrel_protocol::record::Record;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use self::access::{Core, NodeAccess};
 use crate::clients::ClientQueues;
@@ -45,6 +45,9 @@ use crate::metrics::Metrics;
 use crate::peers::PeerLinks;
 use crate::shutdown::Shutdown;
 use crate::work_queue::WorkQueue;
+
+/// Envelopes that may wait for the mempool. Past this, a client thread waits for its lock.
+const WAITING_SUBMISSION_COUNT_MAX: usize = 1024;
 
 /// Whether the calling thread has the time to write to the clients' links.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,7 +94,6 @@ struct Exchange {
     results: Vec<ExecutionResult>,
     reports: Vec<MempoolReport>,
     mempool_tasks: Vec<MempoolTask>,
-    /// The envelopes that a filter has released.
     submissions: Vec<AdmittedSubmission>,
     node_deadline: Duration,
 }
@@ -144,8 +146,8 @@ impl NodeRunner {
 
         loop {
             if mem::take(&mut steps.has_urgent_mempool_task) {
-                steps.has_mempool_input = false;
-                if self.run_mempool(Vec::new()) {
+                steps.has_mempool_input = true;
+                if self.run_mempool(self.mempool.lock()) {
                     self.poll_node(steps, client_writes, |_| ());
                 }
             } else if let Some(task) = steps.signing_tasks.pop_front_if(|task| task.is_urgent()) {
@@ -170,8 +172,8 @@ impl NodeRunner {
                 self.poll_node(steps, client_writes, |access| {
                     access.get_node().handle_quorum_verdict(verdict)
                 });
-            } else if steps.has_mempool_input {
-                steps.has_urgent_mempool_task = true;
+            } else if mem::take(&mut steps.has_mempool_input) && self.try_run_mempool() {
+                self.poll_node(steps, client_writes, |_| ());
             } else {
                 return;
             }
@@ -189,7 +191,13 @@ impl NodeRunner {
             });
         }
 
-        if !self.run_mempool(submissions) {
+        let mut exchange = self.exchange.lock();
+        exchange.submissions.extend(submissions);
+        let is_full = exchange.submissions.len() > WAITING_SUBMISSION_COUNT_MAX;
+        drop(exchange);
+        let mut needs_poll = is_full && self.run_mempool(self.mempool.lock());
+        needs_poll |= self.try_run_mempool();
+        if !needs_poll {
             return;
         }
         if has_backlog {
@@ -236,20 +244,34 @@ impl NodeRunner {
         }
     }
 
-    /// Runs the queued tasks, and then adds `submissions`. Returns whether the node must be polled.
-    fn run_mempool(&self, submissions: Vec<AdmittedSubmission>) -> bool {
+    /// Like [`Self::run_mempool`], but leaves the input to a thread that holds the lock. Each holder calls this afterwards.
+    fn try_run_mempool(&self) -> bool {
+        let has_input = || {
+            let exchange = self.exchange.lock();
+            !exchange.mempool_tasks.is_empty() || !exchange.submissions.is_empty()
+        };
+        let mut needs_poll = false;
+        while has_input()
+            && let Some(mempool) = self.mempool.try_lock()
+        {
+            needs_poll |= self.run_mempool(mempool);
+        }
+        needs_poll
+    }
+
+    /// Runs the queued tasks, and then adds the queued envelopes. Returns whether the node must be polled.
+    fn run_mempool(&self, mut mempool: MutexGuard<'_, Mempool>) -> bool {
         let metrics = &self.context.metrics;
-        let mut mempool = self.mempool.lock();
         let mut exchange = self.exchange.lock();
         let tasks = mem::take(&mut exchange.mempool_tasks);
-        let filtered_submissions = mem::take(&mut exchange.submissions);
+        let submissions = mem::take(&mut exchange.submissions);
         drop(exchange);
 
         mempool.set_time(self.read_node_clocks());
         for task in tasks {
             metrics.record_result("peer", mempool.run_task(task));
         }
-        for submission in filtered_submissions.into_iter().chain(submissions) {
+        for submission in submissions {
             metrics.record_result("client", mempool.handle_submission(submission));
         }
 
