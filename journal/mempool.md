@@ -48,3 +48,8 @@ Bursts never drained on that host: unchanged, with pipelined execution, with fiv
 
 The signatures of view changes, checkpoints, receipts and fetched proofs; those of envelopes with invalid MACs; the key exchange of a new client; and two passes over
 a batch's replies in `store_results`.
+
+## A convoy on the mempool's lock
+
+On a starved host, client threads that waited for the lock stopped reading. A thread now leaves its envelopes to the holder, up to 1,024 of them. At 350,000 requests/s from
+1,000 keys on such a host, p50 / p99 in ms were 613 / 1,849 and 764 / 2,271 with the wait, 262 / 619 and 267 / 558 without it, and 416 / 878 before the mempool.

@@ -36,6 +36,7 @@ p50 in ms. Compare only within a row.
 | A second relay thread writes answers* | 17.4 against 17.5 | Kept for one machine |
 | A backup sleeps 0.7 ms after it has read copies | 18.6 against 18.2 | Rejected |
 | Batches 2, 3 and 4 ms apart; bundles 2 and 3 ms apart | 17.9, 18.1, 19.1; 18.4, 18.4 | 2 ms stays |
+| Clients ignore the notices of congestion | 15.7 against 15.7 | They stay, for processors without IFMA |
 | No watch copies | 17.6 against 17.9 | Rule F2 needs them |
 | Idle-priority spinners on every replica and relay core, so that no CPU sleeps (separate runs) | 32 and 29, against 17 | Rejected |
 | `reno` instead of `bbr`; pinned threads (separate runs) | 18.3, 16.9; 17.2, 16.8; against 17.3, 16.7 | No gain |
@@ -77,5 +78,5 @@ discards the local commits of a client without incomplete replies after one look
 
 - Stalls of 120 to 1,100 ms in the first run of a series came from clients that started after `--start-at`, while files were still being copied.
 - Single gaps of 200 to 270 ms remain in about one run of 100 s in three. The kernels counted 14 to 31 TCP timeouts in half an hour, and their minimum is 200 ms. That fits, but no gap was matched to one.
-- Three times a primary closed its link to one backup at 24 MiB of unsent bytes. That backup was fetching batches at the time, and the clients' latency did not rise. A pause of 1.5 s did not reproduce it. The likely cause is that a few missed copies switch the link to
-  inline proposals at 20 MB/s, which a slow host does not take.
+- Four times a primary closed its link to one backup at 24 MiB of unsent bytes. That backup made about 1,000 fetches in the run, and the clients' latency did not rise. The fetch timeout was constant, so a link that
+  needs longer for an answer of 2 MiB got a duplicate per timeout. It now doubles. That this was the cause is a guess: pauses of 1.5 and 2.5 s, the second at 450 Mbit/s, did not reproduce it.

@@ -255,3 +255,22 @@ fn liar_that_serves_the_log_slowly_does_not_keep_a_replica_from_a_newer_checkpoi
         Ok(())
     });
 }
+
+#[test]
+fn replica_whose_answers_are_late_fetches_less_often() {
+    run_scenario(|world| {
+        let victim = Endpoint::Node(get_backup(world, 1));
+        world.set_interceptor(move |packet| match packet.payload.get_kind() {
+            MessageKind::Proposal if packet.target == victim => Verdict::Drop,
+            MessageKind::History if packet.target == victim => Verdict::Hold,
+            _ => Verdict::Deliver,
+        });
+        complete_requests(world, 1)?;
+        world.run_for(to_duration(1000))?;
+
+        // A constant timeout would cause about 35 answers.
+        let answer_count = world.get_held_packets().len();
+        assert!((4..=12).contains(&answer_count), "{answer_count}");
+        Ok(())
+    });
+}
