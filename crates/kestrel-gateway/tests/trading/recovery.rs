@@ -220,6 +220,11 @@ fn lost_directory_and_another_key_execute_no_retransmission() {
     world.run_for(TAKEOVER_DURATION);
     assert!(!world.try_log_on(ALPHA, 0, false));
     world.log_on(ALPHA, true);
+    world.expect_message("35=B|148=Execution reports may be missing");
+    for (name, quantity) in [("done", 3), ("rest", 10)] {
+        world.send_message(&format!("D 97=Y|11={name}|{BUY}|38={quantity}"));
+        world.expect_message(&format!("35=j|379={name}|380=0"));
+    }
     assert_eq!(world.count_entries(), 2);
 }
 

@@ -32,11 +32,15 @@ const STEP_DURATION: Duration = Duration::from_millis(20);
 /// Enough for every request to be answered in a cluster without delays.
 const SETTLE_DURATION: Duration = Duration::from_millis(400);
 const LOGON_TIMEOUT: Duration = Duration::from_secs(30);
+/// The documented duration of a sync from which a gateway reports a stalled disk.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Process {
     gateway: Gateway<Trading<Link>>,
     compactor: Compactor,
     sync_task: Option<SyncTask>,
+    /// The monotonic time at which `sync_task` was issued.
+    sync_started_at: Duration,
 }
 
 /// The machine of one gateway.
@@ -173,6 +177,7 @@ impl World {
             ),
             compactor: opened.compactor,
             sync_task: None,
+            sync_started_at: Duration::ZERO,
         });
         Ok(())
     }
@@ -211,8 +216,10 @@ impl World {
         let Some(process) = self.hosts[host_index].process.take_if(is_done) else {
             return false;
         };
+        let sync_duration = self.get_cluster().now.monotonic - process.sync_started_at;
+        let has_sync_timed_out = process.sync_task.is_some() && sync_duration >= SYNC_TIMEOUT;
         match process.gateway.finish_stop() {
-            Err(GatewayError::DiskStalled) if process.sync_task.is_some() => {}
+            Err(GatewayError::DiskStalled) if has_sync_timed_out => {}
             result => result.unwrap(),
         }
         true
@@ -318,7 +325,10 @@ impl World {
             }
         }
 
-        process.sync_task = process.sync_task.take().or(output.sync_task);
+        if process.sync_task.is_none() {
+            process.sync_task = output.sync_task;
+            process.sync_started_at = now.monotonic;
+        }
         match output.released_record_count {
             Some(record_count) => Ok(process.compactor.write_snapshot(record_count, &[], || {})?),
             None => Ok(process.compactor.maintain_segments(|| {})?),
