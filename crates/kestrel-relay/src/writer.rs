@@ -12,7 +12,7 @@ use std::thread::{self, Thread};
 use kestrel_transport::Link;
 use parking_lot::{Mutex, MutexGuard};
 
-/// Fewer links are written before the second thread has woken up.
+/// The queue length that wakes the second thread. The event loop writes fewer links in less time than a wake-up takes.
 const SHARED_LINK_COUNT_MIN: usize = 16;
 
 /// A client link that either thread can write.
@@ -112,5 +112,80 @@ impl Drop for ClientWriter {
     fn drop(&mut self) {
         self.queue = Arc::default();
         self.thread.unpark();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use kestrel_protocol::crypto::{Digest, SecretKey, Signer};
+    use kestrel_transport::{BlockingLink, Identity, Listener, Target};
+    use mio::{Events, Poll, Token};
+
+    use super::*;
+
+    const CLUSTER_ID: Digest = Digest([7; 32]);
+
+    /// Returns the accepted and the dialed end of a loopback link.
+    fn create_link(deadline: Instant) -> (Arc<ClientLink>, BlockingLink) {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(4));
+        let key = Arc::new(SecretKey::from_seed(&[1; 32]));
+        let target = Target::Replica {
+            key: key.get_public_key(),
+        };
+        let identity = Identity::Replica {
+            key,
+            replica_keys: Default::default(),
+        };
+        let address = "127.0.0.1:0".parse().unwrap();
+        let mut listener =
+            Listener::bind(address, identity, CLUSTER_ID, poll.registry(), Token(0)).unwrap();
+        let address = listener.get_address().unwrap();
+        let dialer = thread::spawn(move || {
+            BlockingLink::connect(address.into(), target, CLUSTER_ID, deadline)
+        });
+
+        let mut links = Vec::new();
+        while links.is_empty() {
+            assert!(Instant::now() < deadline, "the handshake has timed out");
+            poll.poll(&mut events, Some(Duration::from_millis(10)))
+                .unwrap();
+            for event in &events {
+                listener.handle_event(poll.registry(), event, Instant::now(), &mut links);
+            }
+        }
+        (
+            ClientLink::new(links.remove(0)),
+            dialer.join().unwrap().unwrap(),
+        )
+    }
+
+    /// The test never calls `write_links`, so only the second thread can deliver a frame.
+    #[test]
+    fn second_thread_is_woken_for_each_large_group_of_links() {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let writer = ClientWriter::start().unwrap();
+        let mut links =
+            Vec::from_iter((0..2 * SHARED_LINK_COUNT_MIN).map(|_| create_link(deadline)));
+
+        for round in 0..3 {
+            // The thread waits for the first link's lock, so it cannot empty the queue and park during the group.
+            let mut guards = Vec::from_iter(links.iter().map(|(link, _)| link.lock()));
+            for (index, guard) in guards.iter_mut().enumerate() {
+                guard.queue_frame(&[round, index as u8]).unwrap();
+                assert!(writer.queue_link(&links[index].0));
+            }
+            assert!(!writer.queue_link(&links[1].0));
+            drop(guards);
+
+            for (index, (_, client)) in links.iter_mut().enumerate() {
+                assert_eq!(
+                    client.receive_frame(deadline).unwrap(),
+                    [round, index as u8]
+                );
+            }
+            assert!(writer.is_empty());
+        }
     }
 }

@@ -121,3 +121,6 @@ impl Connections {
         EncodedBatch { header, links }
     }
 }
+
+#[cfg(test)]
+mod tests;
