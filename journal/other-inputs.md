@@ -22,4 +22,5 @@ The table has the other firms' p99 in ms, from runs of 4 s. The builds did not a
 | **Also, a reply to one of several links counts as a duplicate while that link has a backlog** | 2.9 | 2.9 | 5.2, 4.6 | 3.9, 4.3 | 126 |
 
 The duplicates were the wrong guess, and that change gains nothing alone. The second was not run without it.
-Only the first has a test: `large_reply_is_duplicated_rarely_even_to_links_that_have_asked_for_it`.
+Their tests are `large_reply_is_duplicated_rarely_even_to_links_that_have_asked_for_it` and
+`backlogged_link_among_several_gets_replies_at_the_rate_of_duplicates`, which allows 1 of 40 replies and counts 40 without the second change.

@@ -179,7 +179,7 @@ pub enum RejectReason {
     MarketClosed,
     #[error("the venue is halted")]
     MarketHalted,
-    /// The session's own orders await removal, or too many of those that the order could reach.
+    /// The session's own orders await removal or, under rules version 2, too many of those that the order could reach.
     #[error("expired or canceled orders are still being removed; send the request again")]
     RemovalInProgress,
     #[error("the price is not a multiple of the symbol's tick size")]

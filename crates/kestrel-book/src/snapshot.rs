@@ -8,10 +8,9 @@
 //!    bits each, then post-only and self-trade prevention), the successors in both lists as `u32`, and those three
 //!    values. Integers are little-endian. A free slot is the descriptor 0 alone.
 //! 3. The free slots, the first order and key of each level, and the first order and owner of each session.
-//! 4. From version 2 on: the leases, the notes, the session names (from version 3 on),
-//!    the annotations and the short sales by ascending slot, the lists of
-//!    expiries, and the state of the venue.
-//! 5. From version 3 on: the removal debt.
+//! 4. From version 2 on: the leases, the notes, the session names (from version 3 on), the annotations and the short
+//!    sales by ascending slot, the lists of expiries, and the state of the venue.
+//! 5. From version 3 on: the band histories and the expiry cutoff.
 //!
 //! The version is the book's rules version. The bytes of a released version never change, because quorums have signed them.
 //! Version 1 has the listings in order of creation, and later versions, in which they can be removed, by symbol.

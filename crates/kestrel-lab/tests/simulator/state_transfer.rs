@@ -268,7 +268,7 @@ fn replica_whose_answers_are_late_fetches_less_often() {
         complete_requests(world, 1)?;
         world.run_for(to_duration(1000))?;
 
-        // A constant timeout would cause about 35 answers.
+        // A constant timeout causes 39 answers with four replicas.
         let answer_count = world.get_held_packets().len();
         assert!((4..=12).contains(&answer_count), "{answer_count}");
         Ok(())
