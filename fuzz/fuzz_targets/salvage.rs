@@ -11,8 +11,8 @@ mod fixture;
 mod venue;
 
 use disk_edit::{FileEdit, edit_files};
-use kestrel_lab::simulator::create_replica_key;
 use kestrel_lab::simulator::disk::DiskImage;
+use kestrel_lab::simulator::{Crash, create_replica_key};
 use kestrel_protocol::ids::ReplicaId;
 use std::sync::Arc;
 use venue::Venue;
@@ -20,9 +20,13 @@ use venue::Venue;
 const DAMAGED_NODE: usize = 1;
 
 thread_local! {
-    /// A cluster after a power loss, with the images of the damaged node's disk and of the salvage files.
+    /// A killed cluster, with the images of the damaged node's disk and of the salvage files.
     static ORIGINAL: (Venue, DiskImage, DiskImage) = {
-        let venue = Venue::create_crashed(0);
+        let mut venue = Venue::start(0);
+        // With constant checksums, a frame that a power loss has torn would pass as intact.
+        for node in 0..venue.world.get_cluster().get_replica_count() {
+            venue.world.crash_node(node, Crash::Kill).unwrap();
+        }
         venue.write_salvage_files();
         let data_image = venue.get_disk(DAMAGED_NODE).copy_image();
         let salvage_image = venue.salvage_disk.copy_image();
