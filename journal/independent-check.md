@@ -4,7 +4,79 @@ A model that wrote none of the product listed the promises, read the new code, r
 faults, and compared the record with the promises. Other work loaded the 32-core machine throughout, with load averages of 25 to
 180, so no latency of the real processes means anything.
 
-## Release 0.3.0
+## Release 0.3.0, at 12dd354
+
+### Promises and records
+
+| Promise | Record | Result |
+|---|---|---|
+| P1 to P4 in the simulator | 70,000 seeds from 95,000,000, and 30,080 from 96,000,000 with `--replace-members` | 11.4 million requests, no failure |
+| P1, and each FIX order executes once with exactly its reports, through power losses | Ten real power losses of seven replica machines and the gateway's at once, under direct, relayed and FIX load from a ninth | 7,752,327 requests and 150,000 FIX requests verified against each of the seven disks. None refused or unanswered; longest gap 2.4 s |
+| The upgrade keeps everything, the gateway's sequence numbers and orders included | `chaos --upgrade-from` 0cd7bdb (seed 9411) and 30394c2 (9412): killed under load, then 60 s of faults at 10,000 requests/s | 971,560 and 872,977 verified, 37,875 and 36,668 of them through FIX |
+| A damaged archive is repaired from the peers | One byte of each archive file and checkpoint on six disks; then `data repair` | All seven exported every request 5 s after the restart |
+
+The lead ran the first two rows on other machines, with the checker's commands and script. These promises have a check in each chaos run:
+
+| Promise | Check | It fails in |
+|---|---|---|
+| P1 to P4 through the library and a relay, and real-time order across all four kinds of client | `verify` | `verify::tests` |
+| No FIX order is lost or doubled, and each report is true, also with a lost, old or upgraded directory. A repeated report is flagged, and no MsgSeqNum recurs | `fix::check_record`, and the trader | `chaos::fix::tests` |
+| A Python request executes once, unchanged and with the reported result. A voided one, or one from the next number of a resumed session, never does. A recovered result is the original | `python::Record` | `chaos::python::tests` |
+| A stream that resumes from its cursor delivers each fill once, in order and with its label, also after its firm's key has changed | The same | The same. It also failed a real run whose Python package predated a change of the stream's pages |
+| A change of members or limits needs nothing from clients. Damage on six or seven disks loses nothing | All of these, with `--kestrel` | |
+| Up to `f` faults do not stop the service, and every replica rejoins | Each round | |
+
+Leases, drop copies, a standby gateway, the trading day, public streams, receipts and S2 and S3 are in no record of this check. Their
+tests and the simulators cover them.
+
+### Faults found
+
+No run lost data or gave a wrong answer.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Reading | Runs of under 32 ended orders were read again by each search, and never charged. A firm that alternated one live order with 31 expired ones got 32 times its share of the executor with `fok` orders | dadd006, `repeated_fok_check_reads_few_ended_orders_for_each_work_unit` |
+| Fuzzing | The `salvage` target failed in its own setup, because the fuzzing build's constant checksums accept a torn frame | Its sample is now killed instead of losing power |
+
+The ten fuzz targets ran for two to four minutes each at 1521a11, without a crash: 8.4 million inputs for `wire`, 8.8 million for `labels`,
+and 6,000 to 630,000 for each other. `fix_messages`, `labels` and `configuration_files` are new. The gateway's pages of rows changed afterwards,
+and were not fuzzed again.
+
+### Wrong guesses in the harness
+
+- **An upgraded order has one id.** Release 0.1.0 gives each replace a new id before it knows the result, and stores a canceled order under
+  its cancel's id. Three versions of the check refused correct runs. It now accepts the id of a rejected replace or of an accepted cancel of
+  that order, and no other.
+- **A salvage is one more short fault.** At the reference load it stops the cluster for 30 to 80 s on a quiet machine. No step stands out:
+  one `data recover` hashed and decompressed 1.2 GB of files in 28 s of CPU time. With `--kestrel`, clients now wait 120 s longer, and salvages get a tenth of a run.
+- **The final check is the slow part.** With its temporary files decoded on several threads it takes 3.5 s for 9.5 million requests. The
+  replay beside the load is slower: one reference book took up to 6.5 us per request on the loaded host, where 6.7 is real time.
+
+### What the reading found safe
+
+| Mechanism | Why |
+|---|---|
+| Events on a quorum's local commits (O10) | It is rule C2's condition, counted on authenticated links, in the current view and on the replica's own chain |
+| Signatures outside the node's lock | A statement is decided before it is signed, keeps its write position, and is dropped in another view or behind a fence. A proposal is checked again, and one that is dropped has never left |
+| The ring of ordered envelopes | Its hash is keyed, and a repeated digest lengthens one chain of 4,096 |
+| Two clock checks | A refused check stops only the view of the primary that sent it |
+| Session names | They are bounded and owned per firm, and released with their key |
+| Answers per process and per batch | Only links that have proved the key are candidates. A replica's local commit follows its reply, so the relay drops none that it needs |
+| Freeing the engine before a restore | A quorum has proved the snapshot, and a failed restore stops the replica |
+| The gateway's cache of labels | It compares whole ciphertexts |
+
+### Left open
+
+These follow from reading, except the last, and none gives a wrong answer.
+
+| Party | Can | Bound |
+|---|---|---|
+| A firm with a backlog of over 400 ms | Have up to 256 KiB moved ahead of the fair queue by each overdue forward, of which only the first 32 KiB were charged | The backups' forward budgets, and its log quota |
+| A lying primary | Raise the timeout for later silent primaries from 41 to 80 ms, with one silence | Ten minutes; 80 ms was the earlier value |
+| Any other firm | Limit a firm with a backlog to 8 MiB/s, with five envelopes per second | That is rule F6 |
+| A disk | Keep a damaged archive block that no restart reads. Exports then fail until `data repair` | The error names the file, and not that command |
+
+## Release 0.3.0, at 3d35912
 
 ### Promises and records
 
