@@ -13,6 +13,7 @@ faults, and compared the record with the promises. Other work loaded the 32-core
 | P1 to P4 in the simulator | 70,000 seeds from 95,000,000, and 30,080 from 96,000,000 with `--replace-members` | 11.4 million requests, no failure |
 | P1, and each FIX order executes once with exactly its reports, through power losses | Ten real power losses of seven replica machines and the gateway's at once, under direct, relayed and FIX load from a ninth | 7,752,327 requests and 150,000 FIX requests verified against each of the seven disks. None refused or unanswered; longest gap 2.4 s |
 | The upgrade keeps everything, the gateway's sequence numbers and orders included | `chaos --upgrade-from` 0cd7bdb (seed 9411) and 30394c2 (9412): killed under load, then 60 s of faults at 10,000 requests/s | 971,560 and 872,977 verified, 37,875 and 36,668 of them through FIX |
+| P1 to P4 through all four kinds of client, at the reference load | [30 minutes of chaos](#the-long-run) | 249,582,252 verified, none unanswered, no violation |
 | A damaged archive is repaired from the peers | One byte of each archive file and checkpoint on six disks; then `data repair` | All seven exported every request 5 s after the restart |
 
 The lead ran the first two rows on other machines, with the checker's commands and script. These promises have a check in each chaos run:
@@ -28,6 +29,25 @@ The lead ran the first two rows on other machines, with the checker's commands a
 
 Leases, drop copies, a standby gateway, the trading day, public streams, receipts and S2 and S3 are in no record of this check. Their
 tests and the simulators cover them.
+
+### The long run
+
+The command is in `docs/testing.md`. It ran once, beside a CI run and the upgrade runs, on a host with 15 to 22% steal time. Nobody touched the
+cluster. To speed the replay up, it ran with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, which the replicas inherited, and a script moved the
+checker's heap to huge pages once a minute.
+
+| Figure | Value |
+|---|---|
+| Requests | 246.4 million through the library, half of them relayed; 850,361 through FIX; 343,662 through Python, with 290,272 fills |
+| Never executed, as their clients were told | 23.6 million refused, which is 157 s of load; 16,278 voided or dropped by a kill; 49,491 dropped by 11 FIX sequence resets |
+| Rounds | 82, 35 of them with a lying primary. All 28 with at most `f` faulty replicas were served |
+| Faults | 200: 6 replaced members, 7 changes of limits, 10 with damage on many disks, 17 kills of all replicas, 14 lost or old gateway directories |
+| Salvages | 36 and 127 s. The second is the longest gap |
+| Disk | 14.5 GB at the highest sample, in the last minutes. The final sort was not sampled |
+| Time to the verdict | 388 s, against a goal of 120: the replay was 280 s behind, and the check took 108 s |
+
+**One restart took 77 s.** Replica 5 replayed for 12 s, and then needed one state transfer after another, because each next checkpoint was stable
+before it had caught up. The cause was not traced. The book ended with 5.4 million orders instead of 2 million, probably because of refused cancels.
 
 ### Faults found
 
