@@ -91,3 +91,48 @@ The second series of T14 failed `verify` for real-time order, on both builds. It
 2. Not built: overlapping syncs (`sync_wait` is 1.4 ms), a relay on several threads, datagrams. Queueing and signing are still under the lock, and `Shared` remains.
 3. T15's tail, T11's cores, T4, and the sweeps of T9.
 4. The final check at full length, with Python and the gateway's machine in the power losses.
+
+# Release 0.3.0, second pass (12dd354)
+
+p50 / p99 in ms. The options are in `relay-threads.md`, `datagrams.md`, `overlapping-syncs.md`, `mempool.md`, `fill-latency.md` and `failover-gap.md`.
+"Contended" means that the host withheld much of the CPU time: a healthy run then took 4.3 / 8.9 to 5.9 / 11.
+
+| Target | Figure | Verdict |
+|---|---|---|
+| P1-P4 | 100,080 fresh seeds; 30 minutes of chaos with 250 million verified requests; both upgrades; ten real power losses with the gateway's machine | Met |
+| S1, S2, S3 | Full rate with two dead or slow; view-change messages of 2.8 KiB; 1.54 transmissions per request | Met; for memory see T7 |
+| T1 | 2.19 / 4.05, against 2.21 / 4.28 at 0cd7bdb; floor 1.2 / 1.8 on another host | Missed; no worse than 0cd7bdb |
+| T2 | Two dead 4.1 / 13, slow 4.7 / 34, lying 5.2 / 17; contended | Missed |
+| T3 | Unverified, 60 s, 1 Gbit/s: 600,000/s from 1,000 keys 36 / 92 (limit 69); 16 keys, 1,000,000/s 16 / 63, 1,400,000/s 28 / 324. One machine, 1,000,000/s: p99 15 | Missed |
+| T4 | Gaps of 5.0, 5.7, 47 and 46; an earlier cut-off run 51.7 | Met in one run each |
+| T5, T6 | 339 to 724 in all eight cases; 2.8 KiB, one batch | Met |
+| T7 | Memory +15% | Missed |
+| T8 | 2,027; contended, where ordinary requests pass the 10 ms that end a drain | Missed |
+| T9 | p99 10 to 11 under quotas, against 4.1 quiet and 8.9 contended; 80 without | Not shown |
+| T10 | Restart 1.6 s; rejoin p99 10.6 | Restart met, rejoin missed |
+| T11 | 1.9 cores, against 1.5 to 1.6 at 0cd7bdb; 640 MiB | Missed |
+| T12 | p99 2.4x, contended; memory 7x | Missed |
+| T13 | 9.7 / 20, floor 10.0 / 32, 30394c2 11.8 / 22. Two backups 20 ms slow: 17.2 / 37, one run without a healthy one beside it | Healthy met; slow backups missed |
+| T14, 16 client machines | 16.8 / 34.5, floor 13.1 / 27.3, 30394c2 23.4 / 44.8 | 1.28x and 1.26x at the medians; 1.2 to 1.6x in other series. Not robustly met |
+| T14, 977 machines | Not repeated; 1.7x and 1.4x at 28c093e | Missed |
+| T15 | Contended, no IFMA: 27 / 132, against 37 / 76; floor 3.3 / 8.3. Unverified 4 s runs with IFMA: 7-10 / 20-24, against 14-15 / 30-39 at 28c093e | Missed; **p99 worse than 30394c2** |
+| 100 direct keys | 5.1 / 9.8 and 6.0 / 13.1, unverified | Not shown |
+| T16 | Ten minutes with 0.1% loss: one of 77 terms ended 1.3 s early, for `delay`. Slow syncs: none | Missed |
+| T17 | 8.2 / 103, fills 163, contended; a prototype 3.1 / 8.0, fills 13.6 | Missed |
+| T18 | Adds 0.9 / 1.2; 150,000/s for 8 s at p99 32-154 | Missed |
+| T19 | Idle cluster: export 45x, prune 18x, verify 11x, CSV 9x | CSV missed; not run beside trading |
+
+Seven replicas on four machines, with 5 ms added to each round trip, took 29.7 / 67, verified. The floor's intervals were not tuned again.
+Six more local runs were discarded, because the floor itself took 2.3 to 6.2 at p50.
+
+## Next
+
+1. Faults: the first takers after a kill switch read the ended orders once, 36 to 80 ms per million (E1); a joiner reaches 1,059 MiB, and one restart under chaos took 77 s
+   of repeated transfers (E11); drop copies of older orders without a ClOrdID (D21); CompID hashes are unkeyed.
+2. T15's p99 without IFMA lies in `network`, probably in front of the primary's client threads; not traced. T16: suspicions of delay add up over a whole view, and the three
+   were 2.4 s apart. Let them expire.
+3. Datagrams gain 7%, and 18% at an MTU of 1,500 with loss. They need congestion control.
+4. Pacing still has two modes: either single rule costs 0.7 ms across machines, or 1.6 on one. The firm's accounts are still separate per cost, and rare signatures remain under the lock.
+5. T1, T2, T8 to T12 and T17 lack a quiet breakdown or three alternatives.
+6. At a load average of 100, `hangup_reloads_the_sessions...` and `lying_primaries_lose_no_request` failed once each, by their logs from stalls. They are unchanged.
+   `answers_go_only_to_the_process...` also failed, and now resends after a view change; nobody else has checked that change.
