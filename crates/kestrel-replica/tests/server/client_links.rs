@@ -437,29 +437,13 @@ fn answers_go_only_to_the_process_that_has_sent_the_envelope() {
         .unwrap();
         answer_count.get()
     };
-    // A view change drops the envelope, so the link sends it again, as a client does.
     let complete_envelope = |link: &mut RawClient, nonce| {
-        let is_complete = Cell::new(false);
-        let view = Cell::new(fixture.get_server(REPLICA.0).get_status().view);
-        while !is_complete.get() {
-            link.send(&ToReplica::Submit {
-                view: view.get(),
-                hints: Default::default(),
-                submission: link.create_acknowledgement(nonce),
-            });
-            link.receive(|frame| {
-                if let FromReplica::Message {
-                    message: ToClient::View(announced),
-                    ..
-                } = frame
-                {
-                    return view.replace(view.get().max(*announced)) < *announced;
-                }
-                is_complete.set(is_local_commit(frame));
-                is_complete.get()
-            })
-            .unwrap();
-        }
+        link.send(&ToReplica::Submit {
+            view: fixture.get_server(REPLICA.0).get_status().view,
+            hints: Default::default(),
+            submission: link.create_acknowledgement(nonce),
+        });
+        link.receive(is_local_commit).unwrap();
     };
 
     wait_until("a view is active", || {
