@@ -135,4 +135,14 @@ Six more local runs were discarded, because the floor itself took 2.3 to 6.2 at 
 4. Pacing still has two modes: either single rule costs 0.7 ms across machines, or 1.6 on one. The firm's accounts are still separate per cost, and rare signatures remain under the lock.
 5. T1, T2, T8 to T12 and T17 lack a quiet breakdown or three alternatives.
 6. At a load average of 100, `hangup_reloads_the_sessions...` and `lying_primaries_lose_no_request` failed once each, by their logs from stalls. They are unchanged.
-   `answers_go_only_to_the_process...` also failed, and now resends after a view change; nobody else has checked that change.
+   `answers_go_only_to_the_process...` also timed out there. A resend was added to it and then reverted; the cause, perhaps a view change under the 41 ms timeout, is open.
+
+## Last review (partial)
+
+The 692-file diff was not reread whole: only the replica's answer path, and the relay's writer and client table. Neither sends before the node releases a batch. To mend:
+
+- `clients/answers.rs` still stores encoded replies and takes them at once, a leftover of encoding during the sync. Only the local commits need storing.
+- `encode_batch` and `queue_copies` each charge a copy, and only the first charges a backlog. Make that one function.
+- `simulator/quotas.rs` and `client_links.rs` share 16 lines, and `client_links.rs` repeats 12 (reported by a scan; not opened).
+- `chaos --kestrel` gives clients 120 s more for its new salvages, and accepts flagged FIX repeats after lost gateway writes.
+- The manual carries two faults as caveats: D21's drop copies, and the unkeyed CompID hash, which this change introduced.
