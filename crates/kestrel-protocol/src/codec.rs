@@ -7,7 +7,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// Version of the wire format. Links refuse a peer with another version.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 
 /// Bytes that are not a valid encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

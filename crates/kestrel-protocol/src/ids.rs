@@ -80,8 +80,10 @@ impl RulesVersion {
     pub const V2: Self = Self(2);
     /// The rules of release 0.3.0.
     pub const V3: Self = Self(3);
+    /// The rules of release 0.4.0.
+    pub const V4: Self = Self(4);
     /// The rules of the batches that this release proposes and votes for.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }
 
 impl View {

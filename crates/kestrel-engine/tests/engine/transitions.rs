@@ -32,7 +32,7 @@ fn first_batch_of_the_current_rules_switches_the_state_until_it_is_rolled_back()
     for kind in [BatchKind::PROPOSED, BatchKind::ViewStart(View(2))] {
         fixture.kind = kind;
         fixture.execute_envelopes(Vec::new());
-        assert_eq!(get_versions(&fixture), (RulesVersion::CURRENT, 3));
+        assert_eq!(get_versions(&fixture), (RulesVersion::CURRENT, 4));
     }
     let snapshot = create_snapshot(&fixture.engine);
     let restored =

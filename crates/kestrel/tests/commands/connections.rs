@@ -176,7 +176,7 @@ fn replicas_of_another_wire_version_are_named_by_status_clients_and_relays() {
         let arguments = format!("relay --listen-address {}", find_free_address());
         let _relay = fixture.spawn(&arguments, "relay.log");
 
-        for expected in [version, "wire version 3"] {
+        for expected in [version, "wire version 4"] {
             fixture.expect_failure("status", expected);
             fixture.expect_failure("order buy ACME 1 --price 5 --timeout 1", expected);
             wait_until("the relay has logged the versions", || {
@@ -204,6 +204,6 @@ fn replica_logs_and_answers_a_preface_of_another_wire_version() {
     assert_eq!(answer, b"KSTL\x03\x00\x01");
     wait_until("the replica has logged the versions", || {
         let log = fixture.read_file("replica-0/test.log");
-        log.contains("wire version 1") && log.contains("wire version 3")
+        log.contains("wire version 1") && log.contains("wire version 4")
     });
 }
