@@ -92,9 +92,16 @@ impl<T: Signable> Quorum<T> {
     }
 
     /// Rule M5: returns whether over `f` signers of this verified quorum are still members. Otherwise `f` faulty
-    /// members and the holders of evicted keys can have forged it.
+    /// members and the holders of evicted keys can have forged it. One correct signer proves a checkpoint, but a commit
+    /// proof needs [`Self::has_only_current_signers`].
     pub fn has_correct_signer(&self, cluster: &Cluster) -> bool {
         self.count_current_signers(cluster) > cluster.get_fault_limit()
+    }
+
+    /// Rule M5: returns whether every signer of this verified quorum is still a member. Only then does a commit proof
+    /// show finality by itself, because a view change can abandon a history that `f` correct replicas have committed.
+    pub fn has_only_current_signers(&self, cluster: &Cluster) -> bool {
+        self.count_current_signers(cluster) == cluster.get_quorum_size()
     }
 
     /// Returns the latest known configuration of which the signers are a quorum, for a statement that names no view.
