@@ -26,6 +26,8 @@ mod transfers;
 mod version_1;
 #[path = "book/version_2.rs"]
 mod version_2;
+#[path = "book/version_3.rs"]
+mod version_3;
 
 use kestrel_book::*;
 use kestrel_lab::reference_book::ReferenceBook;

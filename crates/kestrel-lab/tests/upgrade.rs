@@ -9,7 +9,8 @@ use std::process::{Child, Command, Stdio};
 use kestrel_lab::verify::{Verdict, VerifyArguments, Violation, verify_histories};
 use tempfile::TempDir;
 use upgrade_samples::{
-    KILLED_SAMPLE, RECONFIGURED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample,
+    KILLED_SAMPLE, RECONFIGURED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, SUSPENDED_SAMPLE,
+    extract_sample,
 };
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_kestrel-lab");
@@ -81,12 +82,14 @@ fn completed_requests_of_batches_that_were_not_final_survive_the_upgrade() {
 
 #[test]
 fn completed_requests_survive_the_upgrade_after_a_change_of_members_and_a_kill() {
-    let mut cluster = SampleCluster::extract(RECONFIGURED_SAMPLE);
-    // The port of the last replica is fixed by its signed configuration, and may be in use.
-    cluster.start_replicas(REPLICA_COUNT - 1);
-    let verdict = cluster.verify_histories(&["history.csv"], WAIT_SECONDS);
-    assert!(verdict.is_valid(), "{verdict}");
-    assert_eq!(verdict.completed_count, 529);
+    for (sample_name, completed_count) in [(RECONFIGURED_SAMPLE, 529), (SUSPENDED_SAMPLE, 548)] {
+        let mut cluster = SampleCluster::extract(sample_name);
+        // The port of the last replica is fixed by its signed configuration, and may be in use.
+        cluster.start_replicas(REPLICA_COUNT - 1);
+        let verdict = cluster.verify_histories(&["history.csv"], WAIT_SECONDS);
+        assert!(verdict.is_valid(), "{verdict}");
+        assert_eq!(verdict.completed_count, completed_count);
+    }
 }
 
 #[test]

@@ -20,7 +20,11 @@ type RecordedBatch = (Timestamp, BatchKind, Vec<Envelope>, [[u8; 4]; 3]);
 
 #[test]
 fn results_events_and_snapshots_equal_those_of_the_release() {
-    let output = Command::new("xz").args(["-dc", SAMPLE_PATH]).output();
+    assert_histories_replay(SAMPLE_PATH);
+}
+
+pub fn assert_histories_replay(sample_path: &str) {
+    let output = Command::new("xz").args(["-dc", sample_path]).output();
     let histories: Vec<(Limits, Vec<RecordedBatch>)> =
         codec::decode(&output.expect("xz is installed").stdout).unwrap();
     assert_eq!(histories.len(), 8);

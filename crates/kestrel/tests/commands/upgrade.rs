@@ -21,7 +21,8 @@ use kestrel_storage::{RealDisk, StorageOptions, Store};
 
 use crate::fixture::{Fixture, TIMEOUT, assert_contains};
 use crate::upgrade_samples::{
-    KILLED_SAMPLE, RECONFIGURED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, extract_sample,
+    KILLED_SAMPLE, RECONFIGURED_SAMPLE, REPLICA_COUNT, STOPPED_SAMPLE, SUSPENDED_SAMPLE,
+    extract_sample,
 };
 
 const STOPPED_CLUSTER_ID: &str = "3c50fad7a0ac86319abbca6bdf07ae8f54ca56dd80e279da23f516044cdfccff";
@@ -78,7 +79,12 @@ fn replay_history(
 
 #[test]
 fn released_history_replays_to_the_signed_results_and_checkpoint_bytes() {
-    for sample_name in [STOPPED_SAMPLE, KILLED_SAMPLE, RECONFIGURED_SAMPLE] {
+    for sample_name in [
+        STOPPED_SAMPLE,
+        KILLED_SAMPLE,
+        RECONFIGURED_SAMPLE,
+        SUSPENDED_SAMPLE,
+    ] {
         let fixture = create_fixture(sample_name);
         for replica in (0..REPLICA_COUNT).map(ReplicaId) {
             // The inspection checks the stable checkpoint's file against its quorum's signatures.
@@ -102,20 +108,25 @@ fn released_exports_and_receipt_verify() {
 
 #[test]
 fn released_exports_receipts_and_state_file_verify_across_a_change_of_members() {
-    let fixture = create_fixture(RECONFIGURED_SAMPLE);
-    fs::remove_dir_all(fixture.get_path("configurations")).unwrap();
-    let report =
-        fixture.run("audit verify --receipt receipt reconfigured.receipt --evidence evidence");
-    assert_contains(&report, "buy 40 SAMPLE at 10.0000");
-    assert_contains(&report, "sell 5 SAMPLE at 12.0000");
-    for logs in ["log", "second.log first.log"] {
-        fixture.run(&format!(
+    for (sample_name, sequence) in [(RECONFIGURED_SAMPLE, 77), (SUSPENDED_SAMPLE, 148)] {
+        let fixture = create_fixture(sample_name);
+        fs::remove_dir_all(fixture.get_path("configurations")).unwrap();
+        let report =
+            fixture.run("audit verify --receipt receipt reconfigured.receipt --evidence evidence");
+        assert_contains(&report, "buy 40 SAMPLE at 10.0000");
+        assert_contains(&report, "sell 5 SAMPLE at 12.0000");
+        for logs in ["log", "second.log first.log"] {
+            fixture.run(&format!(
             "audit verify --log {logs} --orders orders.csv --trades trades.csv --cancellations cancellations.csv \
              --positions positions.csv --receipt receipt reconfigured.receipt"
         ));
+        }
+        let report = fixture.run("audit verify --state verified.state --log second.log");
+        assert_contains(
+            &report,
+            &format!("The state file covered the batches before {sequence}"),
+        );
     }
-    let report = fixture.run("audit verify --state verified.state --log second.log");
-    assert_contains(&report, "The state file covered the batches before 77");
 }
 
 /// Checks the orders, clients, limits and halts that `write-samples.sh` has entered.
@@ -142,34 +153,58 @@ fn start_initial_members(fixture: &mut Fixture) {
 
 #[test]
 fn upgrade_after_a_change_of_members_keeps_the_state_the_backup_and_the_series_of_exports() {
-    let mut fixture = create_fixture(RECONFIGURED_SAMPLE);
-    fixture.remove_data(6);
-    fixture.run("data restore --replica 6 --from backup-6");
-    let (engine, checkpoint_count) = replay_history(&fixture, ReplicaId(6), |_| ());
-    assert!(engine.get_configuration().started_number == 1 && checkpoint_count > 0);
+    for (sample_name, sequence) in [(RECONFIGURED_SAMPLE, 102), (SUSPENDED_SAMPLE, 173)] {
+        let mut fixture = create_fixture(sample_name);
+        fixture.remove_data(6);
+        fixture.run("data restore --replica 6 --from backup-6");
+        let (engine, checkpoint_count) = replay_history(&fixture, ReplicaId(6), |_| ());
+        assert!(engine.get_configuration().started_number == 1 && checkpoint_count > 0);
 
+        start_initial_members(&mut fixture);
+        check_sample_state(&fixture);
+        assert_contains(
+            &fixture.run("audit prune --replica 0"),
+            &format!("after batch {sequence}"),
+        );
+        fixture.run("audit export --replica 0 --new --log third.log");
+        fixture.run("audit verify --state verified.state --log second.log third.log");
+    }
+}
+
+#[test]
+fn upgrade_keeps_a_suspension_and_the_removals_of_a_lapsed_lease() {
+    let mut fixture = create_fixture(SUSPENDED_SAMPLE);
     start_initial_members(&mut fixture);
-    check_sample_state(&fixture);
-    assert_contains(&fixture.run("audit prune --replica 0"), "after batch 102");
-    fixture.run("audit export --replica 0 --new --log third.log");
-    fixture.run("audit verify --state verified.state --log second.log third.log");
+    for symbol in ["LEASED", "REVOKED"] {
+        let report = fixture.run(&format!("order buy {symbol} 1 --price 10"));
+        assert_contains(&report, "filled 0, open 1");
+    }
+    fixture.expect_failure("order list --client 6000001", "revoked");
+    fixture.expect_failure("firm clients --firm 5", "suspended");
+
+    for firm in 0..5 {
+        fixture.run(&format!("firm approve reinstate-firm 5 --firm {firm}"));
+    }
+    assert_contains(&fixture.run("firm clients --firm 5"), "6000001");
 }
 
 #[test]
 fn released_salvage_files_restore_a_cluster_that_has_lost_every_disk() {
-    let mut fixture = create_fixture(RECONFIGURED_SAMPLE);
-    fs::remove_dir_all(fixture.get_path("configurations")).unwrap();
-    (0..REPLICA_COUNT).for_each(|id| fixture.remove_data(id.into()));
-    // The new member now knows no configuration that names its key.
-    fixture.run("data salvage --replica 6 --to salvage");
-    // The other files claim intact logs, because they were written before the loss.
-    for id in (0..REPLICA_COUNT).rev() {
-        fixture.run(&format!(
-            "data recover --replica {id} --salvage salvage --accept-data-loss --ignore-peers"
-        ));
+    for sample_name in [RECONFIGURED_SAMPLE, SUSPENDED_SAMPLE] {
+        let mut fixture = create_fixture(sample_name);
+        fs::remove_dir_all(fixture.get_path("configurations")).unwrap();
+        (0..REPLICA_COUNT).for_each(|id| fixture.remove_data(id.into()));
+        // The new member now knows no configuration that names its key.
+        fixture.run("data salvage --replica 6 --to salvage");
+        // The other files claim intact logs, because they were written before the loss.
+        for id in (0..REPLICA_COUNT).rev() {
+            fixture.run(&format!(
+                "data recover --replica {id} --salvage salvage --accept-data-loss --ignore-peers"
+            ));
+        }
+        start_initial_members(&mut fixture);
+        check_sample_state(&fixture);
     }
-    start_initial_members(&mut fixture);
-    check_sample_state(&fixture);
 }
 
 #[test]

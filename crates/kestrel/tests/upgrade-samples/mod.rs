@@ -13,6 +13,8 @@ pub const STOPPED_SAMPLE: &str = "stopped";
 pub const KILLED_SAMPLE: &str = "killed";
 /// Release 0.2.0, killed under load after a change of members. It has exports, receipts, a backup and salvage files.
 pub const RECONFIGURED_SAMPLE: &str = "reconfigured";
+/// Release 0.3.0, like [`RECONFIGURED_SAMPLE`]. It also has a lapsed lease, a suspended firm and a pending change of quotas.
+pub const SUSPENDED_SAMPLE: &str = "suspended";
 
 /// Extracts the sample `name` into `directory`, and gives its replicas free ports.
 pub fn extract_sample(name: &str, directory: &Path) {

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Records how gateway-0.2.0.tar.xz was written, with the binaries of release 0.2.0 (commit 30394c2).
-# The sample is never written again: it stands for the data of that release's users. Its keys protect nothing else.
+# Records how gateway-0.2.0.tar.xz was written, with the binaries of release 0.2.0 (commit 30394c2), and
+# gateway-0.3.0.tar.xz, with those of release 0.3.0 (commit 415de31).
+# The samples are never written again: they stand for the data of those releases' users. Their keys protect nothing else.
 #
-# Usage: write-gateway-0.2.0-sample.sh RELEASED_BINARY_DIRECTORY OUTPUT_DIRECTORY BASE_PORT
+# Usage: write-gateway-0.2.0-sample.sh RELEASED_BINARY_DIRECTORY OUTPUT_DIRECTORY BASE_PORT RELEASE
 # shellcheck source-path=SCRIPTDIR
 source "$(dirname "$0")/gateway-sample-setup.sh"
 
@@ -49,4 +50,4 @@ sleep 3
 kill_gateway
 kestrel order buy REST 2 --price 7 --client 1
 stop_replicas 0 1 2 3 4 5 6
-write_archive gateway-0.2.0
+write_archive "gateway-$4"

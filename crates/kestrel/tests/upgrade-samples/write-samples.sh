@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Records how release 0.1.0 (commit 0cd7bdb) wrote stopped.tar.xz and killed.tar.xz, and how release 0.2.0 (commit
-# 30394c2) wrote reconfigured.tar.xz.
+# Records how release 0.1.0 (commit 0cd7bdb) wrote stopped.tar.xz and killed.tar.xz, how release 0.2.0 (commit
+# 30394c2) wrote reconfigured.tar.xz, and how release 0.3.0 (commit 415de31) wrote suspended.tar.xz. The last needs that
+# release's Python package in PYTHONPATH.
 # The samples are never written again: they stand for the data of those releases' users. Their keys protect nothing else.
 #
 # Usage: write-samples.sh RELEASED_BINARY_DIRECTORY OUTPUT_DIRECTORY BASE_PORT RELEASE
@@ -100,9 +101,31 @@ replace_member() {
   kestrel status --all --wait 60
 }
 
-write_reconfigured_sample() {
+# Leaves a lapsed lease, a suspended firm with a revoked client, and a pending change of quotas.
+remove_authorities() {
+  python3 - <<END
+import kestrel
+client = kestrel.connect(".", client_id=3)
+client.arm_cancel_on_disconnect(77)
+client.open_session(77).execute(kestrel.NewOrder("LEASED", "sell", 9, 10))
+END
+  sleep 10
+  kestrel order buy LEASED 1 --price 10 --tif ioc --client 3
+  kestrel keys client --id 6000001
+  kestrel firm register 6000001 --firm 5
+  kestrel order sell REVOKED 3 --price 10 --client 6000001
+  for firm in 0 1 2 3 4; do
+    kestrel firm approve suspend-firm 5 --firm "$firm"
+  done
+  for firm in 0 1 2 3; do
+    kestrel firm approve quotas sessions=1 --of-firms 4 --firm "$firm"
+  done
+}
+
+write_reconfigured_sample() { # NAME
   start_cluster
   administer_clients
+  [[ $1 != suspended ]] || remove_authorities
   kestrel audit export --replica 0 --log first.log
   kestrel audit verify --log first.log --state verified.state
   replace_member
@@ -123,12 +146,14 @@ write_reconfigured_sample() {
   for id in "${replica_ids[@]}"; do
     kestrel data salvage --replica "$id" --to salvage
   done
-  write_archive reconfigured
+  write_archive "$1"
 }
 
 if [[ $release == 0.1.0 ]]; then
   write_stopped_sample
   until write_killed_sample; do :; done
+elif [[ $release == 0.2.0 ]]; then
+  write_reconfigured_sample reconfigured
 else
-  write_reconfigured_sample
+  write_reconfigured_sample suspended
 fi

@@ -90,19 +90,30 @@ fn second_gateway_of_a_key_takes_its_orders_to_its_own_client() {
 
 #[test]
 fn directories_of_state_version_3_open_whole() {
-    let fixture = start_sample("gateway-0.2.0");
+    assert_directories_open_whole("gateway-0.2.0", [21, 22, 23]);
+}
+
+#[test]
+fn directories_of_state_version_4_open_whole() {
+    assert_directories_open_whole("gateway-0.3.0", [28, 29, 30]);
+}
+
+/// `positions` are those of the sample's first order, of its replace and of the second order.
+fn assert_directories_open_whole(sample_name: &str, positions: [u64; 3]) {
+    let [rest_id, replace_position, done_id] = positions;
+    let fixture = start_sample(sample_name);
     let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
     let mut trader = SocketTrader::log_on(port, "ALPHA", 6);
     trader.expect_message("35=A|34=6");
-    trader.expect_message("150=F|11=rest|17=21-F1");
-    trader.expect_message("150=F|11=rest|17=21-F3");
+    trader.expect_message(&format!("150=F|11=rest|17={rest_id}-F1"));
+    trader.expect_message(&format!("150=F|11=rest|17={rest_id}-F3"));
     trader
         .send_message("2 7=3|16=3")
-        .expect_message("34=3|43=Y|17=22-A|41=first");
+        .expect_message(&format!("34=3|43=Y|17={replace_position}-A|41=first"));
     trader
         .send_message("H 11=undo|54=1")
-        .expect_message("150=I|37=23|39=4");
-    let cancellation = "150=4|11=end|41=rest|37=21|1=ACCT|14=3|6=7.0000";
+        .expect_message(&format!("150=I|37={done_id}|39=4"));
+    let cancellation = &format!("150=4|11=end|41=rest|37={rest_id}|1=ACCT|14=3|6=7.0000");
     trader
         .send_message("F 11=end|41=rest|55=REST|54=2")
         .expect_message(cancellation);
