@@ -34,7 +34,7 @@ pub struct Book {
 /// The context and the event sink of the operation that is executing.
 pub(crate) struct Call<'a, Sink> {
     pub context: &'a Context,
-    sink: &'a mut Sink,
+    pub sink: &'a mut Sink,
     event_buffer: Vec<u8>,
     /// Set while a tagged operation executes.
     pub tagged: Option<Box<TaggedCall>>,

@@ -146,6 +146,10 @@ impl Book {
         slot: Slot,
         reason: CancelReason,
     ) {
+        if reason == CancelReason::Expired {
+            call.sink
+                .record_expiry_date(|| self.compute_order_expiry_date(slot).0);
+        }
         if self.has_drop_copies::<Sink>() {
             self.copy_order(call, slot);
         }

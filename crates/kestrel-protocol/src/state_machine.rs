@@ -74,6 +74,10 @@ pub trait EventSink {
 
     fn emit_event(&mut self, audience: Audience, event: &[u8]);
 
+    /// Called before the event of each expiry, for the trade record. `compute_date` returns the day to which that
+    /// belongs, in days since 1970.
+    fn record_expiry_date(&mut self, _compute_date: impl FnOnce() -> u16) {}
+
     /// Called by the engine before the events of the batch with `sequence`.
     fn begin_batch(&mut self, _sequence: Sequence) {}
 

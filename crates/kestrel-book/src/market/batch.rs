@@ -73,6 +73,7 @@ impl Book {
             call.emit_event(Audience::Public, || EventKind::MarketStatus(status));
         }
         self.change_market(MarketChange::Status(status));
+        self.update_past_dates(previous);
         self.update_expiry_cutoff();
         self.store.market.may_have_backlog = true;
     }

@@ -111,7 +111,7 @@ impl Expiries {
     }
 
     /// Iterates over the first list of each variant of [`Expiry`], if it is due. A list may be repeated.
-    fn iter_due_lists(&self, market: &Market) -> impl Iterator<Item = (&Expiry, &Ends)> {
+    pub(super) fn iter_due_lists(&self, market: &Market) -> impl Iterator<Item = (&Expiry, &Ends)> {
         let variant_starts = [
             Expiry::Time(Timestamp(0)),
             Expiry::Date(Date(0)),
@@ -149,6 +149,7 @@ impl Book {
     }
 
     /// Returns the latest trading day that has closed and of which orders still await their expiry.
+    /// The trade record dates the expiries of rules version 3 and earlier by it, so its result must not change.
     pub fn find_closing_date(&self) -> Option<Date> {
         let market = &self.store.market;
         let find_last_due = |variant: fn(Date) -> Expiry| {

@@ -14,6 +14,7 @@ mod removal;
 mod rules;
 mod skip_index;
 mod state;
+mod trading_dates;
 
 pub(crate) use bands::is_significant_fill;
 pub use bands::{

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::bands::BandHistory;
 use super::expiries::ExpiryCutoff;
 use super::skip_index::SkipIndex;
+use super::trading_dates::PastDates;
 use crate::store::Owner;
 use crate::{
     CancelReason, ClientRules, KillSwitch, MarketRules, MarketStatus, Price, Symbol, SymbolRules,
@@ -67,6 +68,7 @@ pub enum MarketChange {
     Status(MarketStatus),
     Clock(Clock),
     ExpiryCutoff(ExpiryCutoff),
+    PastDates(Option<PastDates>),
     Symbol(Symbol, SymbolState),
     BandHistory(Symbol, BandHistory),
     ClientRules(ClientId, Option<ClientRules>),
@@ -84,6 +86,8 @@ pub struct Market {
     pub status: MarketStatus,
     pub clock: Clock,
     pub expiry_cutoff: ExpiryCutoff,
+    /// `None` until the status is first computed under rules version 4.
+    pub past_dates: Option<PastDates>,
     symbols: HashMap<Symbol, SymbolState>,
     /// Only a symbol with a reference price has an entry.
     band_histories: HashMap<Symbol, BandHistory>,
@@ -108,6 +112,7 @@ impl Default for Market {
             status: MarketStatus::INITIAL,
             clock: Clock::default(),
             expiry_cutoff: ExpiryCutoff::default(),
+            past_dates: None,
             symbols: HashMap::default(),
             band_histories: HashMap::default(),
             client_rules: HashMap::default(),
@@ -187,6 +192,9 @@ impl Market {
             MarketChange::Clock(clock) => MarketChange::Clock(replace(&mut self.clock, clock)),
             MarketChange::ExpiryCutoff(cutoff) => {
                 MarketChange::ExpiryCutoff(replace(&mut self.expiry_cutoff, cutoff))
+            }
+            MarketChange::PastDates(dates) => {
+                MarketChange::PastDates(replace(&mut self.past_dates, dates))
             }
             MarketChange::Symbol(symbol, state) => {
                 let previous = if state == SymbolState::default() {
@@ -274,6 +282,9 @@ impl Market {
             let has_cutoff = self.expiry_cutoff != ExpiryCutoff::default();
             codec::encode_into(&has_cutoff.then_some(self.expiry_cutoff), output);
         }
+        if version >= RulesVersion::V4 {
+            codec::encode_into(&self.past_dates, output);
+        }
     }
 
     pub fn read_snapshot(version: RulesVersion, input: &mut &[u8]) -> Result<Self, DecodeError> {
@@ -302,6 +313,9 @@ impl Market {
             let histories: BTreeMap<Symbol, BandHistory> = codec::decode_prefix(input)?;
             market.band_histories = HashMap::from_iter(histories);
             market.expiry_cutoff = codec::decode_prefix::<Option<_>>(input)?.unwrap_or_default();
+        }
+        if version >= RulesVersion::V4 {
+            market.past_dates = codec::decode_prefix(input)?;
         }
         market.apply_change(MarketChange::Rules(Box::new(image.rules)));
         Ok(market)
