@@ -171,7 +171,7 @@ pub enum LedgerTask {
         first_sequence: Sequence,
         progress: Box<Progress>,
     },
-    /// A `ChunkRequest`, `BackfillRequest` or `Backfill` from `peer`.
+    /// A `ChunkRequest`, or a message of the archive's backfill, from `peer`.
     HandleMessage {
         peer: ReplicaId,
         message: Box<PeerMessage>,
@@ -185,6 +185,10 @@ impl LedgerTask {
         let data_bytes = match self {
             Self::Finalize(run) => run.get_size(),
             Self::HandleMessage { message, .. } => match &**message {
+                PeerMessage::BaseChunk { data, .. } => data.len(),
+                PeerMessage::BaseOffer { checkpoint, .. } => {
+                    size_of_val(&checkpoint.manifest.chunk_digests[..])
+                }
                 PeerMessage::Backfill { runs, .. } => runs.iter().map(|run| run.get_size()).sum(),
                 _ => 0,
             },

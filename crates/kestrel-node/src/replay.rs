@@ -8,7 +8,7 @@ use kestrel_engine::Engine;
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::ids::{Sequence, View};
 use kestrel_protocol::message::consensus::CommitProof;
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::state_machine::{NoEvents, StateMachine};
@@ -25,6 +25,8 @@ pub struct RecoveredState<S> {
     pub stable_checkpoint: Option<Arc<StableCheckpoint>>,
     /// The sequence at which the results differ from those that a quorum signed. The replica must stop.
     pub diverged_sequence: Option<Sequence>,
+    /// The operator has accepted that the replica has forgotten messages of the views through this one.
+    pub waived_view: Option<View>,
 }
 
 impl<S: StateMachine> RecoveredState<S> {
@@ -44,6 +46,7 @@ impl<S: StateMachine> RecoveredState<S> {
             stored_checkpoint,
             stable_checkpoint,
             diverged_sequence: None,
+            waived_view: None,
         }
     }
 

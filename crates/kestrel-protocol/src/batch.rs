@@ -7,11 +7,26 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::Cluster;
 use crate::crypto::{Digest, Domain};
 use crate::envelope::Envelope;
-use crate::ids::{RulesVersion, Sequence, Timestamp, View};
+use crate::ids::{Epoch, RulesVersion, Sequence, Timestamp, View};
 use crate::message::consensus::CommitProof;
+use crate::message::peer::HISTORY_BYTES_TARGET;
 
 /// Upper bound of the encoded size of a batch without its envelopes.
 pub const BATCH_OVERHEAD_BYTES: usize = 72;
+/// Upper bound of the batches in one new [`FinalRun`]. Some correct replica holds a commit proof within two
+/// speculation windows of any final batch (rule O6), and this exceeds two windows of the largest size.
+pub const RUN_BYTES_MAX: usize = 34 << 20;
+/// Upper bound of the batch count of one new [`FinalRun`].
+pub const RUN_BATCH_COUNT_MAX: usize = HISTORY_BYTES_TARGET / BATCH_OVERHEAD_BYTES;
+
+/// Returns whether a run of `batches` fits into one answer to a peer.
+pub fn is_within_run_limits<'a>(batches: impl IntoIterator<Item = &'a Arc<Batch>>) -> bool {
+    let mut byte_count = 0;
+    batches.into_iter().enumerate().all(|(index, batch)| {
+        byte_count += batch.get_size();
+        index < RUN_BATCH_COUNT_MAX && byte_count <= RUN_BYTES_MAX
+    })
+}
 
 /// Names one history: the batches 1 to `sequence`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,18 +60,32 @@ pub enum BatchKind {
     /// One of the two empty batches that announce a large step of time (rule F4). It keeps the timestamp and the rules
     /// of its parent. Its certificate shows that a quorum has compared `time` with their clocks.
     ClockCheck { time: Timestamp, is_second: bool },
+    /// The empty batch with which a salvage ends a history that may have been longer. It is never proposed. It keeps the
+    /// timestamp of its parent, and switches the state to the given rules.
+    Recovery(RulesVersion),
+}
+
+/// What the replicated state keeps of one [`BatchKind::Recovery`] batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPoint {
+    /// The sequence of that batch. A lost history may have used it, and the later ones.
+    pub sequence: Sequence,
+    /// The timestamp of the first proposed batch after it, or 0 before that. It tells two recoveries from one backup apart.
+    pub resumed_at: Timestamp,
+    /// Every session that is created later has a higher epoch, and every lost one has a lower.
+    pub epoch_floor: Epoch,
 }
 
 impl BatchKind {
     /// The kind of every proposed batch that may hold requests.
     pub const PROPOSED: Self = Self::Requests(RulesVersion::CURRENT);
 
-    /// Returns the rules under which the batch's requests execute, or `None` if it cannot hold requests.
+    /// Returns the rules under which the batch's requests execute, or `None` if it keeps those of its parent.
     pub fn get_rules_version(self) -> Option<RulesVersion> {
         match self {
             Self::InitialRequests => Some(RulesVersion::INITIAL),
             Self::ViewStart(_) | Self::ClockCheck { .. } => None,
-            Self::Requests(version) => Some(version),
+            Self::Requests(version) | Self::Recovery(version) => Some(version),
         }
     }
 }

@@ -133,7 +133,8 @@ pub enum SessionError {
     Suspended,
     #[error("{0}; close unused sessions")]
     OverQuota(ReachedLimit),
-    /// The client concludes this itself, from an epoch or a next request number that has gone back.
+    /// The session is from before a recovery and does not exist. The client also concludes this itself,
+    /// from an epoch or a next request number that has gone back.
     #[error(
         "the cluster has lost completed requests of the session, as `kestrel data recover` can; resume it and reconcile its orders"
     )]

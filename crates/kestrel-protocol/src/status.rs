@@ -61,4 +61,6 @@ pub struct ReplicaStatus {
     pub stable_sequence: Sequence,
     /// Peers may hold events that the replica lacks, so no other disk should be replaced yet. The server sets it.
     pub is_fetching_events: bool,
+    /// The same for the batches and the base of the archive.
+    pub is_fetching_archive: bool,
 }

@@ -147,6 +147,7 @@ impl Node {
             .or_else(|| self.describe_view_wait());
         ReplicaStatus {
             is_fetching_events: false,
+            is_fetching_archive: false,
             id: self.identity.id,
             state,
             waiting_for,

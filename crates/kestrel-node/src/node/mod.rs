@@ -160,6 +160,7 @@ impl Node {
             recovered.stable_checkpoint.take(),
         );
         let diverged_sequence = recovered.diverged_sequence;
+        let waived_view = recovered.waived_view;
         let (consensus, engine) =
             Consensus::new(identity.clone(), directory.clone(), capacity, recovered);
         let executor = Executor::new(identity.clone(), directory, engine);
@@ -179,6 +180,7 @@ impl Node {
                 identity.clone(),
                 nonce,
                 now.monotonic + timing.startup_timeout,
+                waived_view,
             ),
             schedule: heartbeat::Schedule::default(),
             announced_view: None,

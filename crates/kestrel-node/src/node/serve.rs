@@ -9,7 +9,7 @@ use super::consensus::Consensus;
 use super::outbox::Target;
 use super::{Node, Rejection};
 use crate::effect::LedgerTask;
-use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::batch::{HistoryPoint, is_within_run_limits};
 use kestrel_protocol::ids::{ReplicaId, Sequence, View};
 use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage, Progress};
 
@@ -114,7 +114,7 @@ impl Node {
         }
 
         let answer_bytes = match message {
-            PeerMessage::ChunkRequest { .. } => {
+            PeerMessage::ChunkRequest { .. } | PeerMessage::BaseChunkRequest { .. } => {
                 self.identity.cluster.get_limits().checkpoint_chunk_bytes
             }
             PeerMessage::BackfillRequest { .. } => HISTORY_BYTES_TARGET,
@@ -148,7 +148,7 @@ fn fill_history(
     let later_runs = chain.get_recent_runs().iter_after(final_sequence);
     history.runs.extend(
         later_runs
-            .take_while(|run| reserve_bytes(run.get_size()))
+            .take_while(|run| reserve_bytes(run.get_size()) && is_within_run_limits(&run.batches))
             .cloned(),
     );
 

@@ -248,6 +248,15 @@ fn create_peer_messages() -> Vec<PeerMessage> {
         },
         PeerMessage::ConfigurationVote(sign(configuration.votes.body)),
         PeerMessage::Configuration(Box::new(configuration)),
+        PeerMessage::BaseChunkRequest {
+            sequence: SEQUENCE,
+            index: 4,
+        },
+        PeerMessage::BaseChunk {
+            sequence: SEQUENCE,
+            index: 4,
+            data: DATA.into(),
+        },
     ]
 }
 
@@ -325,6 +334,7 @@ fn create_frames_from_replica() -> Vec<FromReplica<'static>> {
     let status = ReplicaStatus {
         configuration_number: 0,
         is_fetching_events: true,
+        is_fetching_archive: true,
         id: REPLICA,
         state: ReplicaState::Fenced,
         waiting_for: Some("peers".to_owned()),

@@ -167,6 +167,7 @@ impl<S: StateMachine> TailSelection<'_, S> {
         let limits = self.cluster.get_limits();
         let is_kind_valid = match batch.kind {
             BatchKind::ViewStart(view) => view <= self.highest_view && batch.envelopes.is_empty(),
+            BatchKind::Recovery(_) => false,
             BatchKind::ClockCheck { .. } => batch.envelopes.is_empty(),
             BatchKind::InitialRequests => {
                 self.engine.get_configuration().rules_version == RulesVersion::INITIAL

@@ -8,7 +8,7 @@ use crate::batch_tree::PathError;
 use crate::effect::Event;
 use crate::node::Rejection;
 use crate::node::outbox::Outbox;
-use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint};
+use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint, is_within_run_limits};
 use kestrel_protocol::message::consensus::CommitProof;
 use kestrel_protocol::message::peer::HISTORY_BYTES_TARGET;
 
@@ -106,6 +106,11 @@ impl Consensus {
                 }
                 point = batch.get_point();
                 group.push(batch);
+            }
+            if !is_within_run_limits(group.iter().copied()) {
+                return Err(Rejection::Malformed(
+                    "a fetched run exceeds RUN_BYTES_MAX or RUN_BATCH_COUNT_MAX",
+                ));
             }
             group_bytes += run.get_size();
             if runs

@@ -13,7 +13,7 @@ use crate::executor::ExecutionResult;
 use crate::node::Rejection;
 use crate::node::outbox::Outbox;
 use crate::quorum_check::QuorumCheck;
-use kestrel_protocol::batch::{Batch, HistoryPoint};
+use kestrel_protocol::batch::{Batch, HistoryPoint, is_within_run_limits};
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::ids::{Sequence, View};
 use kestrel_protocol::message::consensus::{CommitProof, LocalCommit, Stored};
@@ -115,7 +115,8 @@ impl Consensus {
         self.get_final_sequence() > previous_sequence
     }
 
-    /// Makes the history of a verified proof final. Returns the proof if batches are missing.
+    /// Makes the history of a verified proof final. Returns the proof if batches are missing, or if they exceed one
+    /// run and need an earlier proof first.
     pub(super) fn finalize_history(
         &mut self,
         proof: CommitProof,
@@ -126,8 +127,8 @@ impl Consensus {
             return None;
         }
         let path = match self.chain.find_path(statement.point) {
-            Ok(path) => path,
-            Err(PathError::Missing(_)) => return Some(proof),
+            Ok(path) if is_within_run_limits(&path) => path,
+            Ok(_) | Err(PathError::Missing(_)) => return Some(proof),
             Err(PathError::Conflicting) => {
                 self.report_divergence(statement.point.sequence, outbox);
                 return None;

@@ -32,11 +32,19 @@ pub(in crate::node) struct Startup {
     proven_views: BTreeMap<ReplicaId, View>,
     /// Every held answer is from a member of this configuration.
     configuration_number: u64,
+    /// Forgotten messages of the views through this one set no fence (rule R2).
+    waived_view: Option<View>,
 }
 
 impl Startup {
-    pub fn new(identity: Identity, nonce: u64, deadline: Duration) -> Self {
+    pub fn new(
+        identity: Identity,
+        nonce: u64,
+        deadline: Duration,
+        waived_view: Option<View>,
+    ) -> Self {
         Self {
+            waived_view,
             configuration_number: identity.cluster.get_configuration_number(),
             identity,
             nonce,
@@ -222,6 +230,9 @@ impl Startup {
         consensus: &mut Consensus,
         outbox: &mut Outbox,
     ) {
+        if Some(view) <= self.waived_view {
+            return;
+        }
         // The rejoin in progress already allows for this message, so replaying it gains a liar nothing.
         if consensus.is_fenced()
             && self
