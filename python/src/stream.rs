@@ -58,6 +58,8 @@ impl UnreadEvent {
 
 /// It holds the events of at most one update of `stream`, and of the batch in which that begins.
 struct Reader {
+    client: kestrel_client::Client,
+    topic: Topic,
     stream: EventStream,
     /// The events of the latest batch, while the rest of it, which may hold their tags, has not arrived.
     partial_batch: Vec<StreamEvent>,
@@ -74,7 +76,18 @@ impl Reader {
     /// Waits until there are unread events. It is cancel-safe.
     async fn wait_for_events(&mut self) -> PyResult<()> {
         while self.unread_events.is_empty() {
-            let update = self.stream.next().await.map_err(convert_stream_error)?;
+            let update = match self.stream.next().await {
+                // Only events before the requested start have expired, which were read for their tags.
+                Err(kestrel_client::StreamError::Expired { resume, .. })
+                    if resume <= self.end.cursor =>
+                {
+                    let result = self.client.subscribe(self.topic, Start::At(resume)).await;
+                    self.stream = result.map_err(convert_stream_error)?;
+                    self.partial_batch.clear();
+                    continue;
+                }
+                result => result.map_err(convert_stream_error)?,
+            };
             self.partial_batch.extend(update.events);
             let batch_start = Cursor::from_sequence(update.cursor.sequence);
             self.decode_events(batch_start)?;
@@ -209,6 +222,8 @@ impl Stream {
         };
         let (sender, received) = watch::channel(end);
         let reader = Reader {
+            client,
+            topic,
             stream,
             partial_batch: Vec::new(),
             unread_events: VecDeque::new(),

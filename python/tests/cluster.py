@@ -86,12 +86,14 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(directory: Path) -> Iterator[Cluster]:
+def start_cluster(directory: Path, replica_settings: str = "") -> Iterator[Cluster]:
     with ExitStack() as resources:
         cluster = Cluster(directory)
         cluster.run_command("cluster", "init", "--clients", CLIENT_COUNT, "--base-port", reserve_ports(resources))
         resources.callback(cluster.kill_replicas)
         for replica_id in range(REPLICA_COUNT):
+            with (directory / f"replica-{replica_id}" / "replica.toml").open("a") as file:
+                file.write(replica_settings)
             cluster.start_replica(replica_id)
         cluster.run_command("status", "--all", "--wait", TIMEOUT_SECONDS)
         yield cluster

@@ -3,10 +3,11 @@ from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from itertools import islice
+from pathlib import Path
 
 import kestrel
 import pytest
-from cluster import CLIENT_COUNT, TIMEOUT_SECONDS, Cluster
+from cluster import CLIENT_COUNT, TIMEOUT_SECONDS, Cluster, start_cluster
 from kestrel import Client, Event, NewOrder, Session
 
 _client_ids = iter(range(2, CLIENT_COUNT))
@@ -104,3 +105,29 @@ def test_invalid_topic_and_start_are_refused(client: Client) -> None:
         client.subscribe("fills")  # type: ignore[arg-type]
     with pytest.raises(ValueError, match="invalid start"):
         client.subscribe("trades", "now")
+
+
+def test_stream_resumes_at_the_cursor_of_its_expiry(tmp_path: Path) -> None:
+    with (
+        start_cluster(tmp_path, "stream_bytes_max = 1048576\n") as cluster,
+        kestrel.connect(cluster.directory, 0, request_timeout=TIMEOUT_SECONDS) as client,
+    ):
+        # The executions of one sweep overflow the event file, so the retained ones begin within its batch.
+        session = client.open_session(1)
+        quantities = [index * 7919 % 9973 + 1 for index in range(100_000)]
+        for pending in [session.submit(NewOrder("ACME", "sell", quantity, 1)) for quantity in quantities]:
+            pending.wait()
+        session.execute(NewOrder("ACME", "buy", sum(quantities), 1))
+
+        cursor = "1:0"
+        while True:
+            with client.subscribe("executions", cursor) as stream:
+                try:
+                    next(stream)
+                    break
+                except kestrel.StreamError as error:
+                    resume_cursor = error.resume_cursor
+            assert resume_cursor is not None
+            assert resume_cursor != cursor
+            cursor = resume_cursor
+        assert not cursor.endswith(":0")

@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::background::{Mailbox, Task, run_background};
 use crate::lease::LeaseTable;
+use crate::mismatch::describe_mismatch;
 use crate::results::{Ending, SharedSession};
 use crate::tasks::TaskThread;
 use crate::{Driver, Endpoints, Error, NotSent, Overload, Session, UnknownCause};
@@ -268,18 +269,13 @@ impl Client {
 
     /// Names an address whose handshake fails for a lasting reason, if the client lacks a quorum.
     pub(crate) fn describe_mismatch(&self) -> Option<String> {
-        let describe = |address: &RemoteAddress| {
-            Some(format!(
-                "cannot connect to {address}: {}",
-                address.get_mismatch()?
-            ))
-        };
         let attached_count = self.0.mailbox.attached_count.load(Ordering::Relaxed);
-        self.0
-            .addresses
-            .iter()
-            .find_map(describe)
+        describe_mismatch(&self.0.addresses)
             .filter(|_| attached_count < self.0.cluster.get_quorum_size())
+    }
+
+    pub(crate) fn get_addresses(&self) -> &[RemoteAddress] {
+        &self.0.addresses
     }
 
     pub(crate) fn get_leases(&self) -> &LeaseTable {

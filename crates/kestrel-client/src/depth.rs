@@ -9,6 +9,7 @@ use kestrel_book::{
     DepthLevel, DepthLister, DepthUpdate, Event, EventKind, ExtendedOperation, Price, Side, Symbol,
 };
 use kestrel_protocol::codec::DecodeError;
+use kestrel_protocol::crypto::generate_random;
 use kestrel_protocol::ids::Position;
 
 use crate::{
@@ -37,7 +38,7 @@ pub struct DepthFeed {
     position: Position,
     cursor: Cursor,
     stream: EventStream,
-    /// The events that arrived together with the last ones of the snapshot.
+    /// The events that have not been applied. A batch waits until it is complete, so that no request is applied in part.
     later_events: Vec<StreamEvent>,
 }
 
@@ -70,15 +71,18 @@ impl DepthFeed {
     /// Waits for the next updates of the symbol, applies them and returns them. It is cancel-safe.
     pub async fn next(&mut self) -> Result<Vec<DepthUpdate>, DepthError> {
         loop {
-            let mut events = std::mem::take(&mut self.later_events);
-            if events.is_empty() {
-                events = self.stream.next().await?.events;
-            }
-
+            let batch_start = Cursor::from_sequence(self.stream.get_cursor().sequence);
+            let complete_count = self
+                .later_events
+                .partition_point(|event| event.cursor < batch_start);
+            let events = Vec::from_iter(self.later_events.drain(..complete_count));
             let updates = self.apply_events(&events)?;
             if !updates.is_empty() {
                 return Ok(updates);
             }
+
+            let update = self.stream.next().await?;
+            self.later_events.extend(update.events);
         }
     }
 
@@ -145,7 +149,7 @@ async fn locate_marker(session: &Session) -> Result<(Position, Cursor), DepthErr
         .client
         .subscribe(Topic::Private, Start::Latest)
         .await?;
-    let value = rand::random();
+    let value = generate_random();
 
     session
         .execute_query(&ExtendedOperation::Mark(value))

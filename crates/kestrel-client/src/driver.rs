@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use kestrel_protocol::client::{Client, ClientOptions, Event, ReplicaSet, RequestTrace, Tuning};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::crypto::{Domain, Signer};
+use kestrel_protocol::crypto::{Domain, Signer, generate_random};
 use kestrel_protocol::ids::{ClientId, ReplicaId};
 use kestrel_protocol::message::client::{Overload, ToReplica};
 use kestrel_transport::{ConfigurationFollower, ConfigurationSource, Poller, RemoteAddress};
@@ -147,7 +147,7 @@ impl Driver {
             cluster,
             id,
             key,
-            seed: rand::random(),
+            seed: generate_random(),
             tuning,
         });
         let connection = Connection::new(
@@ -298,6 +298,8 @@ impl Driver {
             client.stop_implicit_acknowledgement();
             client.flush_acknowledgements();
         }
+        // One round writes what is queued without a session, such as the end of a subscription.
+        self.service_ready(&mut |_, _| {});
         let is_busy = |slot: &Slot| {
             !slot.connection.client.is_idle() && slot.connection.client.get_backlog() == 0
         };

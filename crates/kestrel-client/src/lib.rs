@@ -24,6 +24,7 @@ mod failover;
 mod label_index;
 mod labels;
 mod lease;
+mod mismatch;
 mod operation;
 mod paging;
 mod response;

@@ -14,8 +14,12 @@ use kestrel_transport::{
 
 use crate::Endpoints;
 
-/// Queries all replicas in parallel, without a client key, and blocks for up to `timeout`. The results are indexed by
-/// replica id. Each is that replica's own claim, on a link that authenticates it.
+/// A longer `waiting_for` is truncated. A correct replica's is far shorter.
+const TEXT_BYTES_MAX: usize = 512;
+
+/// Queries all replicas in parallel, without a client key, and blocks for up to `timeout` after the lookups of
+/// their host names. The results are indexed by replica id.
+/// Each is that replica's own claim, on a link that authenticates it.
 ///
 /// If the answers suggest that the members have changed, it fetches the configurations and queries again.
 pub fn query_status(endpoints: &Endpoints, timeout: Duration) -> Vec<io::Result<ReplicaStatus>> {
@@ -64,7 +68,6 @@ fn query_replica(
     replica: ReplicaId,
     timeout: Duration,
 ) -> Result<ReplicaStatus, LinkError> {
-    let deadline = Instant::now() + timeout;
     let address = source
         .replicas
         .get(replica.to_index())
@@ -72,11 +75,17 @@ fn query_replica(
     let target = Target::from_replica(&source.cluster, replica);
 
     address.resolve()?;
+    let deadline = Instant::now() + timeout;
     let mut link = BlockingLink::connect(address.clone(), target, source.cluster.id, deadline)?;
     link.queue_frame(&codec::encode(&ToReplica::StatusRequest))?;
 
     match codec::decode(&link.receive_frame(deadline)?) {
-        Ok(FromReplica::Status(status)) if status.id == replica => Ok(*status),
+        Ok(FromReplica::Status(mut status)) if status.id == replica => {
+            if let Some(text) = &mut status.waiting_for {
+                text.truncate(text.floor_char_boundary(TEXT_BYTES_MAX));
+            }
+            Ok(*status)
+        }
         _ => Err(io::Error::new(
             ErrorKind::InvalidData,
             "the answer is not this replica's status",

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_protocol::crypto::generate_random;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::stream::{
     Cursor, Start, StreamError, Subscriber, SubscriptionId, Topic, Update,
@@ -14,6 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::Client;
 use crate::background::Task;
 use crate::decryption::decrypt_update;
+use crate::mismatch::MismatchMonitor;
 
 /// The final events of one topic, in order and without gaps. It continues across reconnections and replica restarts.
 ///
@@ -37,6 +39,7 @@ use crate::decryption::decrypt_update;
 pub struct EventStream {
     client: Client,
     subscriber: Subscriber,
+    mismatch: MismatchMonitor,
     frames: mpsc::Receiver<(ReplicaId, Bytes)>,
     start_time: Instant,
 }
@@ -47,7 +50,7 @@ impl Client {
     pub async fn subscribe(&self, topic: Topic, start: Start) -> Result<EventStream, StreamError> {
         let subscriber = Subscriber::new(
             self.get_cluster(),
-            SubscriptionId(rand::random()),
+            SubscriptionId(generate_random()),
             topic,
             start,
         );
@@ -56,6 +59,7 @@ impl Client {
             client: self.clone(),
             subscriber,
             frames,
+            mismatch: MismatchMonitor::default(),
             start_time: Instant::now(),
         };
         let request_timeout = self.get_options().request_timeout;
@@ -100,8 +104,7 @@ impl EventStream {
                 self.wait_for_frame().await?;
             }
         }
-        self.send_requests(self.start_time.elapsed());
-        Ok(())
+        self.send_requests(self.start_time.elapsed())
     }
 
     /// Handles the frames that have arrived first, so that no replica seems late while the application was busy.
@@ -114,11 +117,14 @@ impl EventStream {
 
         let now = self.start_time.elapsed();
         let update = self.subscriber.poll_update(now)?;
-        self.send_requests(now);
+        if update.is_some() {
+            self.mismatch.reset_timer();
+        }
+        self.send_requests(now)?;
         Ok(update.map(|update| decrypt_update(&self.client.get_mailbox().labels, update)))
     }
 
-    fn send_requests(&mut self, now: Duration) {
+    fn send_requests(&mut self, now: Duration) -> Result<(), StreamError> {
         let is_stalled = self.subscriber.send_requests(now, |replica, request| {
             self.client.send_stream_request(replica, request)
         });
@@ -126,7 +132,13 @@ impl EventStream {
             self.client
                 .get_mailbox()
                 .queue_task(Task::ReportStreamStall);
+            self.mismatch.check_addresses(
+                self.client.get_cluster(),
+                self.client.get_addresses(),
+                now,
+            )?;
         }
+        Ok(())
     }
 
     /// Waits for a frame or the subscriber's deadline.

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use kestrel_protocol::crypto::generate_random;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::stream::{
     Cursor, Start, StreamError, Subscriber, SubscriptionId, Topic, Update,
 };
 
 use crate::Driver;
+use crate::mismatch::MismatchMonitor;
 
 /// Names one subscription of a [`Subscriptions`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +22,7 @@ pub struct SubscriptionHandle {
 
 struct Entry {
     subscriber: Subscriber,
+    mismatch: MismatchMonitor,
     /// Its time in `Subscriptions::deadlines`.
     deadline: Duration,
 }
@@ -54,16 +57,18 @@ impl Subscriptions {
         topic: Topic,
         start: Start,
     ) -> SubscriptionHandle {
+        let id = SubscriptionId(generate_random());
+        let subscriber = Subscriber::new(driver.get_cluster(), id, topic, start);
         let handle = SubscriptionHandle {
             client_index,
-            id: SubscriptionId(rand::random()),
+            id: subscriber.get_id(),
         };
-        let subscriber = Subscriber::new(driver.get_cluster(), handle.id, topic, start);
 
         self.entries.insert(
             handle,
             Entry {
                 subscriber,
+                mismatch: MismatchMonitor::default(),
                 deadline: Duration::ZERO,
             },
         );
@@ -145,12 +150,16 @@ impl Subscriptions {
         now: Duration,
         mut handle_update: impl FnMut(Update),
     ) -> Result<Duration, StreamError> {
-        let subscriber = &mut self
+        let Entry {
+            subscriber,
+            mismatch,
+            ..
+        } = self
             .entries
             .get_mut(&handle)
-            .expect("each deadline has an entry")
-            .subscriber;
+            .expect("each deadline has an entry");
         while let Some(update) = subscriber.poll_update(now)? {
+            mismatch.reset_timer();
             handle_update(update);
         }
         if driver.is_key_refused(handle.client_index) {
@@ -162,6 +171,8 @@ impl Subscriptions {
         });
         if is_stalled {
             driver.report_stream_stall(handle.client_index);
+            let addresses = driver.list_addresses(handle.client_index);
+            mismatch.check_addresses(driver.get_cluster(), &addresses, now)?;
         }
         Ok(subscriber.get_next_deadline())
     }

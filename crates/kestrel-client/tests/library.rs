@@ -5,6 +5,8 @@
 mod fixture;
 #[path = "library/leases.rs"]
 mod leases;
+#[path = "library/streams.rs"]
+mod streams;
 
 use std::sync::Arc;
 use std::time::Duration;

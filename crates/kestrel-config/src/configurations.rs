@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
+use kestrel_protocol::crypto::generate_random;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::membership::{
     CONFIGURATION_PROOF_BYTES_MAX, ConfigurationProof, MEMBER_ADDRESSES_BYTES_MAX, MemberAddresses,
@@ -111,7 +112,7 @@ impl ConfigurationFiles {
 
     /// Fails if [`Self::store_chain`] could not write a file, so that a restart would trust evicted keys again.
     pub fn check_write_access(&self) -> Result<(), ConfigError> {
-        let path = self.store_file(&format!("{:016x}.tmp", rand::random::<u64>()), &[])?;
+        let path = self.store_file(&format!("{:016x}.tmp", generate_random::<u64>()), &[])?;
         fs::remove_file(&path).map_err(ConfigError::wrap_io("remove", &path))
     }
 
@@ -134,7 +135,7 @@ impl ConfigurationFiles {
 
 /// Writes `path` so that no reader sees a part of `content`. A proof is public, so any user may read it.
 fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let temporary_path = path.with_extension(format!("{:016x}.tmp", rand::random::<u64>()));
+    let temporary_path = path.with_extension(format!("{:016x}.tmp", generate_random::<u64>()));
     fs::write(&temporary_path, content)
         .and_then(|()| fs::set_permissions(&temporary_path, Permissions::from_mode(0o644)))
         .and_then(|()| File::open(&temporary_path)?.sync_all())

@@ -26,7 +26,7 @@ static RESERVED_BLOCKS: Mutex<VecDeque<UdpSocket>> = Mutex::new(VecDeque::new())
 pub fn find_free_ports(port_count: u16) -> io::Result<u16> {
     let block_range = PORT_RANGE.start / BLOCK_PORT_COUNT..PORT_RANGE.end / BLOCK_PORT_COUNT;
     let mut base_ports = (0..ATTEMPTS_MAX)
-        .map(|_| rand::thread_rng().gen_range(block_range.clone()) * BLOCK_PORT_COUNT);
+        .map(|_| rand::rngs::OsRng.gen_range(block_range.clone()) * BLOCK_PORT_COUNT);
     base_ports
         .find(|&base_port| reserve_ports(base_port..base_port.saturating_add(port_count)).is_ok())
         .ok_or_else(|| {

@@ -182,6 +182,8 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
     pub(super) fn revoke_key(&mut self, index: ClientIndex) {
         if !self.state.clients[index].registration.is_revoked {
             self.state.clients.set_revoked(index, true);
+            self.events
+                .note_revocation(self.state.clients[index].registration.id);
             self.undo.record_change(Change::ClientRevoked(index));
             self.state.apply_client_quotas(index);
             self.publish_client(index);

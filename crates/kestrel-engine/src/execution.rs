@@ -72,7 +72,7 @@ pub(super) struct BatchExecution<'a, S: StateMachine, E> {
 
     /// The indexes of the envelopes for [`Execution::throttled_envelopes`].
     throttled_indexes: Vec<usize>,
-    events: &'a mut E,
+    pub events: &'a mut E,
     /// The operations of the current group.
     operations: [S::Prepared; GROUP_SIZE],
     /// The state machine operation that the current request has executed.

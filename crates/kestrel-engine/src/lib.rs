@@ -303,6 +303,15 @@ impl<S: StateMachine> Engine<S> {
         clients.map(|client| client.to_profile(&self.state.configuration))
     }
 
+    /// Passes every revoked client to [`EventSink::note_revocation`].
+    pub fn report_revocations(&self, events: &mut impl EventSink) {
+        for client in self.state.clients.iter_clients() {
+            if client.registration.is_revoked {
+                events.note_revocation(client.registration.id);
+            }
+        }
+    }
+
     pub fn get_configuration(&self) -> &Configuration {
         &self.state.configuration
     }

@@ -244,7 +244,7 @@ impl DriverLink {
                     .send_stream_request(CLIENT_INDEX, replica, request);
             });
         }
-        let id = SubscriptionId(rand::random());
+        let id = SubscriptionId(kestrel_protocol::crypto::generate_random());
         start.map(|start| Subscriber::new(&self.cluster, id, topic, start))
     }
 
@@ -404,10 +404,13 @@ impl ClusterLink for DriverLink {
             .iter_mut()
             .chain(&mut self.public_subscriber)
         {
-            subscriber.send_requests(now, |replica, request| {
+            let is_stalled = subscriber.send_requests(now, |replica, request| {
                 self.driver
                     .send_stream_request(CLIENT_INDEX, replica, request);
             });
+            if is_stalled {
+                self.driver.report_stream_stall(CLIENT_INDEX);
+            }
             timeout = timeout.min(subscriber.get_next_deadline().saturating_sub(now));
         }
         if self.subscriber.is_some() {

@@ -163,7 +163,7 @@ impl Server<Trading<ThreadedLink>> {
         convert_state(&mut opened, config.client, connect)?;
 
         let link = ThreadedLink::spawn(link, &place_thread)?;
-        let trading = Trading::new(&config, link, rand::random());
+        let trading = Trading::new(&config, link, kestrel_protocol::crypto::generate_random());
         Ok(Self {
             gateway: Gateway::new(config.clone(), trading, opened.store, Some(opened.journal)),
             config,

@@ -7,11 +7,22 @@ use std::sync::OnceLock;
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use rand::Rng;
+use rand::distributions::{Distribution, Standard};
+use rand::rngs::OsRng;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128 as _, SipHasher24};
 
 use crate::codec;
 pub use crate::verifier::Ed25519Verifier;
+
+/// Returns a value from the operating system's generator, whose state no forked process shares.
+pub fn generate_random<T>() -> T
+where
+    Standard: Distribution<T>,
+{
+    OsRng.r#gen()
+}
 
 /// Separates the inputs of each hash, MAC and signature by message type. The values are part of the formats.
 #[derive(Clone, Copy, Debug)]

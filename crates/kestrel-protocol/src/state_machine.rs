@@ -85,6 +85,9 @@ pub trait EventSink {
     /// or an earlier one again.
     fn end_batch(&mut self, _timestamp: Timestamp, _is_checkpoint: bool) {}
 
+    /// Called when `client` is revoked, before any later event, and for each revoked client of an installed state.
+    fn note_revocation(&mut self, _client: ClientId) {}
+
     /// Returns the write that must finish before the latest checkpoint is stored, if there is one.
     fn take_pending_write(&mut self) -> Option<PendingWrite> {
         None

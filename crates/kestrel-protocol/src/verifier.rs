@@ -12,6 +12,8 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use foldhash::HashMap;
 use kestrel_ifma::Equation;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::crypto::{SignatureCheck, Verifier};
 
@@ -75,8 +77,9 @@ fn compute_residual(equation: &Equation) -> Option<EdwardsPoint> {
 fn combine_residuals(equations: &[Equation]) -> Option<EdwardsPoint> {
     let mut scalars = vec![Scalar::ZERO];
     let mut points = vec![ED25519_BASEPOINT_POINT];
+    let mut random = StdRng::from_entropy();
     for equation in equations {
-        let weight = Scalar::from(rand::random::<u128>());
+        let weight = Scalar::from(random.r#gen::<u128>());
         scalars[0] -= weight * Scalar::from_bytes_mod_order(equation.response);
         scalars.extend([
             weight,

@@ -15,6 +15,7 @@ use kestrel_protocol::firm_keys::ConfigurationTracker;
 use kestrel_protocol::ids::{ClientId, Sequence};
 use parking_lot::Mutex;
 use rand::Rng;
+use rand::SeedableRng;
 
 use crate::metrics::Metrics;
 use crate::shutdown::Shutdown;
@@ -44,7 +45,7 @@ pub struct EnvelopeSample(Mutex<Reservoir>);
 impl EnvelopeSample {
     pub fn offer_run(&self, run: &FinalRun) {
         let mut reservoir = self.0.lock();
-        let mut random = rand::thread_rng();
+        let mut random = rand::rngs::StdRng::from_entropy();
         for (batch, configuration_number) in reservoir.tracker.list_batches(run) {
             for envelope in &batch.envelopes {
                 let copy_envelope = || SampledEnvelope {

@@ -70,7 +70,7 @@ pub fn start_threads<S: StateMachine>(mut options: ServerOptions) -> Result<Serv
         timing: options.timing,
         capacity: Capacity::default(),
         directory: builder.directory.clone(),
-        nonce: rand::random(),
+        nonce: kestrel_protocol::crypto::generate_random(),
     };
     let (node, mut executor) =
         Node::new(node_options, opened.state, read_clocks(builder.start_time));

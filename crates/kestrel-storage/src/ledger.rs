@@ -99,6 +99,7 @@ impl<S: StateMachine> Ledger<S> {
                     let previous_buffer = std::mem::take(&mut self.shared.lock().snapshot_buffer);
                     drop(previous_buffer);
                     self.engine.replace_state(&snapshot)?;
+                    self.engine.report_revocations(events);
                     self.push_snapshot(Snapshot {
                         point,
                         bytes: snapshot,

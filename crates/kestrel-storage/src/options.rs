@@ -52,7 +52,7 @@ impl Default for StorageOptions {
     /// The production values, with a random seed. `docs/storage.md` gives the reason for each.
     fn default() -> Self {
         Self {
-            seed: rand::random(),
+            seed: kestrel_protocol::crypto::generate_random(),
             block_bytes: 4096,
             segment_bytes_min: 2 << 20,
             segment_bytes_max: 16 << 20,

@@ -9,6 +9,7 @@
 //! the format version, the cluster id, the extent size and the block's number.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::io;
 use std::sync::Arc;
 
@@ -31,8 +32,18 @@ const COMPRESSION_LEVEL: i32 = 1;
 const MANIFEST_BYTES_MAX: u64 = 256 << 20;
 /// When one extent in this many is released, a manifest is written to free them, and the file does not grow.
 const RELEASED_SHARE_DIVISOR: u64 = 16;
+/// Compressed blocks whose write has failed stay in memory up to this size. Further ones are fetched from the peers.
+const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
 type ExtentIndex = u32;
+
+/// Returns whether a read has failed because of the file's content, so that no retry can succeed.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof
+    )
+}
 
 #[derive(Default, Serialize, Deserialize)]
 struct Manifest {
@@ -54,6 +65,10 @@ pub(crate) struct BlockStore {
     free_extents: BTreeSet<ExtentIndex>,
     /// The extents of removed blocks that the durable manifest may still name.
     released_extents: Vec<ExtentIndex>,
+    /// The records of the blocks whose write has failed. Each [`Self::write_index`] writes them again.
+    unwritten_records: BTreeMap<BlockNumber, Vec<u8>>,
+    /// A file has been created since the latest sync of its directories.
+    has_unsynced_names: bool,
 }
 
 impl BlockStore {
@@ -69,7 +84,33 @@ impl BlockStore {
             extent_count: 0,
             free_extents: BTreeSet::new(),
             released_extents: Vec::new(),
+            unwritten_records: BTreeMap::new(),
+            has_unsynced_names: false,
         }
+    }
+
+    /// Makes the files of an earlier process durable, and later reads return what the disk holds. That process may have
+    /// been killed before a sync, and a checkpoint that its manifest covers waits for no other write.
+    pub fn sync_existing_files(&self) -> io::Result<()> {
+        let mut has_files = false;
+        for path in [BLOCKS_PATH].iter().chain(&MANIFEST_PATHS) {
+            let mut file = match self.disk.open_file(path, OpenMode::Write) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                result => result?,
+            };
+            file.sync()?;
+            file.drop_cache()?;
+            has_files = true;
+        }
+        if has_files {
+            self.sync_directories()?;
+        }
+        Ok(())
+    }
+
+    fn sync_directories(&self) -> io::Result<()> {
+        self.disk.sync_directory(DIRECTORY)?;
+        self.disk.sync_directory("")
     }
 
     /// Loads the newest intact manifest, and returns its index, which is empty if there is none.
@@ -104,49 +145,89 @@ impl BlockStore {
 
     /// Writes a block without a sync, and returns the bytes that it occupies.
     pub fn write_block(&mut self, number: BlockNumber, content: &[u8]) -> io::Result<u64> {
-        let (record, extent_bytes) = (
-            self.encode_record(Some(number), content)?,
-            self.extent_bytes,
-        );
-        let extents = self.allocate_extents(record.len() / extent_bytes)?;
-        self.manifest.extents.insert(number, extents.clone());
-        let mut remainder = &record[..];
-        for run in extents.chunk_by(|left, right| left + 1 == *right) {
-            let bytes = remainder
-                .split_off(..run.len() * extent_bytes)
-                .expect("the extents cover the record");
-            self.get_file()?
-                .write_at(u64::from(run[0]) * extent_bytes as u64, bytes)?;
+        let record = self.encode_record(Some(number), content)?;
+        let file_bytes = record.len() as u64;
+        let result = self.write_record(number, &record);
+        if result.is_err()
+            && self.unwritten_records.values().map(Vec::len).sum::<usize>() < UNWRITTEN_BYTES_MAX
+        {
+            self.unwritten_records.insert(number, record);
         }
-        Ok(record.len() as u64)
+        result.map(|()| file_bytes)
+    }
+
+    /// The manifest names the block only if its write succeeds.
+    fn write_record(&mut self, number: BlockNumber, mut record: &[u8]) -> io::Result<()> {
+        let extent_bytes = self.extent_bytes;
+        let extents = self.allocate_extents(record.len() / extent_bytes)?;
+        let result = extents
+            .chunk_by(|left, right| left + 1 == *right)
+            .try_for_each(|run| {
+                let bytes = record
+                    .split_off(..run.len() * extent_bytes)
+                    .expect("the extents cover the record");
+                self.get_file()?
+                    .write_at(u64::from(run[0]) * extent_bytes as u64, bytes)
+            });
+        if result.is_ok() {
+            self.manifest.extents.insert(number, extents);
+        } else {
+            self.free_extents.extend(extents);
+        }
+        result
+    }
+
+    fn retry_failed_writes(&mut self) -> io::Result<()> {
+        while let Some((number, record)) = self.unwritten_records.pop_first() {
+            if let Err(error) = self.write_record(number, &record) {
+                self.unwritten_records.insert(number, record);
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     pub fn read_block(&mut self, number: BlockNumber) -> io::Result<Vec<u8>> {
-        let (extents, extent_bytes) = (
-            self.manifest.extents.get(&number).cloned(),
-            self.extent_bytes,
-        );
-        let extents = extents.ok_or_else(|| io::Error::other("the block has not been written"))?;
+        let record = self.read_record(number)?;
+        self.decode_record(Some(number), &record)
+    }
+
+    /// Like [`Self::read_block`], without the decompression.
+    pub fn verify_block(&mut self, number: BlockNumber) -> io::Result<()> {
+        let record = self.read_record(number)?;
+        self.verify_record(Some(number), &record).map(drop)
+    }
+
+    fn read_record(&mut self, number: BlockNumber) -> io::Result<Vec<u8>> {
+        if let Some(record) = self.unwritten_records.get(&number) {
+            return Ok(record.clone());
+        }
+        let extent_bytes = self.extent_bytes;
+        let extents = self.manifest.extents.get(&number).cloned().ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidData, "the block has not been written")
+        })?;
         let mut record = vec![0; extents.len() * extent_bytes];
         for (extent, buffer) in extents.into_iter().zip(record.chunks_mut(extent_bytes)) {
             self.get_file()?
                 .read_at(u64::from(extent) * extent_bytes as u64, buffer)?;
         }
-        self.decode_record(Some(number), &record)
+        Ok(record)
     }
 
     pub fn remove_block(&mut self, number: BlockNumber) {
+        self.unwritten_records.remove(&number);
         self.released_extents
             .extend(self.manifest.extents.remove(&number).into_iter().flatten());
     }
 
-    /// Makes the written blocks durable, and then `index`.
+    /// Makes the blocks durable, and then `index`. If a block cannot be written, it stores the others and fails.
     pub fn write_index(&mut self, index: Vec<u8>) -> io::Result<()> {
+        let result = self.retry_failed_writes();
         self.manifest.index = index;
-        self.write_manifest()
+        self.write_manifest().and(result)
     }
 
-    pub fn log_failure<T>(&self, result: io::Result<T>) -> Option<T> {
+    pub fn log_failure<T>(&self, result: Result<T, impl Display>) -> Option<T> {
         let path = || self.disk.describe_path(DIRECTORY);
         result
             .inspect_err(
@@ -171,11 +252,17 @@ impl BlockStore {
 
     fn write_manifest(&mut self) -> io::Result<()> {
         self.get_file()?.sync()?;
+        // A verification after a failed sync must read what the disk holds.
+        self.get_file()?.drop_cache()?;
         let record =
             self.encode_record(None, &codec::encode(&(self.generation + 1, &self.manifest)))?;
         let mut file = self.open_or_create_file(MANIFEST_PATHS[self.generation as usize % 2])?;
         file.write_at(0, &record)?;
         file.sync()?;
+        if self.has_unsynced_names {
+            self.sync_directories()?;
+            self.has_unsynced_names = false;
+        }
         self.generation += 1;
         self.free_extents.extend(self.released_extents.drain(..));
         Ok(())
@@ -196,15 +283,12 @@ impl BlockStore {
         Ok(self.file.insert(file))
     }
 
-    fn open_or_create_file(&self, path: &str) -> io::Result<Box<dyn DiskFile>> {
+    fn open_or_create_file(&mut self, path: &str) -> io::Result<Box<dyn DiskFile>> {
         match self.disk.open_file(path, OpenMode::Write) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 self.disk.create_directory(DIRECTORY)?;
-                let file = self.disk.open_file(path, OpenMode::Create)?;
-                [DIRECTORY, ""]
-                    .iter()
-                    .try_for_each(|directory| self.disk.sync_directory(directory))?;
-                Ok(file)
+                self.has_unsynced_names = true;
+                self.disk.open_file(path, OpenMode::Create)
             }
             result => result,
         }
@@ -225,12 +309,22 @@ impl BlockStore {
         Ok(record)
     }
 
-    fn decode_record(&self, number: Option<BlockNumber>, mut record: &[u8]) -> io::Result<Vec<u8>> {
+    fn decode_record(&self, number: Option<BlockNumber>, record: &[u8]) -> io::Result<Vec<u8>> {
+        zstd::decode_all(self.verify_record(number, record)?)
+    }
+
+    /// Returns the compressed content of `record`.
+    fn verify_record<'a>(
+        &self,
+        number: Option<BlockNumber>,
+        mut record: &'a [u8],
+    ) -> io::Result<&'a [u8]> {
         match codec::decode_prefix::<(u64, &[u8])>(&mut record) {
             Ok((checksum, compressed)) if checksum == self.compute_checksum(number, compressed) => {
-                zstd::decode_all(compressed)
+                Ok(compressed)
             }
-            _ => Err(io::Error::other(
+            _ => Err(io::Error::new(
+                io::ErrorKind::InvalidData,
                 "checksum mismatch: the file is damaged, or has another version or cluster",
             )),
         }

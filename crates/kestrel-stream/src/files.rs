@@ -1,6 +1,7 @@
-//! The thread that writes and reads blocks. A failure here costs the events that it affects, which the backfill then
-//! fetches from other replicas, and never stops the replica.
+//! The thread that writes and reads blocks. A failure here never stops the replica. The backfill then repeats the writes,
+//! verifies the stored blocks, and fetches the damaged ones from other replicas.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SendError, Sender};
 use std::time::Instant;
@@ -17,8 +18,9 @@ use crate::state::Shared;
 pub(crate) enum FileJob {
     WriteBlock(BlockId, Bytes),
     ReadBlock(BlockId),
+    VerifyBlock(BlockNumber, Sender<io::Result<()>>),
     RemoveBlock(BlockNumber),
-    /// The sender is dropped once the attempt has ended.
+    /// The sender gets a message if the index is durable, and is dropped once the attempt has ended.
     WriteIndex(Vec<u8>, Sender<()>),
 }
 
@@ -30,11 +32,11 @@ pub(crate) enum FileResult {
         block: BlockId,
         file_bytes: Option<u64>,
     },
-    /// `records` is `None` if the block is missing or damaged.
     Read {
         block: BlockId,
-        records: Option<Bytes>,
+        records: io::Result<Bytes>,
     },
+    IndexWriteFailed,
 }
 
 pub(crate) struct FileWorker {
@@ -48,10 +50,11 @@ impl FileWorker {
     /// Runs `jobs` until their sender is dropped.
     pub fn run_loop(self) {
         for job in &self.jobs {
-            let (start_time, is_read) = (Instant::now(), matches!(job, FileJob::ReadBlock(_)));
+            let start_time = Instant::now();
+            let is_read = matches!(job, FileJob::ReadBlock(_) | FileJob::VerifyBlock(..));
             self.run_job(job);
 
-            // Subscribers and peers that catch up get at most half of this thread's time.
+            // Reads get at most half of this thread's time.
             if is_read {
                 std::thread::sleep(start_time.elapsed());
             }
@@ -69,14 +72,20 @@ impl FileWorker {
                 });
             }
             FileJob::ReadBlock(block) => {
-                let result = store.read_block(block.number);
-                let records = store.log_failure(result).map(Bytes::from);
+                let records = store.read_block(block.number).map(Bytes::from);
+                store.log_failure(records.as_ref());
                 inbox.add_file_result(FileResult::Read { block, records });
             }
+            FileJob::VerifyBlock(number, completion) => {
+                _ = completion.send(store.verify_block(number))
+            }
             FileJob::RemoveBlock(number) => store.remove_block(number),
-            FileJob::WriteIndex(index, _completion) => {
+            FileJob::WriteIndex(index, completion) => {
                 let result = store.write_index(index);
-                store.log_failure(result);
+                match store.log_failure(result) {
+                    Some(()) => _ = completion.send(()),
+                    None => inbox.add_file_result(FileResult::IndexWriteFailed),
+                }
             }
         }
     }

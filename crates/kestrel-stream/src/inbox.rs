@@ -12,6 +12,12 @@ use crate::files::FileResult;
 /// Further requests are dropped. Subscribers repeat theirs.
 const REQUEST_COUNT_MAX: usize = 8192;
 
+pub(crate) enum LinkInput {
+    Request(Request),
+    /// The client is no longer attached to the link.
+    Detach(ClientId, LinkId),
+}
+
 /// A request that `client` has authenticated.
 pub(crate) struct Request {
     pub client: ClientId,
@@ -22,7 +28,7 @@ pub(crate) struct Request {
 
 #[derive(Default)]
 pub(crate) struct Input {
-    pub requests: Vec<Request>,
+    pub requests: Vec<LinkInput>,
     pub file_results: Vec<FileResult>,
     is_woken: bool,
 }
@@ -42,7 +48,7 @@ impl Inbox {
         self.condition.notify_one();
     }
 
-    pub fn add_request(&self, request: Request) {
+    pub fn add_request(&self, request: LinkInput) {
         self.add_input(|input| {
             if input.requests.len() < REQUEST_COUNT_MAX {
                 input.requests.push(request);

@@ -11,7 +11,7 @@ use crate::partition::{
 };
 
 /// Locates a block in the index and in the block store.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct BlockId {
     pub partition_index: usize,
     pub start: Cursor,

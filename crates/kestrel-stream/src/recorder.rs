@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use kestrel_protocol::batch::Batch;
-use kestrel_protocol::ids::{Sequence, Timestamp};
+use kestrel_protocol::ids::{ClientId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink, PendingWrite};
 use kestrel_protocol::stream::{Cursor, PAGE_BYTES, SEGMENT_EVENT_COUNT};
 
@@ -37,6 +37,8 @@ pub struct EventRecorder {
     /// The audience and the length of each event of the current segment. The state is locked only to add a whole one.
     events: Vec<(Audience, usize)>,
     payloads: Vec<u8>,
+    /// The revocations that the subscriptions learn before the next events.
+    revoked_clients: Vec<ClientId>,
     /// The sequence, the timestamp and the queueing time of each batch of [`Self::trace_batches`].
     traced_batches: Vec<(Sequence, Timestamp, Instant)>,
     batch_times: Option<BatchTimes>,
@@ -70,6 +72,7 @@ impl EventRecorder {
             has_backlog: false,
             events: Vec::new(),
             payloads: Vec::new(),
+            revoked_clients: Vec::new(),
             traced_batches: Vec::new(),
             batch_times: None,
             index_write: None,
@@ -100,6 +103,10 @@ impl EventRecorder {
         let mut phase = self.shared.phase.lock();
         let state = phase.get_state().expect("begin_batch has opened the state");
 
+        state
+            .subscriptions
+            .revoked_clients
+            .extend(self.revoked_clients.drain(..));
         state.subscriptions.feeds.batch_times = self.batch_times;
         let mut remainder = &self.payloads[..];
         for (audience, length) in self.events.drain(..) {
@@ -193,8 +200,12 @@ impl EventSink for EventRecorder {
         }
     }
 
+    fn note_revocation(&mut self, client: ClientId) {
+        self.revoked_clients.push(client);
+    }
+
     fn take_pending_write(&mut self) -> Option<PendingWrite> {
         let write = self.index_write.take()?;
-        Some(Box::new(move || write.wait_for_completion()))
+        Some(Box::new(move || _ = write.wait_for_completion()))
     }
 }

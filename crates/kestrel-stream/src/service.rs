@@ -18,7 +18,7 @@ use crate::backfill::{self, Backfill};
 use crate::block_store::BlockStore;
 use crate::files::{FileJob, FileResult, FileWorker, SendJob};
 use crate::history::History;
-use crate::inbox::{Input, Request};
+use crate::inbox::{Input, LinkInput, Request};
 use crate::partition::PartitionMap;
 use crate::recorder::EventRecorder;
 use crate::state::{Phase, Shared, State};
@@ -127,13 +127,18 @@ impl StreamService {
     /// ignores a malformed request.
     pub fn handle_request(&self, client: ClientId, link: LinkId, request: &[u8]) {
         if let Ok((id, content)) = codec::decode(request) {
-            self.0.inbox.add_request(Request {
+            self.0.inbox.add_request(LinkInput::Request(Request {
                 client,
                 link,
                 id,
                 content,
-            });
+            }));
         }
+    }
+
+    /// Ends the subscriptions that `client` has on `link`, which it has left. It does not block.
+    pub fn handle_detach(&self, client: ClientId, link: LinkId) {
+        self.0.inbox.add_request(LinkInput::Detach(client, link));
     }
 
     /// Fills the gaps of replica `id`'s history from its peers, until the service stops. `exchange` passes a request to
@@ -153,8 +158,8 @@ impl StreamService {
         Some(codec::encode(&answer))
     }
 
-    /// Returns false while peers may hold events that this replica lacks. Another replica's disk should not be
-    /// replaced meanwhile. It does not block.
+    /// Returns false while the stored events are unverified, or peers may hold events that this replica lacks. Another
+    /// replica's disk should not be replaced meanwhile. It does not block.
     pub fn is_backfilled(&self) -> bool {
         self.0.is_backfilled.load(Ordering::Relaxed)
     }
@@ -225,9 +230,16 @@ impl ServiceThread {
                 MutexGuard::bump(phase);
             }
             let state = phase.get_state()?;
-            state
-                .subscriptions
-                .handle_request(&state.history, request, now);
+            match request {
+                LinkInput::Request(request) => {
+                    state
+                        .subscriptions
+                        .handle_request(&state.history, request, now)
+                }
+                LinkInput::Detach(client, link) => {
+                    state.subscriptions.remove_link_subscriptions(client, link)
+                }
+            }
         }
 
         if now >= self.scan_time {
@@ -271,7 +283,7 @@ impl ServiceThread {
         }
         state.history.handle_file_result(result);
 
-        if state.history.has_new_gap {
+        if state.history.needs_backfill() {
             self.shared.is_backfilled.store(false, Ordering::Relaxed);
         }
         self.shared.history_changed.notify_all();

@@ -49,6 +49,8 @@ pub(crate) struct Subscriptions {
     /// The scans that may be in `ScanState::AwaitingRead`.
     reading_scans: BTreeSet<SubscriptionKey>,
     directory: ClientDirectory,
+    /// The revocations that the final engine has executed. `directory` may show them later.
+    pub revoked_clients: BTreeSet<ClientId>,
     options: StreamOptions,
     messages: Vec<StreamMessage>,
     send: SendMessages,
@@ -68,6 +70,7 @@ impl Subscriptions {
             scanned_firm_index: 0,
             reading_scans: BTreeSet::new(),
             directory,
+            revoked_clients: BTreeSet::new(),
             options,
             messages: Vec::new(),
             send,
@@ -85,15 +88,19 @@ impl Subscriptions {
         }
     }
 
-    /// Every response passes here. The directory shows a revocation before its batch is recorded, so no later event
+    fn is_revoked(&self, client: ClientId) -> bool {
+        self.revoked_clients.contains(&client)
+            || self
+                .directory
+                .get_entry(client)
+                .is_some_and(|entry| entry.profile.status == ClientStatus::Revoked)
+    }
+
+    /// Every response passes here. A revocation is known before any later event is recorded, so none of those
     /// reaches the key. A suspended key keeps its streams, because its resting orders still fill.
     fn queue_response(&mut self, key: SubscriptionKey, link: LinkId, mut response: StreamResponse) {
         let (client, id) = key;
-        if self
-            .directory
-            .get_entry(client)
-            .is_some_and(|entry| entry.profile.status == ClientStatus::Revoked)
-        {
+        if self.is_revoked(client) {
             self.remove_subscription(key);
             response = StreamResponse::Revoked;
         }
@@ -249,6 +256,17 @@ impl Subscriptions {
             ScanState::Runnable => firm.scans.retain(|other| *other != key),
             ScanState::Finished => self.feeds.remove_member(entry.subscription.audience, key),
             ScanState::AwaitingRead | ScanState::AwaitingRenewal => {}
+        }
+    }
+
+    /// Ends the subscriptions of `client` whose latest request came over `link`.
+    pub fn remove_link_subscriptions(&mut self, client: ClientId, link: LinkId) {
+        let entries = self
+            .entries
+            .range((client, SubscriptionId(0))..=(client, SubscriptionId(u64::MAX)));
+        let ended = entries.filter(|(_, entry)| entry.subscription.lease.link == link);
+        for key in Vec::from_iter(ended.map(|(key, _)| *key)) {
+            self.remove_subscription(key);
         }
     }
 

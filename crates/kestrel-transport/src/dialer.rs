@@ -143,7 +143,7 @@ impl Dialer {
         {
             self.backoff = BACKOFF_MIN;
         }
-        let delay = self.backoff.mul_f64(rand::thread_rng().gen_range(0.5..1.0));
+        let delay = self.backoff.mul_f64(rand::rngs::OsRng.gen_range(0.5..1.0));
         self.backoff = (2 * self.backoff).min(BACKOFF_MAX);
         self.state = State::Waiting {
             retry_time: Some(now + delay),

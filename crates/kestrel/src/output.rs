@@ -78,9 +78,13 @@ pub fn format_table(columns: &[(&str, Alignment)], rows: &[Vec<String>]) -> Stri
             .iter()
             .zip(columns)
             .zip(&widths)
-            .map(|((cell, (_, alignment)), &width)| match alignment {
-                Alignment::Left => format!("{cell:<width$}"),
-                Alignment::Right => format!("{cell:>width$}"),
+            .map(|((cell, (_, alignment)), &width)| {
+                // A format width panics above `u16::MAX`.
+                let padding = " ".repeat(width - cell.chars().count());
+                match alignment {
+                    Alignment::Left => format!("{cell}{padding}"),
+                    Alignment::Right => format!("{padding}{cell}"),
+                }
             });
         cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
     };
@@ -133,5 +137,16 @@ impl Progress {
 impl Drop for Progress {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_pads_a_cell_of_any_length() {
+        let table = format_table(&[("A", Alignment::Right)], &[vec!["x".repeat(1 << 16)]]);
+        assert!(table.lines().map(str::len).eq([1 << 16; 2]));
     }
 }

@@ -63,7 +63,7 @@ async fn read_findings(
     book: &BookConfiguration,
     symbols: &[Symbol],
 ) -> anyhow::Result<Vec<Finding>> {
-    let id = SessionId(rand::thread_rng().gen_range(TEMPORARY_SESSIONS));
+    let id = SessionId(rand::rngs::OsRng.gen_range(TEMPORARY_SESSIONS));
     let session = client.open_session(id, Acknowledgement::OnDelivery).await?;
 
     let mut findings = Vec::new();

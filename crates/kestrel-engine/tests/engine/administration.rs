@@ -285,6 +285,7 @@ fn key_of_small_order_is_refused_and_one_from_the_initial_rules_is_revoked() {
         let changed_clients = fixture.execute_envelopes(Vec::new()).changed_clients.iter();
         let statuses = Vec::from_iter(changed_clients.map(|client| (client.id, client.status)));
         assert_eq!(statuses, [(old_client, ClientStatus::Revoked)]);
+        assert_eq!(fixture.revocations.0, [old_client]);
 
         let result = administer_as_firm(
             &mut fixture,

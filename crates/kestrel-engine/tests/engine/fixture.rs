@@ -16,9 +16,21 @@ use kestrel_protocol::ids::{
 use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
 use kestrel_protocol::state_machine::{
-    Authority, Context, EventSink, FindFirm, Mode, NoEvents, StateMachine, UndoMark,
+    Audience, Authority, Context, EventSink, FindFirm, Mode, StateMachine, UndoMark,
 };
 use serde::{Deserialize, Serialize};
+
+/// The clients whose revocation the engine has reported to its event sink.
+#[derive(Default)]
+pub struct Revocations(pub Vec<ClientId>);
+
+impl EventSink for Revocations {
+    fn emit_event(&mut self, _: Audience, _: &[u8]) {}
+
+    fn note_revocation(&mut self, client: ClientId) {
+        self.0.push(client);
+    }
+}
 
 pub const CLIENT: ClientId = ClientId(0);
 /// An operation that starts with this byte returns `RESULT_BYTES_MAX` bytes. The others return themselves.
@@ -215,6 +227,7 @@ pub struct Fixture {
     /// The kind of the following batches.
     pub kind: BatchKind,
     pub execution: Execution,
+    pub revocations: Revocations,
 }
 
 impl Fixture {
@@ -234,6 +247,7 @@ impl Fixture {
             timestamp: 1000,
             kind,
             execution: Execution::default(),
+            revocations: Revocations::default(),
         };
         let clients = (0..4)
             .map(|firm| ClientId::from_firm(ReplicaId(firm)))
@@ -253,7 +267,7 @@ impl Fixture {
             kind: self.kind,
             envelopes,
         });
-        self.execution = self.engine.execute(&batch, &mut NoEvents);
+        self.execution = self.engine.execute(&batch, &mut self.revocations);
         &self.execution
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
 use rand::Rng;
+use rand::SeedableRng;
 
 /// A run fails after this time without an answer.
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -26,7 +27,7 @@ pub struct Schedule {
 impl Schedule {
     /// The first request is due shortly after the call returns.
     pub fn new(rate: u64, seconds: u64, has_only_resting_orders: bool) -> Self {
-        let mut random = rand::thread_rng();
+        let mut random = rand::rngs::StdRng::from_entropy();
         let mut offset = Duration::ZERO;
         let draw_offset = |_| {
             offset += Duration::from_secs_f64(-(1.0 - random.r#gen::<f64>()).ln() / rate as f64);

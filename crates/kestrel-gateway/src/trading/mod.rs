@@ -236,6 +236,8 @@ impl<L: ClusterLink> Application for Trading<L> {
         for event in &events {
             self.access_monitor.record_event(event, now);
         }
+        self.access_monitor
+            .record_poll(reads_events, self.link.get_reply_cursor(), now);
         self.update_access();
         events
             .into_iter()
@@ -253,7 +255,7 @@ impl<L: ClusterLink> Application for Trading<L> {
     fn get_state(&self) -> GatewayState {
         match (&self.role, self.venue.get_access()) {
             (Role::Stalled, _) => GatewayState::DiskStalled,
-            (_, Access::Unanswered) => GatewayState::NoQuorum,
+            (_, Access::Unanswered | Access::StreamStalled) => GatewayState::NoQuorum,
             (_, Access::Refused(_)) => GatewayState::Refused,
             (Role::Candidate(election), _) if election.is_key_replaced() => {
                 GatewayState::KeyReplaced
@@ -312,7 +314,12 @@ impl<L: ClusterLink> Application for Trading<L> {
 
     fn release_numbers(&mut self, store: &Store) -> bool {
         match &mut self.role {
-            Role::Leader(leader) if self.venue.get_access() == Access::Available => {
+            Role::Leader(leader)
+                if matches!(
+                    self.venue.get_access(),
+                    Access::Available | Access::StreamStalled
+                ) =>
+            {
                 leader.release_numbers(store) && leader.release_lease()
             }
             _ => true,

@@ -77,6 +77,10 @@ impl Venue {
                 VenueStatus::Halted,
                 "The gateway reaches no quorum of the cluster; requests wait".to_owned(),
             ),
+            (Access::StreamStalled, _) => (
+                VenueStatus::Halted,
+                "The gateway receives no events from the cluster; reports wait".to_owned(),
+            ),
             (Access::Refused(error), _) => (
                 VenueStatus::Halted,
                 format!("The cluster refuses the gateway: {error}"),

@@ -145,3 +145,18 @@ fn traders_are_told_of_a_cluster_without_a_quorum_and_of_its_return() {
     world.log_on(ALPHA, false);
     assert_eq!(world.traders[ALPHA].notices.front(), None);
 }
+
+#[test]
+fn stalled_event_stream_is_announced_until_its_fills_are_reported() {
+    let mut world = start_with_orders();
+    world.get_cluster().pace.event_percent = 0;
+    world.enter_other_order(Side::Sell, 1, 10);
+    world.run_for(RETRY_DURATION);
+    world
+        .expect_notice("35=h|340=1")
+        .assert_text_contains("no events");
+
+    world.get_cluster().pace = Pace::IMMEDIATE;
+    world.expect_message("150=F|11=rest|14=5");
+    world.expect_notice("35=h|340=2");
+}

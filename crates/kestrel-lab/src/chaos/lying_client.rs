@@ -94,7 +94,8 @@ impl<'a> RawClient<'a> {
         while Instant::now() < get_end(self) && !self.links.is_empty() {
             let header = EnvelopeHeader {
                 client: self.id,
-                nonce: nonces.generate_nonce(self.view, rand::random()),
+                nonce: nonces
+                    .generate_nonce(self.view, kestrel_protocol::crypto::generate_random()),
                 needs_receipt: false,
             };
             let envelope = Envelope::sign(

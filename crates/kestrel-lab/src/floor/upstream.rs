@@ -56,7 +56,7 @@ pub fn connect_source(
     deadline: Instant,
     control: &Control,
 ) -> anyhow::Result<(FrameWriter, ReplyReader)> {
-    let source = rand::random();
+    let source = kestrel_protocol::crypto::generate_random();
     let mut greeting = Vec::new();
     Header {
         source,

@@ -84,7 +84,9 @@ pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
         return write_results(&read_records(&arguments.merge)?, arguments);
     }
     let plans = plan::create_plans(arguments)?;
-    let seed = arguments.seed.unwrap_or_else(rand::random);
+    let seed = arguments
+        .seed
+        .unwrap_or_else(kestrel_protocol::crypto::generate_random);
     let minutes = (plans.iter().map(Plan::estimate_duration).sum::<Duration>() * arguments.repeats)
         .as_secs_f64()
         / 60.0;

@@ -114,6 +114,17 @@ impl Topic {
 pub struct SubscriptionId(pub u64);
 
 impl SubscriptionId {
+    /// Returns an id that differs for each topic. A page names only its id, which thereby binds it to the topic.
+    fn bind_topic(self, topic: Topic) -> Self {
+        let topic_code = match topic {
+            Topic::Private => 0,
+            Topic::Public => 1,
+            Topic::PublicState => 2,
+            Topic::Predecessor(client) => 3 + u64::from(client.0),
+        };
+        Self(self.0 ^ topic_code.reverse_bits())
+    }
+
     /// Returns the id with which an encoded request or response begins.
     pub fn from_message(mut message: &[u8]) -> Option<Self> {
         codec::decode_prefix(&mut message).ok()

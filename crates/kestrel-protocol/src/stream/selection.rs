@@ -5,12 +5,16 @@
 //! later keeps the `f + 1` that have taken part in the fewest such delays. At most `f` replicas ever send digests, so any
 //! `f + 1` correct ones include one that sends events.
 //!
+//! A hedge lasts until the stream has advanced and `2f + 1` replicas serve it. At least `f + 1` of those are correct, so
+//! faulty replicas cannot end it before the distant correct ones have answered.
+//!
 //! A private stream with few events has `f` spare sources, so that a fill does not wait for the slowest replica.
 
 use std::time::Duration;
 
 use super::source::{RENEWAL_INTERVAL, Source};
 use super::{Cursor, Detail, PUBLIC_PAGE_INTERVAL, Topic};
+use crate::ids::Timestamp;
 
 /// Time from the first report of an event to the hedge. Each hedge doubles it, so that an overloaded cluster does not
 /// also have to send every stream from all replicas.
@@ -18,9 +22,9 @@ const HEDGE_TIMEOUT_MIN: Duration = Duration::from_millis(2);
 const HEDGE_TIMEOUT_MAX: Duration = Duration::from_millis(256);
 /// The hedge timeout halves after each interval of this length without a hedge.
 const HEDGE_DECAY_INTERVAL: Duration = Duration::from_secs(4);
-/// How long all replicas send after a hedge.
+/// How long all replicas keep sending after a hedge has succeeded.
 const HEDGE_DURATION: Duration = Duration::from_millis(100);
-/// Time without any progress until the hedge. An idle cluster orders a batch every second.
+/// Time for reaching a [`Target`]. An idle cluster orders a batch every second.
 const STALL_TIMEOUT: Duration = RENEWAL_INTERVAL.saturating_mul(3);
 /// A private stream has spare sources unless the previous interval of this length had more events than this.
 const RATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,9 +37,42 @@ struct Claim {
     deadline: Duration,
 }
 
+/// The furthest progress that any source had reported when the agreed cursor was `start`. A source that withholds
+/// progress, or confirms it in tiny steps, keeps the stream from reaching it by `deadline`.
+#[derive(Default)]
+struct Target {
+    start: Cursor,
+    end: Cursor,
+    timestamp: Timestamp,
+    deadline: Duration,
+}
+
+impl Target {
+    fn new(sources: &[Source], start: Cursor, now: Duration) -> Self {
+        let progress = sources.iter().filter_map(Source::get_progress);
+        Self {
+            start,
+            end: sources.iter().map(Source::get_end).fold(start, Cursor::max),
+            timestamp: progress
+                .map(|progress| progress.timestamp)
+                .max()
+                .unwrap_or_default(),
+            deadline: now + STALL_TIMEOUT,
+        }
+    }
+
+    fn is_reached(&self, cursor: Cursor, timestamp: Timestamp) -> bool {
+        cursor > self.start && cursor >= self.end && timestamp >= self.timestamp
+    }
+}
+
 enum State {
-    /// All replicas send until `deadline`, and then until `f + 1` of them have reached `cursor`.
+    /// All replicas send until the agreed cursor exceeds `cursor`, and `2f + 1` of them serve the stream.
     Hedging {
+        cursor: Cursor,
+    },
+    /// All replicas send until `deadline`. The sources are then chosen among those that have reached `cursor`.
+    Comparing {
         cursor: Cursor,
         deadline: Duration,
     },
@@ -61,16 +98,14 @@ pub(super) struct Selection {
     hedge_timeout: Duration,
     decay_time: Duration,
     cursor: Cursor,
-    /// When `cursor` was first seen.
-    progress_time: Duration,
+    target: Target,
 }
 
 impl Selection {
     pub fn new(replica_count: usize, fault_limit: usize, topic: Topic, seed: u64) -> Self {
         Self {
             state: State::Hedging {
-                cursor: Cursor::GENESIS,
-                deadline: Duration::MAX,
+                cursor: Cursor::default(),
             },
             penalties: vec![0; replica_count],
             first_index: (seed % replica_count as u64) as usize,
@@ -87,16 +122,17 @@ impl Selection {
             hedge_timeout: HEDGE_TIMEOUT_MIN,
             decay_time: Duration::ZERO,
             cursor: Cursor::default(),
-            progress_time: Duration::ZERO,
+            target: Target::default(),
         }
     }
 
     /// Returns when [`Self::update_sources`] must be called without new input.
     pub fn get_deadline(&self) -> Duration {
         match self.state {
-            State::Hedging { deadline, .. } => deadline,
-            State::Selected { claim: Some(claim) } => claim.deadline,
-            State::Selected { claim: None } => self.progress_time + STALL_TIMEOUT,
+            State::Hedging { .. } => Duration::MAX,
+            State::Comparing { deadline, .. } => deadline,
+            State::Selected { claim: Some(claim) } => claim.deadline.min(self.target.deadline),
+            State::Selected { claim: None } => self.target.deadline,
         }
     }
 
@@ -109,14 +145,21 @@ impl Selection {
         self.rate_time = now + RATE_INTERVAL;
         let is_sparse = std::mem::take(&mut self.event_count) <= SPARE_EVENT_COUNT_MAX;
         if std::mem::replace(&mut self.has_spare_sources, is_sparse) != is_sparse {
-            self.enable_all_sources(sources, now);
+            self.enable_all_sources(sources, Cursor::default());
         }
     }
 
-    /// Sets each source's detail. `cursor` is the end of everything that the sources agree on.
-    pub fn update_sources(&mut self, sources: &mut [Source], cursor: Cursor, now: Duration) {
-        if std::mem::replace(&mut self.cursor, cursor) != cursor {
-            self.progress_time = now;
+    /// Sets each source's detail. `cursor` and `timestamp` are the progress that the sources agree on.
+    pub fn update_sources(
+        &mut self,
+        sources: &mut [Source],
+        cursor: Cursor,
+        timestamp: Timestamp,
+        now: Duration,
+    ) {
+        self.cursor = cursor;
+        if self.target.is_reached(cursor, timestamp) {
+            self.target = Target::new(sources, cursor, now);
         }
         if now >= self.decay_time {
             self.hedge_timeout = HEDGE_TIMEOUT_MIN.max(self.hedge_timeout / 2);
@@ -127,21 +170,27 @@ impl Selection {
         }
 
         match self.state {
-            State::Hedging {
-                cursor: required,
-                deadline,
-            } => {
-                if now >= deadline && self.select_sources(sources, required) {
-                    self.progress_time = now;
-                    self.state = State::Selected {
-                        claim: self.find_claim(sources, now),
-                    };
-                } else if now >= deadline || deadline == Duration::MAX {
-                    self.state = State::Hedging {
+            State::Hedging { cursor: stalled } => {
+                let serving = sources.iter().filter(|source| source.is_serving(cursor));
+                if cursor > stalled && serving.count() > 2 * self.fault_limit {
+                    self.state = State::Comparing {
                         cursor,
                         deadline: now + HEDGE_DURATION,
                     };
                 }
+            }
+            State::Comparing { deadline, .. } if now < deadline => {}
+            State::Comparing {
+                cursor: required, ..
+            } => {
+                self.state = if self.select_sources(sources, required) {
+                    self.target = Target::new(sources, cursor, now);
+                    State::Selected {
+                        claim: self.find_claim(sources, now),
+                    }
+                } else {
+                    State::Hedging { cursor }
+                };
             }
             State::Selected { claim } => {
                 let claim = claim
@@ -188,27 +237,24 @@ impl Selection {
 
         self.hedge_timeout = HEDGE_TIMEOUT_MAX.min(2 * self.hedge_timeout);
         self.decay_time = now + HEDGE_DECAY_INTERVAL;
-        self.enable_all_sources(sources, now);
+        self.enable_all_sources(sources, self.cursor);
     }
 
-    fn enable_all_sources(&mut self, sources: &mut [Source], now: Duration) {
+    /// All replicas then send at least until the agreed cursor exceeds `cursor`.
+    fn enable_all_sources(&mut self, sources: &mut [Source], cursor: Cursor) {
         for source in sources
             .iter_mut()
             .filter(|source| source.get_detail().is_none())
         {
             source.set_detail(Some(Detail::Events));
         }
-        self.state = State::Hedging {
-            cursor: self.cursor,
-            deadline: now + HEDGE_DURATION,
-        };
+        self.state = State::Hedging { cursor };
     }
 
     /// Keeps `f + 1` sources that have reached `required_cursor`, and the spare ones. Returns whether there are `f + 1`.
     fn select_sources(&self, sources: &mut [Source], required_cursor: Cursor) -> bool {
-        let is_eligible = |source: &Source| {
-            source.get_end() >= required_cursor && !source.is_refusing(self.cursor)
-        };
+        let is_eligible =
+            |source: &Source| source.get_end() >= required_cursor && source.is_serving(self.cursor);
         let mut indexes: Vec<usize> = (self.first_index..sources.len())
             .chain(0..self.first_index)
             .filter(|index| is_eligible(&sources[*index]))

@@ -15,7 +15,7 @@ const ACKNOWLEDGEMENT_BYTES: usize = WINDOW_BYTES / 4;
 pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Time until a request is repeated. It doubles with each unanswered one, up to [`RENEWAL_INTERVAL`].
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// After this many unanswered requests, a replica is silent. Its gap no longer counts: it may have filled the gap since.
+/// After this many unanswered requests, a replica is silent. Its refusals no longer count, because they may be outdated.
 const STALE_REQUEST_COUNT: u32 = 4;
 
 /// The timestamp of the last batch before `end`.
@@ -23,6 +23,12 @@ const STALE_REQUEST_COUNT: u32 = 4;
 pub(super) struct Progress {
     pub end: Cursor,
     pub timestamp: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Refusal {
+    TooManySubscriptions,
+    Revoked,
 }
 
 struct BufferedSegment {
@@ -39,8 +45,8 @@ pub(super) struct Source {
     /// The replica's answer to `GetRange`.
     pub range: Option<Range<Cursor>>,
     gap: Option<Range<Cursor>>,
-    pub is_at_limit: bool,
-    pub has_reported_revocation: bool,
+    /// The refusal in the latest answer.
+    refusal: Option<Refusal>,
     /// The segments that end after the subscriber's cursor.
     segments: VecDeque<BufferedSegment>,
     buffered_bytes: usize,
@@ -90,7 +96,7 @@ impl Source {
             *self = Self {
                 attempt: self.attempt.saturating_add(1),
                 request_number: self.request_number,
-                has_reported_revocation: self.has_reported_revocation,
+
                 is_replaced: self.is_replaced,
                 ..Self::default()
             };
@@ -137,17 +143,28 @@ impl Source {
         self.unanswered_count >= STALE_REQUEST_COUNT
     }
 
+    pub fn get_refusal(&self) -> Option<Refusal> {
+        self.refusal.filter(|_| !self.is_silent())
+    }
+
     pub fn is_refusing(&self, cursor: Cursor) -> bool {
-        self.is_at_limit || self.has_reported_revocation || self.get_gap_end(cursor).is_some()
+        self.get_refusal().is_some() || self.get_gap_end(cursor).is_some()
+    }
+
+    /// Returns whether the replica has sent a page since it was last a standby, and still answers without a refusal.
+    pub fn is_serving(&self, cursor: Cursor) -> bool {
+        self.end >= Cursor::GENESIS && !self.is_silent() && !self.is_refusing(cursor)
     }
 
     /// `cursor` is the subscriber's, once its start is known.
     pub fn handle_response(&mut self, response: StreamResponse, cursor: Option<Cursor>) {
         match (response, cursor) {
-            _ if self.is_replaced => return,
-            (StreamResponse::Revoked, _) => self.has_reported_revocation = true,
-            _ if self.detail.is_none() => return,
-            (StreamResponse::Range { first, end }, None) => self.range = Some(first..end),
+            _ if self.is_replaced || self.detail.is_none() => return,
+            (StreamResponse::Revoked, _) => self.refusal = Some(Refusal::Revoked),
+            (StreamResponse::Range { first, end }, None) => {
+                self.range = Some(first..end);
+                self.refusal = None;
+            }
             (StreamResponse::Page(page), Some(cursor)) if page.attempt == self.attempt => {
                 self.add_page(page, cursor)
             }
@@ -156,7 +173,9 @@ impl Source {
                 self.gap = Some(start..end);
                 self.skip_to(cursor);
             }
-            (StreamResponse::TooManySubscriptions, _) => self.is_at_limit = true,
+            (StreamResponse::TooManySubscriptions, _) => {
+                self.refusal = Some(Refusal::TooManySubscriptions)
+            }
             _ => return,
         }
         self.unanswered_count = 0;
@@ -165,7 +184,7 @@ impl Source {
     /// Stores `page` if it extends the covered range. Its segments need no validation: only agreement is believed.
     fn add_page(&mut self, page: Page, cursor: Cursor) {
         let mut cost = page.get_cost();
-        self.is_at_limit = false;
+        self.refusal = None;
         if page.start > self.end.max(cursor) || self.buffered_bytes + cost > BUFFERED_BYTES_MAX {
             self.needs_restart = true;
             return;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 
 use super::selection::Selection;
-use super::source::{BUFFERED_BYTES_MAX, Source};
+use super::source::{BUFFERED_BYTES_MAX, Refusal, Source};
 use super::{Cursor, PageEvent, SegmentContent, SubscriptionId, Topic};
 use crate::cluster::{Cluster, REPLICA_COUNT_MAX};
 use crate::codec::{self, DecodeError};
@@ -18,8 +18,10 @@ use crate::ids::{ReplicaId, Timestamp};
 /// How long the other replicas are awaited once `f + 1` refuse the cursor, where giving up misses no private or public
 /// event that the subscriber has asked for.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long [`Start::Earliest`] waits for the remaining ranges once it has `2f + 1`.
+/// How long the remaining replicas are awaited once `2f + 1` have said where their events begin.
 const RANGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Skips of [`Start::Earliest`] after which each one passes a correct replica's gap, so that liars cannot make all tiny.
+const EXACT_SKIP_COUNT_MAX: usize = 64;
 /// An [`Update`] ends after the segment that reaches this many events.
 const UPDATE_EVENTS_MAX: usize = 4096;
 
@@ -97,8 +99,10 @@ pub struct Subscriber {
     topic: Topic,
     /// It becomes [`Start::At`] once the start is known, and then advances.
     position: Start,
-    /// The start was [`Start::Earliest`], and no event has been returned.
-    may_skip_gap: bool,
+    /// For [`Start::Earliest`], the end of the history when the start was chosen. Evicted events before it are skipped,
+    /// but only until the first update.
+    skip_limit: Option<Cursor>,
+    skip_count: usize,
     timestamp: Timestamp,
     /// The cursor at the latest change of `timestamp`.
     timestamp_cursor: Cursor,
@@ -119,14 +123,15 @@ impl Subscriber {
         Self {
             cluster: Arc::clone(cluster),
             configuration_number: cluster.get_configuration_number(),
-            id,
+            id: id.bind_topic(topic),
             topic,
             position: if let Start::At(cursor) = start {
                 Start::At(cursor.max(Cursor::GENESIS))
             } else {
                 start
             },
-            may_skip_gap: start == Start::Earliest,
+            skip_limit: None,
+            skip_count: 0,
             timestamp: Timestamp(0),
             timestamp_cursor: Cursor::GENESIS,
             fault_limit: cluster.get_fault_limit(),
@@ -141,6 +146,11 @@ impl Subscriber {
             refusal_time: None,
             request_time: Duration::ZERO,
         }
+    }
+
+    /// Returns the id with which its requests and responses begin.
+    pub fn get_id(&self) -> SubscriptionId {
+        self.id
     }
 
     /// Returns the cursor after the events that have been returned, once the start is known.
@@ -183,7 +193,7 @@ impl Subscriber {
     /// Returns the next events or progress, if there is any.
     pub fn poll_update(&mut self, now: Duration) -> Result<Option<Update>, StreamError> {
         self.discard_evicted_sources();
-        if self.find_attested(|source| source.has_reported_revocation) {
+        if self.is_revoked() {
             return Err(StreamError::Revoked);
         }
         let Some(start) = self.get_cursor() else {
@@ -195,11 +205,11 @@ impl Subscriber {
         let cursor = self.take_attested_events(start, &mut events);
         let timestamp = self.find_attested_timestamp();
         self.position = Start::At(cursor);
-        self.may_skip_gap &= events.is_empty();
+
         self.selection.count_events(events.len());
         if events.len() < UPDATE_EVENTS_MAX {
             self.selection
-                .update_sources(&mut self.sources, cursor, now);
+                .update_sources(&mut self.sources, cursor, timestamp, now);
         }
 
         if timestamp != self.timestamp {
@@ -209,11 +219,33 @@ impl Subscriber {
             return self.check_refusals(now, cursor).map(|()| None);
         }
         self.refusal_time = None;
+        // An update declares the stream complete up to its cursor, so no skip may follow it.
+        if events.is_empty() && self.skip_limit.is_some_and(|limit| cursor < limit) {
+            return Ok(None);
+        }
+        self.skip_limit = None;
         Ok(Some(Update {
             events,
             cursor,
             timestamp,
         }))
+    }
+
+    fn count_sources(&self, is_counted: impl Fn(&Source) -> bool) -> usize {
+        self.sources
+            .iter()
+            .filter(|source| is_counted(source))
+            .count()
+    }
+
+    /// One correct replica proves a revocation. But one that lags also refuses a valid successor, so for that topic
+    /// too few replicas must remain to serve it.
+    fn is_revoked(&self) -> bool {
+        let count = self.count_sources(|source| source.get_refusal() == Some(Refusal::Revoked));
+        match self.topic {
+            Topic::Predecessor(_) => count >= self.sources.len() - self.fault_limit,
+            _ => count > self.fault_limit,
+        }
     }
 
     /// Chooses the start once `2f + 1` replicas have answered. `f + 1` of their answers are at or before it, and
@@ -245,6 +277,9 @@ impl Subscriber {
             return;
         }
         self.range_deadline = None;
+        if !is_latest {
+            self.skip_limit = self.find_attested(|source| Some(source.range.as_ref()?.end));
+        }
         self.move_start(start);
     }
 
@@ -339,20 +374,16 @@ impl Subscriber {
     /// Fails once fewer than `f + 1` replicas can hold `cursor`. A replica that does not answer may hold it, so the
     /// subscriber waits for it, except where [`REFUSAL_TIMEOUT`] applies.
     fn check_refusals(&mut self, now: Duration, cursor: Cursor) -> Result<(), StreamError> {
-        let count_sources = |is_counted: &dyn Fn(&Source) -> bool| {
-            self.sources
-                .iter()
-                .filter(|source| is_counted(source))
-                .count()
-        };
-        let gap_count = count_sources(&|source| source.get_gap_end(cursor).is_some());
-        let limit_count = count_sources(&|source| source.is_at_limit);
+        let gap_count = self.count_sources(|source| source.get_gap_end(cursor).is_some());
+        let limit_count = self
+            .count_sources(|source| source.get_refusal() == Some(Refusal::TooManySubscriptions));
         if gap_count.max(limit_count) <= self.fault_limit {
             self.refusal_time = None;
             return Ok(());
         }
 
-        let is_timed_out = now >= *self.refusal_time.get_or_insert(now) + REFUSAL_TIMEOUT;
+        let refusal_time = *self.refusal_time.get_or_insert(now);
+        let is_timed_out = now >= refusal_time + REFUSAL_TIMEOUT;
         let is_decided = |count: usize, may_time_out: bool| {
             count >= self.sources.len() - self.fault_limit
                 || count > self.fault_limit && may_time_out && is_timed_out
@@ -362,19 +393,39 @@ impl Subscriber {
         }
 
         // The public state can be read again, and the replicas retain little of it.
-        if is_decided(
-            gap_count,
-            self.may_skip_gap || self.topic == Topic::PublicState,
-        ) {
-            let resume = self
-                .find_attested(|source| source.get_gap_end(cursor))
-                .expect("f + 1 replicas have a gap");
-            if !self.may_skip_gap {
-                return Err(StreamError::Expired { cursor, resume });
-            }
-            self.move_start(resume);
+        let may_time_out = self.skip_limit.is_some() || self.topic == Topic::PublicState;
+        let is_awaited = |source: &Source| {
+            !source.is_silent() && !source.is_refusing(cursor) && source.get_end() <= cursor
+        };
+        if !is_decided(gap_count, may_time_out)
+            || now < refusal_time + RANGE_TIMEOUT && self.sources.iter().any(is_awaited)
+        {
+            return Ok(());
         }
+
+        let resume = self.find_resume_cursor(cursor);
+        if self.skip_limit.is_none_or(|limit| resume > limit) {
+            return Err(StreamError::Expired { cursor, resume });
+        }
+        self.skip_count += 1;
+        self.move_start(resume);
         Ok(())
+    }
+
+    /// Returns the first cursor after `cursor` that `f + 1` replicas may hold. At least `f + 1` must have a gap there.
+    fn find_resume_cursor(&self, cursor: Cursor) -> Cursor {
+        let mut gap_ends = Vec::from_iter(
+            self.sources
+                .iter()
+                .filter_map(|source| source.get_gap_end(cursor)),
+        );
+        gap_ends.sort_unstable();
+        let holder_count = if self.skip_count < EXACT_SKIP_COUNT_MAX {
+            self.count_sources(|source| source.is_serving(cursor) && source.get_end() > cursor)
+        } else {
+            0
+        };
+        gap_ends[self.fault_limit.saturating_sub(holder_count)]
     }
 
     /// Asks the replicas how far the stream has advanced without events. Otherwise they say so once a second.

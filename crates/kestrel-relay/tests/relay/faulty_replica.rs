@@ -1,4 +1,4 @@
-//! A replica that accepts a relay's first client, and then sends it large frames as fast as the relay reads them.
+//! Replicas that flood their first link, with large frames or with refusals of attaches.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::ids::{ClientId, ReplicaId, View};
-use kestrel_protocol::message::client::{FromReplica, ReplyHeader, ToClient, ToReplica};
+use kestrel_protocol::message::client::{
+    Attach, AttachError, FromReplica, ReplyHeader, RouteId, ToClient, ToReplica,
+};
 use kestrel_relay::RelayStatistics;
 use kestrel_transport::{Identity, Link, Listener};
 use mio::{Events, Poll, Token};
@@ -59,64 +61,95 @@ fn answer_attaches(link: &mut Link, header: ReplyHeader) -> bool {
     has_attach
 }
 
+/// Listens as the stopped replica `id`, which no peer dials, and keeps passing its first link to `serve_link`.
+fn start_listener(
+    fixture: &Fixture,
+    id: ReplicaId,
+    mut serve_link: impl FnMut(&mut Link) + Send + 'static,
+) -> RelayThread {
+    let cluster = &fixture.config.cluster;
+    let identity = Identity::Replica {
+        key: Arc::new(
+            fixture
+                .directory
+                .load_replica_key(&fixture.config, id)
+                .unwrap(),
+        ),
+        replica_keys: Vec::new(),
+    };
+    let address = fixture.config.replica_addresses[id.to_index()]
+        .resolve()
+        .unwrap();
+    let mut poll = Poll::new().unwrap();
+    let mut listener =
+        Listener::bind(address, identity, cluster.id, poll.registry(), Token(1)).unwrap();
+
+    let mut events = Events::with_capacity(16);
+    let mut links: Vec<Link> = Vec::new();
+
+    let run_step = move || {
+        _ = poll.poll(&mut events, Some(Duration::from_millis(1)));
+        let was_connected = !links.is_empty();
+        for event in &events {
+            match links.first_mut().filter(|_| event.token() == LINK_TOKEN) {
+                Some(link) => link.handle_event(event),
+                None => listener.handle_event(poll.registry(), event, Instant::now(), &mut links),
+            }
+        }
+
+        if let Some(link) = links.first_mut() {
+            if !was_connected {
+                link.register(poll.registry(), LINK_TOKEN).unwrap();
+            }
+            serve_link(link);
+            _ = link.flush();
+        }
+        RelayStatistics::default()
+    };
+    RelayThread::spawn(address, run_step)
+}
+
+/// Sends a refusal for an attach that nobody has sent every millisecond, and counts them in `refusal_count`.
+pub fn start_refusing_replica(
+    fixture: &Fixture,
+    id: ReplicaId,
+    refusal_count: Arc<AtomicU64>,
+) -> RelayThread {
+    let attach = Attach {
+        client: ClientId(0),
+        route: RouteId::Direct,
+        mac: Mac::default(),
+    };
+    start_listener(fixture, id, move |link| {
+        _ = link.queue_message(&FromReplica::AttachAnswer {
+            attach,
+            result: Err(AttachError::TooManyLinks),
+        });
+        refusal_count.fetch_add(1, Ordering::Relaxed);
+    })
+}
+
 impl FloodingReplica {
-    /// Listens as the stopped replica `id`, which no peer dials.
+    /// Accepts a relay's first client, and then sends it large frames as fast as the relay reads them.
     pub fn start(fixture: &Fixture, id: ReplicaId) -> Self {
-        let cluster = &fixture.config.cluster;
-        let identity = Identity::Replica {
-            key: Arc::new(
-                fixture
-                    .directory
-                    .load_replica_key(&fixture.config, id)
-                    .unwrap(),
-            ),
-            replica_keys: Vec::new(),
-        };
-        let address = fixture.config.replica_addresses[id.to_index()]
-            .resolve()
-            .unwrap();
-        let mut poll = Poll::new().unwrap();
-        let mut listener =
-            Listener::bind(address, identity, cluster.id, poll.registry(), Token(1)).unwrap();
         let header = ReplyHeader {
             view: View(u64::MAX),
-            point: cluster.get_genesis_point(),
+            point: fixture.config.cluster.get_genesis_point(),
         };
-
         let frames = encode_large_frames();
         let frame_count = Arc::new(AtomicU64::new(0));
         let shared_count = Arc::clone(&frame_count);
-        let mut events = Events::with_capacity(16);
-        let mut links: Vec<Link> = Vec::new();
         let mut is_flooding = false;
-        let run_step = move || {
-            _ = poll.poll(&mut events, Some(Duration::from_millis(1)));
-            let was_connected = !links.is_empty();
-            for event in &events {
-                match links.first_mut().filter(|_| event.token() == LINK_TOKEN) {
-                    Some(link) => link.handle_event(event),
-                    None => {
-                        listener.handle_event(poll.registry(), event, Instant::now(), &mut links)
-                    }
-                }
+        let serve_link = move |link: &mut Link| {
+            is_flooding |= answer_attaches(link, header);
+            if is_flooding && link.get_unsent_bytes() == 0 {
+                let index = shared_count.fetch_add(1, Ordering::Relaxed) % 2;
+                link.queue_frame(&frames[index as usize]).unwrap();
             }
-
-            if let Some(link) = links.first_mut() {
-                if !was_connected {
-                    link.register(poll.registry(), LINK_TOKEN).unwrap();
-                }
-                is_flooding |= answer_attaches(link, header);
-                if is_flooding && link.get_unsent_bytes() == 0 {
-                    let index = shared_count.fetch_add(1, Ordering::Relaxed) % 2;
-                    link.queue_frame(&frames[index as usize]).unwrap();
-                }
-                _ = link.flush();
-            }
-            RelayStatistics::default()
         };
         Self {
             frame_count,
-            _thread: RelayThread::spawn(address, run_step),
+            _thread: start_listener(fixture, id, serve_link),
         }
     }
 

@@ -9,9 +9,10 @@ mod relays;
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use faulty_replica::FloodingReplica;
+use faulty_replica::{FloodingReplica, start_refusing_replica};
 use fixture::{Fixture, REPLICA_COUNT, TIMEOUT};
 use kestrel_book::{ClientOrderId, NewOrder, Operation, OperationResult, Quantity, Side};
 use kestrel_client::{
@@ -357,4 +358,28 @@ fn replica_that_sends_large_frames_is_read_slowly_and_closes_no_client_link() {
     let statistics = relay.stop();
     assert_eq!(statistics.overflowed_client_links, 0);
     assert_eq!(statistics.closed_replica_links, 0);
+}
+
+#[test]
+fn refusals_of_one_replica_delay_no_attach_to_another() {
+    let mut fixture = Fixture::start(|_| {});
+    fixture.servers[2..].fill_with(|| None);
+    let refusal_count = Arc::new(AtomicU64::new(0));
+    let _liar = start_refusing_replica(&fixture, ReplicaId(3), refusal_count.clone());
+    let mut driver = Driver::new(create_endpoints(&fixture, &[])).unwrap();
+    driver.add_client(ClientId(0), load_key(&fixture), Tuning::default());
+    fixture::wait_until("the liar has a link", || {
+        driver.poll(Duration::ZERO, |_, _| {}).unwrap();
+        refusal_count.load(Ordering::Relaxed) > 0
+    });
+
+    fixture.servers[2] = Some(fixture.start_server(2, |_| {}).unwrap());
+    fixture::wait_until("the client has attached to replica 2", || {
+        let previous_count = refusal_count.load(Ordering::Relaxed);
+        fixture::wait_until("a refusal precedes the poll", || {
+            refusal_count.load(Ordering::Relaxed) > previous_count + 1
+        });
+        driver.poll(Duration::ZERO, |_, _| {}).unwrap();
+        driver.get_attached_replicas(0).contains(ReplicaId(2))
+    });
 }

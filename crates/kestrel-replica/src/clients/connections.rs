@@ -75,6 +75,8 @@ pub struct AttachedClient {
 }
 
 pub struct Connections {
+    /// The attachments that have ended in this round, for the stream service.
+    pub detached: Vec<(ClientId, LinkId)>,
     thread_index: usize,
     link_count: Arc<AtomicUsize>,
     directory: ClientDirectory,
@@ -132,6 +134,7 @@ impl Connections {
         metrics: Arc<Metrics>,
     ) -> Self {
         Self {
+            detached: Vec::new(),
             thread_index,
             link_count,
             directory: directory.clone(),
@@ -254,6 +257,7 @@ impl Connections {
             attached
                 .links
                 .retain(|attachment| attachment.token != token);
+            self.detached.push((client, self.get_link_id(token)));
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod answer;
 mod peers;
+mod verification;
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::answer::answer_request;
 use self::peers::{Fetch, Peers};
 use crate::history::History;
+use crate::index::BlockId;
 use crate::partition::PUBLIC_STATE_PARTITION;
 use crate::state::{Phase, Shared};
 
@@ -65,13 +67,15 @@ fn compute_records_digest(records: &[u8]) -> Digest {
 #[derive(Default)]
 struct Pass {
     block_count: usize,
-    /// A gap remains that `f + 1` peers may hold.
+    /// A gap remains that `f + 1` peers may hold, or a write has failed.
     is_incomplete: bool,
 }
 
 pub(crate) struct Backfill<'a, Exchange> {
     shared: &'a Shared,
     peers: Peers<'a, Exchange>,
+    /// The next periodic verification continues after this block.
+    last_sampled_block: Option<BlockId>,
 }
 
 impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Backfill<'a, Exchange> {
@@ -84,20 +88,38 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Backfill<'a, Exch
         Self {
             shared,
             peers: Peers::new(cluster, id, exchange),
+            last_sampled_block: None,
         }
     }
 
     /// Returns `None` when the service stops, as the methods that it calls do.
     pub fn run_loop(mut self) -> Option<()> {
         let mut interval = Duration::ZERO;
+        let mut is_verified = false;
+        let mut is_durable = true;
         loop {
+            // While writes fail, a further failure does not shorten the interval.
             let deadline = Instant::now() + interval;
             self.wait_until(Some(deadline), |history| {
-                std::mem::take(&mut history.has_new_gap)
+                is_durable && history.needs_backfill()
             })?;
-            let pass = self.run_pass()?;
+            let has_file_failure = self.update_history(|history| {
+                history.has_new_gap = false;
+                std::mem::take(&mut history.has_file_failure)
+            })?;
+            if has_file_failure || !is_durable {
+                is_verified = false;
+                is_durable = self.write_index()?;
+            }
+
+            let mut pass = Pass::default();
+            if is_durable {
+                self.peers.start_pass();
+                self.verify_files(!std::mem::replace(&mut is_verified, true), &mut pass)?;
+                self.fill_gaps(&mut pass)?;
+            }
             if pass.block_count > 0 {
-                self.write_index()?;
+                is_durable = self.write_index()?;
                 tracing::info!(
                     block_count = pass.block_count,
                     is_complete = !pass.is_incomplete,
@@ -105,18 +127,23 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Backfill<'a, Exch
                 );
             }
 
-            self.update_history(|history| {
-                let is_backfilled = !pass.is_incomplete && !history.has_new_gap;
-                self.shared
-                    .is_backfilled
-                    .store(is_backfilled, Ordering::Relaxed);
+            pass.is_incomplete |= !is_durable;
+            let has_unreadable_blocks = self.update_history(|history| {
+                self.set_backfilled(!pass.is_incomplete && !history.needs_backfill());
+                !history.unreadable_blocks.is_empty()
             })?;
             interval = match interval {
-                _ if !pass.is_incomplete => RECHECK_INTERVAL,
+                _ if !pass.is_incomplete && !has_unreadable_blocks => RECHECK_INTERVAL,
                 RECHECK_INTERVAL => RETRY_INTERVAL_MIN,
                 _ => (2 * interval).clamp(RETRY_INTERVAL_MIN, RETRY_INTERVAL_MAX),
             };
         }
+    }
+
+    fn set_backfilled(&self, is_backfilled: bool) {
+        self.shared
+            .is_backfilled
+            .store(is_backfilled, Ordering::Relaxed);
     }
 
     fn update_history<T>(&self, update: impl FnOnce(&mut History) -> T) -> Option<T> {
@@ -154,19 +181,16 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Backfill<'a, Exch
         phase.get_state().map(drop)
     }
 
-    fn run_pass(&mut self) -> Option<Pass> {
-        let mut pass = Pass::default();
-        self.peers.start_pass();
-
+    fn fill_gaps(&mut self, pass: &mut Pass) -> Option<()> {
         // The firms' partitions come last in the index, and matter most.
         let partition_count = self.update_history(|history| history.get_partitions().len())?;
         for partition_index in (0..partition_count)
             .rev()
             .filter(|index| *index != PUBLIC_STATE_PARTITION)
         {
-            self.fill_partition(partition_index, &mut pass)?;
+            self.fill_partition(partition_index, pass)?;
         }
-        Some(pass)
+        Some(())
     }
 
     fn fill_partition(&mut self, partition_index: usize, pass: &mut Pass) -> Option<()> {
@@ -233,16 +257,15 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Backfill<'a, Exch
         Some((gap.end, parts.concat().into()))
     }
 
-    /// Makes the fetched blocks durable, which otherwise only the next checkpoint would.
-    fn write_index(&self) -> Option<()> {
+    /// Makes the fetched blocks durable, which otherwise only the next checkpoint would. Returns whether it succeeded.
+    fn write_index(&self) -> Option<bool> {
         loop {
             match self.update_history(|history| {
                 (history.get_end().index == 0).then(|| history.write_index())
             })? {
-                Some(write) => break write.wait_for_completion(),
+                Some(write) => return Some(write.wait_for_completion()),
                 None => thread::sleep(BATCH_END_POLL_INTERVAL),
             }
         }
-        Some(())
     }
 }

@@ -21,8 +21,10 @@ pub(super) enum Fetch {
 
 struct Peer {
     id: ReplicaId,
-    /// The peers with the least are asked first, so a slow or lying one takes no more than an equal share of the time.
-    elapsed_time: Duration,
+    /// The time of its attempts as the source, with their confirmations, and that of its own confirmations. For each
+    /// role the peers with the least are asked first, so a slow or lying one takes no more than an equal share.
+    source_time: Duration,
+    confirmation_time: Duration,
     /// A peer that has failed to answer is not asked again in the same pass.
     has_failed: bool,
 }
@@ -38,7 +40,8 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<'a, Exchang
     pub fn new(cluster: &'a Cluster, own_id: ReplicaId, exchange: Exchange) -> Self {
         let create_peer = |id| Peer {
             id,
-            elapsed_time: Duration::ZERO,
+            source_time: Duration::ZERO,
+            confirmation_time: Duration::ZERO,
             has_failed: false,
         };
         Self {
@@ -68,11 +71,10 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<'a, Exchang
             .peers
             .get_mut(peer_index)
             .filter(|peer| !peer.has_failed)?;
-        let start_time = Instant::now();
+
         let answer = (self.exchange)(peer.id, &codec::encode(request))
             .and_then(|answer| codec::decode(&answer).ok());
 
-        peer.elapsed_time += start_time.elapsed();
         peer.has_failed = answer.is_none();
         answer
     }
@@ -85,7 +87,7 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<'a, Exchang
         gap: &Range<Cursor>,
         is_skip_exact: bool,
     ) -> Fetch {
-        self.peers.sort_by_key(|peer| peer.elapsed_time);
+        self.peers.sort_by_key(|peer| peer.source_time);
         let request = BackfillRequest {
             partition_index,
             range: gap.clone(),
@@ -96,20 +98,29 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<'a, Exchang
         let mut held_ends = Vec::new();
 
         for source_index in 0..self.peers.len() {
-            match self.send_request(source_index, &request) {
-                Some(BackfillAnswer::Records { start, records }) if gap.contains(&start) => {
+            let start_time = Instant::now();
+            let answer = self.send_request(source_index, &request);
+            let is_confirmed = match &answer {
+                Some(BackfillAnswer::Records { start, records }) if gap.contains(start) => {
                     let confirmation = BackfillRequest {
                         partition_index,
-                        range: start..gap.end,
+                        range: *start..gap.end,
                         is_confirmation: true,
                     };
                     // After a change of members, one of the `f + 1` answers can be that of an evicted key.
-                    if self.confirm_records(source_index, &confirmation, &records)
+                    self.confirm_records(source_index, &confirmation, records)
                         && self.cluster.get_configuration_number() == configuration_number
-                    {
-                        return Fetch::Confirmed { start, records };
-                    }
-                    holder_count += 1;
+                }
+                _ => false,
+            };
+            self.peers[source_index].source_time += start_time.elapsed();
+
+            match answer {
+                Some(BackfillAnswer::Records { start, records }) if is_confirmed => {
+                    return Fetch::Confirmed { start, records };
+                }
+                Some(BackfillAnswer::Records { start, .. }) if gap.contains(&start) => {
+                    holder_count += 1
                 }
                 Some(BackfillAnswer::Missing { held_end }) if held_end < gap.end => {
                     held_ends.push(held_end)
@@ -140,11 +151,22 @@ impl<'a, Exchange: FnMut(ReplicaId, &[u8]) -> Option<Vec<u8>>> Peers<'a, Exchang
         records: &[u8],
     ) -> bool {
         let expected = compute_records_digest(records);
-        let required_count = self.fault_limit;
+        let mut indexes =
+            Vec::from_iter((0..self.peers.len()).filter(|index| *index != source_index));
+        indexes.sort_by_key(|index| self.peers[*index].confirmation_time);
 
-        let confirmations = (0..self.peers.len()).filter(|index| *index != source_index).filter(|index| {
-            matches!(self.send_request(*index, request), Some(BackfillAnswer::Digest(digest)) if digest == expected)
-        });
-        confirmations.take(required_count).count() == required_count
+        let mut missing_count = self.fault_limit;
+        for index in indexes {
+            if missing_count == 0 {
+                break;
+            }
+            let start_time = Instant::now();
+            let answer = self.send_request(index, request);
+            self.peers[index].confirmation_time += start_time.elapsed();
+            if matches!(answer, Some(BackfillAnswer::Digest(digest)) if digest == expected) {
+                missing_count -= 1;
+            }
+        }
+        missing_count == 0
     }
 }

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Timestamp;
 use kestrel_protocol::stream::{
-    Cursor, Page, PageEvent, Segment, SegmentContent, Start, StreamResponse, Topic,
+    Cursor, Page, PageEvent, Segment, SegmentContent, Start, StreamResponse, Subscriber,
+    SubscriptionId, Topic,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -206,4 +207,22 @@ fn liars_cannot_move_the_start_and_an_idle_stream_advances() {
     fixture.generate_events = |_| Vec::new();
     fixture.record_batches(0..7, 221..=221);
     assert_eq!(fixture.read_events(&mut subscriber, 221), Ok(Vec::new()));
+}
+
+#[test]
+fn subscribers_with_equal_ids_get_only_the_events_of_their_topics() {
+    let mut fixture = create_recorded_fixture();
+    let [mut public, mut private] = [Topic::Public, Topic::Private].map(|topic| {
+        Subscriber::new(
+            &fixture.cluster,
+            SubscriptionId(1),
+            topic,
+            Start::At(get_cursor(221)),
+        )
+    });
+    fixture.finish_exchange(&mut public);
+    fixture.record_batches(0..7, 221..=240);
+
+    let expected = fixture.list_expected_events(Topic::Private, 221..=240);
+    assert!(fixture.read_events(&mut private, 240) == Ok(expected));
 }

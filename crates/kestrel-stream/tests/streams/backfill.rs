@@ -91,7 +91,7 @@ fn install_liars(fixture: &mut Fixture, lie: Lie) -> Arc<AtomicUsize> {
     lie_count
 }
 
-fn create_fixture(options: StreamOptions) -> Fixture {
+pub fn create_fixture(options: StreamOptions) -> Fixture {
     let mut fixture = Fixture::new(options);
     fixture.answer_backfill = Some(Arc::new(|_, service, request| {
         service.answer_backfill_request(request)
@@ -99,7 +99,7 @@ fn create_fixture(options: StreamOptions) -> Fixture {
     fixture
 }
 
-fn wait_for_backfill(fixture: &Fixture, index: usize) {
+pub fn wait_for_backfill(fixture: &Fixture, index: usize) {
     wait_until("the backfill has finished", || {
         fixture.get_service(index).is_backfilled()
     });
@@ -327,4 +327,36 @@ fn two_later_liars_cannot_confirm_the_answer_of_an_evicted_one() {
         list_digests(6).last().unwrap(),
         list_digests(3).last().unwrap()
     );
+}
+
+#[test]
+fn fast_liar_that_offers_one_cursor_at_a_time_does_not_stall_the_backfill() {
+    let mut fixture = Fixture::new(create_small_options());
+    fixture.answer_backfill = Some(Arc::new(|index, service, request| {
+        if index > 0 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            return service.answer_backfill_request(request);
+        }
+        let end = codec::decode::<Request>(request).unwrap().range.end;
+        let batch = if end.index == 0 {
+            get_previous_batch(end)
+        } else {
+            end
+        };
+        let start = Cursor {
+            index: end.index.wrapping_sub(1),
+            ..batch
+        };
+        Some(codec::encode(&Answer::Records {
+            start,
+            records: Bytes::new(),
+        }))
+    }));
+    fixture.record_batches(0..6, 1..=101);
+    fixture.replace_disk(6);
+    fixture.record_batches([6], 101..=101);
+    wait_for_backfill(&fixture, 6);
+
+    (0..4).for_each(|index| fixture.stop_replica(index));
+    fixture.assert_stream(Topic::Private, 1..=101);
 }

@@ -366,6 +366,39 @@ fn only_the_named_successor_reads_the_events_of_a_revoked_key() {
     assert_refusal(&mut fixture);
 }
 
+#[test]
+fn revoked_key_gets_no_later_event_while_the_directory_lags() {
+    let (mut fixture, mut subscriber) = create_selected_subscriber(Topic::Private);
+    set_client_status(&fixture, ClientStatus::Active);
+    let counts = count_segments(&mut fixture);
+
+    fixture.note_revocation(CLIENT);
+    fixture.record_batches(0..7, 2..=2);
+
+    assert_eq!(
+        fixture.read_events(&mut subscriber, 2),
+        Err(StreamError::Revoked)
+    );
+    assert_eq!(*counts.borrow(), [[0, 0]; 7]);
+}
+
+#[test]
+fn refusals_of_replicas_that_lag_in_turn_do_not_end_a_successors_stream() {
+    let mut fixture = Fixture::new(create_small_options());
+    set_profile(
+        &fixture,
+        PARTITION_PEER,
+        ClientStatus::Revoked,
+        Some(CLIENT),
+    );
+    fixture.record_batches(0..7, 1..=20);
+    fixture.filter = Box::new(|index, response| match index {
+        0..3 => vec![StreamResponse::Revoked],
+        _ => vec![StreamResponse::Revoked, response],
+    });
+    fixture.assert_stream(Topic::Predecessor(PARTITION_PEER), 1..=20);
+}
+
 /// Batches of up to three segments, whose blocks end within segments.
 fn generate_long_batches(sequence: u64) -> Vec<(Audience, Vec<u8>)> {
     let mut random = StdRng::seed_from_u64(sequence);

@@ -15,7 +15,7 @@ use kestrel_protocol::stream::{
     Cursor, Start, StreamError, StreamEvent, StreamRequest, StreamResponse, Subscriber,
     SubscriptionId, Topic, Update,
 };
-use kestrel_storage::RealDisk;
+use kestrel_storage::{Disk, RealDisk};
 use kestrel_stream::{EventRecorder, LinkId, StreamMessage, StreamOptions, StreamService};
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -37,7 +37,11 @@ pub type Filter = Box<dyn FnMut(usize, StreamResponse) -> Vec<StreamResponse>>;
 pub type AnswerBackfill =
     Arc<dyn Fn(usize, &StreamService, &[u8]) -> Option<Vec<u8>> + Send + Sync>;
 
+/// Returns the disk of a replica that starts.
+pub type WrapDisk = Box<dyn Fn(RealDisk) -> Arc<dyn Disk>>;
+
 pub struct Fixture {
+    pub wrap_disk: WrapDisk,
     pub cluster: Arc<Cluster>,
     recorders: Vec<Option<EventRecorder>>,
     services: Arc<Mutex<Vec<Option<StreamService>>>>,
@@ -125,6 +129,7 @@ impl Fixture {
         };
         let (response_sender, responses) = mpsc::channel();
         let mut fixture = Self {
+            wrap_disk: Box::new(|disk| Arc::new(disk)),
             cluster: Cluster::new(genesis, Arc::new(Ed25519Verifier))
                 .unwrap()
                 .into(),
@@ -158,6 +163,12 @@ impl Fixture {
         }
     }
 
+    pub fn note_revocation(&mut self, client: ClientId) {
+        for recorder in self.recorders.iter_mut().flatten() {
+            recorder.note_revocation(client);
+        }
+    }
+
     pub fn stop_replica(&mut self, index: usize) {
         self.recorders[index] = None;
         self.services.lock().unwrap()[index] = None;
@@ -188,7 +199,7 @@ impl Fixture {
     /// Restarts a replica without a backfill.
     pub fn restart_replica_alone(&mut self, index: usize) {
         self.stop_replica(index);
-        let disk = Arc::new(RealDisk::new(self.directories[index].path()));
+        let disk = (self.wrap_disk)(RealDisk::new(self.directories[index].path()));
         let sender = self.response_sender.clone();
         let send = move |messages: Vec<StreamMessage>| {
             for message in messages {

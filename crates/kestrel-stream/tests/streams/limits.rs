@@ -8,7 +8,7 @@ use kestrel_protocol::stream::{
     Cursor, Detail, PAGE_BYTES, Start, StreamError, StreamRequest, StreamResponse, SubscriptionId,
     Topic, WINDOW_BYTES,
 };
-use kestrel_stream::StreamOptions;
+use kestrel_stream::{LinkId, StreamOptions};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -130,4 +130,18 @@ fn subscriber_that_falls_a_window_behind_new_events_misses_none() {
     );
     let events = fixture.read_events(&mut subscriber, 200).unwrap();
     assert!(events == fixture.list_expected_events(Topic::Private, 2..=200));
+}
+
+#[test]
+fn subscriptions_end_with_their_link() {
+    let mut fixture = Fixture::new(StreamOptions {
+        subscriptions_per_client_max: 1,
+        ..create_small_options()
+    });
+    fixture.record_batches(0..7, 1..=10);
+    for _ in 0..3 {
+        let mut subscriber = fixture.create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
+        fixture.read_events(&mut subscriber, 10).unwrap();
+        (0..7).for_each(|index| fixture.get_service(index).handle_detach(CLIENT, LinkId(0)));
+    }
 }

@@ -3,6 +3,8 @@
 mod agreement;
 mod backfill;
 mod delivery;
+mod file_faults;
 mod fixture;
 mod limits;
 mod retention;
+mod selection;

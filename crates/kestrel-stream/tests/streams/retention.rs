@@ -305,3 +305,58 @@ fn public_state_beyond_its_memory_is_dropped_and_not_written() {
         Err(StreamError::Expired { .. })
     ));
 }
+
+#[test]
+fn earliest_start_skips_no_event_that_follows_the_subscription() {
+    let mut fixture = Fixture::new(create_small_options());
+    fixture.generate_events =
+        |sequence| Vec::from_iter((sequence > 70).then(|| (Audience::Client(CLIENT), vec![1])));
+    fixture.record_batches(0..7, 1..=70);
+    let mut subscriber = fixture.create_subscriber(Topic::Private, Start::Earliest);
+    assert_eq!(fixture.read_events(&mut subscriber, 70), Ok(Vec::new()));
+
+    fixture.record_batches(0..7, 151..=151);
+
+    let expected = StreamError::Expired {
+        cursor: get_cursor(71),
+        resume: get_cursor(151),
+    };
+    assert_eq!(fixture.read_events(&mut subscriber, 151), Err(expected));
+}
+
+#[test]
+fn expired_stream_resumes_at_the_oldest_cursor_that_three_replicas_hold() {
+    for first_sequences in [[91, 91, 91, 91, 31, 21, 11], [91, 91, 91, 91, 31, 1, 1]] {
+        let mut fixture = Fixture::new(create_small_options());
+        fixture.clock_rate = 0;
+        for (index, first_sequence) in first_sequences.into_iter().enumerate() {
+            fixture.record_batches([index], first_sequence..=99);
+        }
+        let mut subscriber = fixture.create_subscriber(Topic::Public, Start::At(Cursor::GENESIS));
+        let expected = StreamError::Expired {
+            cursor: Cursor::GENESIS,
+            resume: get_cursor(31),
+        };
+        assert_eq!(fixture.read_events(&mut subscriber, 99), Err(expected));
+    }
+}
+
+#[test]
+fn public_state_is_stored_again_after_a_burst() {
+    let mut fixture = Fixture::new(create_small_options());
+    fixture.generate_events = |sequence| match sequence {
+        ..=50 => vec![
+            (
+                Audience::PublicState,
+                generate_incompressible_payload(sequence)
+            );
+            2
+        ],
+        _ => vec![(Audience::PublicState, vec![1])],
+    };
+    fixture.record_batches(0..7, 1..=150);
+    (0..7).for_each(|index| fixture.restart_replica(index));
+    fixture.record_batches(0..7, 151..=151);
+
+    fixture.assert_stream(Topic::PublicState, 51..=151);
+}

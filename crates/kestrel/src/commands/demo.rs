@@ -219,7 +219,7 @@ impl Demo {
 
     /// Sends random orders around one price. `replica_to_kill` is killed while the first of them is in flight.
     fn run_phase(&mut self, title: &str, replica_to_kill: Option<ReplicaId>) -> anyhow::Result<()> {
-        let mut random = rand::thread_rng();
+        let mut random = rand::rngs::OsRng;
         let create_order = |index| {
             let price = Price(100 * Price::SCALE + random.gen_range(0..10) * Price::SCALE / 100);
             self.create_order(index as usize, price, Quantity(random.gen_range(1..=100)))

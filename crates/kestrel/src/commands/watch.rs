@@ -128,11 +128,13 @@ fn is_selected(event: &Event, symbols: &[Symbol]) -> bool {
 async fn print_events(mut stream: EventStream, arguments: &Arguments) -> anyhow::Result<()> {
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
     while remaining_count > 0 {
+        let cursor = stream.get_cursor();
         let Ok(update) = tokio::time::timeout(STALL_TIMEOUT, stream.next()).await else {
-            print_notice!(
-                "warning: too few replicas have served cursor {} for {STALL_TIMEOUT:?}; see `kestrel status`",
-                stream.get_cursor()
-            );
+            if stream.get_cursor() == cursor {
+                print_notice!(
+                    "warning: too few replicas have served cursor {cursor} for {STALL_TIMEOUT:?}; see `kestrel status`"
+                );
+            }
             continue;
         };
         let mut lines = String::new();

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use kestrel_protocol::directory::ClientDirectory;
-use kestrel_protocol::ids::{Sequence, Timestamp};
+use kestrel_protocol::ids::{ClientId, Sequence, Timestamp};
 use kestrel_protocol::state_machine::{Audience, EventSink};
 use kestrel_stream::{EventRecorder, StreamMessage, StreamOptions, StreamService, StreamWorkers};
 
@@ -72,6 +72,10 @@ impl EventSink for StreamHost {
 
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
         self.recorder.emit_event(audience, event);
+    }
+
+    fn note_revocation(&mut self, client: ClientId) {
+        self.recorder.note_revocation(client);
     }
 
     /// The index of a checkpoint is written here, so the ledger has no pending write to wait for.
