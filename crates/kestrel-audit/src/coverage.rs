@@ -1,40 +1,58 @@
 //! Refuses CSV files that would silently lack a part of the period that they state.
 
+use std::time::SystemTime;
+
 use kestrel_book::{Book, Date};
 use kestrel_engine::Engine;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 
-use crate::csv::CsvTargets;
+use crate::csv::{RowCollector, RowSink, TABLE_COUNT, Table};
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
 use crate::notice::format_time;
+use crate::replay::Replayer;
 
 const DAY_US: u64 = 24 * 3600 * 1_000_000;
+
+/// The first rules have no trading day, and use the date in UTC.
+pub(crate) fn get_trading_date(engine: &Engine<Book>) -> Date {
+    let utc_date = u16::try_from(engine.get_timestamp().0 / DAY_US).map_or(Date::MAX, Date);
+    let status = engine.get_state_machine().get_market_status();
+    status.map_or(utc_date, |status| status.trading_date)
+}
 
 /// The venue's time after one batch.
 #[derive(Clone, Copy)]
 pub(crate) struct Boundary {
     sequence: Sequence,
     timestamp: Timestamp,
-    pub trading_date: Date,
-    is_open: bool,
+    trading_date: Date,
+    /// No later day has had a trade.
+    opened_date_max: Date,
+    /// The earliest day that has expiries in later batches.
+    first_expiry_date: Option<Date>,
     closes_at: Timestamp,
 }
 
 impl Boundary {
-    /// The first rules have no trading day, and use the date in UTC.
     pub fn from_engine(engine: &Engine<Book>) -> Self {
-        let status = engine.get_state_machine().get_market_status();
+        let book = engine.get_state_machine();
+        let trading_date = get_trading_date(engine);
         let day_count = engine.get_timestamp().0 / DAY_US;
-        let utc_date = u16::try_from(day_count).map_or(Date::MAX, Date);
         let midnight = Timestamp((day_count + 1).saturating_mul(DAY_US));
         Self {
             sequence: engine.get_point().sequence,
             timestamp: engine.get_timestamp(),
-            trading_date: status.map_or(utc_date, |status| status.trading_date),
-            is_open: status.is_none_or(|status| status.is_open),
-            closes_at: status.map_or(midnight, |status| status.closes_at),
+            trading_date,
+            opened_date_max: book.find_opened_date_max().unwrap_or(trading_date),
+            first_expiry_date: book.find_first_expiry_date(),
+            closes_at: (book.get_market_status()).map_or(midnight, |status| status.closes_at),
         }
+    }
+
+    /// Returns whether a later batch can have a timestamp between this one and `time`.
+    fn is_before(&self, time: Timestamp) -> bool {
+        self.timestamp.0 < time.0.saturating_sub(1)
     }
 
     fn describe_batch(&self) -> String {
@@ -42,30 +60,49 @@ impl Boundary {
     }
 }
 
-/// What the files of an export or an extract must cover.
+/// What the CSV files of an export, an extract or a verification must cover.
 pub(crate) struct Coverage<'a> {
-    pub targets: &'a CsvTargets,
     pub filter: &'a RowFilter,
-    /// Whether the caller has asked for only the rows after the previous export.
+    /// Whether the files are part of a series, and so hold only the rows that their logs add.
     pub is_incremental: bool,
+    /// `None` stands for the system's clock.
+    pub now: Option<Timestamp>,
 }
 
 impl Coverage<'_> {
+    /// Call it after the replay, and before `rows` is finished.
+    pub fn check_rows(&self, replayer: &Replayer, rows: &RowCollector<impl RowSink>) -> Result<()> {
+        let has_table = rows.sink.list_tables();
+        if !has_table.contains(&true) {
+            return Ok(());
+        }
+        self.check_start(
+            replayer.row_boundary,
+            has_table,
+            rows.positions.get_first_date(),
+        )?;
+        self.check_end(Boundary::from_engine(&replayer.engine), has_table)
+    }
+
     /// Fails if the batches through `start`, which have no rows, belong to the selected period, or to the trading day
     /// of the first row of the positions.
-    pub fn check_start(&self, start: Boundary, first_position_date: Option<Date>) -> Result<()> {
-        let Self {
-            targets, filter, ..
-        } = self;
+    fn check_start(
+        &self,
+        start: Boundary,
+        has_table: [bool; TABLE_COUNT],
+        first_position_date: Option<Date>,
+    ) -> Result<()> {
+        let filter = self.filter;
         // Before the open, orders can be canceled or rejected, but nothing trades.
-        let has_closed_rows = targets.orders.is_some() || targets.cancellations.is_some();
-        let lacks_trades =
-            |date| date < start.trading_date || (date == start.trading_date && start.is_open);
+        let has_closed_rows =
+            has_table[Table::Orders as usize] || has_table[Table::Cancellations as usize];
+        let lacks_trades = |date| date < start.trading_date || date <= start.opened_date_max;
         let lacks_rows =
             |date| lacks_trades(date) || (has_closed_rows && date == start.trading_date);
         // Without a later trade, the positions of the selected day have no row at all.
-        let first_position_date =
-            first_position_date.or(filter.trading_date.filter(|_| targets.positions.is_some()));
+        let first_position_date = first_position_date.or(filter
+            .trading_date
+            .filter(|_| has_table[Table::Positions as usize]));
         let is_incomplete = match filter.start_time {
             Some(start_time) if start_time > start.timestamp => false,
             _ if first_position_date.is_some_and(lacks_trades) => true,
@@ -77,29 +114,41 @@ impl Coverage<'_> {
         }
         Err(AuditError::Refused(format!(
             "the files would lack rows of the logs through {}, which reach trading day {}; give `kestrel audit extract` \
-             those logs too, or select a later --date or --from",
+             or `verify` those logs too, or select a later --date or --from",
             start.describe_batch(),
-            start.trading_date
+            start.trading_date.max(start.opened_date_max)
         )))
     }
 
-    /// Fails if the selected period continued after `end`, the last batch, and had ended by `now`.
-    pub fn check_end(&self, end: Boundary, now: Timestamp) -> Result<()> {
-        let day_end = match self.filter.trading_date {
-            Some(date) if date < end.trading_date => return Ok(()),
-            date => date.map(|_| end.closes_at),
-        };
-        match day_end.into_iter().chain(self.filter.end_time).min() {
-            Some(period_end)
-                if end.timestamp.0 < period_end.0.saturating_sub(1) && period_end <= now =>
-            {
-                Err(AuditError::Refused(format!(
-                    "the files would lack rows of the logs after {}; add those logs, or --until {}",
-                    end.describe_batch(),
-                    format_time(Timestamp(end.timestamp.0 + 1))
-                )))
+    /// Fails if the selected period continued after `end`, the last batch, and has ended by now.
+    fn check_end(&self, end: Boundary, has_table: [bool; TABLE_COUNT]) -> Result<()> {
+        let is_incomplete = match self.filter.trading_date {
+            Some(date) if date < end.trading_date => {
+                has_table[Table::Cancellations as usize]
+                    && !self.is_incremental
+                    && end.first_expiry_date.is_some_and(|first| first <= date)
+                    && (self.filter.end_time).is_none_or(|time| end.is_before(time))
             }
-            _ => Ok(()),
+            _ if self.is_incremental && !has_table[Table::Positions as usize] => false,
+            date => {
+                let day_end = date.map(|_| end.closes_at);
+                let period_end = day_end.into_iter().chain(self.filter.end_time).min();
+                let now = self.now.unwrap_or_else(read_system_clock);
+                period_end.is_some_and(|time| end.is_before(time) && time <= now)
+            }
+        };
+        if !is_incomplete {
+            return Ok(());
         }
+        Err(AuditError::Refused(format!(
+            "the files would lack rows of the logs after {}; add those logs, or --until {}",
+            end.describe_batch(),
+            format_time(Timestamp(end.timestamp.0 + 1))
+        )))
     }
+}
+
+fn read_system_clock() -> Timestamp {
+    let elapsed = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Timestamp(elapsed.as_micros() as u64)
 }

@@ -38,6 +38,7 @@ mod error;
 mod export;
 mod filter;
 mod input_file;
+mod log_range;
 mod notice;
 mod output_file;
 mod pipeline;

@@ -83,7 +83,9 @@ fn open_destination(path: &Path) -> io::Result<(File, Destination)> {
         return Ok((descriptor.into(), Destination::Stream));
     }
     let Some(target) = resolve_target(path)? else {
-        return Ok((File::create(path)?, Destination::Stream));
+        // `/dev/stdout` opens the shell's file anew, which must keep its content.
+        let file = File::options().append(true).open(path)?;
+        return Ok((file, Destination::Stream));
     };
 
     let directory = get_directory(&target);
@@ -170,15 +172,25 @@ impl OutputFile {
         Ok(())
     }
 
-    /// Completes the file. Returns whether a synced, named file now holds the written bytes and nothing else.
-    pub fn finish(self) -> Result<bool> {
-        let path = self.path.clone();
-        self.publish_content()
-            .map_err(AuditError::wrap_io("write", &path))
+    /// Completes the file.
+    pub fn finish(self) -> Result<()> {
+        self.sync_content()?.publish_content()
     }
 
-    fn publish_content(mut self) -> io::Result<bool> {
-        if !matches!(self.destination, Destination::Stream) {
+    /// Does all of [`Self::finish`] that needs time or disk space.
+    pub fn sync_content(mut self) -> Result<SyncedFile> {
+        let result = self.write_last_slice();
+        let is_durable = result.map_err(AuditError::wrap_io("write", &self.path))?;
+        Ok(SyncedFile {
+            output: self,
+            is_durable,
+        })
+    }
+
+    /// Returns [`SyncedFile::is_durable`].
+    fn write_last_slice(&mut self) -> io::Result<bool> {
+        let is_stream = matches!(self.destination, Destination::Stream);
+        if !is_stream {
             // The last slice has any length, which a direct write does not allow.
             rustix::fs::fcntl_setfl(&self.file, OFlags::empty())?;
         }
@@ -189,15 +201,55 @@ impl OutputFile {
         }
         self.file.sync_all()?;
 
-        let (temporary_path, target) = match self.destination {
-            Destination::Stream => {
-                return Ok(metadata.nlink() > 0 && metadata.len() == self.byte_count);
-            }
-            Destination::Unnamed { target } => (link_unnamed_file(&self.file, &target)?, target),
-            Destination::Temporary { path, target } => (path, target),
+        // The shell that has created a stream's file has not synced its name.
+        let sync_name = || {
+            let path = format!("{DESCRIPTOR_DIRECTORY}/{}", self.file.as_raw_fd());
+            kestrel_config::sync_parent_directory(&Path::new(&path).read_link()?)
         };
-        temporary_path.persist(&target)?;
-        kestrel_config::sync_parent_directory(&target)?;
-        Ok(true)
+        let is_whole_file = metadata.nlink() > 0 && metadata.len() == self.byte_count;
+        Ok(!is_stream || is_whole_file && sync_name().is_ok())
     }
+}
+
+/// A complete file that lacks only its name.
+pub(crate) struct SyncedFile {
+    output: OutputFile,
+    /// Whether a synced file holds the written bytes and nothing else.
+    pub is_durable: bool,
+}
+
+impl SyncedFile {
+    pub fn get_path(&self) -> &Path {
+        &self.output.path
+    }
+
+    /// Returns the absolute path and the length that the file will have, unless it is a stream.
+    pub fn find_target(&self) -> Option<(&Path, u64)> {
+        match &self.output.destination {
+            Destination::Stream => None,
+            Destination::Unnamed { target } | Destination::Temporary { target, .. } => {
+                Some((target, self.output.byte_count))
+            }
+        }
+    }
+
+    pub fn publish_content(self) -> Result<()> {
+        let OutputFile {
+            path,
+            file,
+            destination,
+            ..
+        } = self.output;
+        link_destination(&file, destination).map_err(AuditError::wrap_io("write", &path))
+    }
+}
+
+fn link_destination(file: &File, destination: Destination) -> io::Result<()> {
+    let (temporary_path, target) = match destination {
+        Destination::Stream => return Ok(()),
+        Destination::Unnamed { target } => (link_unnamed_file(file, &target)?, target),
+        Destination::Temporary { path, target } => (path, target),
+    };
+    temporary_path.persist(&target)?;
+    kestrel_config::sync_parent_directory(&target)
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_book::{Date, Event};
+use kestrel_book::{Date, Event, EventKind};
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId};
@@ -27,9 +27,12 @@ pub(crate) struct RecordedBatch {
     pub has_rows: bool,
     /// The rules under which it executed.
     pub rules_version: RulesVersion,
-    pub trading_date: Date,
-    /// The trading day of its expiries. It is the previous one until the orders that ended at that close are removed.
-    pub expiry_date: Date,
+    /// The trading day of the positions before the first of `date_changes`.
+    pub initial_date: Date,
+    /// The first position of each later trading date in the batch.
+    pub date_changes: Vec<(Position, Date)>,
+    /// The trading day of each expiry, in the order of the events.
+    pub expiry_dates: Vec<Date>,
     /// The batch's timestamp plus all earlier steps back, so that it never decreases.
     pub monotonic_us: u64,
     /// The positions that the batch's requests consumed.
@@ -39,6 +42,21 @@ pub(crate) struct RecordedBatch {
     pub outcomes: Range<usize>,
 }
 
+impl RecordedBatch {
+    pub fn get_trading_date(&self, position: Position) -> Date {
+        let mut changes = self.date_changes.iter();
+        let change = changes.rfind(|(first_position, _)| *first_position <= position);
+        change.map_or(self.initial_date, |(_, date)| *date)
+    }
+
+    /// Iterates over the dates that its rows can have.
+    pub fn iter_dates(&self) -> impl Iterator<Item = Date> {
+        let later_dates = self.date_changes.iter().map(|(_, date)| date);
+        let dates = later_dates.chain(&self.expiry_dates).copied();
+        std::iter::once(self.initial_date).chain(dates)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Recording {
     pub bytes: Vec<u8>,
@@ -46,6 +64,9 @@ pub(crate) struct Recording {
     pub clock_steps: Vec<ClockStep>,
     /// The `monotonic_us` of the first row of the orders file, from which its column `time_us` counts.
     pub origin_us: u64,
+    /// These two collect the fields of the next [`RecordedBatch`].
+    pub date_changes: Vec<(Position, Date)>,
+    pub expiry_dates: Vec<Date>,
 }
 
 /// A request that consumed a position. A retry and an administrative request do not.
@@ -74,7 +95,7 @@ impl RecordedEvent<'_> {
     }
 }
 
-/// Omits the trades and the changes of status, which no row needs.
+/// Of the public events, the rows need only the trading dates.
 impl EventSink for Recording {
     #[inline(always)]
     fn emit_event(&mut self, audience: Audience, event: &[u8]) {
@@ -86,9 +107,20 @@ impl EventSink for Recording {
                 self.bytes.extend_from_slice(&[PRIVATE_KIND, low, high]);
                 self.bytes.extend_from_slice(&client.0.to_le_bytes());
             }
-            Audience::Public => return,
+            Audience::Public => {
+                let Event { position, kind } =
+                    codec::decode(event).expect("the book encoded the event");
+                if let EventKind::MarketStatus(status) = kind {
+                    self.date_changes.push((position, status.trading_date));
+                }
+                return;
+            }
         }
         self.bytes.extend_from_slice(event);
+    }
+
+    fn record_expiry_date(&mut self, compute_date: impl FnOnce() -> u16) {
+        self.expiry_dates.push(Date(compute_date()));
     }
 }
 

@@ -6,14 +6,17 @@ use kestrel_book::Book;
 use kestrel_engine::{Engine, Execution, RequestOutcome};
 use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::ids::{ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::state_machine::Mode;
 
-use crate::coverage::Boundary;
+use crate::coverage::{Boundary, get_trading_date};
 use crate::error::Result;
 use crate::notice::ClockStep;
 use crate::recording::{RecordedBatch, Recording};
 use crate::rows::RowDecoder;
+
+/// Bytes at which a recording is passed on. A small batch can remove many orders, so the size of the batches is no bound.
+const RECORDING_BYTES: usize = 1 << 20;
 
 /// Sees each request with its outcome, at a cost to the replay.
 pub(crate) type Observer<'a> = &'a mut dyn FnMut(&RequestOutcome<'_>);
@@ -69,9 +72,9 @@ impl Replayer {
             self.primary = Some(self.cluster.get_primary(view));
         }
 
-        let closing_date = self.engine.get_state_machine().find_closing_date();
-        let previous_date =
-            closing_date.unwrap_or(Boundary::from_engine(&self.engine).trading_date);
+        let book = self.engine.get_state_machine();
+        let (previous_status, closing_date) = (book.get_market_status(), book.find_closing_date());
+        let previous_date = get_trading_date(&self.engine);
         let first_position = self.engine.get_next_position();
         let event_start = self.recording.bytes.len();
         let (execution, outcomes) =
@@ -79,16 +82,28 @@ impl Replayer {
         let outcome_start = self.recording.bytes.len();
         self.recording.bytes.extend_from_slice(outcomes);
 
-        let boundary = Boundary::from_engine(&self.engine);
         if batch.get_sequence() == self.rows_after {
-            self.row_boundary = boundary;
+            self.row_boundary = Boundary::from_engine(&self.engine);
+        }
+
+        let rules_version = self.engine.get_configuration().rules_version;
+        let final_date = get_trading_date(&self.engine);
+        let mut initial_date = previous_status.map_or(final_date, |status| status.trading_date);
+        let mut date_changes = std::mem::take(&mut self.recording.date_changes);
+        let mut expiry_dates = std::mem::take(&mut self.recording.expiry_dates);
+        // The releases of these rules dated whole batches, and their files must still verify.
+        if rules_version < RulesVersion::V4 {
+            initial_date = final_date;
+            date_changes.clear();
+            expiry_dates.fill(closing_date.unwrap_or(previous_date).min(final_date));
         }
         self.recording.batches.push(RecordedBatch {
             primary: self.primary,
             has_rows: batch.get_sequence() > self.rows_after,
-            rules_version: self.engine.get_configuration().rules_version,
-            trading_date: boundary.trading_date,
-            expiry_date: previous_date.min(boundary.trading_date),
+            rules_version,
+            initial_date,
+            date_changes,
+            expiry_dates,
             monotonic_us: batch.timestamp.0.saturating_add(self.stepped_back_us),
             positions: first_position..self.engine.get_next_position(),
             events: event_start..outcome_start,
@@ -111,6 +126,11 @@ impl Replayer {
                 timestamp: batch.timestamp,
             });
         }
+    }
+
+    /// Returns whether [`Self::take_recording`] must precede the next batch.
+    pub fn is_recording_full(&self) -> bool {
+        self.recording.bytes.len() >= RECORDING_BYTES
     }
 
     /// Returns what the batches since the last call did.

@@ -14,7 +14,7 @@ use kestrel_config::ClusterDirectory;
 use kestrel_labels::{LabelKeyring, find_encrypting_client};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ClientId, Position, ReplicaId, SessionId, Timestamp};
+use kestrel_protocol::ids::{ClientId, Position, ReplicaId, RulesVersion, SessionId, Timestamp};
 
 use crate::filter::RowFilter;
 use crate::recording::{ExecutedRequest, RecordedBatch, RecordedEvent, Recording};
@@ -63,6 +63,27 @@ pub(crate) struct Party {
     pub firm: ReplicaId,
     /// Empty for an order without a tag.
     pub tag: ClientTag,
+    pub label_keys: LabelKeys,
+}
+
+/// The label keys that an exporter needs to show some labels.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum LabelKeys {
+    #[default]
+    None,
+    /// The only key of this client.
+    One(ClientId),
+    Several,
+}
+
+impl LabelKeys {
+    pub fn add_keys(&mut self, other: Self) {
+        *self = match (*self, other) {
+            (keys, Self::None) | (Self::None, keys) => keys,
+            (left, right) if left == right => left,
+            _ => Self::Several,
+        };
+    }
 }
 
 /// One side of a trade.
@@ -161,8 +182,6 @@ fn find_target<'a>(
 pub(crate) struct RowDecoder {
     pub cluster: Arc<Cluster>,
     pub filter: RowFilter,
-    /// Whether the expiries at a close belong to the next trading day, as in the files of release 0.2.0.
-    pub has_next_day_expiries: bool,
     /// `Cluster::find_firm` searches these clients linearly.
     genesis_firms: HashMap<ClientId, ReplicaId>,
     keyring: LabelKeyring,
@@ -178,7 +197,6 @@ impl RowDecoder {
                 cluster.clone(),
                 filter.key_directory.as_ref().map(ClusterDirectory::new),
             ),
-            has_next_day_expiries: false,
             genesis_firms: clients.map(|entry| (entry.id, entry.firm)).collect(),
         }
     }
@@ -189,19 +207,20 @@ impl RowDecoder {
     ) -> impl Iterator<Item = &'a RecordedBatch> {
         recording.batches.iter().filter(|recorded| {
             recorded.has_rows
-                && (self.filter.includes_date(recorded.trading_date)
-                    || self.filter.includes_date(recorded.expiry_date))
+                && recorded
+                    .iter_dates()
+                    .any(|date| self.filter.includes_date(date))
                 && self.filter.includes_time(recorded.batch.timestamp)
         })
     }
 
     pub fn visit_orders(&self, recording: &Recording, mut visit: impl FnMut(OrderRow)) {
-        let batches = self.iter_batches(recording);
-        for batch in batches.filter(|batch| self.filter.includes_date(batch.trading_date)) {
+        for batch in self.iter_batches(recording) {
             let mut events = recording.iter_events(batch).peekable();
             recording.visit_requests(batch, |request| {
                 let party = self.create_party(request.client);
-                if !self.filter.includes_firm(party.firm) {
+                let date = batch.get_trading_date(request.position);
+                if !self.filter.includes_firm(party.firm) || !self.filter.includes_date(date) {
                     return;
                 }
                 let find_own_target = || find_target(&mut events, request.position);
@@ -219,35 +238,35 @@ impl RowDecoder {
         }
     }
 
-    pub fn collect_event_rows(&self, recording: &Recording) -> EventRows {
+    /// With `is_undated`, the expiries at a close belong to the next trading day, as in the files of release 0.2.0.
+    pub fn collect_event_rows(&self, recording: &Recording, is_undated: bool) -> EventRows {
         let mut rows = EventRows::default();
         let mut taker = None;
         for batch in self.iter_batches(recording) {
+            let has_expiry_dates = !is_undated || batch.rules_version > RulesVersion::V2;
+            let mut expiry_dates = batch.expiry_dates.iter();
             for event in recording.iter_events(batch) {
                 let Some(client) = event.client else {
                     continue;
                 };
                 let Event { position, kind } = event.decode();
+                let mut trading_date = batch.get_trading_date(position);
                 match kind {
                     EventKind::Execution(execution) => {
                         let party = self.create_party(client);
                         let side = TradeSide { party, execution };
                         match taker.take() {
                             None => taker = Some(side),
-                            Some(taker) => {
-                                rows.add_trade(position, batch.trading_date, taker, side)
-                            }
+                            Some(taker) => rows.add_trade(position, trading_date, taker, side),
                         }
                     }
                     EventKind::Cancellation(cancellation) => {
-                        let is_expiry = cancellation.reason == CancelReason::Expired
-                            && !self.has_next_day_expiries;
+                        if cancellation.reason == CancelReason::Expired && has_expiry_dates {
+                            trading_date =
+                                *expiry_dates.next().expect("the book dates every expiry");
+                        }
                         rows.cancellations.push(CancellationRow {
-                            trading_date: if is_expiry {
-                                batch.expiry_date
-                            } else {
-                                batch.trading_date
-                            },
+                            trading_date,
                             position,
                             party: self.create_party(client),
                             cancellation,
@@ -274,6 +293,17 @@ impl RowDecoder {
     fn decrypt_labels(&self, party: &mut Party) {
         if find_encrypting_client(&party.tag) == Some(party.client) {
             self.keyring.decrypt_tag(&mut party.tag);
+            // A new firm key gives each of the firm's clients a further label key.
+            let index = party.firm.to_index();
+            let has_initial_keys = self.cluster.get_latest_membership().entries[index]
+                .member
+                .firm_key
+                == self.cluster.genesis.members[index].firm_key;
+            party.label_keys = if has_initial_keys {
+                LabelKeys::One(party.client)
+            } else {
+                LabelKeys::Several
+            };
         }
     }
 
@@ -306,6 +336,7 @@ impl RowDecoder {
             client,
             firm: firm.expect("only a registered client executes requests"),
             tag: ClientTag::default(),
+            label_keys: LabelKeys::None,
         }
     }
 }

@@ -58,23 +58,33 @@ pub(crate) enum Entry {
     Start(HistoryPoint),
 }
 
-/// Returns whether the file at `path` begins like a signed log of `cluster`.
-pub(crate) fn is_signed_log(path: &Path, cluster: &Cluster) -> bool {
-    let first_entry = EntryReader::open("log", path, cluster).map(|mut reader| {
+/// Returns whether the regular file at `path` is a complete evidence file of `cluster`, and `is_accepted` holds for each
+/// of its proofs.
+pub(crate) fn is_evidence_file(
+    path: &Path,
+    cluster: &Cluster,
+    is_accepted: impl Fn(&Equivocation) -> bool,
+) -> bool {
+    EntryReader::open("evidence", path, cluster).is_ok_and(|mut reader| {
         loop {
             match reader.read_entry() {
                 Ok(Entry::Configuration(_)) => {}
-                entry => break entry,
+                Ok(Entry::Equivocation(equivocation)) if is_accepted(&equivocation) => {}
+                entry => break matches!(entry, Ok(Entry::End)),
             }
         }
-    });
-    matches!(
-        first_entry,
-        Ok(Ok(Entry::Checkpoint(..)
-            | Entry::Start(_)
-            | Entry::Continuation(_)
-            | Entry::Batch(_)))
-    )
+    })
+}
+
+/// Returns whether the regular file at `path` may be a signed log, also a damaged one or one of another cluster.
+pub(crate) fn is_signed_log(path: &Path, cluster: &Cluster) -> bool {
+    let mut magic = [0; MAGIC.len()];
+    let may_have_magic =
+        match std::fs::File::open(path).and_then(|mut file| file.read_exact(&mut magic)) {
+            Ok(()) => magic == *MAGIC,
+            Err(error) => error.kind() != std::io::ErrorKind::UnexpectedEof,
+        };
+    may_have_magic && !is_evidence_file(path, cluster, |_| true)
 }
 
 pub(crate) struct EntryWriter {

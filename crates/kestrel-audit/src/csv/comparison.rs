@@ -175,10 +175,6 @@ impl CsvComparison {
             return Ok(());
         }
 
-        if matches!(self.table, Table::Positions) {
-            return self.compare_positions(expected_text);
-        }
-
         let mut expected_reader = create_expected_reader(expected_text);
         let mut expected = ByteRecord::new();
         while expected_reader
@@ -238,17 +234,30 @@ impl CsvComparison {
         }
     }
 
-    /// Replaces each label of `expected` by that of `actual`, if exactly one of the two is encrypted.
+    /// Replaces the labels of each party in `expected` by those in `actual`, if exactly one of the two rows has them
+    /// encrypted. A party without labels has nothing to encrypt.
     fn skip_encrypted_labels(&mut self, expected: &mut ByteRecord) {
         let mut is_unchecked = false;
-        for found in &self.columns {
-            let actual = self.actual.get(found.actual_index).unwrap_or_default();
+        for id_column in &self.columns {
+            let Some(prefix) = id_column.column.name.strip_suffix("cl_ord_id") else {
+                continue;
+            };
+            let labels = self.columns.iter().filter(|found| {
+                matches!(found.column.content, Content::Label)
+                    && found.column.name.starts_with(prefix)
+            });
+            let get_actual =
+                |found: &FoundColumn| self.actual.get(found.actual_index).unwrap_or_default();
             let is_encrypted = |field: &[u8]| field == ENCRYPTED_LABEL.as_bytes();
-            if matches!(found.column.content, Content::Label)
-                && is_encrypted(actual) != is_encrypted(&expected[found.expected_index])
+            let has_labels = labels
+                .clone()
+                .any(|found| !expected[found.expected_index].is_empty());
+            let is_actual_encrypted = labels.clone().map(get_actual).all(is_encrypted);
+            if has_labels
+                && is_actual_encrypted != is_encrypted(&expected[id_column.expected_index])
             {
                 let mut fields = Vec::from_iter(&*expected);
-                fields[found.expected_index] = actual;
+                labels.for_each(|found| fields[found.expected_index] = get_actual(found));
                 *expected = fields.into();
                 is_unchecked = true;
             }

@@ -111,6 +111,8 @@ pub(crate) struct RowSelection<'a> {
     pub decoder: &'a RowDecoder,
     /// Indexed by [`Table`].
     pub has_table: [bool; TABLE_COUNT],
+    /// Whether the cancellations file lacks the column `trading_date`.
+    pub has_undated_cancellations: bool,
 }
 
 /// What one [`Recording`] adds to the files.
@@ -148,7 +150,7 @@ impl CsvText {
             }
         });
 
-        let rows = decoder.collect_event_rows(&recording);
+        let rows = decoder.collect_event_rows(&recording, selection.has_undated_cancellations);
         text.counts.trade_count = rows.trades.len() as u64;
         text.counts.cancellation_count = rows.cancellations.len() as u64;
         for row in &rows.trades {

@@ -11,5 +11,6 @@ mod sink;
 pub(crate) use columns::{TABLE_COUNT, Table};
 pub(crate) use comparison::CsvComparison;
 pub(crate) use format::{CsvText, RowSelection};
+pub(crate) use positions::LabelShare;
 pub use sink::CsvTargets;
 pub(crate) use sink::{CsvWriter, RowCollector, RowSink};

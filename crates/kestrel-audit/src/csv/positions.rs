@@ -8,10 +8,10 @@ use kestrel_protocol::ids::ReplicaId;
 use super::fields::{Displayed, Field, Label, read_labels, write_row};
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
-use crate::rows::TradeRow;
+use crate::rows::{LabelKeys, TradeRow};
 
-/// The rows are held in memory until the end, at about 250 bytes each.
-const POSITION_COUNT_MAX: usize = 8_000_000;
+/// The rows are held in memory until the end, at about 400 bytes each.
+pub(super) const POSITION_COUNT_MAX: usize = 8_000_000;
 
 /// The order of the fields is that of the rows.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -44,14 +44,53 @@ impl Total {
     }
 }
 
-#[derive(Default)]
-struct Totals {
+#[derive(Clone, Copy, Default)]
+pub(super) struct Totals {
     bought: Total,
     sold: Total,
 }
 
+impl Totals {
+    fn add_totals(&mut self, other: Self) {
+        self.bought.add_total(other.bought);
+        self.sold.add_total(other.sold);
+    }
+
+    /// Returns the bought and sold quantities and values, in units of 0.0001.
+    pub fn to_amounts(self) -> [i128; 4] {
+        let sides = [self.bought, self.sold];
+        let [bought, sold] = sides.map(|side| side.quantity.saturating_mul(Price::SCALE.into()));
+        let [bought_value, sold_value] =
+            sides.map(|side| side.value.try_into().unwrap_or(i128::MAX));
+        [bought, sold, bought_value, sold_value]
+    }
+}
+
+/// How one row can look for an exporter that lacks label keys.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LabelShare {
+    /// The fills whose labels are not encrypted.
+    pub(super) plain: Totals,
+    /// The keys of the other fills.
+    pub(super) keys: LabelKeys,
+}
+
 #[derive(Default)]
-pub(crate) struct Positions(BTreeMap<Key, Totals>);
+struct Row {
+    totals: Totals,
+    label_share: LabelShare,
+}
+
+impl Row {
+    fn add_row(&mut self, other: Self) {
+        self.totals.add_totals(other.totals);
+        self.label_share.plain.add_totals(other.label_share.plain);
+        self.label_share.keys.add_keys(other.label_share.keys);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Positions(BTreeMap<Key, Row>);
 
 impl Positions {
     /// Adds each side of `trade` that `filter` includes.
@@ -69,7 +108,7 @@ impl Positions {
                 account,
                 symbol: fill.symbol,
             };
-            let totals = self.0.entry(key).or_default();
+            let mut totals = Totals::default();
             let total = match fill.side {
                 Side::Buy => &mut totals.bought,
                 Side::Sell => &mut totals.sold,
@@ -78,14 +117,23 @@ impl Positions {
                 quantity: fill.quantity.0.into(),
                 value: fill.price.compute_notional(fill.quantity),
             });
+            let keys = side.party.label_keys;
+            let plain = if keys == LabelKeys::None {
+                totals
+            } else {
+                Totals::default()
+            };
+            let label_share = LabelShare { plain, keys };
+            self.0.entry(key).or_default().add_row(Row {
+                totals,
+                label_share,
+            });
         }
     }
 
     pub fn add_positions(&mut self, other: Self) -> Result<()> {
         for (key, added) in other.0 {
-            let totals = self.0.entry(key).or_default();
-            totals.bought.add_total(added.bought);
-            totals.sold.add_total(added.sold);
+            self.0.entry(key).or_default().add_row(added);
         }
         if self.0.len() > POSITION_COUNT_MAX {
             return Err(AuditError::Refused(format!(
@@ -99,11 +147,13 @@ impl Positions {
         self.0.keys().next().map(|key| key.trading_date)
     }
 
-    /// Returns the lines, whose fields follow `POSITION_COLUMNS`, and their count.
-    pub fn format_rows(self) -> (Vec<u8>, u64) {
-        let row_count = self.0.len() as u64;
+    /// Returns the lines, whose fields follow `POSITION_COLUMNS`, and the [`LabelShare`] of each.
+    pub fn format_rows(self) -> (Vec<u8>, Vec<LabelShare>) {
+        let mut label_shares = Vec::new();
         let mut text = Vec::new();
-        for (key, Totals { bought, sold }) in self.0 {
+        for (key, row) in self.0 {
+            let Totals { bought, sold } = row.totals;
+            label_shares.push(row.label_share);
             write_row!(&mut text;
                 Displayed(key.trading_date),
                 u32::from(key.firm.0),
@@ -116,6 +166,6 @@ impl Positions {
                 sold.format_value(),
             );
         }
-        (text, row_count)
+        (text, label_shares)
     }
 }

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use super::columns::{TABLE_COUNT, Table};
 use super::format::CsvText;
-use super::positions::Positions;
+use super::positions::{LabelShare, Positions};
 use crate::error::Result;
-use crate::output_file::OutputFile;
+use crate::output_file::{OutputFile, SyncedFile};
 use crate::rows::RowCounts;
 
 /// The CSV files to write. `-` is standard output.
@@ -40,12 +40,20 @@ impl CsvTargets {
 }
 
 pub(crate) trait RowSink {
+    /// Whether it can have one file for each log.
+    const CAN_HOLD_SERIES: bool = false;
+
     /// Returns whether it has a file for each [`Table`].
     fn list_tables(&self) -> [bool; TABLE_COUNT];
 
-    /// Returns whether its cancellations are those of release 0.2.0, which have no trading date.
-    fn has_undated_cancellations(&self) -> bool {
+    /// Returns whether the cancellations of the log with `file_index` are those of release 0.2.0, which have no trading date.
+    fn has_undated_cancellations(&self, _file_index: usize) -> bool {
         false
+    }
+
+    /// Takes all rows of the positions. `label_shares` has an entry for each.
+    fn accept_positions(&mut self, text: &[u8], label_shares: Vec<LabelShare>) -> Result<()> {
+        self.accept_rows(Table::Positions, 0, text, label_shares.len() as u64)
     }
 
     /// Takes the next `row_count` rows of `table`, which come from the log with `file_index`.
@@ -74,6 +82,11 @@ impl CsvWriter {
         }
         Ok(Self(files))
     }
+
+    pub fn sync_files(self) -> Result<Vec<SyncedFile>> {
+        let files = self.0.into_iter().flatten();
+        files.map(OutputFile::sync_content).collect()
+    }
 }
 
 impl RowSink for CsvWriter {
@@ -87,8 +100,8 @@ impl RowSink for CsvWriter {
     }
 
     fn finish_files(self) -> Result<()> {
-        let mut files = self.0.into_iter().flatten();
-        files.try_for_each(|file| file.finish().map(drop))
+        let mut files = self.sync_files()?.into_iter();
+        files.try_for_each(SyncedFile::publish_content)
     }
 }
 
@@ -125,12 +138,16 @@ impl<S: RowSink> RowCollector<S> {
         self.positions.add_positions(text.positions)
     }
 
-    pub fn finish_files(mut self) -> Result<RowCounts> {
-        let (text, row_count) = self.positions.format_rows();
-        self.counts.position_count = row_count;
-        self.sink
-            .accept_rows(Table::Positions, 0, &text, row_count)?;
-        self.sink.finish_files()?;
-        Ok(self.counts)
+    /// Passes the positions on, and returns the sink for the caller to finish.
+    pub fn finish_rows(mut self) -> Result<(RowCounts, S)> {
+        let (text, label_shares) = self.positions.format_rows();
+        self.counts.position_count = label_shares.len() as u64;
+        self.sink.accept_positions(&text, label_shares)?;
+        Ok((self.counts, self.sink))
+    }
+
+    pub fn finish_files(self) -> Result<RowCounts> {
+        let (counts, sink) = self.finish_rows()?;
+        sink.finish_files().map(|()| counts)
     }
 }

@@ -15,10 +15,10 @@ use std::time::{Duration, Instant};
 use kestrel_config::ClusterDirectory;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
 use kestrel_storage::{Disk, FinalReader, RealDisk, StorageError, StorageOptions, Store};
 
-use self::marker::{ExportState, ExportedRange};
+use self::marker::{ExportState, ExportedRange, Marker};
 pub use self::prune::PruneScope;
 pub use self::targets::ExportTargets;
 pub(crate) use self::targets::{check_targets, has_content};
@@ -27,12 +27,14 @@ use crate::coverage::Coverage;
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
 use crate::notice::Notice;
-use crate::output_file::OutputFile;
+use crate::output_file::{SyncedFile, resolve_target};
 use crate::rows::RowCounts;
 use crate::signed_file::{Entry, EntryWriter, FormatVersion};
 
-/// A request completes on the fast path some milliseconds before its batch is final on disk.
-const FINALITY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request completes before its batch is final on disk, on a slow disk by many seconds.
+const FINALITY_TIMEOUT: Duration = Duration::from_secs(20);
+/// A replica that has just rejoined may still be filling a gap in its archive, which is an error.
+const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(2);
 const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The arguments of [`ReplicaRecord::export_history`].
@@ -46,8 +48,10 @@ pub struct ExportOptions {
     pub is_incremental: bool,
     /// Replace existing files even if they may be the only copy of earlier history.
     pub can_overwrite: bool,
-    /// Wait up to 2 s until this batch is final on disk.
+    /// Fail unless this batch is final on disk within 20 s.
     pub awaited_sequence: Option<Sequence>,
+    /// The current time, by default the system's. If the selected period has ended by then, the history must reach its end.
+    pub now: Option<Timestamp>,
     /// Threads that format rows. The default is one per CPU.
     pub thread_count: Option<NonZeroUsize>,
 }
@@ -101,19 +105,30 @@ fn wait_for_reader(
     awaited_sequence: Option<Sequence>,
     open_reader: impl Fn() -> std::result::Result<FinalReader, StorageError>,
 ) -> Result<FinalReader> {
-    let deadline = Instant::now() + FINALITY_TIMEOUT;
+    let start_time = Instant::now();
     loop {
-        // A replica that has just rejoined may still be filling a gap in its archive, which is an error.
-        let reader = open_reader();
-        let is_complete = |sequence| {
-            reader
-                .as_ref()
-                .is_ok_and(|reader| sequence <= reader.last_sequence)
-        };
-        if awaited_sequence.is_none_or(is_complete) || Instant::now() >= deadline {
-            return Ok(reader?);
+        match (open_reader(), awaited_sequence) {
+            (Ok(reader), Some(sequence)) if reader.last_sequence < sequence => {
+                if start_time.elapsed() >= FINALITY_TIMEOUT {
+                    return Err(AuditError::Refused(format!(
+                        "requests may have completed through batch {sequence}, and after {FINALITY_TIMEOUT:?} the \
+                         replica's disk has the final history only through batch {}; export again, or from another replica",
+                        reader.last_sequence
+                    )));
+                }
+            }
+            (Err(_), Some(_)) if start_time.elapsed() < READ_ERROR_TIMEOUT => {}
+            (result, _) => return Ok(result?),
         }
         thread::sleep(FINALITY_POLL_INTERVAL);
+    }
+}
+
+fn resolve_standard_output(path: &Path) -> &Path {
+    if path == Path::new("-") {
+        Path::new("/dev/stdout")
+    } else {
+        path
     }
 }
 
@@ -144,7 +159,7 @@ impl ReplicaRecord {
         let mut report = ExportReport::default();
         check_targets(targets.iter_paths(), Some(&self.data_directory))?;
         if !options.can_overwrite {
-            targets.check_replacements(&self.cluster, Sequence(0))?;
+            self.check_signed_targets(targets)?;
         }
         if let Some(path) = &targets.evidence {
             report.equivocation_count = self.export_evidence(path)?;
@@ -171,7 +186,16 @@ impl ReplicaRecord {
         report: &mut ExportReport,
         observer: impl FnMut(Notice),
     ) -> Result<()> {
+        // A log in a pipe is never recorded, so a slow reader of it blocks no other export.
+        let may_record = (options.targets.log.as_deref()).is_some_and(|path| {
+            let metadata = resolve_standard_output(path).metadata().ok();
+            metadata.is_none_or(|metadata| metadata.is_file())
+        });
+        let _lock = may_record.then(|| self.lock_marker()).transpose()?;
         let previous = self.find_previous_export(options.is_incremental, report)?;
+        if options.is_incremental {
+            self.check_unrecorded_files(&options.targets)?;
+        }
         let exported_sequence = previous.map_or(Sequence(0), |range| range.end.sequence);
         // The pin precedes the reader, so that the log reaches the pinned checkpoint.
         if options.targets.log.is_some()
@@ -192,23 +216,27 @@ impl ReplicaRecord {
             return Err(AuditError::Refused(reason.to_owned()));
         }
         if !options.can_overwrite {
-            options
-                .targets
-                .check_replacements(&self.cluster, report.after_sequence)?;
+            self.check_replacements(
+                &options.targets,
+                report.after_sequence,
+                report.last_sequence,
+            )?;
         }
 
         let mut writer =
             HistoryWriter::create(&self.cluster, &options.targets, &mut reader, continuation)?;
         writer.write_runs(reader, &options.filter, options.thread_count, observer)?;
         let end = writer.point;
-        let (counts, log) = writer.finish_rows(&Coverage {
-            targets: &options.targets.csv,
+        let (counts, csv_files, log) = writer.sync_files(&Coverage {
             filter: &options.filter,
             is_incremental: continuation.is_some(),
+            now: options.now,
         })?;
         report.counts = counts;
         let Some(log) = log else {
-            return Ok(());
+            return csv_files
+                .into_iter()
+                .try_for_each(SyncedFile::publish_content);
         };
 
         let joined =
@@ -218,6 +246,7 @@ impl ReplicaRecord {
         });
         self.finish_log(
             log,
+            csv_files,
             ExportedRange {
                 after_sequence,
                 end,
@@ -237,6 +266,14 @@ impl ReplicaRecord {
             Err(_) if !is_incremental => ExportState::NotExported,
             result => result?,
         };
+        if let ExportState::Ahead(sequence) = state
+            && is_incremental
+        {
+            return Err(AuditError::Refused(format!(
+                "the last signed log ends at batch {sequence}, which this replica does not hold yet; export again when it \
+                 has caught up, or omit --new to begin a new series"
+            )));
+        }
         if let ExportState::OtherHistory(sequence) = state
             && is_incremental
         {
@@ -246,6 +283,20 @@ impl ReplicaRecord {
             ));
         }
         Ok(state.get_range())
+    }
+
+    /// Fails if an interrupted export has left a CSV file that `targets` does not replace.
+    fn check_unrecorded_files(&self, targets: &ExportTargets) -> Result<()> {
+        let mut paths = self.list_unrecorded_files()?;
+        for target in targets.csv.iter_paths().flat_map(resolve_target).flatten() {
+            paths.retain(|path| *path != target);
+        }
+        if paths.is_empty() {
+            return Ok(());
+        }
+        Err(AuditError::Refused(format!(
+            "an interrupted export has left {paths:?}, whose rows this export would repeat; remove those files, and export again"
+        )))
     }
 
     /// Returns a reader that begins at or before `continuation`, or with the oldest batch that the replica holds.
@@ -282,17 +333,12 @@ impl ReplicaRecord {
     /// Returns whether a power loss would erase the file at `path`, but not the archive.
     fn is_volatile(&self, path: &Path) -> bool {
         let is_in_memory = |path: &Path| RealDisk::new(path).is_volatile().unwrap_or(false);
-        let path = if path == Path::new("-") {
-            Path::new("/dev/stdout")
-        } else {
-            path
-        };
-        is_in_memory(path) && !is_in_memory(&self.data_directory)
+        is_in_memory(resolve_standard_output(path)) && !is_in_memory(&self.data_directory)
     }
 
     /// Writes the marker, also on a full disk, which only a prune can free.
-    fn record_export(&self, range: ExportedRange) -> Result<()> {
-        match self.write_marker(range) {
+    fn record_export(&self, marker: &Marker) -> Result<()> {
+        match self.write_marker(marker) {
             Err(AuditError::Io { cause, .. })
                 if matches!(
                     cause.kind(),
@@ -300,25 +346,34 @@ impl ReplicaRecord {
                 ) =>
             {
                 self.store.remove_unused_checkpoints()?;
-                self.write_marker(range)
+                self.write_marker(marker)
             }
             result => result,
         }
     }
 
-    /// Completes `log`, and records `range` if the log is as durable as the archive.
+    /// Publishes `log` and `csv_files`, and records `range` if the log is as durable as the archive.
     fn finish_log(
         &self,
-        log: OutputFile,
+        log: SyncedFile,
+        csv_files: Vec<SyncedFile>,
         range: ExportedRange,
         report: &mut ExportReport,
     ) -> Result<()> {
-        let path = log.path.clone();
-        let is_durable = log.finish()? && !self.is_volatile(&path);
+        let directory = log.find_target().and_then(|(path, _)| path.parent());
+        let is_durable = log.is_durable && !self.is_volatile(directory.unwrap_or(log.get_path()));
+        if is_durable && !csv_files.is_empty() {
+            // If the marker cannot be written, its second write gives the warning.
+            _ = self.record_export(&self.create_unfinished_marker(&csv_files));
+        }
+        log.publish_content()?;
+        csv_files
+            .into_iter()
+            .try_for_each(SyncedFile::publish_content)?;
 
         let obstacle = if !is_durable {
             "the log is not a file of its own on a disk".to_owned()
-        } else if let Err(error) = self.record_export(range) {
+        } else if let Err(error) = self.record_export(&self.create_marker(range)) {
             format!("{error}; pass the log to `kestrel audit prune --log`")
         } else {
             return Ok(());

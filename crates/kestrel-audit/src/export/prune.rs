@@ -51,7 +51,7 @@ impl ReplicaRecord {
                 "{} does not say whether the last export was a signed log, and --log names none",
                 self.marker_path.display()
             ),
-            ExportState::OtherHistory(sequence) => {
+            ExportState::OtherHistory(sequence) | ExportState::Ahead(sequence) => {
                 format!("the exports end at a batch {sequence} that this replica does not hold")
             }
         };

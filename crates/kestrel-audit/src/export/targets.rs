@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::Sequence;
 
+use super::ReplicaRecord;
 use crate::csv::CsvTargets;
 use crate::error::{AuditError, Result};
+use crate::log_range::read_log_range;
 use crate::output_file::resolve_target;
-use crate::signed_file::is_signed_log;
+use crate::signed_file::{is_evidence_file, is_signed_log};
 
 /// The files of one export. `-` is standard output.
 #[derive(Clone, Debug, Default)]
@@ -32,37 +33,72 @@ impl ExportTargets {
     pub fn iter_paths(&self) -> impl Iterator<Item = &Path> {
         self.iter_history_paths().chain(self.evidence.as_deref())
     }
+}
 
-    /// Fails if an export that begins after `after_sequence` would replace a file that may hold earlier batches.
+impl ReplicaRecord {
+    /// Fails if an export of the batches after `after_sequence`, through `last_sequence`, would replace a file that may
+    /// hold something else.
     pub(super) fn check_replacements(
         &self,
-        cluster: &Cluster,
+        targets: &ExportTargets,
         after_sequence: Sequence,
+        last_sequence: Sequence,
     ) -> Result<()> {
-        let refuse = |path: &Path, content: &str| {
-            let path = path.display();
-            Err(AuditError::Refused(format!(
-                "{path} exists, and {content}; use another name or --overwrite"
-            )))
-        };
-
         if after_sequence > Sequence(0)
-            && let Some(path) = self.iter_history_paths().find(|path| has_content(path))
+            && let Some(path) = targets.iter_history_paths().find(|path| has_content(path))
         {
-            return refuse(
-                path,
-                &format!("may be the only copy of the batches up to {after_sequence}"),
-            );
+            let content = format!("may be the only copy of the batches up to {after_sequence}");
+            return Err(refuse_replacement(path, &content));
         }
-        // A prune would still count on that log.
-        let mut other_paths = self
-            .iter_paths()
-            .filter(|path| Some(*path) != self.log.as_deref());
-        match other_paths.find(|path| has_content(path) && is_signed_log(path, cluster)) {
-            Some(path) => refuse(path, "is a signed log"),
-            None => Ok(()),
+
+        let is_log = |path: &&Path| has_content(path) && is_signed_log(path, &self.cluster);
+        if let Some(path) = targets.log.as_deref().filter(is_log) {
+            let is_contained = match read_log_range(&self.cluster, path).and_then(|range| range.end)
+            {
+                Some(end) if end.sequence <= last_sequence => {
+                    self.store.find_final_point(end.sequence)? == Some(end)
+                }
+                _ => false,
+            };
+            if !is_contained {
+                return Err(refuse_replacement(
+                    path,
+                    "may be the only copy of batches that this replica does not hold",
+                ));
+            }
         }
+        Ok(())
     }
+
+    /// Fails if a target is a signed log but not the new log, or holds evidence that the export does not write there again.
+    pub(super) fn check_signed_targets(&self, targets: &ExportTargets) -> Result<()> {
+        for path in targets.iter_paths().filter(|path| has_content(path)) {
+            // A prune would still count on that log.
+            if Some(path) != targets.log.as_deref() && is_signed_log(path, &self.cluster) {
+                return Err(refuse_replacement(path, "is a signed log"));
+            }
+            if is_evidence_file(path, &self.cluster, |_| true) {
+                let is_rewritten = Some(path) == targets.evidence.as_deref();
+                let evidence = self.store.read_evidence()?;
+                if !is_evidence_file(path, &self.cluster, |proof| {
+                    is_rewritten && evidence.contains(proof)
+                }) {
+                    return Err(refuse_replacement(
+                        path,
+                        "holds evidence that would be lost",
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn refuse_replacement(path: &Path, content: &str) -> AuditError {
+    let path = path.display();
+    AuditError::Refused(format!(
+        "{path} exists, and {content}; use another name or --overwrite"
+    ))
 }
 
 pub(crate) fn has_content(path: &Path) -> bool {

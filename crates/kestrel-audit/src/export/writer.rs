@@ -3,6 +3,7 @@
 //! A few threads decode the runs, one copies them to the signed log, one replays them, several format the rows, and the
 //! calling thread writes those.
 
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use crate::csv::{CsvText, CsvWriter, RowCollector, RowSelection, RowSink};
 use crate::error::{AuditError, Result};
 use crate::filter::RowFilter;
 use crate::notice::{Notice, Progress};
-use crate::output_file::OutputFile;
+use crate::output_file::SyncedFile;
 use crate::pipeline::{
     DECODER_COUNT_MAX, count_threads, spawn_parallel_stage, spawn_stage, split_batches,
 };
@@ -97,20 +98,26 @@ fn report_invalid_proof(kind: &str, point: HistoryPoint) -> AuditError {
     ))
 }
 
-/// Returns the sequence of the last of `batches`, and what they did. Without a `replayer`, the recording is empty.
+/// Replays the first of `batches`, until the recording is full. Returns the sequence of the last one, and what they did.
+/// Without a `replayer`, it takes all, and the recording is empty.
 fn replay_batches(
-    batches: Vec<Arc<Batch>>,
+    batches: &mut VecDeque<Arc<Batch>>,
     replayer: Option<&mut Replayer>,
     decoder: &RowDecoder,
 ) -> (Sequence, Recording) {
-    let sequence = batches.last().expect("an item has a batch").get_sequence();
     let Some(replayer) = replayer else {
-        return (sequence, Recording::default());
+        let last = batches.drain(..).next_back().expect("an item has a batch");
+        return (last.get_sequence(), Recording::default());
     };
-    for batch in batches {
+    while !replayer.is_recording_full()
+        && let Some(batch) = batches.pop_front()
+    {
         replayer.replay_batch(batch, false, None);
     }
-    (sequence, replayer.take_recording(decoder))
+    (
+        replayer.engine.get_point().sequence,
+        replayer.take_recording(decoder),
+    )
 }
 
 /// Checks that `run` extends `point`, advances that, and copies the run to `log`. Returns the items of the pipeline.
@@ -188,6 +195,7 @@ impl HistoryWriter {
         let selection = RowSelection {
             decoder,
             has_table: self.rows.sink.list_tables(),
+            has_undated_cancellations: false,
         };
         let thread_count = count_threads(thread_count);
 
@@ -199,8 +207,7 @@ impl HistoryWriter {
             Ok(items) => items.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error)],
         };
-        let replay =
-            |batches: Result<_>| Ok(replay_batches(batches?, self.replayer.as_mut(), decoder));
+        let replayer = &mut self.replayer;
         let format = move |replayed: Result<_>| {
             replayed.map(|(sequence, recording)| {
                 (sequence, CsvText::from_recording(recording, selection))
@@ -211,8 +218,18 @@ impl HistoryWriter {
             let decoder_count = thread_count.min(DECODER_COUNT_MAX);
             let runs =
                 spawn_parallel_stage(scope, "audit-decode", decoder_count, encoded_runs, decode);
-            let items = spawn_stage(scope, "audit-log", runs.flat_map(copy));
-            let replayed = spawn_stage(scope, "audit-replay", items.map(replay));
+            let mut items = spawn_stage(scope, "audit-log", runs.flat_map(copy));
+            let mut batches = VecDeque::new();
+            let replayed = std::iter::from_fn(move || {
+                if batches.is_empty() {
+                    match items.next()? {
+                        Ok(item) => batches = item.into(),
+                        Err(error) => return Some(Err(error)),
+                    }
+                }
+                Some(Ok(replay_batches(&mut batches, replayer.as_mut(), decoder)))
+            });
+            let replayed = spawn_stage(scope, "audit-replay", replayed);
             for item in spawn_parallel_stage(scope, "audit-format", thread_count, replayed, format)
             {
                 let (sequence, text) = item?;
@@ -230,13 +247,17 @@ impl HistoryWriter {
         })
     }
 
-    /// Completes the CSV files, and returns the signed log for the caller to finish.
-    pub fn finish_rows(self, coverage: &Coverage<'_>) -> Result<(RowCounts, Option<OutputFile>)> {
+    /// Syncs all files, and returns the CSV files and the signed log for the caller to publish.
+    pub fn sync_files(
+        self,
+        coverage: &Coverage<'_>,
+    ) -> Result<(RowCounts, Vec<SyncedFile>, Option<SyncedFile>)> {
         if let Some(replayer) = &self.replayer {
-            coverage.check_start(replayer.row_boundary, self.rows.positions.get_first_date())?;
+            coverage.check_rows(replayer, &self.rows)?;
         }
-        let counts = self.rows.finish_files()?;
-        let log = self.log.map(|log| log.entries.close()).transpose()?;
-        Ok((counts, log))
+        let (counts, csv_writer) = self.rows.finish_rows()?;
+        let csv_files = csv_writer.sync_files()?;
+        let log = self.log.map(|log| log.entries.close()?.sync_content());
+        Ok((counts, csv_files, log.transpose()?))
     }
 }

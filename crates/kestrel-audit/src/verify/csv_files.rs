@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::path::PathBuf;
 
 use super::LogInputs;
-use crate::csv::{CsvComparison, RowSink, TABLE_COUNT, Table};
+use crate::csv::{CsvComparison, LabelShare, RowSink, TABLE_COUNT, Table};
 use crate::error::{AuditError, Result};
 
 pub(super) struct CsvFiles<'a> {
@@ -43,13 +43,21 @@ impl<'a> CsvFiles<'a> {
 }
 
 impl RowSink for CsvFiles<'_> {
+    const CAN_HOLD_SERIES: bool = true;
+
     fn list_tables(&self) -> [bool; TABLE_COUNT] {
         self.tables.each_ref().map(|files| !files.is_empty())
     }
 
-    fn has_undated_cancellations(&self) -> bool {
-        let mut files = self.tables[Table::Cancellations as usize].iter();
-        files.any(|file| !file.has_column("trading_date"))
+    fn has_undated_cancellations(&self, file_index: usize) -> bool {
+        let files = &self.tables[Table::Cancellations as usize];
+        let file = files.get(file_index).or(files.first());
+        file.is_some_and(|file| !file.has_column("trading_date"))
+    }
+
+    fn accept_positions(&mut self, text: &[u8], label_shares: Vec<LabelShare>) -> Result<()> {
+        let file = self.tables[Table::Positions as usize].first_mut();
+        file.map_or(Ok(()), |file| file.compare_positions(text, &label_shares))
     }
 
     fn accept_rows(

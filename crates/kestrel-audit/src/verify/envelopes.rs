@@ -1,7 +1,7 @@
 //! Checks the envelopes of replayed batches: their clients, their signatures and their encoding.
 
 use std::fmt;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use foldhash::HashMap;
 use kestrel_protocol::admin::{ClientProfile, ClientStatus};
@@ -86,8 +86,10 @@ impl fmt::Display for InvalidEnvelope {
 pub(super) struct Registration {
     profile: ClientProfile,
     sequence: Sequence,
-    /// A firm's earlier keys, each with the last batch in which a correct primary can have ordered its envelopes.
-    previous_keys: Vec<(PublicKey, Sequence)>,
+    /// The first batch in which a correct primary can have ordered an envelope of the key in `profile`.
+    key_start: Sequence,
+    /// A firm's earlier keys, each with the batches in which a correct primary can have ordered its envelopes.
+    previous_keys: Vec<(PublicKey, RangeInclusive<Sequence>)>,
 }
 
 impl Registration {
@@ -97,6 +99,7 @@ impl Registration {
         Self {
             profile,
             sequence,
+            key_start: sequence,
             previous_keys: Vec::new(),
         }
     }
@@ -104,12 +107,14 @@ impl Registration {
     /// Notes the `profile` after the batch at `sequence`. A replaced key ends when its successor becomes active.
     pub fn update_key(&mut self, profile: ClientProfile, sequence: Sequence) {
         if profile.key != self.profile.key {
-            self.previous_keys.push((self.profile.key, Self::OPEN_END));
+            self.previous_keys
+                .push((self.profile.key, self.key_start..=Self::OPEN_END));
+            self.key_start = sequence.next();
             self.profile = profile;
         } else if profile.status == ClientStatus::Active
-            && let Some((_, end)) = self.previous_keys.last_mut()
+            && let Some((_, range)) = self.previous_keys.last_mut()
         {
-            *end = sequence.min(*end);
+            *range = *range.start()..=sequence.min(*range.end());
         }
     }
 
@@ -120,8 +125,8 @@ impl Registration {
         envelope: &Envelope,
     ) -> bool {
         let mut keys = self.previous_keys.iter();
-        keys.any(|(key, end)| {
-            batch.get_sequence() <= *end
+        keys.any(|(key, range)| {
+            range.contains(&batch.get_sequence())
                 && cluster
                     .verifier
                     .verify_all(&[envelope.get_signature_check(cluster, key)])
@@ -192,6 +197,8 @@ fn find_faults(
     let mut faults = std::collections::BTreeMap::new();
     let mut checks = Vec::new();
     let mut check_locations = Vec::new();
+    // The envelopes that only an earlier key can have signed.
+    let mut suspect_locations = Vec::new();
     for (batch_index, recorded) in batches.iter().enumerate() {
         let batch = &recorded.batch;
         for (envelope_index, envelope) in batch.envelopes.iter().enumerate() {
@@ -206,6 +213,10 @@ fn find_faults(
             if !is_well_formed(envelope, recorded.rules_version) {
                 faults.insert(location, EnvelopeFault::Malformed);
             }
+            if batch.get_sequence() < registry[&envelope.get_client()].key_start {
+                suspect_locations.push(location);
+                continue;
+            }
             checks.push(envelope.get_signature_check(cluster, &profile.key));
             check_locations.push(location);
         }
@@ -213,8 +224,8 @@ fn find_faults(
 
     let mut invalid_indexes = Vec::new();
     find_invalid_signatures(&*cluster.verifier, &checks, 0, &mut invalid_indexes);
-    for index in invalid_indexes {
-        let location = check_locations[index];
+    suspect_locations.extend(invalid_indexes.iter().map(|&index| check_locations[index]));
+    for location in suspect_locations {
         let batch = &batches[location.batch_index].batch;
         let envelope = &batch.envelopes[location.envelope_index];
         if !registry[&envelope.get_client()].is_signed_by_previous_key(cluster, batch, envelope) {

@@ -5,16 +5,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{RulesVersion, Timestamp};
 
 use super::{LogInputs, LogReport, replay_logs};
-use crate::coverage::{Boundary, Coverage};
 use crate::csv::{CsvTargets, CsvWriter};
 use crate::error::{AuditError, Result};
 use crate::export::{check_targets, has_content};
 use crate::filter::RowFilter;
 use crate::notice::Notice;
-use crate::replay::Replayer;
 use crate::signed_file::is_signed_log;
 
 /// The arguments of [`extract_rows`].
@@ -28,7 +26,7 @@ pub struct ExtractOptions {
     pub filter: RowFilter,
     /// Replace existing files, except signed logs.
     pub can_overwrite: bool,
-    /// The current time. If the selected period has ended by then, the logs must reach its end.
+    /// The current time, by default the system's. If the selected period has ended by then, the logs must reach its end.
     pub now: Option<Timestamp>,
     /// Threads that check signatures and format rows. The default is one per CPU.
     pub thread_count: Option<NonZeroUsize>,
@@ -85,26 +83,15 @@ pub fn extract_rows(
         logs: options.logs.clone(),
         filter: options.filter.clone(),
         thread_count: options.thread_count,
+        now: options.now,
         ..LogInputs::default()
-    };
-    let coverage = Coverage {
-        targets: &options.targets,
-        filter: &options.filter,
-        is_incremental: false,
-    };
-    let check_coverage = |replayer: &Replayer, first_position_date| {
-        coverage.check_start(replayer.row_boundary, first_position_date)?;
-        coverage.check_end(
-            Boundary::from_engine(&replayer.engine),
-            options.now.unwrap_or_default(),
-        )
     };
     let open_sink = |_: &LogInputs| CsvWriter::create(&options.targets);
     replay_logs(
         cluster,
         &inputs,
         open_sink,
-        check_coverage,
+        RulesVersion::INITIAL,
         &mut [],
         observer,
     )

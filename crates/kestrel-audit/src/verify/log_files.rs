@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::thread::Scope;
 
 use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::ids::Sequence;
 
 use crate::error::Result;
+use crate::log_range::read_log_range;
 use crate::pipeline::{DECODER_COUNT_MAX, spawn_parallel_stage};
 use crate::signed_file::{EncodedEntry, Entry, EntryError, EntryReader, FormatVersion};
 
@@ -16,6 +18,8 @@ pub(super) struct LogHeader {
     pub version: FormatVersion,
     /// The length of the file, or 0 for a pipe.
     pub file_bytes: u64,
+    /// The last sequence, which is not verified yet. It is `None` for a pipe.
+    pub claimed_end: Option<Sequence>,
 }
 
 pub(super) struct DecodedEntry {
@@ -35,11 +39,13 @@ impl LogFiles {
         readers.collect::<Result<_>>().map(Self)
     }
 
-    pub fn iter_headers(&self) -> impl Iterator<Item = LogHeader> {
+    pub fn iter_headers(&self, cluster: &Cluster) -> impl Iterator<Item = LogHeader> {
         self.0.iter().map(|reader| LogHeader {
             path: reader.path.clone(),
             version: reader.version,
             file_bytes: reader.file_bytes,
+            claimed_end: read_log_range(cluster, &reader.path)
+                .and_then(|range| Some(range.end?.sequence)),
         })
     }
 

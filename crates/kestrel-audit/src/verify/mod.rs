@@ -29,10 +29,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
-use kestrel_book::Date;
 use kestrel_protocol::batch::HistoryPoint;
 use kestrel_protocol::cluster::Cluster;
-use kestrel_protocol::ids::{Position, Sequence, Timestamp};
+use kestrel_protocol::ids::{Position, RulesVersion, Sequence, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use self::csv_files::CsvFiles;
@@ -48,6 +47,7 @@ use self::receipt_search::ReceiptSearch;
 use self::results::{Replayed, ResultChecker};
 use self::series::LogSeries;
 use self::state::{StateHeader, read_state, write_state};
+use crate::coverage::Coverage;
 use crate::csv::{CsvText, RowCollector, RowSelection, RowSink};
 use crate::error::Result;
 use crate::filter::RowFilter;
@@ -75,8 +75,20 @@ pub struct LogInputs {
     /// A file that records what has been verified. If it exists, the logs must continue it, and only their later
     /// batches are replayed. It is created or replaced after a success.
     pub state: Option<PathBuf>,
+    /// The current time, by default the system's. If the selected period has ended by then, the logs must reach its end.
+    pub now: Option<Timestamp>,
     /// Threads that check signatures and format rows. The default is one per CPU.
     pub thread_count: Option<NonZeroUsize>,
+}
+
+impl LogInputs {
+    /// Returns whether the CSV files are those of incremental exports. `is_continued` says whether the first log is one.
+    fn has_incremental_rows(&self, is_continued: bool) -> bool {
+        let tables = [&self.orders, &self.trades, &self.cancellations];
+        let has_file_per_log =
+            (tables.iter()).all(|paths| [0, self.logs.len()].contains(&paths.len()));
+        self.state.is_some() || has_file_per_log && (is_continued || self.logs.len() > 1)
+    }
 }
 
 /// The first batch of a part of the history.
@@ -248,7 +260,8 @@ pub fn verify_logs(
         cluster,
         inputs,
         |inputs| CsvFiles::open(inputs, &unchecked_count),
-        |_, _| Ok(()),
+        // Earlier releases wrote files of a part of a day, which must still verify.
+        RulesVersion::V4,
         receipts,
         observer,
     )?;
@@ -256,13 +269,13 @@ pub fn verify_logs(
     Ok(report)
 }
 
-/// Verifies `inputs.logs`, and passes their rows to the result of `open_sink`. `check_coverage` gets the finished
-/// replay and the first date of the positions, before the files are completed.
+/// Verifies `inputs.logs`, and passes their rows to the result of `open_sink`. The rows must cover their period if the
+/// history reaches the rules `coverage_version_min`.
 fn replay_logs<S: RowSink>(
     cluster: &Arc<Cluster>,
     inputs: &LogInputs,
     open_sink: impl FnOnce(&LogInputs) -> Result<S>,
-    check_coverage: impl FnOnce(&Replayer, Option<Date>) -> Result<()>,
+    coverage_version_min: RulesVersion,
     receipts: &mut [ReceiptReport],
     mut observer: impl FnMut(Notice),
 ) -> Result<LogReport> {
@@ -279,41 +292,50 @@ fn replay_logs<S: RowSink>(
 
     let covered = earlier.map(|_| replayer.engine.get_point());
     let files = LogFiles::open(cluster, &inputs.logs)?;
-    let headers: VecDeque<_> = files.iter_headers().collect();
+    let headers: VecDeque<_> = files.iter_headers(cluster).collect();
     let mut rows = RowChecker {
         rows: RowCollector::new(open_sink(inputs)?),
         total_bytes: headers.iter().map(|header| header.file_bytes).sum(),
         envelope_count: 0,
         invalid_envelope_count: 0,
     };
-    let mut decoder = RowDecoder::new(cluster, &inputs.filter);
-    decoder.has_next_day_expiries = rows.rows.sink.has_undated_cancellations();
+    let decoder = RowDecoder::new(cluster, &inputs.filter);
     let mut results = ResultChecker::new(decoder, replayer, ReceiptSearch::new(receipts), inputs);
     let decoder = results.decoder.clone();
-    let selection = RowSelection {
+    let create_selection = |file_index| RowSelection {
         decoder: &decoder,
         has_table: rows.rows.sink.list_tables(),
+        has_undated_cancellations: rows.rows.sink.has_undated_cancellations(file_index),
     };
+    let selections = Vec::from_iter((0..inputs.logs.len()).map(create_selection));
 
     thread::scope(|scope| {
         let thread_count = count_threads(inputs.thread_count);
         let entries = files.spawn_decoders(scope, thread_count);
-        let proven = spawn_stage(
+        let mut proven = spawn_stage(
             scope,
             "audit-chain",
             LogSeries::new(cluster, headers, entries, covered),
         );
-        let replayed =
-            proven.filter_map(|item| item.and_then(|item| results.handle_item(item)).transpose());
+        let results = &mut results;
+        let replayed = std::iter::from_fn(move || results.replay_next(&mut proven).transpose());
         let replayed = spawn_stage(scope, "audit-replay", replayed);
-        let check = |replayed: Result<_>| {
-            replayed.map(|replayed| Checked::from_replayed(selection, replayed))
+        let check = |replayed: Result<Replayed>| {
+            replayed
+                .map(|replayed| Checked::from_replayed(selections[replayed.file_index], replayed))
         };
         spawn_parallel_stage(scope, "audit-check", thread_count, replayed, check)
             .try_for_each(|checked| rows.handle_checked(checked?, &mut observer))
     })?;
     results.check_outer_proofs()?;
-    check_coverage(&results.replayer, rows.rows.positions.get_first_date())?;
+    if results.replayer.engine.get_configuration().rules_version >= coverage_version_min {
+        let coverage = Coverage {
+            filter: &inputs.filter,
+            is_incremental: S::CAN_HOLD_SERIES && inputs.has_incremental_rows(results.is_continued),
+            now: inputs.now,
+        };
+        coverage.check_rows(&results.replayer, &rows.rows)?;
+    }
     let report = rows.finish_report(earlier, &results)?;
     for receipt in receipts {
         results.receipts.compare_receipt(receipt, results.start)?;

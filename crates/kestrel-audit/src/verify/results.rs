@@ -50,6 +50,10 @@ pub(super) struct ResultChecker {
     start_proof: Option<CheckpointProof>,
     /// The latest commit proof.
     end_proof: Option<CommitProof>,
+    /// Whether the first log continues an earlier export.
+    pub is_continued: bool,
+    /// The batches of the latest item that its recording had no room for.
+    remainder: Option<ProvenBatches>,
 }
 
 impl ResultChecker {
@@ -72,6 +76,8 @@ impl ResultChecker {
             registry: Arc::default(),
             start_proof: None,
             end_proof: None,
+            is_continued: false,
+            remainder: None,
         };
         checker.begin_history();
         checker
@@ -114,8 +120,23 @@ impl ResultChecker {
         }
     }
 
-    /// Returns the batches that `item` adds to the history, if any.
-    pub fn handle_item(&mut self, item: SeriesItem) -> Result<Option<Replayed>> {
+    /// Returns the next batches of the history, or `None` at the end of `items`.
+    pub fn replay_next(
+        &mut self,
+        items: &mut impl Iterator<Item = Result<SeriesItem>>,
+    ) -> Result<Option<Replayed>> {
+        if let Some(proven) = self.remainder.take() {
+            return self.replay_proven(proven).map(Some);
+        }
+        for item in items {
+            if let Some(replayed) = self.handle_item(item?)? {
+                return Ok(Some(replayed));
+            }
+        }
+        Ok(None)
+    }
+
+    fn handle_item(&mut self, item: SeriesItem) -> Result<Option<Replayed>> {
         match item {
             SeriesItem::File { path } => {
                 self.paths.push(path);
@@ -128,20 +149,25 @@ impl ResultChecker {
                 self.replayer = Replayer::create(&self.cluster, Some(&snapshot))?;
                 self.begin_history();
             }
-            SeriesItem::Continuation(sequence) => self.replayer.rows_after = sequence,
+            SeriesItem::Continuation(sequence) => {
+                self.replayer.rows_after = sequence;
+                self.is_continued = true;
+            }
             SeriesItem::Batches(proven) => return self.replay_proven(proven).map(Some),
             SeriesItem::Break(chain_break) => return Err(self.locate_break(chain_break)),
         }
         Ok(None)
     }
 
-    fn replay_proven(&mut self, proven: ProvenBatches) -> Result<Replayed> {
-        let last_index = proven.batches.len() - 1;
-        for (index, batch) in proven.batches.into_iter().enumerate() {
+    fn replay_proven(&mut self, mut proven: ProvenBatches) -> Result<Replayed> {
+        let read_bytes = proven.read_bytes;
+        while !self.replayer.is_recording_full()
+            && let Some(batch) = proven.batches.pop_front()
+        {
             let proof = proven
                 .proof
                 .as_ref()
-                .filter(|proof| index == last_index && self.is_proof_credible(proof));
+                .filter(|proof| proven.batches.is_empty() && self.is_proof_credible(proof));
             let signed_digest = proof.map(|proof| proof.body.0.results_digest);
             let start = self.get_next_start();
             let results_digest = self.replay_batch(batch, signed_digest.is_some());
@@ -152,10 +178,14 @@ impl ResultChecker {
             }
             self.proof_count += u64::from(signed_digest.is_some());
         }
-        self.end_proof = proven.proof;
+        if proven.batches.is_empty() {
+            self.end_proof = proven.proof;
+        } else {
+            self.remainder = Some(proven);
+        }
         Ok(Replayed {
             file_index: self.paths.len() - 1,
-            read_bytes: proven.read_bytes,
+            read_bytes,
             registry: self.registry.clone(),
             recording: self.replayer.take_recording(&self.decoder),
         })

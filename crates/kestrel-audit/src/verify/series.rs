@@ -2,7 +2,7 @@
 //!
 //! This is the only part of a verification that checks the signatures of replicas.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -34,7 +34,7 @@ pub(super) enum SeriesItem {
 }
 
 pub(super) struct ProvenBatches {
-    pub batches: Vec<Arc<Batch>>,
+    pub batches: VecDeque<Arc<Batch>>,
     /// The commit proof of the last batch, if it has one. Its signatures are valid.
     pub proof: Option<CommitProof>,
     /// The bytes of all files through these batches.
@@ -56,8 +56,12 @@ struct OpenLog {
     offset: u64,
     /// The end of the file's proven batches, or its start.
     point: HistoryPoint,
+    /// Its rows begin after this batch.
+    row_start: Sequence,
     has_checkpoint: bool,
     has_batches: bool,
+    /// The point of the earlier files at its last sequence, if they hold that.
+    known_end: Option<HistoryPoint>,
     /// The point of its [`Entry::Continuation`], until the chain has reached it.
     continuation: Option<HistoryPoint>,
     /// The batches since the last proof.
@@ -73,6 +77,10 @@ pub(super) struct LogSeries<I> {
     log: Option<OpenLog>,
     /// The end of the history that the earlier files, or an earlier verification, cover. `None` in the first file.
     covered: Option<HistoryPoint>,
+    /// The `row_start` of the first file, or 0 after an earlier verification.
+    first_row_start: Sequence,
+    /// For the last sequence of each file, the point of the history once that has reached it.
+    end_points: BTreeMap<Sequence, Option<HistoryPoint>>,
     earlier_bytes: u64,
     output: VecDeque<SeriesItem>,
 }
@@ -85,8 +93,11 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
         entries: I,
         covered: Option<HistoryPoint>,
     ) -> Self {
+        let ends = headers.iter().filter_map(|header| header.claimed_end);
         Self {
             cluster: cluster.clone(),
+            first_row_start: Sequence(0),
+            end_points: ends.map(|sequence| (sequence, None)).collect(),
             headers,
             entries,
             log: None,
@@ -109,9 +120,11 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
         let path = header.path.clone();
         self.output.push_back(SeriesItem::File { path });
         self.log = Some(OpenLog {
+            known_end: header.claimed_end.and_then(|end| self.end_points[&end]),
             header,
             offset: 0,
             point: self.cluster.get_genesis_point(),
+            row_start: Sequence(0),
             has_checkpoint: false,
             has_batches: false,
             continuation: None,
@@ -149,6 +162,7 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             Entry::Continuation(point)
                 if is_at_start && log.header.version != FormatVersion::Initial =>
             {
+                log.row_start = point.sequence;
                 log.continuation = Some(point).filter(|point| *point != log.point);
                 if self.covered.is_none() {
                     self.output
@@ -208,11 +222,12 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
 
     /// Makes `log` begin after `point`, which must leave no gap after the covered history.
     fn set_start(
-        &self,
+        &mut self,
         log: &mut OpenLog,
         point: HistoryPoint,
     ) -> std::result::Result<(), Failure> {
         log.point = point;
+        log.row_start = point.sequence;
         log.has_checkpoint = true;
         match self.covered {
             Some(covered) if covered.sequence < log.point.sequence => {
@@ -223,18 +238,19 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
         }
     }
 
-    /// Fails if `point` is another history than the covered one of the same length.
-    fn check_overlap(&self, point: HistoryPoint) -> std::result::Result<(), Failure> {
-        match self.covered {
-            Some(covered) if covered.sequence == point.sequence && covered != point => {
-                Err(Failure::Break(ChainBreak {
-                    batches: Vec::new(),
-                    index: 0,
-                    reason: "two files prove different histories".to_owned(),
-                }))
-            }
-            _ => Ok(()),
+    /// Fails if `point` is another history than a known one of the same length.
+    fn check_overlap(&mut self, point: HistoryPoint) -> std::result::Result<(), Failure> {
+        let end_point = self.end_points.get_mut(&point.sequence);
+        let end_point = end_point.map(|known| *known.get_or_insert(point));
+        let mut known_points = self.covered.into_iter().chain(end_point);
+        if known_points.any(|known| known.sequence == point.sequence && known != point) {
+            return Err(Failure::Break(ChainBreak {
+                batches: Vec::new(),
+                index: 0,
+                reason: "two files prove different histories".to_owned(),
+            }));
         }
+        Ok(())
     }
 
     fn verify_run(
@@ -268,7 +284,7 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
                 .last()
                 .is_some_and(|batch| batch.get_point() == statement.point);
             self.output.push_back(SeriesItem::Batches(ProvenBatches {
-                batches,
+                batches: batches.into(),
                 proof: is_last.then(|| proof.clone()),
                 read_bytes: self.earlier_bytes + log.offset,
             }));
@@ -284,16 +300,23 @@ impl<I: Iterator<Item = DecodedEntry>> LogSeries<I> {
             );
             return Err(log.report_invalid(reason));
         }
-        if let Some(covered) = self
-            .covered
-            .filter(|covered| log.point.sequence < covered.sequence)
-        {
+        if log.row_start < self.first_row_start {
             return Err(log.report_invalid(format!(
-                "it ends at batch {}, and the history is verified through batch {}; omit it, or give pipes oldest first",
-                log.point.sequence, covered.sequence
+                "its rows begin after batch {}, and those of the first log after batch {}; give pipes oldest first",
+                log.row_start, self.first_row_start
             )));
         }
-        self.covered = Some(log.point);
+        match self.covered {
+            Some(_) if log.known_end == Some(log.point) => {}
+            Some(covered) if log.point.sequence < covered.sequence => {
+                return Err(log.report_invalid(format!(
+                    "it ends at batch {}, and the history is verified through batch {}; omit it, or give pipes oldest first",
+                    log.point.sequence, covered.sequence
+                )));
+            }
+            Some(_) => self.covered = Some(log.point),
+            None => (self.covered, self.first_row_start) = (Some(log.point), log.row_start),
+        }
         self.earlier_bytes += log.header.file_bytes;
         Ok(())
     }

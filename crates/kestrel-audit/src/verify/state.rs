@@ -72,5 +72,5 @@ pub(super) fn write_state(
     file.write_bytes(MAGIC)?;
     file.write_bytes(&content)?;
     file.write_bytes(&compute_chunk_digest(&content).0)?;
-    file.finish().map(drop)
+    file.finish()
 }

@@ -6,14 +6,15 @@ use kestrel_audit::{AuditError, ExtractOptions, LogInputs, RowFilter, extract_ro
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Quantity, Side, parse_timestamp};
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::codec;
+use kestrel_protocol::ids::RulesVersion;
 
 use crate::fixture::{Venue, assert_error};
 
-const FIRST_DATE: &str = "2027-01-07";
-const SECOND_DATE: &str = "2027-01-08";
+pub const FIRST_DATE: &str = "2027-01-07";
+pub const SECOND_DATE: &str = "2027-01-08";
 const FIRST_CLOSE: &str = "2027-01-08T00:00:00Z";
 
-fn select_date(date: &str) -> RowFilter {
+pub fn select_date(date: &str) -> RowFilter {
     RowFilter {
         trading_date: Some(date.parse().unwrap()),
         ..RowFilter::default()
@@ -31,7 +32,7 @@ fn create_pruned_venue() -> Venue {
 }
 
 /// Appends empty batches at intervals of 1 s, until just before the first close.
-fn approach_close(venue: &mut Venue) {
+pub fn approach_close(venue: &mut Venue) {
     let close = parse_timestamp(FIRST_CLOSE).unwrap();
     for remaining_us in [2_000_010, 1_000_010, 10] {
         venue.timestamp.0 = close.0 - remaining_us;
@@ -115,8 +116,14 @@ fn extract_needs_every_log_of_the_day() {
 
 #[test]
 fn expiries_at_a_close_belong_to_the_closing_day_in_every_batch() {
+    for rules_version in [RulesVersion::V2, RulesVersion::V3, RulesVersion::CURRENT] {
+        check_expiries_at_close(rules_version);
+    }
+}
+
+fn check_expiries_at_close(rules_version: RulesVersion) {
     const DAY_ORDER_COUNT: u64 = 1500;
-    let mut venue = Venue::create(BatchKind::PROPOSED);
+    let mut venue = Venue::create(BatchKind::Requests(rules_version));
     approach_close(&mut venue);
     venue.timestamp.0 -= 5;
     let sign_order = |id| {
@@ -169,6 +176,36 @@ fn expiries_at_a_close_belong_to_the_closing_day_in_every_batch() {
             filter: select_date(date),
             ..LogInputs::default()
         };
-        venue.verify_inputs(&inputs).unwrap();
+        let is_valid = name != "released" || rules_version == RulesVersion::V2;
+        assert_eq!(venue.verify_inputs(&inputs).is_ok(), is_valid, "{name}");
     }
+}
+
+#[test]
+fn export_and_verify_refuse_a_history_that_stops_within_a_past_day() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    let mut options = venue.create_options("day", false);
+    options.filter = select_date(FIRST_DATE);
+    let mut inputs = venue.create_inputs("day");
+    inputs.filter = select_date(FIRST_DATE);
+    venue.get_record().export_history(&options, |_| {}).unwrap();
+    venue.verify_inputs(&inputs).unwrap();
+
+    options.now = parse_timestamp(FIRST_CLOSE).ok();
+    inputs.now = options.now;
+    let result = venue.get_record().export_history(&options, |_| {});
+    assert_error(result, "the logs after batch 2 ");
+    assert_error(venue.verify_inputs(&inputs), "the logs after batch 2 ");
+}
+
+#[test]
+fn verify_refuses_positions_from_logs_that_begin_within_their_day() {
+    let venue = create_pruned_venue();
+    let header = "trading_date,firm,account,symbol,bought_quantity,sold_quantity,net_quantity,bought_value,sold_value";
+    let rows = "2027-01-07,0,,ACME,0,1000,-1000,0,10250\n2027-01-07,1,,ACME,1000,0,1000,10250,0";
+    fs::write(venue.get_path("positions"), format!("{header}\n{rows}\n")).unwrap();
+    let mut inputs = venue.create_inputs("second");
+    inputs.positions = Some(venue.get_path("positions"));
+    assert_error(venue.verify_inputs(&inputs), "the logs through batch 4 ");
 }

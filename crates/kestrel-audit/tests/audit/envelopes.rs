@@ -4,13 +4,14 @@ use std::fs;
 
 use kestrel_audit::{EnvelopeFault, InvalidEnvelope, Notice};
 use kestrel_book::Side;
+use kestrel_protocol::admin::{AdminOperation, QuorumChange};
 use kestrel_protocol::batch::BatchKind;
-use kestrel_protocol::crypto::Signature;
+use kestrel_protocol::crypto::{Signature, Signer};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{ClientId, Position, ReplicaId, View};
 use kestrel_protocol::request::Action;
 
-use crate::fixture::{Venue, assert_error, encode_request};
+use crate::fixture::{FIRM_CLIENT, Venue, assert_error, encode_request};
 
 fn replace_signature(envelope: &Envelope, client: ClientId) -> Envelope {
     let header = EnvelopeHeader {
@@ -117,4 +118,30 @@ fn exporter_cannot_frame_a_client_by_altering_its_signature() {
         venue.verify_with_logs("day.log", &mut []),
         "fails at position 0 ",
     );
+}
+
+#[test]
+fn envelope_that_a_firms_later_key_has_signed_is_invalid() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    let key_path = venue.get_directory().get_firm_key_path(ReplicaId(0));
+    fs::remove_file(&key_path).unwrap();
+    let mut member_entry = venue.config.cluster.get_latest_membership().entries[0];
+    let later_key = kestrel_config::generate_key_file(&key_path).unwrap();
+    member_entry.member.firm_key = later_key.get_public_key();
+
+    let early_envelope = venue.sign_envelope(FIRM_CLIENT, &encode_request(1, Action::Void), false);
+    let approval = AdminOperation::ApproveChange {
+        round: 0,
+        change: QuorumChange::SetMember {
+            firm: ReplicaId(0),
+            member_entry,
+        },
+        evidence: None,
+    };
+    venue.append_run(vec![
+        vec![early_envelope],
+        venue.sign_approvals(1, &approval),
+    ]);
+    venue.export_history("day", false);
+    assert_eq!(venue.collect_notices("day").0.invalid_envelope_count, 1);
 }

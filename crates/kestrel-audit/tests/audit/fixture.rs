@@ -13,6 +13,7 @@ use kestrel_book::{Book, ClientOrderId, NewOrder, Operation, Quantity, Side};
 use kestrel_config::{ClusterConfig, ClusterDirectory, DevelopmentOptions};
 use kestrel_engine::{Engine, Execution};
 use kestrel_node::effect::LedgerTask;
+use kestrel_protocol::admin::AdminOperation;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun};
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::Receipt;
@@ -228,6 +229,19 @@ impl Venue {
         self.sign_envelope(ClientId(client), &body, false)
     }
 
+    /// Returns a quorum's envelopes with `approval`, which is the request `number` of each of those firms.
+    pub fn sign_approvals(&self, number: u64, approval: &AdminOperation<'_>) -> Vec<Envelope> {
+        let mut body = encode_request(0, Action::Open { nonce: 1 });
+        body.extend(encode_request(
+            number,
+            Action::Administer(&codec::encode(approval)),
+        ));
+        let firms = (1..=QUORUM_SIZE).map(ReplicaId).map(ClientId::from_firm);
+        firms
+            .map(|firm| self.sign_envelope(firm, &body, false))
+            .collect()
+    }
+
     fn sign_quorum<T: Signable + Copy>(&self, body: T) -> Quorum<T> {
         let sign = |id: ReplicaId| {
             let path = if u64::from(id.0) < self.configuration_number {
@@ -263,6 +277,10 @@ impl Venue {
 
     /// Makes a batch final, and stores it with any checkpoint that it causes.
     pub fn append_batch(&mut self, envelopes: Vec<Envelope>) {
+        self.append_run(vec![envelopes]);
+    }
+
+    fn execute_batch(&mut self, envelopes: Vec<Envelope>) -> (Arc<Batch>, Execution) {
         let batch = Arc::new(Batch::from(BatchContent {
             parent: self.engine.get_point(),
             timestamp: self.timestamp,
@@ -273,17 +291,27 @@ impl Venue {
         let execution = self
             .engine
             .execute_with_outcomes(&batch, &mut NoEvents, |_| {});
+        self.storage.log.append(&Record::Batch(batch.clone()));
+        (batch, execution)
+    }
+
+    /// Makes a batch for each entry of `contents` final, with one proof. Only the last one may cause a checkpoint.
+    pub fn append_run(&mut self, contents: Vec<Vec<Envelope>>) {
+        let results = contents
+            .into_iter()
+            .map(|envelopes| self.execute_batch(envelopes));
+        let (batches, mut executions): (Vec<_>, Vec<_>) = results.unzip();
+        let execution = executions.pop().unwrap();
         let proof = self.sign_quorum(LocalCommit(Statement {
             view: View::from_configuration(self.configuration_number),
-            point: batch.get_point(),
+            point: self.engine.get_point(),
             results_digest: execution.results_digest,
         }));
 
-        self.storage.log.append(&Record::Batch(batch.clone()));
         self.storage.log.append(&Record::Committed(proof.clone()));
         self.storage.log.sync().unwrap();
         let run = FinalRun {
-            batches: vec![batch],
+            batches,
             proof: proof.clone(),
         };
         self.run_task(LedgerTask::Finalize(Arc::new(run)));
@@ -365,6 +393,7 @@ impl Venue {
                 evidence: None,
             },
             is_incremental,
+            now: Some(self.timestamp),
             ..ExportOptions::default()
         }
     }
@@ -392,6 +421,7 @@ impl Venue {
             logs: list_files("log"),
             orders: list_files("orders"),
             trades: list_files("trades"),
+            now: Some(self.timestamp),
             ..LogInputs::default()
         }
     }

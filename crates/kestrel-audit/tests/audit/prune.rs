@@ -1,12 +1,13 @@
 //! A prune removes what a durable signed log holds, and nothing else.
 
 use std::fs;
+use std::os::fd::AsRawFd;
 
 use kestrel_audit::{AuditError, ExportOptions, ExportTargets, PruneScope};
 use kestrel_protocol::batch::BatchKind;
 use kestrel_protocol::ids::Sequence;
 
-use crate::fixture::{Venue, assert_error};
+use crate::fixture::{Venue, assert_error, get_sample_path};
 
 /// Returns the archive's new base.
 fn prune_exported(venue: &Venue) -> Result<Option<Sequence>, AuditError> {
@@ -203,4 +204,39 @@ fn incremental_export_after_a_discard_begins_a_new_series() {
         venue.verify_with_logs("first.log second.log", &mut []),
         "continues only after",
     );
+}
+
+#[test]
+fn complete_export_replaces_only_a_log_that_it_contains() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.export_history("day", false);
+    venue.append_trade();
+    venue.export_history("day", false);
+    let log = fs::read(venue.get_path("day.log")).unwrap();
+    let other_cluster_log = fs::read(get_sample_path("day.log")).unwrap();
+
+    // The history is first shorter than the log, and then differs from it.
+    venue.restart_history();
+    for content in [&log, &log, &other_cluster_log] {
+        fs::write(venue.get_path("day.log"), content).unwrap();
+        let options = venue.create_options("day", false);
+        assert_error(
+            venue.get_record().export_history(&options, |_| {}),
+            "may be the only copy",
+        );
+        assert_eq!(fs::read(venue.get_path("day.log")).unwrap(), *content);
+        venue.append_trade();
+    }
+}
+
+#[test]
+fn export_to_an_open_descriptor_keeps_the_content_of_its_file() {
+    let venue = Venue::create(BatchKind::PROPOSED);
+    fs::write(venue.get_path("all"), "earlier rows\n").unwrap();
+    let file = fs::File::open(venue.get_path("all")).unwrap();
+    let mut options = ExportOptions::default();
+    options.targets.csv.orders = Some(format!("/dev/fd/{}", file.as_raw_fd()).into());
+    venue.get_record().export_history(&options, |_| {}).unwrap();
+    let text = fs::read_to_string(venue.get_path("all")).unwrap();
+    assert!(text.starts_with("earlier rows\ntime_us"), "{text}");
 }

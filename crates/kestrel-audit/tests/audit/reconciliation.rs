@@ -22,7 +22,7 @@ fn create_order(id: u64, symbol: &str, side: Side, quantity: u64, price: &str) -
     NewOrder::new(ClientOrderId(id), symbol, side, price, Quantity(quantity))
 }
 
-fn encode_labeled(order: NewOrder, cl_ord_id: &[u8], account: &[u8]) -> Vec<u8> {
+pub fn encode_labeled(order: NewOrder, cl_ord_id: &[u8], account: &[u8]) -> Vec<u8> {
     let tagged = TaggedOperation {
         term: 0,
         operation: Operation::New(order),

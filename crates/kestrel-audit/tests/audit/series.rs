@@ -1,6 +1,7 @@
 //! A series of incremental exports verifies file by file, as a whole, and from a state file.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use kestrel_audit::{LogInputs, PruneScope};
 use kestrel_protocol::batch::BatchKind;
@@ -156,4 +157,104 @@ fn damaged_or_unrelated_state_file_is_refused_and_kept() {
         assert_error(venue.verify_inputs(&inputs), expected);
         assert_eq!(fs::read(venue.get_path("state")).unwrap(), content);
     }
+}
+
+#[test]
+fn log_that_lies_within_another_adds_and_removes_no_row() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    for name in ["a", "b", "c", "d"] {
+        venue.trade_past_checkpoints(1);
+        venue.export_history(name, true);
+    }
+    venue.append_trade();
+    venue.export_history("day", false);
+
+    let mut inputs = venue.create_inputs("day");
+    for logs in ["b.log day.log", "day.log b.log", "a.log d.log day.log"] {
+        inputs.logs = venue.list_paths(logs);
+        assert_eq!(venue.verify_inputs(&inputs).unwrap().counts.trade_count, 13);
+    }
+
+    venue.restart_history();
+    venue.trade_past_checkpoints(1);
+    venue.export_history("other-a", false);
+    venue.append_trade();
+    venue.export_history("other-b", true);
+    assert_error(
+        venue.verify_with_logs("day.log other-b.log", &mut []),
+        "different histories",
+    );
+}
+
+#[test]
+fn incremental_export_is_refused_while_the_replica_is_behind_the_series() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    venue.export_history("a", true);
+    let marker = fs::read(venue.get_path("replica-0/exported.toml")).unwrap();
+
+    venue.restart_history();
+    let result = venue
+        .get_record()
+        .export_history(&venue.create_options("b", true), |_| {});
+    assert_error(result, "does not hold yet");
+    assert_eq!(
+        fs::read(venue.get_path("replica-0/exported.toml")).unwrap(),
+        marker
+    );
+}
+
+#[test]
+fn overlapping_exports_hold_each_row_once() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    let mut second = Some((venue.get_record(), venue.create_options("b", true)));
+    let mut second_thread = None;
+    let first = venue
+        .get_record()
+        .export_history(&venue.create_options("a", true), |_| {
+            if let Some((record, options)) = second.take() {
+                second_thread = Some(thread::spawn(move || {
+                    record.export_history(&options, |_| {})
+                }));
+                thread::sleep(Duration::from_millis(300));
+            }
+        });
+    let reports = [first, second_thread.unwrap().join().unwrap()];
+    assert_eq!(
+        reports.map(|report| report.unwrap().counts.trade_count),
+        [1, 0]
+    );
+}
+
+#[test]
+fn export_that_publishes_only_some_files_lets_no_later_one_repeat_their_rows() {
+    let mut venue = Venue::create(BatchKind::PROPOSED);
+    venue.append_trade();
+    let record = venue.get_record();
+    // The directory keeps the last file from getting its name.
+    let create_obstacle = |_| fs::create_dir_all(venue.get_path("a.trades")).unwrap();
+    assert_error(
+        record.export_history(&venue.create_options("a", true), create_obstacle),
+        "cannot write",
+    );
+
+    assert_error(
+        record.export_history(&venue.create_options("b", true), |_| {}),
+        "a.orders",
+    );
+    fs::remove_file(venue.get_path("a.orders")).unwrap();
+    assert_eq!(venue.export_history("b", true).counts.trade_count, 1);
+}
+
+#[test]
+fn export_fails_if_a_completed_batch_does_not_reach_the_disk() {
+    let venue = Venue::create(BatchKind::PROPOSED);
+    let mut options = venue.create_options("a", false);
+    options.awaited_sequence = Some(venue.get_sequence().next());
+    assert_error(
+        venue.get_record().export_history(&options, |_| {}),
+        "only through batch 1",
+    );
+    assert!(options.targets.iter_paths().all(|path| !path.exists()));
 }

@@ -7,6 +7,7 @@ use kestrel_audit::{
     AuditError, ExportOptions, ExportReport, ExportTargets, Notice, ReplicaRecord,
 };
 use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::status::ReplicaState;
 
 use super::audit_resources::{ResourceArguments, measure_directory, update_progress};
 use super::audit_rows::{
@@ -58,6 +59,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         awaited_sequence: has_history
             .then(|| query_executed_sequence(&replica))
             .flatten(),
+        now: None,
         thread_count: arguments.resources.thread_count,
     };
     let archive_directory = replica
@@ -101,14 +103,28 @@ pub fn convert_export_error(error: AuditError, target_count: usize) -> anyhow::E
     }
 }
 
-/// Returns the last batch that a running replica has executed, if a quorum is active and so will make it final.
+/// Returns the last batch that can have completed and that a running replica will store.
 fn query_executed_sequence(replica: &LocalReplica) -> Option<Sequence> {
     if !replica.directory.get_pid_path(replica.id).exists() {
         return None;
     }
     let status = ClusterStatus::query_replicas(&replica.config, STATUS_TIMEOUT);
     let own_status = status.replicas[replica.id.to_index()].as_ref().ok()?;
-    status.has_quorum().then_some(own_status.executed_sequence)
+    // An impaired replica stores nothing until a prune, which needs this export, has freed its disk.
+    if own_status.state == ReplicaState::Impaired {
+        return None;
+    }
+    if !status.has_quorum() {
+        return Some(own_status.final_sequence);
+    }
+
+    // No group of liars can raise the sequence that `f + 1` replicas have executed.
+    let answers = status.replicas.iter().flatten();
+    let mut sequences = Vec::from_iter(answers.map(|answer| answer.executed_sequence));
+    sequences.sort_unstable();
+    let fault_limit = replica.config.cluster.get_fault_limit();
+    let cluster_sequence = sequences.into_iter().nth_back(fault_limit);
+    cluster_sequence.max(Some(own_status.executed_sequence))
 }
 
 fn print_report(targets: &ExportTargets, report: &ExportReport) {

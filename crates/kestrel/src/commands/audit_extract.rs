@@ -11,7 +11,6 @@ use super::audit_rows::{
     CSV_ARGUMENT_IDS, CsvArguments, FilterArguments, describe_counts, warn_if_empty,
 };
 use super::audit_verify::{ClusterArguments, InvalidEnvelopes};
-use super::data_recover::read_clock;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("csv").args(CSV_ARGUMENT_IDS).multiple(true).required(true))]
@@ -39,7 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         targets: arguments.csv.into_targets(),
         filter: arguments.filter.to_filter(&config)?,
         can_overwrite: arguments.can_overwrite,
-        now: Some(read_clock()),
+        now: None,
         thread_count: arguments.resources.thread_count,
     };
     arguments

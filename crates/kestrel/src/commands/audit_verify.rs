@@ -136,6 +136,7 @@ fn check_logs(
         positions: arguments.positions.clone(),
         filter: arguments.filter.to_filter(config)?,
         state: arguments.state.clone(),
+        now: None,
         thread_count: arguments.resources.thread_count,
     };
     arguments
