@@ -90,28 +90,40 @@ fn second_gateway_of_a_key_takes_its_orders_to_its_own_client() {
 
 #[test]
 fn directories_of_state_version_3_open_whole() {
-    assert_directories_open_whole("gateway-0.2.0", [21, 22, 23]);
+    assert_directories_open_whole("gateway-0.2.0", [21, 22, 23], [6, 3], "11=undo");
 }
 
 #[test]
 fn directories_of_state_version_4_open_whole() {
-    assert_directories_open_whole("gateway-0.3.0", [28, 29, 30]);
+    // That release reserved MsgSeqNums, which a kill skips. It also dated its ClOrdIDs, and the sample's day has ended.
+    assert_directories_open_whole(
+        "gateway-0.3.0",
+        [28, 29, 30],
+        [20_001, 40_001],
+        "11=undo|37=30",
+    );
 }
 
-/// `positions` are those of the sample's first order, of its replace and of the second order.
-fn assert_directories_open_whole(sample_name: &str, positions: [u64; 3]) {
+/// `positions` are those of the sample's first order, of its replace and of the second order, which `done_fields`
+/// names. `logon_numbers` are the next MsgSeqNums of the trading and the drop copy gateway.
+fn assert_directories_open_whole(
+    sample_name: &str,
+    positions: [u64; 3],
+    logon_numbers: [u64; 2],
+    done_fields: &str,
+) {
     let [rest_id, replace_position, done_id] = positions;
     let fixture = start_sample(sample_name);
     let (_gateway, port) = start_sessions(&fixture, "", &["ALPHA"]);
     let mut trader = SocketTrader::log_on(port, "ALPHA", 6);
-    trader.expect_message("35=A|34=6");
+    trader.expect_message(&format!("35=A|34={}", logon_numbers[0]));
     trader.expect_message(&format!("150=F|11=rest|17={rest_id}-F1"));
     trader.expect_message(&format!("150=F|11=rest|17={rest_id}-F3"));
     trader
         .send_message("2 7=3|16=3")
         .expect_message(&format!("34=3|43=Y|17={replace_position}-A|41=first"));
     trader
-        .send_message("H 11=undo|54=1")
+        .send_message(&format!("H {done_fields}|54=1"))
         .expect_message(&format!("150=I|37={done_id}|39=4"));
     let cancellation = &format!("150=4|11=end|41=rest|37={rest_id}|1=ACCT|14=3|6=7.0000");
     trader
@@ -124,8 +136,8 @@ fn assert_directories_open_whole(sample_name: &str, positions: [u64; 3]) {
     write_private_file(&fixture, "gateway.toml", &config);
     let _copy_gateway = start_gateway(&fixture, "gateway", port);
     let mut reader = SocketTrader::log_on(port, "BETA", 3);
+    reader.expect_message(&format!("35=A|34={}", logon_numbers[1]));
     for expected in [
-        "35=A|34=3",
         "150=0|11=first",
         "150=5|11=rest",
         "150=0|11=done",
