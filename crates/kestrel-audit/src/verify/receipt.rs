@@ -73,9 +73,9 @@ pub struct ReceiptReport {
 }
 
 impl ReceiptReport {
-    /// Fails if `cluster` has evicted so many of the signers that the receipt can be forged.
+    /// Fails if `cluster` has evicted a signer, because the receipt can then be of an abandoned history.
     pub fn check_signers(&self, cluster: &Cluster) -> Result<()> {
-        if self.proof.has_correct_signer(cluster) {
+        if self.proof.has_only_current_signers(cluster) {
             return Ok(());
         }
         Err(AuditError::from_invalid_file(

@@ -217,11 +217,9 @@ impl ResultChecker {
     /// Fails if evicted keys can have forged the first state or the last batches. Call it after all logs have added
     /// their configurations.
     pub fn check_outer_proofs(&self) -> Result<()> {
-        if self
-            .end_proof
-            .as_ref()
-            .is_some_and(|proof| !self.is_proof_credible(proof))
-        {
+        if self.end_proof.as_ref().is_some_and(|proof| {
+            !(self.is_proof_credible(proof) && proof.has_only_current_signers(&self.cluster))
+        }) {
             let reason = format!(
                 "its last batch {} is signed by a configuration that has ended, whose evicted keys can sign any \
                  history; add the later logs",

@@ -50,8 +50,12 @@ fn earlier_history_verifies_with_a_log_of_the_current_members() {
     let mut venue = Venue::create(BatchKind::PROPOSED);
     venue.trade_past_checkpoints(1);
     venue.export_history("old", true);
-    venue.evict_member();
     venue.verify_with_logs("old.log", &mut []).unwrap();
+    venue.evict_member();
+    assert_error(
+        venue.verify_with_logs("old.log", &mut []),
+        "add the later logs",
+    );
 
     venue.evict_member();
     venue.append_trade();
@@ -77,8 +81,9 @@ fn receipt_of_evicted_keys_is_valid_only_if_the_logs_confirm_it() {
     venue.append_batch(vec![envelope.clone()]);
     let path = venue.write_receipt("receipt", &envelope);
     let cluster = venue.config.cluster.clone();
-    venue.evict_member();
     verify_receipt(&cluster, &path).unwrap();
+    venue.evict_member();
+    assert_error(verify_receipt(&cluster, &path), "evicted");
 
     venue.evict_member();
     assert_error(verify_receipt(&cluster, &path), "evicted");

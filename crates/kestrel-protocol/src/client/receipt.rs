@@ -74,7 +74,7 @@ pub enum ReceiptError {
     #[error("the commit proof lacks valid signatures of a quorum of this cluster")]
     InvalidProof,
     #[error(
-        "too many signers of the commit proof have been evicted since, so only the signed log can confirm the receipt"
+        "a signer of the commit proof has been evicted since, so only the signed log can confirm the receipt"
     )]
     EvictedSigners,
     #[error(transparent)]
@@ -152,7 +152,7 @@ impl Receipt {
     /// configurations are verified and added to the chain of `cluster`.
     pub fn verify(&self, cluster: &Cluster) -> Result<VerifiedReceipt<'_>, ReceiptError> {
         let verified = self.verify_links(cluster)?;
-        (self.proof.has_correct_signer(cluster))
+        (self.proof.has_only_current_signers(cluster))
             .then_some(verified)
             .ok_or(ReceiptError::EvictedSigners)
     }

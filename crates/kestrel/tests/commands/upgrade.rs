@@ -111,9 +111,9 @@ fn released_exports_receipts_and_state_file_verify_across_a_change_of_members() 
     for (sample_name, sequence) in [(RECONFIGURED_SAMPLE, 77), (SUSPENDED_SAMPLE, 148)] {
         let fixture = create_fixture(sample_name);
         fs::remove_dir_all(fixture.get_path("configurations")).unwrap();
-        let report =
-            fixture.run("audit verify --receipt receipt reconfigured.receipt --evidence evidence");
+        let report = fixture.run("audit verify --receipt receipt");
         assert_contains(&report, "buy 40 SAMPLE at 10.0000");
+        let report = fixture.run("audit verify --receipt reconfigured.receipt --evidence evidence");
         assert_contains(&report, "sell 5 SAMPLE at 12.0000");
         for logs in ["log", "second.log first.log"] {
             fixture.run(&format!(
