@@ -45,6 +45,8 @@ pub struct GatewayConfig {
     pub allow_plaintext: bool,
     #[serde(rename = "session")]
     pub sessions: Vec<SessionConfig>,
+    #[serde(skip)]
+    pub history_limits: HistoryLimits,
 }
 
 impl Default for GatewayConfig {
@@ -60,6 +62,25 @@ impl Default for GatewayConfig {
             tls: None,
             allow_plaintext: false,
             sessions: Vec::new(),
+            history_limits: HistoryLimits::default(),
+        }
+    }
+}
+
+/// How much of the past a gateway knows. No setting changes these limits; tests lower them to reach them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct HistoryLimits {
+    /// ClOrdIDs per session that are kept for status requests and duplicate detection after they stop naming an open order.
+    pub retired_names_max: usize,
+    /// A gateway without state replays one to two times this many events for their ClOrdIDs.
+    pub replayed_event_count: usize,
+}
+
+impl Default for HistoryLimits {
+    fn default() -> Self {
+        Self {
+            retired_names_max: 250_000,
+            replayed_event_count: 500_000,
         }
     }
 }

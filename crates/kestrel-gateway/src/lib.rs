@@ -53,7 +53,7 @@ mod validation;
 
 pub use acceptor::{Acceptor, ConnectionId};
 pub use application::{Application, Echo, Readiness};
-pub use config::{GatewayConfig, SessionConfig, TlsConfig};
+pub use config::{GatewayConfig, HistoryLimits, SessionConfig, TlsConfig};
 pub use driver_link::DriverLink;
 pub use encoded::{Answer, EncodedAnswer, EncodedEvents};
 pub use error::GatewayError;

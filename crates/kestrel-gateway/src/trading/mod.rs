@@ -50,7 +50,9 @@ use crate::link::{ClusterLink, LinkEvent};
 use crate::message::Message;
 use crate::notices::Notices;
 use crate::store::{Header, SessionStore};
-use crate::{Application, GatewayConfig, GatewayError, GatewayState, SessionConfig, Store};
+use crate::{
+    Application, GatewayConfig, GatewayError, GatewayState, HistoryLimits, SessionConfig, Store,
+};
 
 enum Role {
     Candidate(Box<Election>),
@@ -64,6 +66,7 @@ pub struct Trading<L> {
     client: ClientId,
     comp_id: String,
     takeover_timeout: Duration,
+    history_limits: HistoryLimits,
     sessions: Vec<SessionConfig>,
     role: Role,
     access_monitor: AccessMonitor,
@@ -83,6 +86,7 @@ impl<L: ClusterLink> Trading<L> {
             client: config.client,
             comp_id: config.comp_id.clone(),
             takeover_timeout,
+            history_limits: config.history_limits,
             sessions: config.sessions.clone(),
             role: Role::Candidate(Election::new(config.client, takeover_timeout, probe).into()),
             random: StdRng::seed_from_u64(seed),
@@ -102,7 +106,8 @@ impl<L: ClusterLink> Trading<L> {
                 }
                 if let Some(term) = term {
                     let marker_seed = self.random.r#gen();
-                    let mut leader = Leader::new(&term, marker_seed, store, &self.link);
+                    let mut leader =
+                        Leader::new(&term, marker_seed, self.history_limits, store, &self.link);
                     leader.set_sessions(&self.comp_id, &self.sessions, store);
                     self.role = Role::Leader(leader.into());
                     self.link.set_public_subscription(true);

@@ -10,14 +10,13 @@ use kestrel_book::{ClientOrderId, ClientTag, Operation};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::HistoryLimits;
 use crate::reports::fix_tag::FixTag;
 use crate::reports::order_entry::OrderEntry;
 use crate::reports::update_key::get_subject_id;
 use crate::store::{Row, SessionStore, Table};
 
-/// ClOrdIDs per session that are kept for status requests and duplicate detection after they stop naming an open order.
-const RETIRED_NAMES_MAX: usize = 250_000;
-/// ClOrdIDs beyond that limit that are forgotten together, so that their pages are freed whole.
+/// ClOrdIDs beyond `retired_names_max` that are forgotten together, so that their pages are freed whole.
 const FORGOTTEN_NAME_COUNT: usize = 64;
 
 /// Stands for a ClOrdID. Unlike the text, it keeps a search within the tree's nodes.
@@ -142,6 +141,7 @@ fn find_by_name<T: Copy>(map: &BTreeMap<NameHash, T>, hash: NameHash) -> Option<
 /// The keys of a session's rows by ClOrdID. It is derived from the rows, and is not stored.
 #[derive(Default)]
 pub struct OrderIndex {
+    pub limits: HistoryLimits,
     pending: BTreeMap<NameHash, u64>,
     open: BTreeMap<NameHash, ClientOrderId>,
     retired: BTreeMap<NameHash, u64>,
@@ -291,7 +291,9 @@ impl SessionOrders<'_> {
         self.store.put_row(key, &name);
         self.index.retired.insert(hash, key);
 
-        if self.store.count_rows(Table::RetiredNames) >= RETIRED_NAMES_MAX + FORGOTTEN_NAME_COUNT {
+        if self.store.count_rows(Table::RetiredNames)
+            >= self.index.limits.retired_names_max + FORGOTTEN_NAME_COUNT
+        {
             self.forget_oldest_names();
         }
     }

@@ -15,8 +15,6 @@ use crate::link::ClusterLink;
 use crate::store::{Anchor, Header};
 use crate::{EncodedEvents, Store};
 
-/// A gateway without state replays one to two times this many events for their ClOrdIDs, which takes a few seconds.
-const HISTORY_EVENT_COUNT: usize = 500_000;
 /// After this time without an event, a marker becomes the anchor, so that the replicas retain it.
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -26,24 +24,26 @@ pub struct HistoryLost;
 /// The start of the recent events.
 struct HistoryWindow {
     cursor: Option<Cursor>,
-    /// It becomes `cursor` after [`HISTORY_EVENT_COUNT`] further events.
+    /// It becomes `cursor` after `event_count_max` further events.
     next_cursor: Option<Cursor>,
     event_count: usize,
+    event_count_max: usize,
 }
 
 impl HistoryWindow {
-    fn new(cursor: Option<Cursor>) -> Self {
+    fn new(cursor: Option<Cursor>, event_count_max: usize) -> Self {
         Self {
             cursor,
             next_cursor: None,
             event_count: 0,
+            event_count_max,
         }
     }
 
     fn record_events(&mut self, event_count: usize, end_cursor: Cursor) {
         self.cursor.get_or_insert(end_cursor);
         self.event_count += event_count;
-        if self.event_count >= HISTORY_EVENT_COUNT {
+        if self.event_count >= self.event_count_max {
             self.cursor = self.next_cursor.replace(end_cursor).or(self.cursor);
             self.event_count = 0;
         }
@@ -100,12 +100,12 @@ pub fn advance_applied_cursors(store: &mut Store, includes_untracked: bool) {
 }
 
 impl EventStream {
-    pub fn new(history_cursor: Option<Cursor>, now: Duration) -> Self {
+    pub fn new(history_cursor: Option<Cursor>, replayed_event_count: usize, now: Duration) -> Self {
         Self {
             state: State::Unsubscribed,
             cursor: None,
             rebuild_cursor: None,
-            window: HistoryWindow::new(history_cursor),
+            window: HistoryWindow::new(history_cursor, replayed_event_count),
             anchor_time: now,
         }
     }
@@ -245,7 +245,7 @@ impl EventStream {
 
     /// Forgets all cursors after [`HistoryLost`]. The next subscription starts at the cluster's current end.
     pub fn reset_cursors(&mut self, header: &mut Header) {
-        *self = Self::new(None, self.anchor_time);
+        *self = Self::new(None, self.window.event_count_max, self.anchor_time);
         header.cursor = None;
         header.anchor = None;
     }

@@ -18,7 +18,7 @@ use super::stream::EventStream;
 use super::venue_day::VenueDay;
 use crate::link::ClusterLink;
 use crate::store::{Coverage, Header, SessionStore};
-use crate::{SessionConfig, Store};
+use crate::{HistoryLimits, SessionConfig, Store};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// Orders of all sessions that are in the client library at once. Their results fit the replicas' cache of one client.
@@ -37,6 +37,7 @@ pub struct Leader {
     /// See [`Term::position`].
     pub term_position: Position,
     pub venue_day: VenueDay,
+    history_limits: HistoryLimits,
     control: ControlSession,
     channels: BTreeMap<SessionId, Channel>,
     /// The channels that are not ready, or that may have requests to submit.
@@ -59,16 +60,27 @@ pub struct Leader {
 
 impl Leader {
     /// `marker_seed` must be random, so that no marker of an earlier process passes as one of this term.
-    pub fn new(term: &Term, marker_seed: u32, store: &mut Store, link: &impl ClusterLink) -> Self {
+    pub fn new(
+        term: &Term,
+        marker_seed: u32,
+        history_limits: HistoryLimits,
+        store: &mut Store,
+        link: &impl ClusterLink,
+    ) -> Self {
         let mut leader = Self {
             term: term.number,
             term_position: term.position,
             venue_day: VenueDay::default(),
+            history_limits,
             control: ControlSession::default(),
             channels: BTreeMap::new(),
             active_channels: BTreeSet::new(),
             unread_note_count: 0,
-            stream: EventStream::new(term.history_cursor, link.get_time()),
+            stream: EventStream::new(
+                term.history_cursor,
+                history_limits.replayed_event_count,
+                link.get_time(),
+            ),
             drop_copy_ids: Vec::new(),
             symbol_listing_count: 0,
             marker_count: marker_seed,
@@ -124,7 +136,9 @@ impl Leader {
     }
 
     fn add_channel(&mut self, session: &mut SessionStore) {
-        self.channels.insert(session.id, Channel::new(session));
+        let mut channel = Channel::new(session);
+        channel.index.limits = self.history_limits;
+        self.channels.insert(session.id, channel);
         session.counters.needs_listing |= !session.counters.is_tracked;
         session.coverage = Coverage::default();
         self.unread_note_count += 1;
