@@ -8,6 +8,7 @@ use kestrel_protocol::ids::Now;
 
 use crate::application::Readiness;
 use crate::authentication::{Authenticator, LogonRefusal};
+use crate::garbled_input::{FramingLost, GarbledInput};
 use crate::message::{Frame, Message, find_frame};
 use crate::session::{Output, Session, SessionCall, is_session_message};
 use crate::{Application, GatewayConfig, ParsedInput, SessionConfig, Store};
@@ -22,6 +23,9 @@ const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long it waits at a standby, because the active gateway may be releasing the lease. An engine that is refused
 /// may not try again for 30 s.
 const STANDBY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A Logon that follows the standby's refusal within this time waits only for one read of the lease. If a connection
+/// ends when the next one is due, QuickFIX drops that one too, and so it would never reach its other address.
+const RETRY_INTERVAL_MAX: Duration = Duration::from_secs(10);
 /// The resolution of the session timers, whose unit is a second.
 pub const TIMER_INTERVAL: Duration = Duration::from_millis(50);
 /// Queued messages that one session sends per round, so that a trader's return does not delay the others. It exceeds
@@ -41,6 +45,9 @@ enum ConnectionState {
 
 struct Connection {
     input: Vec<u8>,
+    garbled_input: GarbledInput,
+    /// The result of [`Application::count_lease_reads`] when the Logon arrived.
+    lease_read_count: Option<u64>,
     /// The input begins with a message that waits for the application.
     is_deferred: bool,
     start_time: Duration,
@@ -68,6 +75,12 @@ impl Connection {
                 session.close_connection();
             }
             state => *state = ConnectionState::Refused,
+        }
+    }
+
+    fn close_for_lost_framing(&mut self, error: &FramingLost, store: &mut Store, now: Now) {
+        if let Some(mut call) = self.call_session(store, now) {
+            call.close_with_logout(&error.to_string());
         }
     }
 
@@ -119,6 +132,10 @@ pub struct Acceptor {
     active_connections: BTreeSet<ConnectionId>,
     /// The connections with queued messages that can be sent at once.
     backlogged_connections: BTreeSet<ConnectionId>,
+    /// When each session's Logon was last refused with [`LogonRefusal::Standby`].
+    standby_refusal_times: BTreeMap<SessionId, Duration>,
+    /// The result of [`Application::count_lease_reads`] in the latest [`Self::poll`].
+    lease_read_count: Option<u64>,
     next_timer_time: Duration,
     is_stopping: bool,
 }
@@ -131,6 +148,8 @@ impl Acceptor {
             session_connections: BTreeMap::new(),
             active_connections: BTreeSet::new(),
             backlogged_connections: BTreeSet::new(),
+            standby_refusal_times: BTreeMap::new(),
+            lease_read_count: None,
             next_timer_time: Duration::ZERO,
             is_stopping: false,
         }
@@ -139,6 +158,8 @@ impl Acceptor {
     pub fn add_connection(&mut self, id: ConnectionId, now: Now) {
         let connection = Connection {
             input: Vec::new(),
+            garbled_input: GarbledInput::default(),
+            lease_read_count: None,
             is_deferred: false,
             start_time: now.monotonic,
             state: ConnectionState::Anonymous,
@@ -246,12 +267,27 @@ impl Acceptor {
         let mut offset: usize = 0;
         connection.is_deferred = false;
         while !connection.is_closed() && !connection.is_deferred {
+            match connection
+                .garbled_input
+                .skip_oversized_message(&input, &mut offset)
+            {
+                Ok(true) => {}
+                Ok(false) => break,
+                Err(error) => {
+                    connection.close_for_lost_framing(&error, store, now);
+                    break;
+                }
+            }
             let (length, message) = match offset.checked_sub(read_offset).and_then(&mut find_parsed)
             {
                 Some(message) => (message.bytes.len(), Some(message)),
                 None => match find_frame(&input[offset..]) {
                     Frame::Incomplete => break,
                     Frame::Garbled(length) => (length, None),
+                    Frame::Oversized(length) => {
+                        connection.garbled_input.begin_oversized_message(length);
+                        (0, None)
+                    }
                     Frame::Complete(length) => {
                         (length, Message::parse(&input[offset..offset + length]))
                     }
@@ -270,12 +306,17 @@ impl Acceptor {
                 tracing::warn!(connection = id, reason = %refusal, "refused a logon");
                 connection.close_connection();
             } else if !connection.is_deferred {
-                offset += length;
                 // A garbled message is ignored. The gap that it leaves makes the trader send it again.
                 if let Some((mut call, message)) = connection.call_session(store, now).zip(message)
                 {
                     call.handle_message(&message, application);
+                } else if let Err(error) = connection
+                    .garbled_input
+                    .skip_bytes(&input[offset..offset + length])
+                {
+                    connection.close_for_lost_framing(&error, store, now);
                 }
+                offset += length;
             }
         }
 
@@ -304,13 +345,16 @@ impl Acceptor {
             let comp_id = self.authenticator.get_comp_id().to_owned();
             let session = Session::new(config, comp_id, A::TRACKS_DELIVERY);
             connection.state = ConnectionState::Authenticated(session.into());
+            connection.lease_read_count = application.count_lease_reads();
         }
 
         let session = connection.get_session().expect("it is authenticated");
         let readiness = application.get_readiness(store, session.config.id);
         if matches!(connection.state, ConnectionState::Started(_)) {
             connection.is_deferred = readiness != Readiness::Ready
-                && message.is_some_and(|message| !is_session_message(message.get_type()));
+                && message.is_some_and(|message| {
+                    !is_session_message(message.get_type()) || session.has_early_requests()
+                });
             return Ok(());
         }
 
@@ -321,8 +365,20 @@ impl Acceptor {
             Readiness::Unverified => waiting_time < VERIFICATION_TIMEOUT,
             Readiness::Unknown if waiting_time < RECOVERY_TIMEOUT => true,
             Readiness::Unknown => return Err(LogonRefusal::NotRecovered),
-            Readiness::Standby if waiting_time < STANDBY_TIMEOUT => true,
-            Readiness::Standby => return Err(LogonRefusal::Standby),
+            Readiness::Standby => {
+                let refusal_time = self.standby_refusal_times.get(&session.config.id);
+                let is_retry = refusal_time
+                    .is_some_and(|time| connection.start_time < *time + RETRY_INTERVAL_MAX);
+                let read_count = application.count_lease_reads();
+                let has_read_lease =
+                    read_count.is_none() || read_count != connection.lease_read_count;
+                if waiting_time >= STANDBY_TIMEOUT || is_retry && has_read_lease {
+                    self.standby_refusal_times
+                        .insert(session.config.id, now.monotonic);
+                    return Err(LogonRefusal::Standby);
+                }
+                true
+            }
             Readiness::Refused(_) => false,
         };
         connection.is_deferred = is_deferred;
@@ -369,7 +425,10 @@ impl Acceptor {
         application: &mut impl Application,
         is_writable: impl Fn(ConnectionId) -> bool,
     ) -> bool {
-        if now.monotonic >= self.next_timer_time {
+        let read_count = application.count_lease_reads();
+        if std::mem::replace(&mut self.lease_read_count, read_count) != read_count
+            || now.monotonic >= self.next_timer_time
+        {
             self.next_timer_time = now.monotonic + TIMER_INTERVAL;
             self.active_connections.extend(self.connections.keys());
         }

@@ -48,6 +48,11 @@ pub trait Application {
         Ok(())
     }
 
+    /// Returns how often a standby has read the lease, or `None` if no read can end [`Readiness::Standby`].
+    fn count_lease_reads(&self) -> Option<u64> {
+        None
+    }
+
     fn get_state(&self) -> GatewayState {
         GatewayState::Active
     }
@@ -126,9 +131,17 @@ pub enum BusinessRejection {
     #[error("A mass cancel with this ClOrdID has been received before; this one was not sent")]
     RepeatedMassCancel,
     #[error(
-        "The outcome of this request is unknown, because the cluster no longer serves its events. It may have executed: check the venue's trade record before you repeat it"
+        "The outcome of this request is unknown, because the gateway lacks some of the session's history. It may have executed: check the venue's trade record before you repeat it"
     )]
     UnknownOutcome,
+    #[error(
+        "This request was not sent, because the outcome of the order that it names is unknown. That order may have executed: check the venue's trade record"
+    )]
+    UnknownTarget,
+    #[error(
+        "This mass cancel was interrupted. The orders that it has canceled are reported, and the others still rest: send a new mass cancel"
+    )]
+    InterruptedMassCancel,
 }
 
 impl BusinessRejection {
@@ -141,7 +154,11 @@ impl BusinessRejection {
             | Self::OverLimit(_)
             | Self::SessionRefused(_)
             | Self::MaybeRefused => 4,
-            Self::UnprovenResend | Self::RepeatedMassCancel | Self::UnknownOutcome => 0,
+            Self::UnprovenResend
+            | Self::RepeatedMassCancel
+            | Self::UnknownOutcome
+            | Self::UnknownTarget
+            | Self::InterruptedMassCancel => 0,
         }
     }
 

@@ -39,6 +39,8 @@ pub struct DriverLink {
     cluster: Arc<Cluster>,
     start_time: Instant,
     open_sessions: BTreeMap<SessionId, Epoch>,
+    /// The number of each session's latest request.
+    last_numbers: BTreeMap<SessionId, RequestNumber>,
     subscriber: Option<Subscriber>,
     topic: Topic,
     has_reported_start: bool,
@@ -98,12 +100,12 @@ fn convert_completion(
             token,
             limit,
         },
-        Outcome::Expired => LinkEvent::Expired { session, token },
+        Outcome::Expired | Outcome::Voided => LinkEvent::Expired { session, token },
         _ => LinkEvent::Completed {
             session,
             token,
             answer: EncodedAnswer::from_answer(
-                &decode_answer(outcome, decrypt_tag).expect("the gateway voids no request"),
+                &decode_answer(outcome, decrypt_tag).expect("the request has executed"),
             ),
         },
     }
@@ -129,6 +131,7 @@ impl DriverLink {
             cluster,
             start_time: Instant::now(),
             open_sessions: BTreeMap::new(),
+            last_numbers: BTreeMap::new(),
             subscriber: None,
             topic: Topic::Private,
             has_reported_start: false,
@@ -362,7 +365,16 @@ impl ClusterLink for DriverLink {
         {
             self.sample_times.insert((session, number), Instant::now());
         }
+        self.last_numbers
+            .extend(result.iter().map(|number| (session, *number)));
         result.is_ok()
+    }
+
+    fn void_request(&mut self, session: SessionId, later_count: u64) {
+        if let Some(last_number) = self.last_numbers.get(&session) {
+            let number = RequestNumber(last_number.0 - later_count);
+            self.driver.get_client(CLIENT_INDEX).void(session, number);
+        }
     }
 
     fn get_reply_cursor(&self) -> Cursor {

@@ -21,7 +21,7 @@ use crate::{
 /// replicas on a shared disk.
 pub const SYNC_INTERVAL: Duration = Duration::from_millis(10);
 /// A sync that takes longer counts as hung. The gateway then logs its traders out, and stops renewing its lease.
-const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+pub const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 /// While a connection has this much unsent output, new reports wait in the store.
 const WRITABLE_BYTES_MAX: usize = 4 << 20;
 
@@ -152,9 +152,12 @@ impl<A: Application> Gateway<A> {
 
     /// Returns whether there is no connection, no held output, and no running sync that may still return.
     pub fn is_idle(&self) -> bool {
-        !self.acceptor.has_connections()
-            && !self.gate.is_holding()
-            && (self.syncing_header.is_none() || self.is_disk_stalled)
+        !self.has_connections() && (self.syncing_header.is_none() || self.is_disk_stalled)
+    }
+
+    /// Returns whether a connection is open, or has output that is held.
+    pub fn has_connections(&self) -> bool {
+        self.acceptor.has_connections() || self.gate.is_holding()
     }
 
     /// Lets the next process continue an idle, stopping gateway's MsgSeqNums without a gap. Continue with rounds until it

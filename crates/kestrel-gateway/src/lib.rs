@@ -27,6 +27,7 @@ mod disk_threads;
 mod driver_link;
 mod encoded;
 mod error;
+mod garbled_input;
 mod gate;
 mod gateway;
 mod handover;
@@ -50,6 +51,7 @@ mod threads;
 mod trading;
 mod upgrade;
 mod validation;
+mod watchdog;
 
 pub use acceptor::{Acceptor, ConnectionId};
 pub use application::{Application, Echo, Readiness};

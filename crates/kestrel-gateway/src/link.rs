@@ -38,7 +38,7 @@ pub enum LinkEvent {
         token: u64,
         limit: ReachedLimit,
     },
-    /// Takes the place of `Completed` for a request whose expiry had passed. It has had no effect.
+    /// Takes the place of `Completed` for a request whose expiry had passed, or that was voided. It has had no effect.
     Expired {
         session: SessionId,
         token: u64,
@@ -90,6 +90,9 @@ pub trait ClusterLink {
             },
         )
     }
+
+    /// Withdraws the request that `later_count` submitted requests of `session` follow, unless it has executed.
+    fn void_request(&mut self, session: SessionId, later_count: u64);
 
     /// Starts the public stream again at its current end, or with `is_enabled` false ends it.
     fn set_public_subscription(&mut self, is_enabled: bool);

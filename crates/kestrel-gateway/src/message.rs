@@ -17,7 +17,7 @@ pub(crate) const DELIMITER: u8 = 1;
 /// It holds a usual ExecutionReport without growing.
 const FIELDS_CAPACITY: usize = 256;
 const FRAME_START: &[u8] = b"8=FIX";
-const CHECKSUM_START: &[u8] = b"\x0110=";
+pub(crate) const CHECKSUM_START: &[u8] = b"\x0110=";
 /// A message has an index of the tags below it, which include all that a usual order is asked for.
 const INDEXED_TAG_COUNT: usize = 128;
 
@@ -28,14 +28,14 @@ const THIRD_PARTY_TAG_PAIRS: [(Tag, Tag); 3] = [(115, 128), (116, 129), (144, 14
 /// The header fields that an answer mirrors.
 pub(crate) const ROUTE_TAGS: [Tag; 10] = [50, 57, 115, 116, 128, 129, 142, 143, 144, 145];
 
-/// Returns whether `tag` may contain the delimiter, and `length_tag` gives its length.
-fn is_data_field(length_tag: Tag, tag: Tag) -> bool {
+/// Returns the tag that gives the length of `tag`, if that is a data field, which may contain the delimiter.
+pub(crate) fn find_length_tag(tag: Tag) -> Option<Tag> {
     match tag {
-        89 => length_tag == 93,
+        89 => Some(93),
         91 | 96 | 213 | 349 | 351 | 353 | 355 | 357 | 359 | 361 | 363 | 365 | 446 | 619 | 622 => {
-            length_tag == tag - 1
+            Some(tag - 1)
         }
-        _ => false,
+        _ => None,
     }
 }
 
@@ -44,6 +44,8 @@ fn is_data_field(length_tag: Tag, tag: Tag) -> bool {
 pub enum Frame {
     Incomplete,
     Garbled(usize),
+    /// Its BodyLength exceeds the limit. The count ends before the body's last delimiter, and may exceed the input.
+    Oversized(usize),
     /// It ends with a checksum field. [`Message::parse`] checks the length and the checksum.
     Complete(usize),
 }
@@ -61,10 +63,13 @@ pub fn find_frame(input: &[u8]) -> Frame {
         let length = window[length_start..body_start - 1]
             .strip_prefix(b"9=")
             .and_then(parse_number);
-        let Some(length) = length.filter(|&length| length < MESSAGE_BYTES_MAX as u64) else {
+        let Some(length) = length else {
             return Some(Frame::Garbled(1));
         };
         let body_end = body_start + length as usize - 1;
+        if body_end + "\x0110=000\x01".len() > MESSAGE_BYTES_MAX {
+            return Some(Frame::Oversized(body_end));
+        }
         let trailer = window.get(body_end..)?;
         let offset = if trailer.starts_with(CHECKSUM_START) {
             0
@@ -135,7 +140,7 @@ impl<'a> Message<'a> {
         while !rest.is_empty() {
             let (tag, value) = split_tag(rest)?;
             let length = match fields.last() {
-                Some(&(length_tag, length)) if is_data_field(length_tag, tag) => {
+                Some(&(length_tag, length)) if find_length_tag(tag) == Some(length_tag) => {
                     parse_number(length)? as usize
                 }
                 _ => value.iter().position(|&byte| byte == DELIMITER)?,

@@ -35,6 +35,8 @@ pub enum GatewayState {
     SessionsInUse,
     /// A sync of the journal hangs.
     DiskStalled,
+    /// The main thread has published no status for 2 s.
+    Stalled,
     Stopping,
 }
 
@@ -114,35 +116,60 @@ impl Metrics {
     }
 
     pub fn set_status(&self, status: GatewayStatus) {
-        for state in GatewayState::VARIANTS {
-            let gauge = self.state.get_or_create(&[("state", state.into())]);
-            gauge.set((*state == status.state).into());
-        }
         self.logged_on_sessions.set(status.logged_on_count as i64);
         self.pending_requests
             .set(status.pending_request_count as i64);
         self.unsent_messages.set(status.unsent_message_count as i64);
         *self.latest_state.lock().expect("no holder panics") = (status.state, Instant::now());
     }
+
+    fn get_state(&self) -> GatewayState {
+        match *self.latest_state.lock().expect("no holder panics") {
+            (state, time) if state == GatewayState::Starting || time.elapsed() < STATUS_TIMEOUT => {
+                state
+            }
+            _ => GatewayState::Stalled,
+        }
+    }
 }
 
 impl Monitored for Metrics {
     fn encode_metrics(&self) -> String {
+        let current_state = self.get_state();
+        for state in GatewayState::VARIANTS {
+            let gauge = self.state.get_or_create(&[("state", state.into())]);
+            gauge.set((*state == current_state).into());
+        }
         let mut text = String::new();
         encode(&mut text, &self.registry).expect("a write to a String succeeds");
         text
     }
 
     fn check_readiness(&self) -> Result<(), String> {
-        let (state, time) = *self.latest_state.lock().expect("no holder panics");
-        match state {
-            GatewayState::Active | GatewayState::LeaseReleased
-                if time.elapsed() < STATUS_TIMEOUT =>
-            {
-                Ok(())
-            }
-            GatewayState::Active | GatewayState::LeaseReleased => Err("stalled".into()),
-            _ => Err(<&str>::from(state).into()),
+        match self.get_state() {
+            GatewayState::Active | GatewayState::LeaseReleased => Ok(()),
+            state => Err(<&str>::from(state).into()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scrape_shows_a_gateway_that_is_starting_or_whose_main_thread_hangs() {
+        let metrics = Metrics::default();
+        let has_state = |state| {
+            metrics
+                .encode_metrics()
+                .contains(&format!("{{state=\"{state}\"}} 1"))
+        };
+        assert!(has_state("starting"));
+
+        *metrics.latest_state.lock().unwrap() =
+            (GatewayState::Active, Instant::now() - STATUS_TIMEOUT);
+        assert!(has_state("stalled") && !has_state("active"));
+        assert_eq!(metrics.check_readiness(), Err("stalled".into()));
     }
 }

@@ -23,6 +23,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use crate::acceptor::LOGON_TIMEOUT;
 use crate::metrics::{Metrics, Stage};
 use crate::threads::{PlaceThread, spawn_placed_thread};
+use crate::watchdog::Watchdog;
 use crate::{ConnectionId, GatewayError, OutputBuffer, ParsedInput, TlsConfig};
 
 /// One read holds about 100 orders. With [`INPUTS_MAX`], it bounds the queue to the main thread. Further input waits in the sockets.
@@ -83,6 +84,7 @@ pub struct Network {
     pub tls: Option<TlsAcceptor>,
     pub inputs: mpsc::Sender<(ConnectionId, Input)>,
     pub metrics: Arc<Metrics>,
+    pub watchdog: Arc<Watchdog>,
     pub wake: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -129,12 +131,16 @@ impl Network {
     }
 
     async fn accept_connections(self: Arc<Self>, mut acceptor: AsyncAcceptor) {
+        let watchdog = self.watchdog.clone();
+        tokio::spawn(async move { watchdog.check_calls().await });
         for id in 0.. {
             let connection = tokio::select! {
                 connection = acceptor.accept_connection() => connection,
                 () = self.inputs.closed() => return,
             };
-            tokio::spawn(self.clone().serve_connection(id, connection));
+            if !self.watchdog.is_stalled() {
+                tokio::spawn(self.clone().serve_connection(id, connection));
+            }
         }
     }
 
@@ -146,6 +152,7 @@ impl Network {
                 let error = result.err().map(tracing::field::display);
                 tracing::info!(connection = id, %address, error, "a connection ended");
             }
+            () = self.watchdog.wait_for_stall() => {}
             _ = connection.eviction => {
                 tracing::warn!(connection = id, %address, "closed a connection, because too many have not logged on");
             }
@@ -236,5 +243,37 @@ impl Network {
 
         self.send_input(id, Input::Ended).await;
         std::future::pending().await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn connection_is_closed_while_the_main_thread_hangs_in_a_write() {
+        let listener = kestrel_transport::bind_socket(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket
+            .set_read_timeout(Some(Duration::from_secs(30)))
+            .unwrap();
+        let (sender, mut inputs) = mpsc::channel(INPUTS_MAX);
+        let watchdog = Arc::<Watchdog>::default();
+        let network = Network {
+            tls: None,
+            inputs: sender,
+            metrics: Arc::default(),
+            watchdog: watchdog.clone(),
+            wake: Box::new(|| {}),
+        };
+        let place_thread: PlaceThread = Arc::new(|| {});
+        network
+            .spawn_thread(listener, ConnectionLimits::detect(), &place_thread)
+            .unwrap();
+
+        let _connected = inputs.blocking_recv().unwrap();
+        assert_eq!(watchdog.guard_call(|| socket.read(&mut [0])).unwrap(), 0);
     }
 }

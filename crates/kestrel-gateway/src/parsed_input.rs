@@ -31,7 +31,7 @@ impl ParsedInput {
         let mut offset = 0;
         loop {
             offset += match find_frame(&bytes[offset..]) {
-                Frame::Incomplete => return input,
+                Frame::Incomplete | Frame::Oversized(_) => return input,
                 Frame::Garbled(length) => length,
                 Frame::Complete(length) => {
                     if let Some(message) = Message::parse(&bytes[offset..offset + length])

@@ -19,9 +19,13 @@ pub struct SequenceDay {
 }
 
 impl SequenceDay {
-    pub fn differs_from(self, other: Self) -> bool {
+    pub fn is_after(self, other: Self) -> bool {
         let trading_dates = self.trading_date.zip(other.trading_date);
-        self.date != other.date || trading_dates.is_some_and(|(left, right)| left != right)
+        self.date > other.date || trading_dates.is_some_and(|(left, right)| left > right)
+    }
+
+    pub fn differs_from(self, other: Self) -> bool {
+        self.is_after(other) || other.is_after(self)
     }
 }
 

@@ -27,6 +27,7 @@ use crate::session::OUTPUT_BYTES_MAX;
 use crate::startup::{convert_state, open_state};
 use crate::threads::PlaceThread;
 use crate::upgrade::{check_added_sessions, convert_released_states};
+use crate::watchdog::Watchdog;
 use crate::{
     Application, ConnectionId, Echo, Gateway, GatewayConfig, GatewayError, GatewayState, Store,
     ThreadedLink, Trading,
@@ -36,6 +37,8 @@ use crate::{
 const DIRECTORY_MODE: u32 = 0o700;
 /// How long a stop waits for the cluster to release the reserved MsgSeqNums. Otherwise the next process skips them.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause between the rounds of a stop.
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A round takes no further read after this many bytes, about 100 orders. Short rounds keep their data in the cache, and
 /// give results priority over new requests when the thread is saturated.
 const ROUND_INPUT_BYTES: usize = 16 << 10;
@@ -208,9 +211,12 @@ impl<A: Application> Server<A> {
         tracing::info!("stopping");
         let now = event_loop.read_clocks();
         event_loop.gateway.begin_stop(text, now);
-        event_loop.drain_connections()?;
-        if result.is_ok() {
+        if event_loop.drain_connections(result.is_ok())? {
             event_loop.release_numbers()?;
+        }
+        while !event_loop.gateway.is_idle() {
+            event_loop.finish_round()?;
+            std::thread::sleep(STOP_POLL_INTERVAL);
         }
         event_loop.gateway.finish_stop()?;
         tracing::info!("stopped");
@@ -239,7 +245,9 @@ impl<A: Application> Server<A> {
             "accepting FIX connections"
         );
         let (sender, inputs) = mpsc::channel(INPUTS_MAX);
+        let watchdog = Arc::<Watchdog>::default();
         let network = Network {
+            watchdog: watchdog.clone(),
             tls,
             inputs: sender,
             metrics: self.metrics.clone(),
@@ -254,6 +262,7 @@ impl<A: Application> Server<A> {
         Ok(EventLoop {
             gateway: self.gateway,
             disk_threads,
+            watchdog,
             inputs,
             connections: BTreeMap::new(),
             held_permits: BTreeMap::new(),
@@ -269,6 +278,7 @@ impl<A: Application> Server<A> {
 struct EventLoop<A> {
     gateway: Gateway<A>,
     disk_threads: Option<DiskThreads>,
+    watchdog: Arc<Watchdog>,
     inputs: mpsc::Receiver<(ConnectionId, Input)>,
     /// Each open socket, with its writer until the gateway has ended the connection.
     connections: BTreeMap<ConnectionId, Option<Writer>>,
@@ -311,16 +321,24 @@ impl<A: Application> EventLoop<A> {
     }
 
     /// Runs rounds until every connection has ended and its last output has left. The Logouts time out by themselves.
-    fn drain_connections(&mut self) -> Result<(), GatewayError> {
+    ///
+    /// With `polls_application` it also renews the lease and submits requests. Returns whether it still can.
+    fn drain_connections(&mut self, mut polls_application: bool) -> Result<bool, GatewayError> {
         let mut deadline = None;
-        while !self.gateway.is_idle()
+        while self.gateway.has_connections()
             || !self.connections.is_empty()
                 && Instant::now() < *deadline.get_or_insert(Instant::now() + CLOSE_TIMEOUT)
         {
             self.finish_round()?;
-            std::thread::sleep(Duration::from_millis(1));
+            if polls_application {
+                self.timeout = self.timeout.min(STOP_POLL_INTERVAL);
+                polls_application = self.poll_application().is_ok();
+            } else {
+                std::thread::sleep(STOP_POLL_INTERVAL);
+            }
         }
-        Ok(())
+        self.finish_round()?;
+        Ok(polls_application)
     }
 
     fn release_numbers(&mut self) -> Result<(), GatewayError> {
@@ -331,14 +349,15 @@ impl<A: Application> EventLoop<A> {
         {
             self.finish_round()?;
         }
-        self.drain_connections()
+        Ok(())
     }
 
     fn finish_round(&mut self) -> Result<(), GatewayError> {
         if let Some(disk_threads) = &self.disk_threads
             && let Some(receipt) = disk_threads.take_receipt()?
         {
-            self.gateway.finish_sync(receipt)?;
+            self.watchdog
+                .guard_call(|| self.gateway.finish_sync(receipt))?;
         }
 
         let now = self.read_clocks();
@@ -360,7 +379,9 @@ impl<A: Application> EventLoop<A> {
             Some(Some(writer)) => writer.get_unsent_bytes(),
             _ => 0,
         };
-        let output = self.gateway.finish_round(now, get_unsent_bytes)?;
+        let output = self
+            .watchdog
+            .guard_call(|| self.gateway.finish_round(now, get_unsent_bytes))?;
         self.held_permits
             .retain(|&id, _| self.gateway.is_deferred(id));
         self.timeout = match output.timeout {

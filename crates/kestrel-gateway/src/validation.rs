@@ -5,7 +5,7 @@ use crate::dictionary::{
     FieldDefinition, Format, Section, TAG_MAX, find_field, find_message, get_section, is_tag_known,
     is_type_defined, iter_numbers,
 };
-use crate::message::{Message, parse_number, parse_time};
+use crate::message::{Message, ROUTE_TAGS, parse_number, parse_time};
 use crate::tag::{self, Tag};
 
 const REQUIRED_HEADER_TAGS: [Tag; 4] = [
@@ -29,6 +29,20 @@ const STRICT_TAGS: [Tag; 11] = [
     tag::TEST_MESSAGE_INDICATOR,
     tag::TIME_IN_FORCE,
 ];
+
+/// The fields of a request, besides its routing fields, that a stored answer may repeat.
+const REPEATED_TAGS: [Tag; 8] = [
+    tag::ACCOUNT,
+    tag::CL_ORD_ID,
+    tag::ORDER_QTY,
+    tag::ORD_STATUS_REQ_ID,
+    tag::ORD_TYPE,
+    tag::ORIG_CL_ORD_ID,
+    tag::PRICE,
+    tag::SYMBOL,
+];
+/// The most bytes that those fields and the routing fields of one request have together.
+const REPEATED_BYTES_MAX: usize = 512;
 
 /// A SessionRejectReason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -120,6 +134,18 @@ pub fn validate_message(message: &Message<'_>, ignores_unknown_tags: bool) -> Ou
         }
     }
     Ok(())
+}
+
+/// Returns the tag of the longest field that an answer would repeat, if they exceed [`REPEATED_BYTES_MAX`].
+pub fn find_oversized_tag(message: &Message<'_>) -> Option<Tag> {
+    if message.bytes.len() <= REPEATED_BYTES_MAX {
+        return None;
+    }
+    let tags = REPEATED_TAGS.into_iter().chain(ROUTE_TAGS);
+    let lengths = tags.filter_map(|tag| Some((message.get_value(tag)?.len(), tag)));
+    let byte_count: usize = lengths.clone().map(|(length, _)| length).sum();
+    let (_, tag) = lengths.max()?;
+    (byte_count > REPEATED_BYTES_MAX).then_some(tag)
 }
 
 /// Checks one value. If it is a group's counter, this also checks the group's entries, and removes them from `fields`.

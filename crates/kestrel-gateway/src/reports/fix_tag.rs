@@ -74,7 +74,23 @@ impl<'a> FixTag<'a> {
                 fields.add_bytes(tag, value)
             })
             .add_number(tag::TOTAL_AFFECTED_ORDERS, canceled_count);
-        ClientTag::new(&fields.0).expect("build_request_tag left room for the count")
+        self.build_changed_tag(&fields.0)
+    }
+
+    /// Returns this tag, which has no Account, with `account`.
+    pub(crate) fn add_account(self, account: &[u8]) -> ClientTag {
+        let identity = format_identity(self.get_name(), account);
+        let other_fields = self.iter_fields().skip(1);
+        let fields = other_fields.fold(identity, |fields, (tag, value)| {
+            fields.add_bytes(tag, value)
+        });
+        self.build_changed_tag(&fields.0)
+    }
+
+    /// [`build_request_tag`] leaves room for the change. The tag of another program stays as it is if `bytes` is too long.
+    fn build_changed_tag(self, bytes: &[u8]) -> ClientTag {
+        let tag = ClientTag::new(bytes).or_else(|_| ClientTag::new(self.0));
+        tag.expect("a FixTag has the bytes of a ClientTag")
     }
 }
 
@@ -86,7 +102,11 @@ fn format_identity(name: &[u8], account: &[u8]) -> Fields {
 
 /// Returns a tag without routing fields. `name` and `account` must be within their limits.
 pub fn build_plain_tag(name: &[u8], account: &[u8]) -> ClientTag {
-    ClientTag::new(&format_identity(name, account).0).expect("a ClOrdID and an Account fit a tag")
+    try_build_plain_tag(name, account).expect("a ClOrdID and an Account fit a tag")
+}
+
+pub fn try_build_plain_tag(name: &[u8], account: &[u8]) -> Result<ClientTag, TagTooLong> {
+    ClientTag::new(&format_identity(name, account).0)
 }
 
 /// Returns the tag of the request `message`, with `account`, and leaves `spare_bytes` of its limit unused.

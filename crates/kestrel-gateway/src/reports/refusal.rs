@@ -40,7 +40,10 @@ impl Refusal {
         const UNKNOWN_ORDER: u64 = 1;
         const EXCHANGE_OPTION: u64 = 2;
         match (self.code, target_status) {
-            (OrderRejectCode::UnknownOrder, None | Some(OrderStatus::Rejected)) => UNKNOWN_ORDER,
+            (
+                OrderRejectCode::UnknownOrder,
+                None | Some(OrderStatus::Rejected | OrderStatus::Open),
+            ) => UNKNOWN_ORDER,
             (OrderRejectCode::UnknownOrder, Some(_)) => TOO_LATE,
             (
                 OrderRejectCode::ExchangeOption

@@ -8,7 +8,7 @@ use super::{Gap, Phase, SessionCall};
 use crate::Application;
 use crate::message::{BEGIN_STRING, Fields, Message};
 use crate::tag::{self, Tag};
-use crate::validation::{Violation, validate_message};
+use crate::validation::{Violation, find_oversized_tag, validate_message};
 
 /// Messages that are kept behind a gap. Later ones are dropped, and arrive again in the answer to the ResendRequest.
 const EARLY_MESSAGES_MAX: usize = 1024;
@@ -33,8 +33,12 @@ impl SessionCall<'_> {
     /// Handles `message`, and then the early messages that it makes due.
     pub fn handle_message(&mut self, message: &Message<'_>, application: &mut impl Application) {
         self.record_input();
+        let is_first = self.session.phase == Phase::AwaitingLogon;
         if let Some(number) = self.check_message(message) {
             self.sequence_message(message, number, application);
+        }
+        if is_first && !self.session.is_logged_on() {
+            return self.session.close_connection();
         }
 
         while !self.session.is_closed()
@@ -50,6 +54,10 @@ impl SessionCall<'_> {
                     self.process_message(&message, application);
                 }
             }
+        }
+
+        if self.get_expected_number() >= self.store.counters.redelivery_end_number {
+            self.store.counters.recorded_position = Some(self.store.counters.end_position);
         }
     }
 
@@ -185,6 +193,9 @@ impl SessionCall<'_> {
         message: &Message<'_>,
         application: &mut impl Application,
     ) {
+        if let Some(tag) = find_oversized_tag(message) {
+            return self.send_reject(message, Violation::IncorrectValue, Some(tag));
+        }
         self.record_request_day(message, application);
         let previous_count = self.store.count_unsent_messages();
         application.handle_message(self.store, message, self.now.wall);
@@ -212,6 +223,10 @@ impl SessionCall<'_> {
     }
 
     fn reject_message(&mut self, message: &Message<'_>, violation: Violation, tag: Option<Tag>) {
+        if self.session.phase == Phase::AwaitingLogon {
+            let prefix = tag.map(|tag| format!("tag {tag}: ")).unwrap_or_default();
+            return self.close_with_logout(&format!("{prefix}{violation}"));
+        }
         self.consume_if_expected(message);
         self.send_reject(message, violation, tag);
     }

@@ -36,13 +36,12 @@ impl SessionCall<'_> {
             Err(text) => return self.close_with_logout(&text),
         };
 
-        if !self.reset_sequences_if_due(has_reset_flag, number, hours.day)
-            && number < self.get_expected_number()
-        {
+        let restart_number = self.find_restart_number(has_reset_flag, number, hours.day);
+        if restart_number.is_none() && number < self.get_expected_number() {
             return self.close_for_low_number(number);
         }
 
-        let logon_number = self.store.counters.last_outgoing + 1;
+        let logon_number = restart_number.unwrap_or(self.store.counters.last_outgoing + 1);
         let remote_expected_number = message.get_number(tag::NEXT_EXPECTED_MSG_SEQ_NUM);
         if let Some(expected) = remote_expected_number.filter(|&expected| expected > logon_number) {
             return self.close_with_logout(&format!(
@@ -50,6 +49,9 @@ impl SessionCall<'_> {
             ));
         }
 
+        if restart_number.is_some() {
+            self.restart_sequences(logon_number, hours.day);
+        }
         self.accept_logon(message, number, &hours);
 
         // With NextExpectedMsgSeqNum, each side resends what the other lacks without a ResendRequest.
@@ -62,14 +64,14 @@ impl SessionCall<'_> {
         self.consume_or_defer(message, number);
     }
 
-    /// Returns whether the Logon with MsgSeqNum `number` has started the sequences again.
-    fn reset_sequences_if_due(
-        &mut self,
+    /// Returns the MsgSeqNum of the answer, if the Logon with MsgSeqNum `number` starts the sequences again.
+    fn find_restart_number(
+        &self,
         has_reset_flag: bool,
         number: u64,
         day: SequenceDay,
-    ) -> bool {
-        let counters = self.store.counters;
+    ) -> Option<u64> {
+        let counters = &self.store.counters;
         let is_new_day = match counters.decisions.sequence_day {
             Some(sequence_day) => sequence_day.differs_from(day),
             None => counters.has_logged_on && !counters.needs_reset,
@@ -78,23 +80,36 @@ impl SessionCall<'_> {
             || counters.needs_reset
             || self.session.config.reset_on_logon
             || counters.has_skipped_numbers && number == 1 && counters.last_incoming == 0;
-        // An engine numbers its unanswered Logons too, so the first of a day can be above 1.
-        if !(is_certain || is_new_day && number < self.get_expected_number()) {
-            return false;
+        if is_certain {
+            return Some(1);
+        } else if !is_new_day || number >= self.get_expected_number() {
+            return None;
         }
 
-        self.store.reset_sequences();
-        if is_new_day {
-            self.store.counters.decisions.day_reset_time = self.now.wall;
+        // An engine numbers its refused Logons too, and may count each one's Logout. It never asks for a lower number
+        // than it expects, so the answer skips one for each. The process that reserved skipped numbers may also have
+        // accepted an earlier Logon of the day.
+        if number > 1 && counters.has_skipped_numbers {
+            return Some(number.max(counters.last_outgoing + 1));
         }
-        if !is_certain && number > 1 && counters.has_skipped_numbers {
-            // The process that reserved the skipped numbers may have answered an earlier Logon of the day.
-            self.store.counters.last_outgoing = counters.last_outgoing;
+        Some(number.max(1))
+    }
+
+    fn restart_sequences(&mut self, first_outgoing_number: u64, day: SequenceDay) {
+        self.store.reset_sequences();
+        let counters = &mut self.store.counters;
+        counters.last_outgoing = first_outgoing_number - 1;
+        if counters
+            .decisions
+            .sequence_day
+            .is_some_and(|sequence_day| day.is_after(sequence_day))
+        {
+            counters.decisions.day_reset_time = self.now.wall;
+            counters.day_start_position = Some(counters.end_position);
         }
         self.session.early_messages.clear();
         self.session.gap = None;
         self.session.probe = DeliveryProbe::default();
-        true
     }
 
     /// Records that the trader uses its sequences on `day`. No later Logon of that day resets them by a low MsgSeqNum.
@@ -157,7 +172,10 @@ impl SessionCall<'_> {
         self.set_sequence_day(hours.day);
 
         let counters = &mut self.store.counters;
-        counters.has_skipped_numbers = false;
+        if std::mem::take(&mut counters.has_skipped_numbers) || counters.recorded_position.is_none()
+        {
+            counters.redelivery_end_number = number;
+        }
         // The trader has sent its earlier numbers elsewhere, perhaps to a gateway with another key.
         counters.has_incomplete_history |= !counters.has_logged_on && number != 1;
         if !counters.has_logged_on && !counters.has_incomplete_history {

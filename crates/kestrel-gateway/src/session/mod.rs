@@ -17,7 +17,7 @@ use kestrel_protocol::ids::{Now, Timestamp};
 pub use self::output_buffer::{OUTPUT_BYTES_MAX, Output, OutputBuffer};
 pub use self::sending_time::is_sending_time_accurate;
 use crate::SessionConfig;
-use crate::message::Fields;
+use crate::message::{Fields, Message};
 use crate::store::SessionStore;
 
 /// The MsgTypes of the session layer.
@@ -147,6 +147,14 @@ impl Session {
     /// New reports, notices and delivery probes wait for the end of a resend.
     pub fn is_resending(&self) -> bool {
         self.resend.is_some()
+    }
+
+    /// Returns whether an application message waits behind a gap.
+    pub fn has_early_requests(&self) -> bool {
+        self.early_messages.values().any(|bytes| {
+            let message = bytes.as_deref().and_then(Message::parse);
+            message.is_some_and(|message| !is_session_message(message.get_type()))
+        })
     }
 
     pub fn is_closed(&self) -> bool {

@@ -77,6 +77,10 @@ impl SessionCall<'_> {
         };
         let fields = Fields::default().add_bytes(tag::TEXT, text.as_bytes());
         self.send_session_message(LOGOUT, fields);
+        // An engine may count a Logout as the number that it expects, and then never asks for that number's report.
+        if refuses_logon || self.session.is_resending() {
+            self.store.requeue_unconfirmed_messages();
+        }
         if refuses_logon {
             // The reason may be that the cluster refuses the gateway, which then cannot write a note.
             self.session.output.missing_coverage = None;

@@ -1,5 +1,6 @@
 //! The fixed-size part of a session's state. Every record of the session holds it whole.
 
+use kestrel_book::Date;
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,25 @@ impl Coverage {
         self.revision >= required.revision
             && (self.last_number >= required.last_number || self.reset_count > required.reset_count)
     }
+}
+
+/// When the use of a ClOrdID ended.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UseTime {
+    /// It is compared with the venue's opening, which has the cluster's clock too.
+    pub time: Timestamp,
+    /// It is compared with [`Counters::day_start_position`].
+    pub position: Position,
+}
+
+/// The pending mass cancel of which a page has executed.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningMassCancel {
+    pub request_key: u64,
+    /// The position of its latest page.
+    pub page_position: Position,
+    /// The trader has confirmed the reports of that page to an earlier gateway.
+    pub is_page_confirmed: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +126,105 @@ pub struct Counters {
     pub applied_cursor: Cursor,
     /// The session's events before it only update the state, because the trader has confirmed their reports.
     pub reported_cursor: Cursor,
+
+    /// The [`UseTime::position`] of a ClOrdID that is retired now.
+    pub activity_position: Position,
+    /// Every applied update precedes it, and no later request does.
+    pub end_position: Position,
+    /// The `end_position` at [`Decisions::day_reset_time`], unless a release before 0.4.0 has set that time.
+    pub day_start_position: Option<Position>,
+    /// The latest trading date that has opened, and its first opening. A change of the schedule does not move it.
+    pub venue_opening: Option<(Date, Timestamp)>,
+    /// The session has no event before it. `None` if that is unknown.
+    pub first_cursor: Option<Cursor>,
+    /// A rebuild has omitted events before the next update.
+    pub is_replay_truncated: bool,
+    /// No use of a ClOrdID that the state has removed, or that a rebuild has omitted, follows it.
+    pub forgotten_use: Option<UseTime>,
+    /// An earlier process may have handled the MsgSeqNums before it without leaving a record.
+    pub redelivery_end_number: u64,
+    /// No request after `last_incoming` has executed before it. `None` if the events cannot show their outcomes.
+    pub recorded_position: Option<Position>,
+    pub running_mass_cancel: Option<RunningMassCancel>,
+    /// A mass cancel whose latest page precedes it has been answered.
+    pub mass_cancel_end_position: Position,
+}
+
+/// The counters in a record of format version 4.
+#[derive(Default, Deserialize)]
+pub(super) struct CountersV4 {
+    last_incoming: u64,
+    last_outgoing: u64,
+    reserved_outgoing: u64,
+    has_skipped_numbers: bool,
+    needs_reset: bool,
+    has_logged_on: bool,
+    sequence_start_time: Option<Timestamp>,
+    decisions: Decisions,
+    activity_time: Timestamp,
+    is_drop_copy: bool,
+    has_incomplete_history: bool,
+    history_start_time: Timestamp,
+    has_lost_refusals: bool,
+    next_message_index: u64,
+    first_unsent_index: u64,
+    first_unconfirmed_index: u64,
+    resend_end_index: u64,
+    irreplaceable_end_index: u64,
+    last_id: u64,
+    is_tracked: bool,
+    needs_listing: bool,
+    has_missed_events: bool,
+    missed_report_time: Option<Timestamp>,
+    key_change_time: Option<Timestamp>,
+    move_cursor: Cursor,
+    has_lost_history: bool,
+    applied_cursor: Cursor,
+    reported_cursor: Cursor,
+}
+
+impl From<CountersV4> for Counters {
+    fn from(old: CountersV4) -> Self {
+        // The retired names of that version have position 0.
+        let end_position = Position(1);
+        Self {
+            last_incoming: old.last_incoming,
+            last_outgoing: old.last_outgoing,
+            reserved_outgoing: old.reserved_outgoing,
+            has_skipped_numbers: old.has_skipped_numbers,
+            needs_reset: old.needs_reset,
+            has_logged_on: old.has_logged_on,
+            sequence_start_time: old.sequence_start_time,
+            decisions: old.decisions,
+            activity_time: old.activity_time,
+            is_drop_copy: old.is_drop_copy,
+            has_incomplete_history: old.has_incomplete_history,
+            history_start_time: old.history_start_time,
+            has_lost_refusals: old.has_lost_refusals,
+            next_message_index: old.next_message_index,
+            first_unsent_index: old.first_unsent_index,
+            first_unconfirmed_index: old.first_unconfirmed_index,
+            resend_end_index: old.resend_end_index,
+            irreplaceable_end_index: old.irreplaceable_end_index,
+            last_id: old.last_id,
+            is_tracked: old.is_tracked,
+            needs_listing: old.needs_listing,
+            has_missed_events: old.has_missed_events,
+            missed_report_time: old.missed_report_time,
+            key_change_time: old.key_change_time,
+            move_cursor: old.move_cursor,
+            has_lost_history: old.has_lost_history,
+            applied_cursor: old.applied_cursor,
+            reported_cursor: old.reported_cursor,
+            end_position,
+            recorded_position: old.sequence_start_time.and(Some(end_position)),
+            forgotten_use: old.has_incomplete_history.then_some(UseTime {
+                time: old.activity_time,
+                position: Position(0),
+            }),
+            ..Self::default()
+        }
+    }
 }
 
 /// The counters in a record of format version 3.
@@ -138,7 +257,7 @@ pub(super) struct CountersV3 {
 
 impl From<CountersV3> for Counters {
     fn from(old: CountersV3) -> Self {
-        Self {
+        Self::from(CountersV4 {
             last_incoming: old.last_incoming,
             last_outgoing: old.last_outgoing,
             reserved_outgoing: old.reserved_outgoing,
@@ -170,7 +289,7 @@ impl From<CountersV3> for Counters {
             } else {
                 Timestamp(0)
             },
-            ..Self::default()
-        }
+            ..CountersV4::default()
+        })
     }
 }

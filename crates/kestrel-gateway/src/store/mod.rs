@@ -14,13 +14,14 @@ use kestrel_client::{ClientId, Cursor, SessionId};
 use kestrel_protocol::codec::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 
-use self::counters::{Counters, CountersV3};
-pub use self::counters::{Coverage, Decisions};
+use self::counters::{Counters, CountersV3, CountersV4};
+pub use self::counters::{Coverage, Decisions, RunningMassCancel, UseTime};
 use self::session::SessionChanges;
 pub use self::session::{Row, SessionStore, SweepPosition, Table};
 
-/// Begins every record. Versions 1 and 2 had their own files, and version 3 has other counters.
-const FORMAT_VERSION: u8 = 4;
+/// Begins every record. Versions 1 and 2 had their own files. Versions 3 and 4 have other counters, and no position in a
+/// retired name.
+const FORMAT_VERSION: u8 = 5;
 
 /// Identifies one history of a state directory, and how far it has advanced. The lease's note has the latest durable
 /// value, so a copy or an old backup of the directory can be recognized.
@@ -135,9 +136,11 @@ impl Store {
     }
 
     pub(crate) fn apply_record(&mut self, mut bytes: &[u8]) -> Result<(), DecodeError> {
-        match codec::decode_prefix::<u8>(&mut bytes)? {
-            FORMAT_VERSION => self.apply_changes::<Counters>(codec::decode(bytes)?),
-            3 => self.apply_changes::<CountersV3>(codec::decode(bytes)?),
+        let version = codec::decode_prefix::<u8>(&mut bytes)?;
+        match version {
+            FORMAT_VERSION => self.apply_changes::<Counters>(codec::decode(bytes)?, version),
+            4 => self.apply_changes::<CountersV4>(codec::decode(bytes)?, version),
+            3 => self.apply_changes::<CountersV3>(codec::decode(bytes)?, version),
             _ => Err(DecodeError::Invalid(
                 "unsupported version of the gateway's state",
             )),
@@ -147,6 +150,7 @@ impl Store {
     fn apply_changes<C: Into<Counters>>(
         &mut self,
         record: Record<'_, C>,
+        version: u8,
     ) -> Result<(), DecodeError> {
         if record.is_cleared {
             self.sessions.clear();
@@ -157,7 +161,7 @@ impl Store {
             self.sessions
                 .entry(changes.id)
                 .or_insert_with(|| SessionStore::new(changes.id))
-                .apply_changes(changes)?;
+                .apply_changes(changes, version)?;
         }
         Ok(())
     }

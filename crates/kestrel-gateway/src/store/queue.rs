@@ -170,6 +170,13 @@ impl SessionStore {
         }
     }
 
+    /// Sends the unconfirmed messages again under new numbers, with PossResend.
+    pub(crate) fn requeue_unconfirmed_messages(&mut self) {
+        let counters = &mut self.counters;
+        counters.resend_end_index = counters.resend_end_index.max(counters.first_unsent_index);
+        counters.first_unsent_index = counters.first_unconfirmed_index;
+    }
+
     /// Starts both sequences at 1. The unconfirmed messages are sent again, because no ResendRequest can name them now.
     pub(crate) fn reset_sequences(&mut self) {
         let counters = &mut self.counters;
@@ -178,11 +185,10 @@ impl SessionStore {
         counters.reserved_outgoing = 0;
         counters.needs_reset = false;
         counters.sequence_start_time = None;
+        counters.redelivery_end_number = 0;
         counters.decisions.revision += 1;
-        counters.decisions.sequence_day = None;
         counters.decisions.reset_count = counters.decisions.reset_count.wrapping_add(1);
-        counters.resend_end_index = counters.resend_end_index.max(counters.first_unsent_index);
-        counters.first_unsent_index = counters.first_unconfirmed_index;
+        self.requeue_unconfirmed_messages();
 
         self.remove_rows_before(Table::Messages, self.counters.first_unsent_index);
         self.remove_rows_before(Table::SentRuns, u64::MAX);

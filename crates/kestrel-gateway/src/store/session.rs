@@ -4,6 +4,7 @@ use std::ops::{Bound, RangeBounds};
 
 use kestrel_client::SessionId;
 use kestrel_protocol::codec::{self, DecodeError};
+use kestrel_protocol::ids::Position;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -205,12 +206,19 @@ impl SessionStore {
     pub(super) fn apply_changes(
         &mut self,
         record: SessionChanges<'_, impl Into<Counters>>,
+        version: u8,
     ) -> Result<(), DecodeError> {
         self.counters = record.counters.into();
         self.recorded_counters = Some(self.counters);
         let mut changes = record.changes;
         while !changes.is_empty() {
-            self.apply_change(&codec::decode_prefix(&mut changes)?);
+            match codec::decode_prefix(&mut changes)? {
+                Change::Put(Table::RetiredNames, key, row) if version < 5 => {
+                    let row = [row, &codec::encode(&Position(0))].concat();
+                    self.apply_change(&Change::Put(Table::RetiredNames, key, &row));
+                }
+                change => self.apply_change(&change),
+            }
         }
         Ok(())
     }

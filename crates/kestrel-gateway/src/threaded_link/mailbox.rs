@@ -23,6 +23,8 @@ pub enum LinkCommand {
     },
     /// The caller has received the session's `Failed` before it has issued any later command.
     ConfirmFailure(SessionId),
+    /// See [`crate::ClusterLink::void_request`].
+    Void(SessionId, u64),
     Subscribe(Option<Start>),
     SubscribeToPredecessor(ClientId, Cursor),
     SubscribeToPublic(bool),

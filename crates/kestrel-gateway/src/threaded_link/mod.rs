@@ -122,6 +122,11 @@ impl ClusterLink for ThreadedLink {
         is_open
     }
 
+    fn void_request(&mut self, session: SessionId, later_count: u64) {
+        self.commands
+            .push_back(LinkCommand::Void(session, later_count));
+    }
+
     fn set_public_subscription(&mut self, is_enabled: bool) {
         let mut mailbox = lock_mailbox(&self.mailbox);
         mailbox.public_events.clear();

@@ -45,6 +45,8 @@ impl ClusterLink for MockLink {
         is_accepted
     }
 
+    fn void_request(&mut self, _: SessionId, _: u64) {}
+
     fn set_public_subscription(&mut self, _: bool) {}
 
     fn get_reply_cursor(&self) -> Cursor {

@@ -113,7 +113,9 @@ impl<L: ClusterLink> Worker<L> {
     /// Returns false if `command` must be repeated after a poll.
     fn execute_command(&mut self, command: &LinkCommand) -> bool {
         match *command {
-            LinkCommand::Open(session, _) | LinkCommand::Submit { session, .. }
+            LinkCommand::Open(session, _)
+            | LinkCommand::Void(session, _)
+            | LinkCommand::Submit { session, .. }
                 if self.failed_sessions.contains(&session) => {}
             LinkCommand::Open(session, acknowledgement) => {
                 self.link.open_session(session, acknowledgement);
@@ -131,6 +133,7 @@ impl<L: ClusterLink> Worker<L> {
                 };
                 return self.link.submit_command(session, command);
             }
+            LinkCommand::Void(session, later_count) => self.link.void_request(session, later_count),
             LinkCommand::ConfirmFailure(session) => _ = self.failed_sessions.remove(&session),
             LinkCommand::Subscribe(start) => {
                 self.link.set_subscription(start);

@@ -5,6 +5,7 @@
 //! and is sent again.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use kestrel_book::{
@@ -22,7 +23,9 @@ use super::ownership::Ownership;
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
 use crate::link::ClusterLink;
+use crate::reports::fix_tag::FixTag;
 use crate::reports::order_entry::OrderEntry;
+use crate::reports::refusal::{OrderRejectCode, Refusal};
 use crate::store::{SessionStore, Table};
 
 /// Requests per session that are in the client library at once. The others wait in the store. It covers a latency of
@@ -50,11 +53,22 @@ enum Phase {
 struct SubmitPosition {
     /// The untagged orders from this id on have not been sent their tag.
     untagged_id: ClientOrderId,
-    request_key: u64,
+    /// The requests through this key have been submitted.
+    last_key: Option<u64>,
+    /// The orders and replaces before this key that were not submitted have been rejected.
+    rejected_end_key: u64,
+    /// Those before this key that were in flight have been voided.
+    voided_end_key: u64,
     /// The key of the request that has led to this position.
     submitted_key: Option<u64>,
     /// The submitted page of a mass cancel. Later requests must not overtake its further pages.
     running_page: Option<(u64, Operation, ClientTag)>,
+}
+
+impl SubmitPosition {
+    fn get_start_bound(&self) -> Bound<u64> {
+        self.last_key.map_or(Bound::Unbounded, Bound::Excluded)
+    }
 }
 
 #[derive(Default)]
@@ -209,11 +223,13 @@ impl Channel {
             return;
         }
 
-        if !std::mem::replace(&mut store.counters.is_tracked, true)
-            && self.was_used
-            && !store.counters.needs_reset
-        {
-            store.declare_state_lost();
+        if !std::mem::replace(&mut store.counters.is_tracked, true) && !store.counters.needs_reset {
+            if self.was_used {
+                store.declare_state_lost();
+                store.counters.is_replay_truncated = true;
+            } else {
+                store.counters.first_cursor = Some(recovery.cursor);
+            }
         }
         if store.counters.needs_listing && self.listed_ids.is_none() {
             self.request_pages(OrderLister::new(store.id), recovery.control);
@@ -282,19 +298,24 @@ impl Channel {
         now: Timestamp,
     ) {
         store.end_possible_resends();
-        let counters = &mut store.counters;
-        counters.history_start_time = counters.history_start_time.min(now);
-        counters.needs_listing = false;
-        // Each request consumes a position, so ids from here on are new even after the loss of the state.
-        counters.last_id = counters.last_id.max(position.0);
+        store.counters.needs_listing = false;
+        let answered_position = store.counters.mass_cancel_end_position;
+        self.get_orders(store)
+            .end_mass_cancel_before(answered_position);
+        store.record_marker(position, now);
+        self.get_orders(store).advance_ids(position);
 
         if let Some(listed_ids) = self.listed_ids.take() {
             self.get_orders(store)
                 .reconcile_orders(&listed_ids, position, now);
         }
         if std::mem::take(&mut store.counters.has_lost_refusals) {
+            let running_key = store
+                .counters
+                .running_mass_cancel
+                .map(|running| running.request_key);
             self.get_orders(store)
-                .reject_pending_requests(BusinessRejection::MaybeRefused);
+                .reject_pending_requests(BusinessRejection::MaybeRefused, running_key);
         }
 
         tracing::info!(session = %store.id, "opened a cluster session");
@@ -308,7 +329,79 @@ impl Channel {
         self.submit_position = SubmitPosition::default();
         if let Some(error) = self.refusal {
             self.get_orders(store)
-                .reject_pending_requests(BusinessRejection::SessionRefused(error));
+                .reject_pending_requests(BusinessRejection::SessionRefused(error), None);
+        }
+    }
+
+    /// Rejects the orders and replaces that wait in the store ahead of a mass cancel of the gateway itself. If they were
+    /// submitted, they could trade before it, however much later that is.
+    pub fn reject_canceled_requests(
+        &mut self,
+        store: &mut SessionStore,
+        term_position: Position,
+        link: &impl ClusterLink,
+    ) {
+        let end_key = self.index.own_mass_cancel_key;
+        if !self.is_ready()
+            || std::mem::replace(&mut self.submit_position.rejected_end_key, end_key) == end_key
+        {
+            return;
+        }
+        let range = (
+            self.submit_position.get_start_bound(),
+            Bound::Excluded(end_key),
+        );
+        for (key, request) in Vec::from_iter(store.iter_rows::<PendingRequest>(range)) {
+            if request.may_trade() {
+                let refusal = self.describe_expiry(key);
+                self.get_orders(store).reject_stale_request(
+                    key,
+                    refusal,
+                    term_position,
+                    link.get_wall_time(),
+                );
+            }
+        }
+    }
+
+    /// Voids the orders and replaces in flight that [`Self::reject_canceled_requests`] cannot reject. Without that, the
+    /// client library would send them again when an outage ends.
+    pub fn void_canceled_requests(&mut self, store: &SessionStore, link: &mut impl ClusterLink) {
+        let end_key = self.index.own_mass_cancel_key;
+        if std::mem::replace(&mut self.submit_position.voided_end_key, end_key) == end_key {
+            return;
+        }
+        for (later_count, key) in (0..).zip(self.in_flight_keys.iter().rev()) {
+            if let Some(key) = key.filter(|key| *key < end_key)
+                && store
+                    .find_row::<PendingRequest>(key)
+                    .is_some_and(|request| request.may_trade())
+            {
+                link.void_request(store.id, later_count);
+            }
+        }
+    }
+
+    /// Returns the refusal of request `key`, which has expired, or which a mass cancel of the gateway itself follows.
+    pub fn describe_expiry(&self, key: u64) -> Refusal {
+        if key < self.index.own_mass_cancel_key {
+            let text =
+                "the request was still pending when the gateway canceled the session's orders";
+            return Refusal::new(OrderRejectCode::ExchangeOption, text);
+        }
+        match self
+            .config
+            .as_ref()
+            .and_then(|config| config.order_age_max_ms)
+        {
+            Some(_) => Refusal::new(
+                OrderRejectCode::Stale,
+                "the request is older than order_age_max_ms, or its trading day has ended",
+            ),
+            None => Refusal::new(
+                OrderRejectCode::TooLateToEnter,
+                "the order's trading day has ended",
+            ),
         }
     }
 
@@ -371,8 +464,8 @@ impl Channel {
             return Some((attachment, None, position));
         }
 
-        let (key, request) = store
-            .iter_rows::<PendingRequest>(position.request_key..)
+        let (key, mut request) = store
+            .iter_rows::<PendingRequest>((position.get_start_bound(), Bound::Unbounded))
             .next()?;
         let is_mass_cancel = matches!(request.operation, Operation::MassCancel { .. });
         let page = is_mass_cancel.then(|| (key, request.operation, request.tag.clone()));
@@ -381,7 +474,17 @@ impl Channel {
         }
         position.running_page = page;
         position.submitted_key = Some(key);
-        position.request_key = key + u64::from(!is_mass_cancel);
+        if !is_mass_cancel {
+            position.last_key = Some(key);
+        }
+        if let Operation::Replace(replacement) = request.operation
+            && let tag = FixTag::from_tag(&request.tag)
+            && tag.get_account().is_empty()
+        {
+            let order_tag =
+                self.find_settled_tag(store, replacement.original_client_order_id, key)?;
+            request.tag = tag.add_account(FixTag::from_tag(&order_tag).get_account());
+        }
 
         let operation = ExtendedOperation::Tagged(TaggedOperation {
             term,
@@ -390,6 +493,24 @@ impl Channel {
             tag: request.tag,
         });
         Some((operation, request.expiry, position))
+    }
+
+    /// Returns a tag with the Account that order `id` has when request `key` executes, or `None` while that depends on
+    /// the outcome of an earlier replace.
+    fn find_settled_tag(
+        &self,
+        store: &SessionStore,
+        id: ClientOrderId,
+        key: u64,
+    ) -> Option<ClientTag> {
+        if self.index.iter_account_lengths(id, key).next().is_some() {
+            return None;
+        }
+        let stored_tag = store
+            .find_row::<OrderEntry>(id.0)
+            .map(|entry| entry.order.annotation.tag);
+        let find_pending_tag = || Some(store.find_row::<PendingRequest>(id.0)?.tag);
+        Some(stored_tag.or_else(find_pending_tag).unwrap_or_default())
     }
 
     /// See [`NoteWriter::write_note_if_due`]. The recovery writes the first note.

@@ -152,6 +152,8 @@ pub struct Election {
     has_waiting_logon: bool,
     /// The client that has replaced the key, as of the latest read.
     successor: Option<ClientId>,
+    /// The reads of the lease that have been answered.
+    pub read_count: u64,
     pub probe: OwnershipProbe,
 }
 
@@ -170,6 +172,7 @@ impl Election {
             has_seen_renewal: false,
             has_waiting_logon: false,
             successor: None,
+            read_count: 0,
             probe,
         }
     }
@@ -263,6 +266,7 @@ impl Election {
                 let answer = answer.decode_answer();
                 match (step, answer.result) {
                     (Step::Reading, OperationResult::Lease(lease)) => {
+                        self.read_count += 1;
                         self.handle_lease(*lease, now, store, random)?;
                     }
                     (Step::Claiming, OperationResult::Rejected(RejectReason::StaleLease)) => {}

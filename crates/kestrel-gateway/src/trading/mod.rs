@@ -11,6 +11,7 @@ mod disconnect;
 mod drop_copy;
 mod election;
 mod leader;
+mod mass_cancel;
 mod names;
 mod note;
 mod orders;
@@ -254,6 +255,13 @@ impl<L: ClusterLink> Application for Trading<L> {
             _ if !self.may_be_deposed() => Ok(()),
             Access::Refused(error) => Err(Readiness::Refused(error)),
             _ => Err(Readiness::Unknown),
+        }
+    }
+
+    fn count_lease_reads(&self) -> Option<u64> {
+        match &self.role {
+            Role::Candidate(election) => Some(election.read_count),
+            _ => None,
         }
     }
 

@@ -1,13 +1,16 @@
 //! What a request's ClOrdID names on the current day, and whether a resend may be entered.
+//!
+//! The state calls a resend new, or an order unknown, only if it provably has every use that could contradict that.
 
 use kestrel_book::TimeInForce;
-use kestrel_protocol::ids::Timestamp;
+use kestrel_protocol::ids::{Position, Timestamp};
 
 use super::orders::{NameUse, RetiredName, Retirement, SessionOrders};
 use super::requests::{NEW_ORDER, Request};
 use super::terms::parse_order;
 use crate::message::Message;
 use crate::reports::order_entry::{OrderEntry, OrderStatus};
+use crate::store::UseTime;
 use crate::tag;
 
 /// Returns whether the TransactTime or the OrigSendingTime of the resend `message` precedes `start_time`.
@@ -45,25 +48,44 @@ impl SessionOrders<'_> {
         }
     }
 
-    /// Returns whether a ClOrdID without a stored order may name an order of this day that has executed.
-    pub(super) fn may_name_unknown_order(
-        &self,
-        name_use: Option<&NameUse>,
-        request: &Request<'_>,
-    ) -> bool {
-        match name_use {
+    /// Returns whether `request` may be about an order that has executed, although neither `name` nor its OrderID
+    /// names a stored order on this day.
+    pub(super) fn may_name_unknown_order(&self, name: &[u8], request: &Request<'_>) -> bool {
+        let counters = &self.store.counters;
+        let may_be_earlier_use = match self.find_name(name) {
+            Some(NameUse::Retired(name)) if name.retirement == Retirement::Refused => false,
+            Some(NameUse::Retired(name)) if self.is_reusable(&name, request) => self
+                .find_named_order(&name)
+                .is_some_and(|entry| entry.is_open()),
             // Its request was abandoned, or its order is no longer remembered.
-            Some(name_use) => name_use.get_order_id().is_some(),
-            None => self.store.counters.missed_report_time >= Some(self.get_day_start(request)),
-        }
+            Some(name_use) => return name_use.get_order_id().is_some(),
+            None => false,
+        };
+        let is_any_use_missing =
+            counters.missed_report_time.is_some() || counters.forgotten_use.is_some();
+
+        may_be_earlier_use
+            || is_any_use_missing && request.message.get_number(tag::ORDER_ID).is_some()
+            || counters.missed_report_time >= Some(self.get_day_start(request))
+            || counters
+                .forgotten_use
+                .is_some_and(|use_time| !self.is_earlier_day(use_time, request))
     }
 
-    /// A retransmission within the current sequence is delivered only if its original was not.
+    /// Returns whether `message` is a retransmission within the current sequence, and the state would know the outcome
+    /// of an earlier delivery of its MsgSeqNum.
     fn is_first_delivery(&self, message: &Message<'_>) -> bool {
-        let start_time = self.store.counters.sequence_start_time;
+        let counters = &self.store.counters;
+        let is_number_new =
+            message.get_number(tag::MSG_SEQ_NUM) >= Some(counters.redelivery_end_number);
         !message.is_flag_set(tag::POSS_RESEND)
-            && start_time.is_some()
-            && message.get_time(tag::ORIG_SENDING_TIME) >= start_time
+            && counters.sequence_start_time.is_some()
+            && message.get_time(tag::ORIG_SENDING_TIME) >= counters.sequence_start_time
+            && (is_number_new || counters.recorded_position > self.get_forgotten_position())
+    }
+
+    fn get_forgotten_position(&self) -> Option<Position> {
+        Some(self.store.counters.forgotten_use?.position)
     }
 
     /// Returns whether `request` is an order of the current day, and the state would know a use that follows `name`.
@@ -84,9 +106,14 @@ impl SessionOrders<'_> {
                     && (order.quantity.0, order.price) != (earlier_quantity, earlier.price)
         });
 
+        let counters = &self.store.counters;
+        let complete_time = counters
+            .history_start_time
+            .max(counters.missed_report_time.unwrap_or_default());
         request.get_type() == NEW_ORDER
             && has_other_terms
-            && name.use_time >= self.store.counters.history_start_time
+            && complete_time <= name.get_use_time().time.min(day_start)
+            && self.get_forgotten_position() <= Some(name.get_use_time().position)
             && !is_original_before(message, day_start)
     }
 
@@ -101,21 +128,35 @@ impl SessionOrders<'_> {
                 && entry.status == OrderStatus::Expired
                 && !matches!(entry.order.state.time_in_force, TimeInForce::Gtt(_))
         };
-        name.use_time < self.get_day_start(request)
+        self.is_earlier_day(name.get_use_time(), request)
             || request.venue_day.is_open(request.now)
                 && self
                     .find_named_order(name)
                     .is_some_and(has_expired_at_close)
     }
 
-    /// Returns the time before which finished ClOrdIDs may be used again.
+    /// Returns whether `use_time` precedes the venue's opening, or the reset that began the session's day.
+    fn is_earlier_day(&self, use_time: UseTime, request: &Request<'_>) -> bool {
+        match self.store.counters.day_start_position {
+            Some(position) => {
+                use_time.position < position || use_time.time < self.get_opening_time()
+            }
+            None => use_time.time < self.get_day_start(request),
+        }
+    }
+
+    fn get_opening_time(&self) -> Timestamp {
+        self.store
+            .counters
+            .venue_opening
+            .map_or(Timestamp(0), |(_, time)| time)
+    }
+
+    /// Returns the start of the session's day, for a comparison with the gateway's or the trader's clock.
     fn get_day_start(&self, request: &Request<'_>) -> Timestamp {
-        let Request { venue_day, now, .. } = *request;
-        let opening_time = venue_day.find_passed_opening(now);
         // It is in the future after a step back of the clock.
         let reset_time = Some(self.store.counters.decisions.day_reset_time);
-        opening_time
-            .unwrap_or(venue_day.opening_time)
-            .max(reset_time.filter(|time| *time <= now).unwrap_or_default())
+        let reset_time = reset_time.filter(|time| *time <= request.now);
+        self.get_opening_time().max(reset_time.unwrap_or_default())
     }
 }

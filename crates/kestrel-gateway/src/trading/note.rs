@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use kestrel_book::{ClientTag, ExtendedOperation};
+use kestrel_book::{ClientTag, Date, ExtendedOperation};
 use kestrel_client::Cursor;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{Epoch, Timestamp};
+use kestrel_protocol::ids::{Epoch, Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::control::{ControlSession, RecoveryContext};
@@ -22,8 +22,9 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(30);
 /// Output waits at most this long for the cluster to store a reset or a new day, so that sessions survive an outage. A
 /// refusal has no timeout, because a state without it could execute the request.
 const DECISION_TIMEOUT: Duration = Duration::from_secs(1);
-/// Every note is padded to this length, so that a full tag quota never refuses an update.
-const NOTE_BYTES: usize = 96;
+/// MsgSeqNums that a session without a note skips after a crash. The lease refuses a copy of the directory that is more
+/// than a few seconds old, and no session uses this many in that time.
+const UNNOTED_NUMBER_COUNT: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionNote {
@@ -37,16 +38,21 @@ pub struct SessionNote {
     /// The trader has not confirmed a message that the key's events cannot produce again.
     pub has_irreplaceable_messages: bool,
     missed_report_time: Option<Timestamp>,
+    /// A note of release 0.3.0 has only zeros after it.
     key_change_time: Option<Timestamp>,
+    end_position: Position,
+    day_start_position: Option<Position>,
+    venue_opening: Option<(Date, Timestamp)>,
+    first_cursor: Option<Cursor>,
+    mass_cancel_end_position: Position,
 }
 
 impl SessionNote {
     pub fn from_tag(tag: &ClientTag) -> Option<Self> {
-        let cursor = codec::decode_prefix(&mut tag.as_bytes()).ok()?;
-        Some(codec::decode_prefix(&mut tag.as_bytes()).unwrap_or(Self {
-            cursor,
-            ..Self::default()
-        }))
+        // The fields that an earlier release lacks decode from zeros.
+        let bytes = [tag.as_bytes(), &[0; ClientTag::BYTES_MAX]].concat();
+        let note = codec::decode_prefix(&mut &bytes[..]).ok();
+        note.filter(|_| !tag.as_bytes().is_empty())
     }
 
     /// Returns whether the control session has had another epoch between this note and `epoch`. A reinstatement and each
@@ -72,15 +78,18 @@ impl SessionNote {
             control_epoch,
             missed_report_time: counters.missed_report_time,
             key_change_time: counters.key_change_time,
+            end_position: counters.end_position,
+            day_start_position: counters.day_start_position,
+            venue_opening: counters.venue_opening,
+            first_cursor: counters.first_cursor,
+            mass_cancel_end_position: counters.mass_cancel_end_position,
             has_irreplaceable_messages: counters.has_missed_events
                 || counters.first_unconfirmed_index < counters.irreplaceable_end_index,
         }
     }
 
     fn to_tag(self) -> ClientTag {
-        let mut bytes = codec::encode(&self);
-        bytes.resize(bytes.len().max(NOTE_BYTES), 0);
-        ClientTag::new(&bytes).expect("the note is shorter than a tag's limit")
+        ClientTag::new(&codec::encode(&self)).expect("the note is shorter than a tag's limit")
     }
 }
 
@@ -102,7 +111,12 @@ impl SessionStore {
         now: Timestamp,
     ) {
         let Some(note) = note else {
-            // A quota has rejected the note with this reservation, so nothing shows that the state is the latest.
+            // The firm has its limit of notes, so nothing shows that the state is the latest.
+            if self.counters.has_logged_on && self.may_lack_records() {
+                let counters = &self.counters;
+                let last_number = counters.last_outgoing.max(counters.reserved_outgoing);
+                self.skip_numbers(last_number + UNNOTED_NUMBER_COUNT);
+            }
             if self.counters.has_logged_on && self.counters.reserved_outgoing > 0 {
                 self.declare_refusals_lost(now);
             }
@@ -112,6 +126,12 @@ impl SessionStore {
         let counters = &mut self.counters;
         counters.missed_report_time = counters.missed_report_time.max(note.missed_report_time);
         counters.key_change_time = counters.key_change_time.max(note.key_change_time);
+        counters.end_position = counters.end_position.max(note.end_position);
+        counters.venue_opening = counters.venue_opening.max(note.venue_opening);
+        counters.first_cursor = note.first_cursor;
+        counters.mass_cancel_end_position = counters
+            .mass_cancel_end_position
+            .max(note.mass_cancel_end_position);
         let known = counters.decisions;
         if note.decisions.revision > known.revision {
             if note.decisions.reset_count != known.reset_count {
@@ -121,6 +141,7 @@ impl SessionStore {
                 self.declare_refusals_lost(note.decisions.refusal_time);
             }
             self.counters.decisions = note.decisions;
+            self.counters.day_start_position = note.day_start_position;
             // An older copy must find out by itself that another holder has had the name since.
             if self.counters.is_tracked {
                 self.counters.decisions.claim_position = known.claim_position;
@@ -186,6 +207,7 @@ impl NoteWriter {
         let is_covered = self.latest_note.is_some_and(|note| {
             note.decisions.revision == revision
                 && note.reserved_outgoing == counters.reserved_outgoing
+                && note.venue_opening == counters.venue_opening
         });
         let is_cursor_due = self.first_unconfirmed_index != counters.first_unconfirmed_index
             || now >= self.write_time + IDLE_INTERVAL;

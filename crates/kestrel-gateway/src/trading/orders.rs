@@ -10,14 +10,17 @@ use kestrel_book::{ClientOrderId, ClientTag, Operation};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::mass_cancel::is_own_mass_cancel;
 use crate::HistoryLimits;
 use crate::reports::fix_tag::FixTag;
 use crate::reports::order_entry::OrderEntry;
 use crate::reports::update_key::get_subject_id;
-use crate::store::{Row, SessionStore, Table};
+use crate::store::{Row, SessionStore, Table, UseTime};
 
 /// ClOrdIDs beyond `retired_names_max` that are forgotten together, so that their pages are freed whole.
 const FORGOTTEN_NAME_COUNT: usize = 64;
+/// The gateway's ids continue after those of its orders up to this one. A higher id is another program's.
+const ADOPTED_ID_MAX: u64 = 1 << 62;
 
 /// Stands for a ClOrdID. Unlike the text, it keeps a search within the tree's nodes.
 ///
@@ -100,10 +103,18 @@ pub struct RetiredName {
     hash: NameHash,
     pub retirement: Retirement,
     pub order_id: Option<ClientOrderId>,
-    /// The ClOrdID is taken on the day of this time.
-    pub use_time: Timestamp,
+    time: Timestamp,
     /// The session's `reset_count` when the order was retired.
     pub reset_count: u32,
+    position: Position,
+}
+
+impl RetiredName {
+    /// The ClOrdID is taken on the day of this time.
+    pub fn get_use_time(&self) -> UseTime {
+        let Self { time, position, .. } = *self;
+        UseTime { time, position }
+    }
 }
 
 impl Row for RetiredName {
@@ -145,8 +156,12 @@ pub struct OrderIndex {
     pending: BTreeMap<NameHash, u64>,
     open: BTreeMap<NameHash, ClientOrderId>,
     retired: BTreeMap<NameHash, u64>,
-    /// The closed orders by OrderID.
-    closed: BTreeMap<u64, ClientOrderId>,
+    /// The stored orders by OrderID.
+    order_ids: BTreeMap<u64, ClientOrderId>,
+    /// For each pending replace with an Account: its order and its key, and the length of the Account.
+    account_changes: BTreeMap<(ClientOrderId, u64), usize>,
+    /// The key of the latest mass cancel that the gateway itself has requested, or 0.
+    pub own_mass_cancel_key: u64,
     /// The open orders with `is_untagged`.
     pub untagged_ids: BTreeSet<ClientOrderId>,
     /// For each order, the key of its latest request whose result was left to the event stream.
@@ -159,17 +174,17 @@ impl OrderIndex {
     pub fn build(store: &SessionStore) -> Self {
         let mut index = Self::default();
         for (key, request) in store.iter_rows::<PendingRequest>(..) {
-            index.pending.insert(NameHash::from_tag(&request.tag), key);
+            index.add_request(key, &request);
         }
         for (key, name) in store.iter_rows::<RetiredName>(..) {
             index.retired.insert(name.hash, key);
         }
 
         for (key, entry) in store.iter_rows::<OrderEntry>(..) {
+            index
+                .order_ids
+                .insert(entry.order.annotation.order_id, ClientOrderId(key));
             if !entry.is_open() {
-                index
-                    .closed
-                    .insert(entry.order.annotation.order_id, ClientOrderId(key));
                 continue;
             }
             let hash = NameHash::from_tag(&entry.order.annotation.tag);
@@ -179,6 +194,41 @@ impl OrderIndex {
             }
         }
         index
+    }
+
+    fn add_request(&mut self, key: u64, request: &PendingRequest) {
+        self.pending.insert(NameHash::from_tag(&request.tag), key);
+        let tag = FixTag::from_tag(&request.tag);
+        match request.operation {
+            Operation::Replace(replacement) if !tag.get_account().is_empty() => {
+                let id = replacement.original_client_order_id;
+                self.account_changes
+                    .insert((id, key), tag.get_account().len());
+            }
+            Operation::MassCancel { .. } if is_own_mass_cancel(tag.get_name(), key) => {
+                self.own_mass_cancel_key = self.own_mass_cancel_key.max(key);
+            }
+            _ => {}
+        }
+    }
+
+    /// Iterates over the lengths of the Accounts that the pending replaces before `end_key` give order `id`.
+    pub fn iter_account_lengths(
+        &self,
+        id: ClientOrderId,
+        end_key: u64,
+    ) -> impl Iterator<Item = usize> {
+        let changes = self.account_changes.range((id, 0)..(id, end_key));
+        changes.map(|(_, length)| *length)
+    }
+
+    fn remove_order_id(&mut self, entry: &OrderEntry) {
+        // An OrderID can recur after a loss of history.
+        if let Entry::Occupied(indexed) = self.order_ids.entry(entry.order.annotation.order_id)
+            && *indexed.get() == entry.order.state.client_order_id
+        {
+            indexed.remove();
+        }
     }
 
     pub fn has_open_orders(&self) -> bool {
@@ -197,10 +247,26 @@ pub struct SessionOrders<'a> {
 }
 
 impl SessionOrders<'_> {
+    /// Returns the next id that no stored order has. Another program may have given its order any id.
     pub fn allocate_id(&mut self) -> u64 {
-        let last_id = &mut self.store.counters.last_id;
-        *last_id = last_id.wrapping_add(1);
-        *last_id
+        loop {
+            let id = self.store.counters.last_id.wrapping_add(1);
+            self.store.counters.last_id = id;
+            if self.find_order(ClientOrderId(id)).is_none() {
+                return id;
+            }
+        }
+    }
+
+    /// Continues the ids after `position`. Each request consumes a position, so they are new even after the loss of the
+    /// state.
+    pub fn advance_ids(&mut self, position: Position) {
+        // A release before 0.4.0 adopted any id.
+        if self.store.counters.last_id > 2 * ADOPTED_ID_MAX && self.index.pending.is_empty() {
+            self.store.counters.last_id = 0;
+            self.index.own_mass_cancel_key = 0;
+        }
+        self.store.counters.last_id = self.store.counters.last_id.max(position.0);
     }
 
     pub fn find_name(&self, name: &[u8]) -> Option<NameUse> {
@@ -219,8 +285,8 @@ impl SessionOrders<'_> {
         self.store.find_row(id.0)
     }
 
-    pub fn find_closed_order(&self, order_id: u64) -> Option<OrderEntry> {
-        self.find_order(*self.index.closed.get(&order_id)?)
+    pub fn find_order_by_order_id(&self, order_id: u64) -> Option<OrderEntry> {
+        self.find_order(*self.index.order_ids.get(&order_id)?)
     }
 
     pub fn find_request_key(&self, hash: NameHash) -> Option<u64> {
@@ -229,8 +295,7 @@ impl SessionOrders<'_> {
 
     pub fn put_request(&mut self, key: u64, request: &PendingRequest) {
         self.store.put_row(key, request);
-        let hash = NameHash::from_tag(&request.tag);
-        self.index.pending.insert(hash, key);
+        self.index.add_request(key, request);
     }
 
     /// Removes the pending request with the ClOrdID of `tag`. After a lost log there is none.
@@ -238,7 +303,16 @@ impl SessionOrders<'_> {
         let Some(key) = self.index.pending.remove(&NameHash::from_tag(tag)) else {
             return;
         };
+        // A replayed update can have the ClOrdID of a request for another order.
+        if !self.index.account_changes.is_empty()
+            && let Some(request) = self.store.find_row::<PendingRequest>(key)
+            && let Some(id) = request.operation.get_target_id()
+        {
+            self.index.account_changes.remove(&(id, key));
+        }
         self.store.remove_row(Table::Requests, key);
+        let running_mass_cancel = &mut self.store.counters.running_mass_cancel;
+        running_mass_cancel.take_if(|running| running.request_key == key);
 
         let deferred_requests = &mut self.index.deferred_requests;
         if let Some(id) = subject_id.filter(|id| deferred_requests.get(id) == Some(&key)) {
@@ -250,7 +324,18 @@ impl SessionOrders<'_> {
     pub fn put_order(&mut self, entry: &OrderEntry) {
         let id = entry.order.state.client_order_id;
         let hash = NameHash::from_tag(&entry.order.annotation.tag);
-        if let Some(previous) = self.find_order(id).filter(OrderEntry::is_open) {
+        let order_id = entry.order.annotation.order_id;
+        let previous = self.find_order(id);
+        if previous
+            .as_ref()
+            .is_none_or(|previous| previous.order.annotation.order_id != order_id)
+        {
+            if let Some(previous) = &previous {
+                self.index.remove_order_id(previous);
+            }
+            self.index.order_ids.insert(order_id, id);
+        }
+        if let Some(previous) = previous.filter(OrderEntry::is_open) {
             let previous_hash = NameHash::from_tag(&previous.order.annotation.tag);
             self.index.open.remove(&previous_hash);
             self.index.untagged_ids.remove(&id);
@@ -260,11 +345,10 @@ impl SessionOrders<'_> {
         }
 
         self.store.put_row(id.0, entry);
-        self.store.counters.last_id = self.store.counters.last_id.max(id.0);
+        if id.0 <= ADOPTED_ID_MAX {
+            self.store.counters.last_id = self.store.counters.last_id.max(id.0);
+        }
         if !entry.is_open() {
-            self.index
-                .closed
-                .insert(entry.order.annotation.order_id, id);
             return self.retire_name(hash, Retirement::Closed, Some(id));
         }
         self.index.open.insert(hash, id);
@@ -285,7 +369,8 @@ impl SessionOrders<'_> {
             hash,
             retirement,
             order_id,
-            use_time: self.store.counters.activity_time,
+            time: self.store.counters.activity_time,
+            position: self.store.counters.activity_position,
             reset_count: self.store.counters.decisions.reset_count,
         };
         self.store.put_row(key, &name);
@@ -299,12 +384,16 @@ impl SessionOrders<'_> {
     }
 
     fn forget_oldest_names(&mut self) {
-        let names = Vec::from_iter(self.store.iter_rows(..).take(FORGOTTEN_NAME_COUNT));
+        let names = Vec::from_iter(
+            self.store
+                .iter_rows::<RetiredName>(..)
+                .take(FORGOTTEN_NAME_COUNT),
+        );
         let &(last_key, _) = names.last().expect("the table is full");
         self.store
             .remove_rows_before(Table::RetiredNames, last_key + 1);
-        self.store.counters.has_incomplete_history = true;
         for (key, name) in names {
+            self.store.declare_uses_forgotten(name.get_use_time());
             self.forget_name(key, name);
         }
     }
@@ -320,7 +409,7 @@ impl SessionOrders<'_> {
             && let Some(id) = name.order_id
             && let Some(entry) = self.find_order(id).filter(|entry| !entry.is_open())
         {
-            self.index.closed.remove(&entry.order.annotation.order_id);
+            self.index.remove_order_id(&entry);
             self.store.remove_row(Table::Orders, id.0);
         }
     }

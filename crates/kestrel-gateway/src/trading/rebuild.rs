@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_book::{ClientOrderId, ListedOrder, TaggedOrder};
+use kestrel_book::{ClientOrderId, ListedOrder, Operation, TaggedOrder};
 use kestrel_client::Cursor;
 use kestrel_protocol::ids::{Position, Timestamp};
 
@@ -14,7 +14,7 @@ use crate::reports::fix_tag::FixTag;
 use crate::reports::format::{EXECUTION_REPORT, ExecutionId, ExecutionReport, code};
 use crate::reports::order_entry::{OrderEntry, OrderStatus};
 use crate::reports::update_key::get_subject_id;
-use crate::store::{SessionStore, Table};
+use crate::store::{SessionStore, Table, UseTime};
 use crate::tag;
 
 const MISSED_EVENTS_HEADLINE: &str = "Execution reports may be missing";
@@ -45,11 +45,52 @@ impl SessionStore {
         self.counters.history_start_time = self.counters.history_start_time.max(time);
     }
 
+    /// Records that the state may lack the uses of ClOrdIDs up to `use_time`, although their reports are not missing.
+    pub(crate) fn declare_uses_forgotten(&mut self, use_time: UseTime) {
+        self.counters.has_incomplete_history = true;
+        let forgotten_use = self.counters.forgotten_use.get_or_insert(use_time);
+        forgotten_use.time = forgotten_use.time.max(use_time.time);
+        forgotten_use.position = forgotten_use.position.max(use_time.position);
+    }
+
+    /// Records that the events continue at `cursor`. Returns whether that may omit an event that the state lacks.
+    pub(crate) fn truncate_replay(&mut self, cursor: Cursor) -> bool {
+        let counters = &mut self.counters;
+        let is_truncated = (counters.has_logged_on || counters.needs_reset)
+            && counters.applied_cursor < cursor
+            && counters.first_cursor < Some(cursor);
+        counters.is_replay_truncated |= is_truncated;
+        is_truncated
+    }
+
+    /// Handles an event at `use_time`, which follows all that [`Self::truncate_replay`] has omitted.
+    pub(crate) fn end_truncated_replay(&mut self, use_time: UseTime) {
+        if std::mem::take(&mut self.counters.is_replay_truncated) {
+            self.declare_uses_forgotten(use_time);
+        }
+    }
+
+    /// Handles the marker at `position`, which follows all updates so far. A loss of history can have moved it back.
+    pub(crate) fn record_marker(&mut self, position: Position, now: Timestamp) {
+        self.end_truncated_replay(UseTime {
+            time: now,
+            position,
+        });
+        let counters = &mut self.counters;
+        let end_position = position.next();
+        counters.end_position = end_position;
+        counters.day_start_position = counters.day_start_position.min(Some(end_position));
+        counters.recorded_position = counters.recorded_position.min(Some(end_position));
+        counters.mass_cancel_end_position = counters.mass_cancel_end_position.min(end_position);
+        counters.history_start_time = counters.history_start_time.min(now);
+    }
+
     /// Records that requests may have been refused up to `time` without a record. Neither a pending request nor a
     /// retransmission may execute, because either can be one of them.
     pub(crate) fn declare_refusals_lost(&mut self, time: Timestamp) {
         self.counters.has_lost_refusals = true;
         self.counters.sequence_start_time = None;
+        self.counters.recorded_position = None;
         self.counters.decisions.record_refusal(time);
         self.declare_history_incomplete(time);
     }
@@ -72,6 +113,7 @@ impl SessionStore {
             tracing::error!(session = %self.id, "events of the session are not available; reconcile its fills with `kestrel audit export`");
             counters.has_missed_events = true;
             counters.sequence_start_time = None;
+            counters.recorded_position = None;
             counters.resend_end_index = u64::MAX;
             self.declare_history_incomplete(Timestamp(u64::MAX));
         }
@@ -178,6 +220,9 @@ impl SessionOrders<'_> {
     pub fn abandon_request(&mut self, request: &PendingRequest) {
         let subject_id = get_subject_id(&request.operation);
         self.remove_request(&request.tag, subject_id);
+        if matches!(request.operation, Operation::MassCancel { .. }) {
+            self.record_mass_cancel_end();
+        }
         let tag = FixTag::from_tag(&request.tag);
         let name_use = self.find_name(tag.get_name());
         let name_use = name_use.filter(|name_use| !name_use.is_retired_as(Retirement::Refused));

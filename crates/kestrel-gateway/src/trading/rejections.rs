@@ -13,7 +13,7 @@ use crate::reports::format::{
     ORDER_CANCEL_REJECT, code,
 };
 use crate::reports::order_entry::{OrderStatus, describe_new_order};
-use crate::reports::refusal::{OrderRejectCode, Refusal};
+use crate::reports::refusal::Refusal;
 use crate::reports::update_key::get_subject_id;
 use crate::store::{SessionStore, Table};
 
@@ -56,26 +56,37 @@ impl SessionStore {
 }
 
 impl SessionOrders<'_> {
-    fn take_request(&mut self, key: u64) -> Option<PendingRequest> {
+    pub(super) fn take_request(&mut self, key: u64) -> Option<PendingRequest> {
         let request = self.store.find_row::<PendingRequest>(key)?;
         self.remove_request(&request.tag, get_subject_id(&request.operation));
         Some(request)
     }
 
-    /// Answers the pending request `key`, which the cluster has refused without executing it.
-    pub fn reject_unexecuted_request(&mut self, key: u64, rejection: BusinessRejection) {
-        if let Some(request) = self.take_request(key) {
-            self.record_refusal(
-                NameHash::from_tag(&request.tag),
-                get_subject_id(&request.operation),
-            );
-            self.reject_request(&request, rejection);
+    /// Answers the pending request `key`, which the cluster has refused without executing it, or its next page.
+    pub fn reject_unexecuted_request(&mut self, key: u64, mut rejection: BusinessRejection) {
+        let Some(request) = self.take_request(key) else {
+            return;
+        };
+        let hash = NameHash::from_tag(&request.tag);
+        if matches!(request.operation, Operation::MassCancel { .. }) {
+            self.record_mass_cancel_end();
         }
+        if request.has_canceled_orders() {
+            self.retire_name(hash, Retirement::Answered, None);
+            rejection = BusinessRejection::InterruptedMassCancel;
+        } else {
+            self.record_refusal(hash, get_subject_id(&request.operation));
+        }
+        self.reject_request(&request, rejection);
     }
 
-    /// Answers all pending requests. None of them may have executed.
-    pub fn reject_pending_requests(&mut self, rejection: BusinessRejection) {
-        while let Some(key) = self.store.find_first_key(Table::Requests) {
+    /// Answers all pending requests but that with `kept_key`. None of them may be in flight.
+    pub fn reject_pending_requests(&mut self, rejection: BusinessRejection, kept_key: Option<u64>) {
+        let rows = self.store.iter_encoded_rows(Table::Requests, ..);
+        let keys = rows
+            .map(|(key, _)| key)
+            .filter(|key| Some(*key) != kept_key);
+        for key in Vec::from_iter(keys) {
             self.reject_unexecuted_request(key, rejection);
         }
     }
@@ -87,18 +98,20 @@ impl SessionOrders<'_> {
         counters.decisions.record_refusal(counters.activity_time);
     }
 
-    /// Answers the pending order or replace `key`, whose expiry has passed.
-    pub fn reject_stale_request(&mut self, key: u64, term_position: Position, now: Timestamp) {
+    /// Answers the pending order or replace `key`, which has not executed, and must no longer.
+    pub fn reject_stale_request(
+        &mut self,
+        key: u64,
+        refusal: Refusal,
+        term_position: Position,
+        now: Timestamp,
+    ) {
         let Some(request) = self.take_request(key) else {
             return;
         };
         let subject_id = get_subject_id(&request.operation);
         self.record_refusal(NameHash::from_tag(&request.tag), subject_id);
         let tag = FixTag::from_tag(&request.tag);
-        let refusal = Refusal::new(
-            OrderRejectCode::Stale,
-            "the request is older than order_age_max_ms",
-        );
 
         if let Operation::New(order) = &request.operation {
             let order = describe_new_order(order, &request.tag, ABSENT_ORDER_ID);

@@ -2,17 +2,20 @@
 
 use kestrel_book::{
     ClientOrderId, ClientTag, NewOrder, Operation, OrderLabels, Replacement, SelfTradePrevention,
+    TimeInForce,
 };
 use kestrel_protocol::ids::{Position, Timestamp};
 use kestrel_protocol::request::SessionError;
 
 use super::orders::{NameHash, NameUse, PendingRequest, Retirement, SessionOrders};
-use super::terms::{parse_mass_cancel, parse_order, parse_side, refuse_unsupported};
+use super::terms::{
+    parse_mass_cancel, parse_order, parse_side, refuse_unsupported, truncate_expire_time,
+};
 use super::venue_day::VenueDay;
 use crate::SessionConfig;
 use crate::application::BusinessRejection;
 use crate::message::{Fields, Message};
-use crate::reports::fix_tag::{FixTag, build_plain_tag, build_request_tag};
+use crate::reports::fix_tag::{FixTag, build_request_tag};
 use crate::reports::format::{
     CancelRejection, EXECUTION_REPORT, ExecutionId, ExecutionReport, MASS_CANCEL_REPORT,
     NO_ORDER_ID, ORDER_CANCEL_REJECT, add_mass_cancel_refusal, code,
@@ -107,7 +110,14 @@ impl SessionOrders<'_> {
             return BusinessRejection::DropCopy.reject_message(self.store, message);
         }
 
-        self.store.counters.activity_time = request.now;
+        let counters = &mut self.store.counters;
+        counters.activity_time = request.now;
+        counters.activity_position = counters
+            .activity_position
+            .max(counters.day_start_position.unwrap_or_default());
+        request
+            .venue_day
+            .update_opening(&mut counters.venue_opening, request.now);
         let name = request.get_value(tag::CL_ORD_ID);
         let earlier_use = self
             .find_current_name(name, request)
@@ -196,10 +206,10 @@ impl SessionOrders<'_> {
         })
     }
 
-    /// Returns the closed order that the OrderID of `request` names.
-    fn find_closed_target(&self, request: &Request<'_>) -> Option<Target> {
+    /// Returns the order that the OrderID of `request` names.
+    fn find_target_by_order_id(&self, request: &Request<'_>) -> Option<Target> {
         Some(Target {
-            entry: self.find_closed_order(request.message.get_number(tag::ORDER_ID)?)?,
+            entry: self.find_order_by_order_id(request.message.get_number(tag::ORDER_ID)?)?,
             is_pending: false,
         })
     }
@@ -237,7 +247,9 @@ impl SessionOrders<'_> {
 
         let state = &target.entry.order.state;
         let has_time_in_force = request.message.get_value(tag::TIME_IN_FORCE).is_some();
-        if target.entry.is_open() && has_time_in_force && terms.time_in_force != state.time_in_force
+        if target.entry.is_open()
+            && has_time_in_force
+            && terms.time_in_force != truncate_expire_time(state.time_in_force)
         {
             return Err(refuse_unsupported(
                 "a replace cannot change tags 59, 126 and 432",
@@ -246,17 +258,14 @@ impl SessionOrders<'_> {
             return Err(refuse_unsupported("a replace cannot change tag 54 (Side)"));
         }
 
-        // Without an Account, the order keeps the one that the named request gives it.
-        let original_tag = match &original_use {
-            NameUse::Pending(original)
-                if !matches!(original.operation, Operation::Cancel { .. }) =>
-            {
-                &original.tag
-            }
-            _ => &target.entry.order.annotation.tag,
-        };
+        // Without an Account, the order keeps its own. The submission adds that to the tag, once it is certain.
         let account = request.message.get_value(tag::ACCOUNT);
-        let account = account.unwrap_or(FixTag::from_tag(original_tag).get_account());
+        if account.is_none() {
+            let order_tag = FixTag::from_tag(&target.entry.order.annotation.tag);
+            let lengths = self.index.iter_account_lengths(target_id, id.0);
+            let length_max = lengths.fold(order_tag.get_account().len(), usize::max);
+            request.build_tag(&[0; ClientTag::BYTES_MAX][..length_max], 0)?;
+        }
 
         Ok(PendingRequest {
             operation: Operation::Replace(Replacement {
@@ -267,7 +276,7 @@ impl SessionOrders<'_> {
                 includes_fills: true,
             }),
             replaces_as_post_only: terms.is_post_only,
-            tag: request.build_tag(account, 0)?,
+            tag: request.build_tag(account.unwrap_or_default(), 0)?,
             expiry: request.compute_expiry(),
         })
     }
@@ -296,6 +305,10 @@ impl SessionOrders<'_> {
                 };
                 report.format_fields(request.format_route())
             }
+            None if earlier_use.and_then(NameUse::get_order_id).is_some() => {
+                return BusinessRejection::UnknownTarget
+                    .reject_message(self.store, request.message);
+            }
             None => format_absent_order(request, code::REJECTED, execution_id),
         };
         self.store
@@ -307,7 +320,10 @@ impl SessionOrders<'_> {
         let original_name = request.get_value(tag::ORIG_CL_ORD_ID);
         let original_use = self.find_current_name(original_name, request);
         let target = original_use.and_then(|name_use| self.find_target(&name_use));
-        let target = target.or_else(|| self.find_closed_target(request));
+        let target = target.or_else(|| self.find_target_by_order_id(request));
+        if target.is_none() && self.may_name_unknown_order(original_name, request) {
+            return BusinessRejection::UnknownTarget.reject_message(self.store, request.message);
+        }
 
         // A request that was sent before this answer may name the refused one.
         if is_name_unused && let Some(target) = &target {
@@ -341,13 +357,17 @@ impl SessionOrders<'_> {
 
     /// Reports the order that `name_use` names, in the state that has been reported so far.
     fn report_status(&mut self, request: &Request<'_>, name_use: Option<&NameUse>) {
-        let target = self.find_closed_target(request);
-        let fields = match target.or_else(|| self.find_target(name_use?)) {
+        let named_target = name_use.and_then(|name_use| self.find_target(name_use));
+        let target = match request.get_type() {
+            STATUS_REQUEST => self.find_target_by_order_id(request).or(named_target),
+            _ => named_target,
+        };
+        let fields = match target {
             None if request.get_type() != STATUS_REQUEST => {
                 return BusinessRejection::UnprovenResend
                     .reject_message(self.store, request.message);
             }
-            None if self.may_name_unknown_order(name_use, request) => {
+            None if self.may_name_unknown_order(request.get_value(tag::CL_ORD_ID), request) => {
                 return BusinessRejection::UnknownOutcome
                     .reject_message(self.store, request.message);
             }
@@ -357,6 +377,7 @@ impl SessionOrders<'_> {
                 if is_pending {
                     report.pending_code = Some(code::PENDING_NEW);
                 } else if let Some(NameUse::Pending(pending)) = name_use.filter(|_| entry.is_open())
+                    && pending.operation.get_target_id() == Some(entry.order.state.client_order_id)
                 {
                     report.original_name = report.name;
                     report.name = request.get_value(tag::CL_ORD_ID);
@@ -377,22 +398,6 @@ impl SessionOrders<'_> {
         let fields = fields.add_bytes(tag::ORD_STATUS_REQ_ID, request_id);
         self.store.queue_fields(EXECUTION_REPORT, fields);
     }
-
-    /// Cancels all orders of the session, as if the trader had asked for it under a ClOrdID with `name_prefix`.
-    pub fn cancel_all_orders(&mut self, name_prefix: &str) {
-        let id = self.allocate_id();
-        let request = PendingRequest {
-            operation: Operation::MassCancel {
-                symbol: None,
-                side: None,
-                start: None,
-            },
-            replaces_as_post_only: false,
-            tag: build_plain_tag(format!("{name_prefix}-{id}").as_bytes(), b""),
-            expiry: None,
-        };
-        self.put_request(id, &request);
-    }
 }
 
 fn parse_new_order(request: &Request<'_>, id: ClientOrderId) -> Result<PendingRequest, Refusal> {
@@ -401,11 +406,24 @@ fn parse_new_order(request: &Request<'_>, id: ClientOrderId) -> Result<PendingRe
         self_trade_prevention: prevention.unwrap_or(SelfTradePrevention::Off),
         ..parse_order(request.message, id)?
     };
+    let is_for_one_day = order.price.is_none()
+        || matches!(
+            order.time_in_force,
+            TimeInForce::Day | TimeInForce::Ioc | TimeInForce::Fok
+        );
+    let original_time = request.message.get_time(tag::ORIG_SENDING_TIME);
+    let deadline = request
+        .venue_day
+        .find_order_deadline(request.now, original_time);
+    let expiries = [
+        request.compute_expiry(),
+        deadline.filter(|_| is_for_one_day),
+    ];
     Ok(PendingRequest {
         operation: Operation::New(order),
         replaces_as_post_only: false,
         tag: request.build_tag(request.get_value(tag::ACCOUNT), 0)?,
-        expiry: request.compute_expiry(),
+        expiry: expiries.into_iter().flatten().min(),
     })
 }
 

@@ -127,6 +127,10 @@ impl EventStream {
         matches!(self.state, State::Following)
     }
 
+    pub fn is_paused(&self) -> bool {
+        matches!(self.state, State::Paused)
+    }
+
     pub fn needs_subscription(&self) -> bool {
         matches!(self.state, State::Unsubscribed)
     }
@@ -168,6 +172,11 @@ impl EventStream {
             rebuild_cursor.and(self.window.cursor),
         ];
         store.header.cursor = start_cursors.into_iter().flatten().min();
+        if let Some(cursor) = rebuild_cursor.and(store.header.cursor) {
+            for id in store.list_sessions() {
+                store.change_session(id).truncate_replay(cursor);
+            }
+        }
         self.window.cursor = self.window.cursor.or(store.header.cursor);
         self.cursor = self.cursor.and(store.header.cursor);
         link.set_subscription(Some(store.header.cursor.map_or(Start::Latest, Start::At)));

@@ -120,6 +120,14 @@ pub fn parse_side(message: &Message<'_>) -> Result<(Side, bool), Refusal> {
     }
 }
 
+/// Cuts an ExpireTime to the milliseconds that a report shows.
+pub fn truncate_expire_time(mut time_in_force: TimeInForce) -> TimeInForce {
+    if let TimeInForce::Gtt(time) = &mut time_in_force {
+        time.0 -= time.0 % 1000;
+    }
+    time_in_force
+}
+
 fn parse_time_in_force(message: &Message<'_>) -> Result<TimeInForce, Refusal> {
     let value = message.get_value(tag::TIME_IN_FORCE);
     let expiry_tags = [tag::EXPIRE_TIME, tag::EXPIRE_DATE];
@@ -140,7 +148,7 @@ fn parse_time_in_force(message: &Message<'_>) -> Result<TimeInForce, Refusal> {
             message.get_time(tag::EXPIRE_TIME),
             message.get_value(tag::EXPIRE_DATE),
         ) {
-            (Some(time), None) => Ok(TimeInForce::Gtt(time)),
+            (Some(time), None) => Ok(truncate_expire_time(TimeInForce::Gtt(time))),
             (None, Some(_)) => {
                 parse_field(message, tag::EXPIRE_DATE, OrderRejectCode::Other).map(TimeInForce::Gtd)
             }

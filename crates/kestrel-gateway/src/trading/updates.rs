@@ -11,13 +11,13 @@ use kestrel_client::{Cursor, SessionId};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::orders::{NameHash, PendingRequest, Retirement, SessionOrders};
-use crate::reports::fix_tag::{FixTag, build_plain_tag};
+use super::orders::{NameHash, Retirement, SessionOrders};
+use crate::reports::fix_tag::{FixTag, try_build_plain_tag};
 use crate::reports::format::{CancelRejection, ORDER_CANCEL_REJECT};
 use crate::reports::order_entry::{OrderEntry, OrderStatus, describe_new_order};
 use crate::reports::update_key::{UpdateKey, get_change_subject, get_request_tag, has_fix_tags};
 use crate::store::queue::{Content, QueuedMessage};
-use crate::store::{Row, Table};
+use crate::store::{Row, Table, UseTime};
 
 /// Updates that a result has brought and the stream has not. Beyond it, results wait for the stream.
 const EARLY_UPDATES_MAX: usize = 1 << 20;
@@ -185,8 +185,9 @@ impl SessionOrders<'_> {
         update: OrderUpdate,
         report_cursor: Option<Cursor>,
     ) {
-        self.store.counters.activity_time = update.timestamp;
+        self.begin_update(position, &update);
         let change = &update.change;
+        let is_confirmed = report_cursor.is_none();
         let content = match change {
             OrderChange::Attached(order) => return self.apply_attachment(order, update.timestamp),
             OrderChange::MassCanceled {
@@ -195,7 +196,13 @@ impl SessionOrders<'_> {
                 canceled_count,
                 next: next @ Some(_),
             } => {
-                return self.continue_mass_cancel(*operation, tag, *canceled_count, *next);
+                return self.continue_mass_cancel(
+                    *operation,
+                    tag,
+                    *canceled_count,
+                    *next,
+                    is_confirmed,
+                );
             }
             // The order at `start` has left the book, so the scan starts again.
             OrderChange::Rejected {
@@ -204,7 +211,7 @@ impl SessionOrders<'_> {
                 reason: RejectReason::UnknownOrder,
                 ..
             } => {
-                return self.continue_mass_cancel(*operation, tag, 0, None);
+                return self.continue_mass_cancel(*operation, tag, 0, None, is_confirmed);
             }
             OrderChange::Rejected {
                 operation,
@@ -216,6 +223,12 @@ impl SessionOrders<'_> {
                 let fields = rejection.format_fields(update.timestamp);
                 Some(Content::from_fields(ORDER_CANCEL_REJECT, fields))
             }
+            // No FIX request has such an operation.
+            OrderChange::Rejected { operation, .. }
+                if !matches!(operation, Operation::New(_) | Operation::MassCancel { .. }) =>
+            {
+                return;
+            }
             _ => None,
         };
 
@@ -225,7 +238,18 @@ impl SessionOrders<'_> {
             self.remove_request(tag, subject_id);
         }
         match (self.describe_entry(position, change), request_tag) {
-            (Some(entry), _) => self.put_order(&entry),
+            (Some(entry), _) => {
+                self.put_order(&entry);
+                if let OrderChange::Canceled {
+                    cause: CancelCause::TaggedRequest(tag),
+                    ..
+                } = change
+                    && let hash = NameHash::from_tag(tag)
+                    && hash != NameHash::from_tag(&entry.order.annotation.tag)
+                {
+                    self.retire_name(hash, Retirement::Answered, subject_id);
+                }
+            }
             (None, Some(tag)) => {
                 self.retire_name(NameHash::from_tag(tag), Retirement::Answered, subject_id);
             }
@@ -237,6 +261,30 @@ impl SessionOrders<'_> {
                 cursor: report_cursor,
                 content: content.unwrap_or_else(|| Content::Update(position, update.into())),
             });
+        }
+    }
+
+    /// Advances the session's counters to the `update` at `position`.
+    fn begin_update(&mut self, position: Position, update: &OrderUpdate) {
+        let time = update.timestamp;
+        self.store.end_truncated_replay(UseTime { time, position });
+        let counters = &mut self.store.counters;
+        counters.activity_time = time;
+        // An expiry or a firm's cancellation has the position of the request that follows it.
+        let is_unsolicited = matches!(
+            update.change,
+            OrderChange::Canceled {
+                cause: CancelCause::Unsolicited(_),
+                ..
+            }
+        );
+        counters.activity_position = Position(position.0.saturating_sub(is_unsolicited.into()));
+        counters.end_position = counters.end_position.max(counters.activity_position.next());
+        if let Some(running) = counters.running_mass_cancel
+            && let Some(tag) = get_request_tag(&update.change)
+            && self.find_request_key(NameHash::from_tag(tag)) != Some(running.request_key)
+        {
+            self.end_mass_cancel_before(position);
         }
     }
 
@@ -267,7 +315,10 @@ impl SessionOrders<'_> {
                 if let CancelCause::TaggedRequest(tag) = cause {
                     let account = FixTag::from_tag(&order.annotation.tag).get_account();
                     let name = FixTag::from_tag(tag).get_name();
-                    entry.order.annotation.tag = build_plain_tag(name, account);
+                    // The Account of another program's order may leave no room for `name`.
+                    if let Ok(tag) = try_build_plain_tag(name, account) {
+                        entry.order.annotation.tag = tag;
+                    }
                 }
             }
             _ => {}
@@ -290,31 +341,6 @@ impl SessionOrders<'_> {
         if reported_quantity != Some(order.state.cumulative_quantity) {
             self.queue_status(&entry, time);
         }
-    }
-
-    /// Keeps a mass cancel pending, or makes it pending again after a lost log, with its next page.
-    fn continue_mass_cancel(
-        &mut self,
-        mut operation: Operation,
-        tag: &ClientTag,
-        canceled_count: u32,
-        next: Option<ClientOrderId>,
-    ) {
-        if let Operation::MassCancel { start, .. } = &mut operation {
-            *start = next;
-        }
-        let fix_tag = FixTag::from_tag(tag);
-        let total_count = fix_tag.get_canceled_count() + u64::from(canceled_count);
-        let request = PendingRequest {
-            expiry: None,
-            operation,
-            replaces_as_post_only: false,
-            tag: fix_tag.replace_canceled_count(total_count),
-        };
-
-        let key = self.find_request_key(NameHash::from_tag(tag));
-        let key = key.unwrap_or_else(|| self.allocate_id());
-        self.put_request(key, &request);
     }
 
     fn describe_rejection<'a>(

@@ -90,6 +90,8 @@ enum Step {
 
 pub struct Cluster {
     pub now: Now,
+    /// How far the timestamps of operations are behind the clock of the gateways and the traders.
+    pub clock_lag_us: u64,
     pub pace: Pace,
     /// Every request that has executed, with its result.
     pub executions: Vec<(ClientId, Request, OperationResult)>,
@@ -134,6 +136,7 @@ impl Cluster {
     pub fn new(now: Now, seed: u64) -> Self {
         Self {
             now,
+            clock_lag_us: 0,
             pace: Pace::IMMEDIATE,
             executions: Vec::new(),
             first_event_index: 0,
@@ -175,7 +178,7 @@ impl Cluster {
             session,
             authority,
             position,
-            timestamp: self.now.wall,
+            timestamp: Timestamp(self.now.wall.0 - self.clock_lag_us),
             rules_version: RulesVersion::CURRENT,
         };
         self.apply_operation(context, operation)
@@ -451,6 +454,20 @@ impl ClusterLink for Link {
             self.submit_action(session, action);
         }
         is_open
+    }
+
+    fn void_request(&mut self, session: SessionId, later_count: u64) {
+        let submissions = &mut self.cluster.borrow_mut().submissions;
+        let mut submissions = submissions
+            .iter_mut()
+            .filter(|other| (other.link_index, other.session) == (self.index, session));
+        if let Some(Submission {
+            action: Action::Execute { expiry, .. },
+            ..
+        }) = submissions.nth_back(later_count as usize)
+        {
+            *expiry = Some(Timestamp(0));
+        }
     }
 
     fn set_public_subscription(&mut self, is_enabled: bool) {

@@ -11,7 +11,7 @@ use crate::world::{ALPHA, World};
 
 const NEXT_DAY: &str = "2027-01-16T08:00:00Z";
 
-fn create_schedule(open: &str, close: &str) -> Schedule {
+pub fn create_schedule(open: &str, close: &str) -> Schedule {
     Schedule {
         open: open.parse().unwrap(),
         close: close.parse().unwrap(),
@@ -19,7 +19,7 @@ fn create_schedule(open: &str, close: &str) -> Schedule {
     }
 }
 
-fn log_out(world: &mut World) {
+pub fn log_out(world: &mut World) {
     world.traders[ALPHA].send_logout();
     world.settle();
     world.disconnect(ALPHA);

@@ -11,10 +11,10 @@ use crate::failover::restore_copy_after;
 use crate::recovery::{BUY, CONFIRMATION_DURATION, lose_directory, restart_gateway};
 use crate::world::{ALPHA, CLIENT, World, get_session_id};
 
-const NEXT_DAY: &str = "2027-01-16T08:00:00Z";
+pub const NEXT_DAY: &str = "2027-01-16T08:00:00Z";
 
 /// Returns a world in which ALPHA has confirmed that order `X` of 100 is filled, and the OrderID.
-fn start_with_filled_order() -> (World, String) {
+pub fn start_with_filled_order() -> (World, String) {
     let mut world = World::start();
     world.enter_other_order(Side::Sell, 10_000, 10);
     world.send_message(&format!("D 11=X|{BUY}|38=100"));
@@ -25,7 +25,7 @@ fn start_with_filled_order() -> (World, String) {
 }
 
 #[track_caller]
-fn expect_unknown_outcome(world: &mut World, request: &str) {
+pub fn expect_unknown_outcome(world: &mut World, request: &str) {
     let answer = world.send_message(request).expect_message("35=j|380=0");
     answer.assert_text_contains("is unknown");
 }

@@ -59,6 +59,10 @@ pub struct Trader {
     pub notices: VecDeque<Received>,
     pub logout_text: Option<String>,
     pub gap_count: usize,
+    /// A retransmission has the current time as its OrigSendingTime.
+    pub renews_original_time: bool,
+    /// As in QuickFIX, a Logout consumes the expected MsgSeqNum, whichever number it has.
+    pub counts_every_logout: bool,
     sent: Vec<Sent>,
     pub last_received: u64,
     early_messages: BTreeMap<u64, Received>,
@@ -80,7 +84,11 @@ impl Trader {
             sender: &self.comp_id,
             target: "KESTREL",
             time: self.now,
-            original_time: is_duplicate.then_some(sent.time.min(self.now)),
+            original_time: is_duplicate.then_some(if self.renews_original_time {
+                self.now
+            } else {
+                sent.time.min(self.now)
+            }),
         };
         let mut fields = sent.fields.replace('|', "\x01");
         if !fields.is_empty() {
@@ -158,7 +166,8 @@ impl Trader {
             "A" => self.is_logged_on = true,
             "2" => self.resend_messages(message.get_number(7) as usize),
             "5" => {
-                self.last_received += u64::from(number == self.last_received + 1);
+                self.last_received +=
+                    u64::from(self.counts_every_logout || number == self.last_received + 1);
                 self.logout_text = Some(message.get_value(58).unwrap_or_default().into());
                 if !self.has_sent_logout && self.is_logged_on {
                     self.send_logout();

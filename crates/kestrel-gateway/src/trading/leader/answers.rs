@@ -64,8 +64,11 @@ impl Leader {
             } if token == self.term => self.handle_refusal(session, limit, store, now),
             LinkEvent::Expired { session, token } if token == self.term => {
                 let term_position = self.term_position;
+                let channel = &self.channels[&session];
+                let refusal =
+                    channel.describe_expiry(channel.in_flight_keys[0].unwrap_or_default());
                 if let Some((mut orders, key)) = self.take_unexecuted_request(session, store) {
-                    orders.reject_stale_request(key, term_position, link.get_wall_time());
+                    orders.reject_stale_request(key, refusal, term_position, link.get_wall_time());
                 }
             }
             LinkEvent::PublicStreamStarted => {
@@ -205,7 +208,7 @@ impl Leader {
                 self.handle_name_result(session, name, &result, store, link.get_wall_time());
             }
             (ExtendedOperation::SetNote { session, .. }, result) => {
-                // Only a session's first note can exceed a quota. Its trader must still be able to cancel orders.
+                // Only a session's first note can exceed the firm's limit. Its trader must still be able to cancel orders.
                 if let OperationResult::Rejected(reason) = result {
                     tracing::error!(%session, %reason, "cannot store the session's note in the cluster; only state_directory has its sequence numbers");
                 }
@@ -429,6 +432,11 @@ impl Leader {
             if session.get_cursor(cursor) < resume {
                 session.declare_events_missed();
                 channel.is_verified = false;
+            } else if session.truncate_replay(resume) {
+                // The gap may hold its last page.
+                channel
+                    .get_orders(session)
+                    .end_mass_cancel_before(Position(u64::MAX));
             }
             // The gap may hold the channel's marker, or the events that close a listed order.
             channel.restart_recovery();

@@ -198,6 +198,7 @@ impl Leader {
     /// Stops the event stream until [`Self::check_history`].
     pub fn pause_events(&mut self) {
         self.stream.pause_events();
+        self.active_channels.extend(self.channels.keys());
     }
 
     /// Compares what has been reported with the cluster's history.
@@ -261,6 +262,8 @@ impl Leader {
             if is_renewal_due {
                 for (&id, channel) in &mut self.channels {
                     let session = store.change_session(id);
+                    self.venue_day
+                        .update_opening(&mut session.counters.venue_opening, link.get_wall_time());
                     channel.write_note_if_due(session, &mut recovery, true, now);
                     channel.maintain_name(session, recovery.control, self.term);
                     channel.maintain_lease(
@@ -276,6 +279,10 @@ impl Leader {
                 let session = store.change_session(id);
                 channel.limit_unsent_reports(session);
                 channel.cancel_if_disconnected(session);
+                channel.reject_canceled_requests(session, self.term_position, link);
+                if self.stream.is_paused() {
+                    channel.void_canceled_requests(session, link);
+                }
                 channel.maintain_lease(session, recovery.control, false);
 
                 let request_count_max = IN_FLIGHT_REQUESTS_MAX - self.in_flight_count;

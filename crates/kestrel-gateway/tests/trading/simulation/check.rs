@@ -145,7 +145,6 @@ impl Simulation {
         let intents = &self.traders[index].intents;
         let entered_accounts: BTreeSet<_> = claims.keys().map(|claim| &claim[2][..]).collect();
         let states: BTreeSet<_> = claims.keys().map(|claim| &claim[1..4]).collect();
-        let mut finished_accounts = BTreeSet::new();
         for report in &self.world.traders[index].inbox {
             let [execution_type, status, account, asked_account] =
                 [150, 39, 1, 790].map(|tag| get_text(report, tag));
@@ -159,8 +158,7 @@ impl Simulation {
                 ("8", "8") => !entered_accounts.contains(account),
                 ("I", "8") => {
                     !asked_account.is_empty()
-                        && (finished_accounts.contains(asked_account)
-                            || !is_same_day
+                        && (!is_same_day
                             || !self.is_entered_before(index, asked_account, get_text(report, 60)))
                 }
                 ("I", _) => {
@@ -176,9 +174,6 @@ impl Simulation {
                 _ => true,
             };
             require(is_true, || format!("a false answer: {}", report.0))?;
-            if ["2", "4", "C"].contains(&status) {
-                finished_accounts.insert(account);
-            }
         }
         Ok(())
     }

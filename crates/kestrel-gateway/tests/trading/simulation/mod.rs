@@ -20,6 +20,7 @@ use rand::seq::SliceRandom;
 use self::faults::{Fault, HostFaults, KeyChange};
 use self::model_trader::ModelTrader;
 use crate::cluster::Pace;
+use crate::incomplete_history::SHORT_HISTORY;
 use crate::world::{ALPHA, BETA, World};
 
 /// The index of the drop copy's host, and of its reader among the traders.
@@ -141,6 +142,22 @@ fn read_variable(name: &str, default: u64) -> u64 {
 
 #[test]
 fn simulated_failovers_execute_each_order_once_and_report_it_truly() {
+    run_seeds(|_| {});
+}
+
+#[test]
+fn simulated_failovers_with_a_short_history_and_cancel_on_disconnect_keep_the_promises() {
+    run_seeds(|world| {
+        for index in TRADING_HOSTS {
+            let config = &mut world.hosts[index].config;
+            config.history_limits = SHORT_HISTORY;
+            config.sessions[BETA].cancel_on_disconnect = true;
+        }
+        world.traders[ALPHA].renews_original_time = true;
+    });
+}
+
+fn run_seeds(configure: fn(&mut World)) {
     let first_seed = read_variable("KESTREL_GATEWAY_FIRST_SEED", 0);
     let seed_count = read_variable("KESTREL_GATEWAY_SEEDS", DEFAULT_SEED_COUNT);
     let mut failed_seeds = Vec::new();
@@ -148,6 +165,7 @@ fn simulated_failovers_execute_each_order_once_and_report_it_truly() {
     let mut entry_count = 0;
     for seed in first_seed..first_seed + seed_count {
         let mut simulation = Simulation::new(seed);
+        configure(&mut simulation.world);
         let result = catch_unwind(AssertUnwindSafe(|| {
             simulation.run_steps();
             simulation.check_promises().unwrap();

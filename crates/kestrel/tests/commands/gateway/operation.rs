@@ -51,7 +51,8 @@ fn hangup_reloads_the_sessions_and_an_invalid_file_changes_nothing() {
     for trader in [&mut alpha, &mut beta] {
         trader
             .send_message(&format!("D 11=a|{SELL}"))
-            .expect_message("150=0|34=2");
+            .expect_message("150=0");
+        trader.assert_consecutive_numbers();
     }
 
     write_sessions(&fixture, "gateway.toml", "", &["BETA"]);

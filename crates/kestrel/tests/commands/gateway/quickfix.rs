@@ -211,6 +211,11 @@ fn killed_gateway_neither_loses_nor_doubles_an_order() {
         &format!(" {total_quantity} "),
     );
 
+    // The reports may all be from the previous process. Only a gateway that has recovered answers a new request.
+    trader
+        .send_message("H 11=o0|54=1")
+        .expect_message("150=I|39=0");
+
     // Without a quorum, a request stays pending and is not rejected, also across a restart.
     (2..4).for_each(|id| fixture.stop_replica(id));
     trader

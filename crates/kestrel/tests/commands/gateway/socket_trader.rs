@@ -14,6 +14,7 @@ pub struct SocketTrader {
     comp_id: &'static str,
     next_number: u64,
     input: Vec<u8>,
+    received_numbers: Vec<u64>,
 }
 
 impl SocketTrader {
@@ -25,6 +26,7 @@ impl SocketTrader {
             comp_id,
             next_number,
             input: Vec::new(),
+            received_numbers: Vec::new(),
         }
     }
 
@@ -37,6 +39,13 @@ impl SocketTrader {
 
     pub fn get_next_number(&self) -> u64 {
         self.next_number
+    }
+
+    /// Expects the messages so far, including the skipped ones, to have the MsgSeqNums from 1 without a gap.
+    #[track_caller]
+    pub fn assert_consecutive_numbers(&self) {
+        let expected = Vec::from_iter(1..=self.received_numbers.len() as u64);
+        assert_eq!(self.received_numbers, expected);
     }
 
     /// `text` is a MsgType, a space and the fields.
@@ -67,6 +76,10 @@ impl SocketTrader {
         loop {
             if let Frame::Complete(length) = find_frame(&self.input) {
                 let message: String = self.input.drain(..length).map(char::from).collect();
+                let number = message
+                    .split('\x01')
+                    .find_map(|field| field.strip_prefix("34="));
+                self.received_numbers.push(number.unwrap().parse().unwrap());
                 return message.replace('\x01', "|");
             }
 
