@@ -42,9 +42,20 @@ pub(crate) struct Call<'a, Sink> {
     pub fill_count: u32,
     /// Set if the incoming order could still reach an order that awaits removal.
     pub may_reach_backlog: bool,
+    /// Set if orders that await removal still count toward a full limit of the incoming order.
+    pub has_counted_backlog: bool,
 }
 
 impl<Sink: EventSink> Call<'_, Sink> {
+    /// Returns the reason to report for a request that was refused with `reason`.
+    #[cold]
+    pub fn explain_refusal(&self, reason: RejectReason) -> RejectReason {
+        if self.has_counted_backlog && reason.is_capacity_limit() {
+            return RejectReason::RemovalInProgress;
+        }
+        reason
+    }
+
     #[inline]
     pub fn get_owner(&self) -> Owner {
         Owner {
@@ -167,6 +178,7 @@ impl Book {
                     book.copy_target(call, operation);
                 }
                 let result = match operation {
+                    _ if let Err(reason) = book.check_role(context, operation) => Err(reason),
                     Operation::New(order) => book.enter_order(call, order),
                     Operation::Cancel {
                         original_client_order_id,
@@ -175,6 +187,7 @@ impl Book {
                     Operation::Replace(replacement) => book.replace_order(call, replacement, None),
                     _ => unreachable!("is_order_request holds for operation"),
                 };
+                let result = result.map_err(|reason| call.explain_refusal(reason));
                 if book.has_drop_copies::<Sink>() {
                     book.copy_request(call, operation, None, result);
                 }
@@ -215,6 +228,7 @@ impl Book {
             tagged: None,
             fill_count: 0,
             may_reach_backlog: false,
+            has_counted_backlog: false,
         };
         let result = execute(self, &mut call);
         self.event_buffer = call.event_buffer;
@@ -271,7 +285,9 @@ impl Book {
         }
 
         match operation {
+            // It checks the role itself, because its refusal has an event.
             ExtendedOperation::Tagged(request) => Ok(self.execute_tagged(call, request)),
+            _ if let Err(reason) = self.check_role(context, operation) => Err(reason),
             ExtendedOperation::AttachTag {
                 client_order_id,
                 cumulative_quantity,
@@ -284,6 +300,10 @@ impl Book {
             &ExtendedOperation::ListPageStarts { session, start } => {
                 self.read_page_starts(Owner { client, session }, start)
             }
+            &ExtendedOperation::FindOrder {
+                session,
+                client_order_id,
+            } => self.find_listed_order(Owner { client, session }, client_order_id),
             &ExtendedOperation::TransferOrder {
                 previous_client,
                 client_order_id,
@@ -317,6 +337,7 @@ impl Book {
         call: &mut Call<impl EventSink>,
         operation: &Operation,
     ) -> Result<OperationResult, RejectReason> {
+        self.check_role(call.context, operation)?;
         let owner = call.get_owner();
         match (call.context.authority, operation) {
             (
@@ -409,12 +430,28 @@ impl Book {
 impl StateMachine for Book {
     type Prepared = PreparedOperation;
 
-    fn is_cancellation(operation: &[u8]) -> bool {
-        let request = Request::decode(operation, RulesVersion::CURRENT);
+    fn supersedes(executed: &[u8], pending: &[u8], rules_version: RulesVersion) -> bool {
+        let decode_settings = |bytes| match Request::decode(bytes, rules_version)? {
+            Request::Extended(ref extended)
+                if let ExtendedOperation::Market(operation) = &**extended =>
+            {
+                Some(operation.list_settings())
+            }
+            _ => None,
+        };
+        let settings = decode_settings(executed).zip(decode_settings(pending));
+        settings.is_some_and(|(executed, pending)| {
+            executed.iter().any(|setting| pending.contains(setting))
+        })
+    }
+
+    fn is_cancellation(operation: &[u8], rules_version: RulesVersion) -> bool {
+        let request = Request::decode(operation, rules_version);
         let is_protection = matches!(&request, Some(Request::Extended(extended)) if matches!(
             **extended,
             ExtendedOperation::Market(
                 MarketOperation::RenewSessionLease { .. }
+                    | MarketOperation::ExtendSessionLease { .. }
                     | MarketOperation::EndSessionLease { .. }
                     | MarketOperation::SetKillSwitch { is_engaged: true, .. }
             )
@@ -489,10 +526,7 @@ impl StateMachine for Book {
         events: &mut impl EventSink,
     ) {
         let outcome = match &prepared.operation {
-            Some(operation)
-                if context.rules_version > RulesVersion::INITIAL
-                    || !operation.needs_later_rules() =>
-            {
+            Some(operation) if operation.get_first_rules_version() <= context.rules_version => {
                 if is_order_request(context, operation) {
                     self.store.slot_hints.set(prepared.slot_hints.get());
                     let outcome = self.apply_order_request(context, operation, events);
@@ -520,8 +554,10 @@ impl StateMachine for Book {
         match &prepared.operation {
             Some(Operation::Cancel { .. }) => WorkClass::Ordinary,
             Some(Operation::New(order)) if !self.may_cross(order) => WorkClass::Ordinary,
-            Some(operation) => self.classify_operation(context, Some(*operation)),
-            None => self.classify_request(context, bytes),
+            Some(operation) if operation.get_first_rules_version() <= context.rules_version => {
+                self.classify_operation(context, Some(*operation))
+            }
+            _ => self.classify_request(context, bytes),
         }
     }
 

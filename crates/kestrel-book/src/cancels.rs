@@ -11,7 +11,7 @@ use crate::quotas::to_firm_index;
 use crate::store::{LEVEL_LIST, Owner, SESSION_LIST};
 use crate::{
     CancelCause, CancelReason, Cancellation, ClientOrderId, EventKind, MASS_CANCEL_ORDERS_MAX,
-    OperationResult, OrderResult, Quantity, RejectReason, Side, Symbol,
+    OperationResult, OrderCursor, OrderResult, Quantity, RejectReason, Side, Symbol,
 };
 
 impl Book {
@@ -75,8 +75,8 @@ impl Book {
         call: &mut Call<impl EventSink>,
         symbol: Option<Symbol>,
         side: Option<Side>,
-        start: Option<ClientOrderId>,
-    ) -> Result<(u32, Option<ClientOrderId>), RejectReason> {
+        start: Option<OrderCursor>,
+    ) -> Result<(u32, Option<OrderCursor>), RejectReason> {
         if let (Some(symbol), None) = (symbol, start)
             && call.context.rules_version >= RulesVersion::V3
         {
@@ -110,9 +110,7 @@ impl Book {
         }
 
         self.work_units += u64::from(canceled_count);
-        let next_order = self.store.orders.get(slot);
-        let next = next_order.map(|order| order.client_order_id);
-        Ok((canceled_count, next))
+        Ok((canceled_count, self.issue_cursor(slot)))
     }
 
     pub(crate) fn cancel_client_orders(

@@ -4,7 +4,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::Position;
 use kestrel_protocol::varint::{Reader, write_varint};
 
-use crate::operation::{POST_ONLY_BIT, SHORT_SALE_BIT};
+use crate::operation::{NEEDS_LEASE_BIT, ORDER_FLAGS_MAX, POST_ONLY_BIT, SHORT_SALE_BIT};
 use crate::{
     ClientOrderId, DepthUpdate, Event, EventKind, Execution, NewOrder, Operation, OperationResult,
     OrderResult, OrderUpdate, Price, Quantity, RejectReason, Replacement, SelfTradePrevention,
@@ -64,10 +64,11 @@ fn read_trading_operation(input: &[u8], output: &mut Option<Operation>) -> Optio
                 is_post_only: {
                     flags = reader
                         .read_byte()
-                        .filter(|flags| *flags <= POST_ONLY_BIT | SHORT_SALE_BIT)?;
+                        .filter(|flags| *flags <= ORDER_FLAGS_MAX)?;
                     flags & POST_ONLY_BIT != 0
                 },
                 is_short_sale: flags & SHORT_SALE_BIT != 0,
+                needs_lease: flags & NEEDS_LEASE_BIT != 0,
                 self_trade_prevention: read_variant(reader, &SelfTradePrevention::ALL)?,
             }));
         }

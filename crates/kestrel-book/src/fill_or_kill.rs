@@ -1,8 +1,10 @@
 //! Decides whether a `fok` order can fill, from the totals of spans and levels wherever its session has no order.
 
+use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::quota::UNLIMITED;
+use kestrel_protocol::state_machine::EventSink;
 
-use crate::book::Book;
+use crate::book::{Book, Call};
 use crate::matching::{Reach, require};
 use crate::spans::Totals;
 use crate::store::Order;
@@ -20,12 +22,26 @@ struct Scan {
 }
 
 impl Book {
-    /// Returns whether [`Self::match_order`] would fill all of `taker`.
-    pub(crate) fn can_fill_completely(
+    /// Trades all of `taker`, or nothing.
+    pub(crate) fn match_completely(
         &mut self,
-        taker: &Order,
+        call: &mut Call<impl EventSink>,
+        taker: &mut Order,
         reach: Reach,
-    ) -> Result<bool, RejectReason> {
+    ) -> Result<(), RejectReason> {
+        let initial_units = self.work_units;
+        if self.can_fill_completely(taker, reach)? {
+            // A check that succeeds reads no further than the matching, so only the matching is charged.
+            if self.store.rules_version >= RulesVersion::V4 {
+                self.work_units = initial_units;
+            }
+            self.match_order(call, taker, reach);
+        }
+        Ok(())
+    }
+
+    /// Returns whether [`Self::match_order`] would fill all of `taker`.
+    fn can_fill_completely(&mut self, taker: &Order, reach: Reach) -> Result<bool, RejectReason> {
         let demand = self.create_demand(taker, reach);
         if !self.is_ordinary(demand) {
             let ladder = &self.store.listings[reach.listing].ladders[reach.maker_side as usize];

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
 use kestrel_protocol::state_machine::Context;
 
 use crate::book::Book;
 use crate::quotas::to_firm_index;
 use crate::store::Store;
-use crate::{ClientTag, Lease, NOTES_PER_FIRM_MAX, OperationResult, RejectReason};
+use crate::{
+    ClientTag, DROP_COPY_NOTES_MAX, Lease, NOTES_PER_FIRM_MAX, OperationResult, RejectReason,
+};
 
 pub type NoteKey = (ReplicaId, ClientId, SessionId);
 
@@ -97,6 +99,29 @@ impl Book {
         OperationResult::Note(note.cloned().unwrap_or_default())
     }
 
+    fn has_note_capacity(
+        &self,
+        &Context {
+            firm,
+            client,
+            rules_version,
+            ..
+        }: &Context,
+    ) -> bool {
+        let keys = (firm, client, SessionId(0))..=(firm, client, SessionId(u32::MAX));
+        let is_full_drop_copy = rules_version >= RulesVersion::V4
+            && self.store.market.drop_copies.contains(&(firm, client))
+            && self
+                .store
+                .leases
+                .notes
+                .range(keys)
+                .nth(DROP_COPY_NOTES_MAX - 1)
+                .is_some();
+        let note_count = self.store.accounts.get_firm(to_firm_index(firm)).note_count;
+        note_count < NOTES_PER_FIRM_MAX && !is_full_drop_copy
+    }
+
     pub(crate) fn write_note(
         &mut self,
         context: &Context,
@@ -108,8 +133,7 @@ impl Book {
         self.check_tag_quotas(context, get_note_length(previous), note)?;
 
         let note = (!note.as_bytes().is_empty()).then(|| note.clone());
-        let firm = self.store.accounts.get_firm(to_firm_index(context.firm));
-        if note.is_some() && previous.is_none() && firm.note_count >= NOTES_PER_FIRM_MAX {
+        if note.is_some() && previous.is_none() && !self.has_note_capacity(context) {
             return Err(RejectReason::NoteLimit);
         }
 

@@ -12,6 +12,7 @@ mod calendar;
 mod cancels;
 mod configuration;
 mod csv_field;
+mod cursors;
 mod depth_lister;
 mod encoding;
 mod event;
@@ -29,6 +30,7 @@ mod quotas;
 mod replaces;
 mod request;
 mod result;
+mod roles;
 mod session_names;
 mod snapshot;
 mod snapshot_scan;
@@ -50,6 +52,7 @@ pub use calendar::{
 };
 pub use configuration::{BookConfiguration, ClientLimits};
 pub use csv_field::escape_formula;
+pub use cursors::{FIRST_CURSOR, OrderCursor};
 pub use depth_lister::DepthLister;
 pub use event::{
     CancelReason, Cancellation, CopiedChange, CopiedOrder, DepthUpdate, DropCopy, Event, EventKind,
@@ -61,12 +64,12 @@ pub use listing::{
     PAGE_BYTES_MAX, PAGE_STARTS_MAX, UnexpectedResult,
 };
 pub use market::{
-    BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, CONTROLS_PER_FIRM_MAX,
-    ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch, LEASE_TIMEOUT_MAX_US,
-    MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
-    REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN, SESSION_PAGE_SIZE,
-    SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules, compute_lease_timeout_min_us,
-    compute_removal_budget,
+    BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, CLOCK_STEP_GRACE_US,
+    CONTROLS_PER_FIRM_MAX, ClientInfo, ClientRules, DROP_COPIES_PER_FIRM_MAX, KillSwitch,
+    LEASE_TIMEOUT_MAX_US, MarketInfo, MarketOperation, MarketRules, MarketStatus, OUTAGE_GAP_US,
+    REACHABLE_SCAN_ORDERS_MAX, REFERENCE_NOTIONAL_MIN, REFERENCE_QUANTITY_MIN, RuleChange,
+    SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo, SymbolInfo, SymbolRules,
+    compute_lease_timeout_min_us, compute_removal_budget,
 };
 pub use operation::{
     DEPTH_PAGE_LEVELS, FOK_SCAN_ORDERS_MAX, MASS_CANCEL_ORDERS_MAX, NewOrder, ORDER_PAGE_SIZE,
@@ -74,8 +77,8 @@ pub use operation::{
 };
 pub use prefetch::PreparedOperation;
 pub use request::{
-    ExtendedOperation, Lease, NOTES_PER_FIRM_MAX, Request, TAGGED_ORDERS_PER_FIRM_MAX,
-    TaggedOperation,
+    DROP_COPY_NOTES_MAX, ExtendedOperation, Lease, NOTES_PER_FIRM_MAX, Request,
+    TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation,
 };
 pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, RestingOrder};
 pub use session_names::{NameClaim, SESSION_NAMES_PER_FIRM_MAX, SessionName};

@@ -12,12 +12,13 @@ use crate::book::Book;
 use crate::store::{OrderFlags, Owner, SESSION_LIST};
 use crate::work::RESULT_ENTRY_WORK_UNITS;
 use crate::{
-    Annotation, ClientOrderId, ExtendedOperation, OperationResult, OrderState, RejectReason,
+    Annotation, ClientOrderId, ExtendedOperation, OperationResult, OrderCursor, OrderState,
+    RejectReason,
 };
 
-/// Ids in the result of `ListPageStarts`, about as many as fit. Their pages hold at most 1,900 orders.
+/// Cursors in the result of `ListPageStarts`, about as many as fit. Their pages hold at most 1,900 orders.
 pub const PAGE_STARTS_MAX: usize = 100;
-// The variant and the count take one byte each, and an id up to ten.
+// The variant and the count take one byte each, and a cursor up to ten.
 const _: () = assert!(2 + 10 * PAGE_STARTS_MAX <= RESULT_BYTES_MAX);
 /// What a listed order counts against [`PAGE_BYTES_MAX`]: its longest encoding. Page boundaries therefore do not move
 /// when an order trades.
@@ -59,40 +60,51 @@ impl Book {
         slot
     }
 
-    fn find_order_id(&self, slot: Slot) -> Option<ClientOrderId> {
-        let order = self.store.orders.get(slot)?;
-        Some(order.client_order_id)
+    pub(crate) fn describe_listed_order(&self, slot: Slot) -> ListedOrder {
+        ListedOrder {
+            state: self.describe_state(slot),
+            annotation: self.store.annotations.find_annotation(slot),
+        }
+    }
+
+    pub(crate) fn find_listed_order(
+        &self,
+        owner: Owner,
+        id: ClientOrderId,
+    ) -> Result<OperationResult, RejectReason> {
+        let slot = self.store.find_order(owner, id);
+        let order = self.describe_listed_order(slot.ok_or(RejectReason::UnknownOrder)?);
+        Ok(OperationResult::Page {
+            orders: vec![order],
+            next: None,
+        })
     }
 
     pub(crate) fn read_page(
         &mut self,
         owner: Owner,
-        start: Option<ClientOrderId>,
+        start: Option<OrderCursor>,
     ) -> Result<OperationResult, RejectReason> {
         let mut orders = Vec::new();
         let next_slot = self.walk_page(self.find_list_start(owner, start)?, |slot| {
-            let annotation = self.store.annotations.find_annotation(slot);
-            orders.push(ListedOrder {
-                state: self.describe_state(slot),
-                annotation,
-            });
+            orders.push(self.describe_listed_order(slot));
         });
 
         self.work_units += RESULT_ENTRY_WORK_UNITS * orders.len() as u64;
-        let next = self.find_order_id(next_slot);
+        let next = self.issue_cursor(next_slot);
         Ok(OperationResult::Page { orders, next })
     }
 
     pub(crate) fn read_page_starts(
         &mut self,
         owner: Owner,
-        start: Option<ClientOrderId>,
+        start: Option<OrderCursor>,
     ) -> Result<OperationResult, RejectReason> {
         let mut slot = self.find_list_start(owner, start)?;
         let mut order_count = 0;
         let starts = std::iter::from_fn(|| {
             slot = self.walk_page(slot, |_| order_count += 1);
-            self.find_order_id(slot)
+            self.issue_cursor(slot)
         });
         let starts = starts.take(PAGE_STARTS_MAX).collect();
 
@@ -114,7 +126,11 @@ pub struct OrderLister {
     session: SessionId,
     orders: Vec<ListedOrder>,
     /// The pages of the next round. The first follows `orders`, and the others are predictions.
-    page_starts: Vec<Option<ClientOrderId>>,
+    page_starts: Vec<Option<OrderCursor>>,
+    /// The start of each page in `orders`, and the index of its first order.
+    listed_pages: Vec<(Option<OrderCursor>, usize)>,
+    /// The number of pages to read again if the next start has left the book. It doubles until a page succeeds.
+    rewind_page_count: usize,
 }
 
 impl OrderLister {
@@ -123,6 +139,8 @@ impl OrderLister {
             session,
             orders: Vec::new(),
             page_starts: vec![None],
+            listed_pages: Vec::new(),
+            rewind_page_count: 1,
         }
     }
 
@@ -157,16 +175,16 @@ impl OrderLister {
             }
             match result {
                 OperationResult::Page { orders, next } => {
+                    self.listed_pages.push((start, self.orders.len()));
+                    self.rewind_page_count = 1;
                     self.orders.extend(orders);
                     if next.is_none() {
                         return Ok(Some(std::mem::take(&mut self.orders)));
                     }
                     next_start = next;
                 }
-                // The order at `start` has left the book, so the listing resumes at the order before it.
                 OperationResult::Rejected(RejectReason::UnknownOrder) if start.is_some() => {
-                    let previous = self.orders.pop();
-                    next_start = previous.map(|order| order.state.client_order_id);
+                    next_start = self.rewind_pages();
                     break;
                 }
                 result => return Err(UnexpectedResult(result)),
@@ -180,5 +198,17 @@ impl OrderLister {
                 vec![next_start]
             };
         Ok(None)
+    }
+
+    /// Discards the latest pages, because the order after them has left the book. Returns the start of the first of them.
+    fn rewind_pages(&mut self) -> Option<OrderCursor> {
+        let page_count = self
+            .listed_pages
+            .len()
+            .saturating_sub(self.rewind_page_count);
+        self.rewind_page_count *= 2;
+        let (start, order_count) = self.listed_pages.drain(page_count..).next()?;
+        self.orders.truncate(order_count);
+        start
     }
 }

@@ -132,6 +132,7 @@ impl Book {
         let needs_checks = self.store.market.needs_checks
             | call.may_reach_backlog
             | is_short_sale
+            | request.needs_lease
             | time_in_force.has_expiry();
         let (limit_price, self_trade_prevention) = if needs_checks {
             match self.check_entry_rules(call, request, listing) {
@@ -178,9 +179,9 @@ impl Book {
         let reach = listing.map(|listing| Reach::new(listing, side, limit_price));
         if let Some(reach) = reach.filter(|&reach| self.get_best_level(reach).is_some()) {
             require(!is_post_only, RejectReason::WouldTrade)?;
-            if request.time_in_force != TimeInForce::Fok
-                || self.can_fill_completely(&order, reach)?
-            {
+            if request.time_in_force == TimeInForce::Fok {
+                self.match_completely(call, &mut order, reach)?;
+            } else {
                 self.match_order(call, &mut order, reach);
             }
         }

@@ -1,10 +1,12 @@
 //! The operations of the book.
 
+use kestrel_protocol::ids::RulesVersion;
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    ClientLimits, ClientOrderId, Price, Quantity, SelfTradePrevention, Side, Symbol, TimeInForce,
+    ClientLimits, ClientOrderId, OrderCursor, Price, Quantity, SelfTradePrevention, Side, Symbol,
+    TimeInForce,
 };
 
 /// Orders that one mass cancel examines. It keeps the request near 0.1 ms.
@@ -34,14 +36,14 @@ pub enum Operation {
     MassCancel {
         symbol: Option<Symbol>,
         side: Option<Side>,
-        start: Option<ClientOrderId>,
+        start: Option<OrderCursor>,
     },
     /// Reads one resting order.
     GetOrder(ClientOrderId),
     /// Reads the session's resting orders, oldest first. A replace does not move an order in this list. `start` is
     /// `None`, or the `next` of the previous page; if that order has left the book, the result is `UnknownOrder`.
     ListOrders {
-        start: Option<ClientOrderId>,
+        start: Option<OrderCursor>,
     },
     /// Reads the price levels of `symbol`, best first, strictly beyond the given prices.
     GetDepth {
@@ -79,12 +81,20 @@ impl Operation {
         }
     }
 
-    /// Returns whether it is malformed under rules version 1.
+    /// Returns the first rules that have this operation. Under earlier ones it is malformed.
     #[inline(always)]
-    pub fn needs_later_rules(&self) -> bool {
-        matches!(self, Self::New(order) if order.time_in_force.has_expiry()
-            || order.is_short_sale
-            || order.self_trade_prevention.covers_firm())
+    pub fn get_first_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::New(order) if order.needs_lease => RulesVersion::V4,
+            Self::New(order)
+                if order.time_in_force.has_expiry()
+                    || order.is_short_sale
+                    || order.self_trade_prevention.covers_firm() =>
+            {
+                RulesVersion::V2
+            }
+            _ => RulesVersion::INITIAL,
+        }
     }
 
     /// Returns the order that a cancel or replace names.
@@ -120,11 +130,17 @@ pub struct NewOrder {
     /// Marks a sell order as a short sale in the record. It does not affect matching.
     #[serde(default)]
     pub is_short_sale: bool,
+    /// Refuses the order with `LeaseLapsed` unless its session has a lease. The client library and the gateway set it for
+    /// cancel on disconnect, so that an order that was delayed in the network cannot outlive its sender.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_lease: bool,
 }
 
 /// The bits of the byte that holds only `is_post_only` under rules version 1.
 pub(crate) const POST_ONLY_BIT: u8 = 1;
 pub(crate) const SHORT_SALE_BIT: u8 = 2;
+pub(crate) const NEEDS_LEASE_BIT: u8 = 4;
+pub(crate) const ORDER_FLAGS_MAX: u8 = POST_ONLY_BIT | SHORT_SALE_BIT | NEEDS_LEASE_BIT;
 
 impl Serialize for NewOrder {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -133,7 +149,8 @@ impl Serialize for NewOrder {
         }
 
         let flags = (u8::from(self.is_post_only) * POST_ONLY_BIT)
-            | (u8::from(self.is_short_sale) * SHORT_SALE_BIT);
+            | (u8::from(self.is_short_sale) * SHORT_SALE_BIT)
+            | (u8::from(self.needs_lease) * NEEDS_LEASE_BIT);
         let fields = (
             self.client_order_id,
             self.symbol,
@@ -164,7 +181,7 @@ impl<'de> Deserialize<'de> for NewOrder {
             flags,
             self_trade_prevention,
         ) = <(_, _, _, _, _, _, u8, _)>::deserialize(deserializer)?;
-        if flags > POST_ONLY_BIT | SHORT_SALE_BIT {
+        if flags > ORDER_FLAGS_MAX {
             return Err(D::Error::custom("unknown order flags"));
         }
         Ok(Self {
@@ -172,6 +189,7 @@ impl<'de> Deserialize<'de> for NewOrder {
             is_post_only: flags & POST_ONLY_BIT != 0,
             self_trade_prevention,
             is_short_sale: flags & SHORT_SALE_BIT != 0,
+            needs_lease: flags & NEEDS_LEASE_BIT != 0,
             ..Self::new(client_order_id, symbol, side, price, quantity)
         })
     }
@@ -196,6 +214,7 @@ impl NewOrder {
             is_post_only: false,
             self_trade_prevention: SelfTradePrevention::Off,
             is_short_sale: false,
+            needs_lease: false,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The paged reads.
 
-use kestrel_memory::{NO_SLOT, Slot};
+use kestrel_memory::Slot;
 use kestrel_protocol::ids::Position;
 
 use crate::book::Book;
@@ -9,28 +9,11 @@ use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, Owner, SESSION_LIST,
 use crate::work::RESULT_ENTRY_WORK_UNITS;
 use crate::{
     ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult,
-    OrderState, Price, Quantity, RejectReason, RestingOrder, Side, Symbol, TimeInForce,
+    OrderCursor, OrderState, Price, Quantity, RejectReason, RestingOrder, Side, Symbol,
+    TimeInForce,
 };
 
 impl Book {
-    /// Returns the slot of `start` or of the session's oldest order, and [`NO_SLOT`] for a session without orders.
-    pub(crate) fn find_list_start(
-        &self,
-        owner: Owner,
-        start: Option<ClientOrderId>,
-    ) -> Result<Slot, RejectReason> {
-        match start {
-            Some(client_order_id) => self
-                .store
-                .find_order(owner, client_order_id)
-                .ok_or(RejectReason::UnknownOrder),
-            None => Ok(self
-                .store
-                .find_session(owner)
-                .map_or(NO_SLOT, |slot| self.store.sessions[slot].orders.first)),
-        }
-    }
-
     pub(crate) fn read_order(
         &self,
         owner: Owner,
@@ -48,18 +31,19 @@ impl Book {
     pub(crate) fn list_orders(
         &mut self,
         owner: Owner,
-        start: Option<ClientOrderId>,
+        start: Option<OrderCursor>,
     ) -> Result<OperationResult, RejectReason> {
-        let mut list = self
+        let mut slot = self.find_list_start(owner, start)?;
+        let mut orders = Vec::new();
+        for order in self
             .store
-            .iter_list(SESSION_LIST, self.find_list_start(owner, start)?);
-        let orders: Vec<_> = list
-            .by_ref()
+            .iter_list(SESSION_LIST, slot)
             .take(ORDER_PAGE_SIZE)
-            .map(|order| self.describe_order(order))
-            .collect();
-        let next = list.next().map(|order| order.client_order_id);
-        drop(list);
+        {
+            orders.push(self.describe_order(order));
+            slot = order.links[SESSION_LIST].next;
+        }
+        let next = self.issue_cursor(slot);
 
         self.work_units += RESULT_ENTRY_WORK_UNITS * orders.len() as u64;
         Ok(OperationResult::Orders { orders, next })

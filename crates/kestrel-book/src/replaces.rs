@@ -87,8 +87,10 @@ impl Book {
         let [level, session] = original.containers;
         require(request.price.0 > 0, RejectReason::InvalidPrice)?;
 
-        let may_remove =
-            request.quantity.0 > 0 && call.context.rules_version != RulesVersion::INITIAL;
+        let may_remove = match call.context.rules_version {
+            version if version >= RulesVersion::V4 => request.includes_fills,
+            version => request.quantity.0 > 0 && version != RulesVersion::INITIAL,
+        };
         require(
             (open_quantity > 0 || may_remove)
                 && open_quantity <= u64::MAX - original.cumulative_quantity,
@@ -160,12 +162,17 @@ impl Book {
         order.links[LEVEL_LIST].next = NO_SLOT;
         order.links[SESSION_LIST] = self.store.orders[slot].links[SESSION_LIST];
         let expiry = self.store.find_expiry(slot);
+        let cursor = self.store.find_cursor(slot);
         self.remove_order(slot);
         if order.open_quantity > 0 {
             order.flags.set(OrderFlags::HAS_EXPIRY, false);
+            order.flags.set(OrderFlags::HAS_CURSOR, false);
             let slot = self.rest_order(call, *order, LevelKey { price, ..key });
             if let Some(expiry) = expiry {
                 self.link_expiry(slot, expiry);
+            }
+            if cursor.is_some() {
+                self.set_cursor(slot, cursor);
             }
         }
         Ok(())

@@ -5,13 +5,16 @@ use kestrel_protocol::ids::{ClientId, RulesVersion, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Annotation, ClientOrderId, ClientTag, MarketOperation, Operation, Quantity, SessionName,
+    Annotation, ClientOrderId, ClientTag, MarketOperation, Operation, OrderCursor, Quantity,
+    SessionName,
 };
 
 /// Resting orders with a tag, over all clients of one firm. Each takes 64 bytes, plus its tag above 24 bytes.
 pub const TAGGED_ORDERS_PER_FIRM_MAX: u32 = 3_000_000;
 /// Notes over all clients of one firm.
 pub const NOTES_PER_FIRM_MAX: u32 = 16_384;
+/// Notes of one drop copy client, so that a read-only key cannot use up its firm's.
+pub const DROP_COPY_NOTES_MAX: usize = 1024;
 /// The first byte of an encoded [`ExtendedOperation`]. No variant of [`Operation`] has this index.
 const EXTENSION_PREFIX: u8 = 0x7f;
 
@@ -27,27 +30,17 @@ impl Request {
     pub fn decode(bytes: &[u8], rules_version: RulesVersion) -> Option<Self> {
         let Some(extension) = bytes.strip_prefix(&[EXTENSION_PREFIX]) else {
             let operation = codec::decode::<Operation>(bytes).ok()?;
-            let is_known = rules_version > RulesVersion::INITIAL || !operation.needs_later_rules();
+            let is_known = operation.get_first_rules_version() <= rules_version;
             return is_known.then_some(Self::Basic(operation));
         };
-        if rules_version == RulesVersion::INITIAL {
-            return None;
-        }
-
         let operation = codec::decode(extension).ok()?;
         if let ExtendedOperation::Tagged(tagged) = &operation
             && !tagged.is_well_formed()
         {
             return None;
         }
-        if matches!(
-            operation,
-            ExtendedOperation::TransferOrder { .. } | ExtendedOperation::SetSessionName { .. }
-        ) && rules_version < RulesVersion::V3
-        {
-            return None;
-        }
-        Some(Self::Extended(Box::new(operation)))
+        let is_known = operation.get_first_rules_version() <= rules_version;
+        is_known.then(|| Self::Extended(Box::new(operation)))
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -87,13 +80,13 @@ pub enum ExtendedOperation {
     /// Reads one page of the resting orders of `session`, oldest first, from `start` or from the oldest.
     ListPage {
         session: SessionId,
-        start: Option<ClientOrderId>,
+        start: Option<OrderCursor>,
     },
-    /// Reads the first id of up to [`crate::PAGE_STARTS_MAX`] pages after the page at `start`, so that those pages can
+    /// Reads the start of up to [`crate::PAGE_STARTS_MAX`] pages after the page at `start`, so that those pages can
     /// be requested together.
     ListPageStarts {
         session: SessionId,
-        start: Option<ClientOrderId>,
+        start: Option<OrderCursor>,
     },
     GetLease,
     /// Begins the next term, provided that the lease still has this `term` and `renewal_count`.
@@ -131,12 +124,28 @@ pub enum ExtendedOperation {
         session: SessionId,
         name: Option<SessionName>,
     },
+    /// Reads one resting order of `session`, as a page with only that order. It needs rules version 4.
+    FindOrder {
+        session: SessionId,
+        client_order_id: ClientOrderId,
+    },
 }
 
 impl ExtendedOperation {
     /// Returns the bytes to submit.
     pub fn encode(&self) -> Vec<u8> {
         codec::encode(&(EXTENSION_PREFIX, self))
+    }
+
+    fn get_first_rules_version(&self) -> RulesVersion {
+        match self {
+            Self::FindOrder { .. }
+            | Self::Market(
+                MarketOperation::ExtendSessionLease { .. } | MarketOperation::ChangeRules(_),
+            ) => RulesVersion::V4,
+            Self::TransferOrder { .. } | Self::SetSessionName { .. } => RulesVersion::V3,
+            _ => RulesVersion::V2,
+        }
     }
 
     /// Returns the term that the client's lease must have.

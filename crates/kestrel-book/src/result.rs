@@ -4,8 +4,8 @@ use kestrel_protocol::ids::{Position, SessionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientInfo, ClientOrderId, ClientTag, Lease, ListedOrder, MarketInfo, NameClaim, Price,
-    Quantity, SessionInfo, Side, Symbol, SymbolInfo, TaggedResult,
+    ClientInfo, ClientOrderId, ClientTag, Lease, ListedOrder, MarketInfo, NameClaim, OrderCursor,
+    Price, Quantity, SessionInfo, Side, Symbol, SymbolInfo, TaggedResult,
 };
 
 /// The result of one [`crate::Operation`].
@@ -18,13 +18,13 @@ pub enum OperationResult {
     /// `next` is the first order that was not examined, or `None` at the end.
     MassCanceled {
         canceled_count: u32,
-        next: Option<ClientOrderId>,
+        next: Option<OrderCursor>,
     },
     Order(RestingOrder),
     /// `next` is the first order of the next page, or `None` at the end.
     Orders {
         orders: Vec<RestingOrder>,
-        next: Option<ClientOrderId>,
+        next: Option<OrderCursor>,
     },
     Depth(Box<Depth>),
     /// A change of limits, a symbol's state, a rule, a lease, a note or a tag took effect.
@@ -34,9 +34,9 @@ pub enum OperationResult {
     /// `next` is the first order of the next page, or `None` at the end.
     Page {
         orders: Vec<ListedOrder>,
-        next: Option<ClientOrderId>,
+        next: Option<OrderCursor>,
     },
-    PageStarts(Vec<ClientOrderId>),
+    PageStarts(Vec<OrderCursor>),
     Lease(Box<Lease>),
     Note(ClientTag),
     Market(Box<MarketInfo>),
@@ -145,7 +145,11 @@ pub enum RejectReason {
     /// It is checked after `UnknownOrder`. A cancel without a tag may name any order.
     #[error("the order has a tag and the request expects none, or the reverse")]
     TagMismatch,
-    #[error("the firm has {} notes", crate::NOTES_PER_FIRM_MAX)]
+    #[error(
+        "the firm has {} notes, or the drop copy client has {}",
+        crate::NOTES_PER_FIRM_MAX,
+        crate::DROP_COPY_NOTES_MAX
+    )]
     NoteLimit,
     /// This and the next three reasons are checked after `TooManySymbols`, for every new `gtc` limit order.
     #[error("the client has reached its quota resting_orders, which its firm sets")]
@@ -171,6 +175,7 @@ pub enum RejectReason {
     InvalidShortSale,
     #[error("the order's expiry date or time has passed")]
     InvalidExpiry,
+    /// From rules version 4 on, it is checked like `FirmKey`.
     #[error("the client is a read-only drop copy")]
     ReadOnly,
     #[error("the kill switch of the session or of its client is engaged")]
@@ -180,6 +185,7 @@ pub enum RejectReason {
     #[error("the venue is halted")]
     MarketHalted,
     /// The session's own orders await removal or, under rules version 2, too many of those that the order could reach.
+    /// From rules version 4 on, it also replaces the reason of a limit while orders that await removal count toward that.
     #[error("expired or canceled orders are still being removed; send the request again")]
     RemovalInProgress,
     #[error("the price is not a multiple of the symbol's tick size")]
@@ -205,6 +211,30 @@ pub enum RejectReason {
     NoReferencePrice,
     #[error("the firm holds {} session names", crate::SESSION_NAMES_PER_FIRM_MAX)]
     SessionNameLimit,
+    /// It is checked after `StaleLease`, and before the reasons that depend on the operation's fields.
+    #[error("a firm's own key cannot trade; use the key of a registered client")]
+    FirmKey,
+    /// It applies to an order with `needs_lease`, and is checked after `InvalidExpiry`.
+    #[error("the session's lease for cancel on disconnect has lapsed or ended")]
+    LeaseLapsed,
+}
+
+impl RejectReason {
+    /// Returns whether it names a limit or a quota toward which resting orders count.
+    pub fn is_capacity_limit(self) -> bool {
+        matches!(
+            self,
+            Self::OpenOrderLimit
+                | Self::BookFull
+                | Self::TaggedOrderLimit
+                | Self::ClientOrderQuota
+                | Self::FirmOrderQuota
+                | Self::FirmLevelQuota
+                | Self::FirmSymbolQuota
+                | Self::ClientTagQuota
+                | Self::FirmTagQuota
+        )
+    }
 }
 
 /// An order in the book.

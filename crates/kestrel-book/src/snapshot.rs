@@ -11,6 +11,7 @@
 //! 4. From version 2 on: the leases, the notes, the session names (from version 3 on), the annotations and the short
 //!    sales by ascending slot, the lists of expiries, and the state of the venue.
 //! 5. From version 3 on: the band histories and the expiry cutoff.
+//! 6. From version 4 on: the count of issued cursors, and the cursors by ascending slot. Each list of expiries names its client.
 //!
 //! The version is the book's rules version. The bytes of a released version never change, because quorums have signed them.
 //! Version 1 has the listings in order of creation, and later versions, in which they can be removed, by symbol.
@@ -112,6 +113,8 @@ fn encode_parts(store: &Store) -> EncodedParts {
     store
         .market
         .write_snapshot(store.rules_version, &mut parts.market);
+    parts.cursor_count =
+        (store.rules_version >= RulesVersion::V4).then_some(store.cursors.issued_count);
     parts
 }
 
@@ -148,6 +151,9 @@ fn read_extension(store: &mut Store, input: &mut &[u8]) -> Result<(), DecodeErro
     }
     store.read_expiries(input)?;
     store.market = Market::read_snapshot(store.rules_version, input)?;
+    if store.rules_version >= RulesVersion::V4 {
+        store.read_cursors(input)?;
+    }
     Ok(())
 }
 

@@ -10,9 +10,9 @@ use kestrel_memory::{NO_SLOT, SegmentedArray, Slot};
 use kestrel_protocol::codec;
 use serde::Serialize;
 
-use crate::Annotation;
 use crate::snapshot::{PREFETCH_DISTANCE, RECORD_BYTES_MAX, encode_record};
 use crate::store::{LEVEL_LIST, LevelKey, Order, OrderFlags, SESSION_LIST, Store};
+use crate::{Annotation, OrderCursor};
 
 /// Records are assembled in a buffer of this size, which stays in the L1 cache.
 const BUFFER_BYTES: usize = 8192;
@@ -23,6 +23,7 @@ struct OrderDetails {
     level: Option<LevelKey>,
     annotation: Option<Annotation>,
     expiry_successor: Option<Slot>,
+    cursor: Option<OrderCursor>,
 }
 
 /// Orders as they were at the start of the scan. Nearly every request adds three, so that takes no search or allocation.
@@ -64,6 +65,8 @@ pub struct EncodedParts {
     pub leases: Vec<u8>,
     pub expiry_heads: Vec<u8>,
     pub market: Vec<u8>,
+    /// `None` if the version has no cursors.
+    pub cursor_count: Option<u64>,
 }
 
 #[derive(Default)]
@@ -77,6 +80,7 @@ pub struct SnapshotScan {
     annotations: EncodedList,
     short_sales: EncodedList,
     expiry_successors: EncodedList,
+    cursors: EncodedList,
 }
 
 impl SnapshotScan {
@@ -128,6 +132,9 @@ impl SnapshotScan {
         if let Some(successor) = details.expiry_successor {
             self.expiry_successors.push_element(&(slot, successor));
         }
+        if let Some(cursor) = details.cursor {
+            self.cursors.push_element(&(slot, cursor));
+        }
     }
 
     fn write_trailer(&self, output: &mut Vec<u8>) {
@@ -142,6 +149,10 @@ impl SnapshotScan {
             self.expiry_successors.write_to(output);
             output.extend_from_slice(&self.parts.market);
         }
+        if let Some(cursor_count) = self.parts.cursor_count {
+            codec::encode_into(&cursor_count, output);
+            self.cursors.write_to(output);
+        }
     }
 }
 
@@ -152,6 +163,7 @@ fn has_details(order: &Order) -> bool {
             | (order.links[SESSION_LIST].previous == NO_SLOT)
             | order.has_tag
             | order.flags.contains(OrderFlags::SHORT_SALE)
+            | order.flags.contains(OrderFlags::HAS_CURSOR)
             | order.flags.contains(OrderFlags::HAS_EXPIRY))
 }
 
@@ -235,6 +247,7 @@ impl Store {
                 annotation.expect("an order with has_tag has an annotation")
             }),
             expiry_successor: self.find_expiry_links(slot).map(|links| links.next),
+            cursor: self.find_cursor(slot),
         }
     }
 

@@ -18,6 +18,7 @@ pub use self::records::{
 };
 use crate::accounts::Accounts;
 use crate::annotations::Annotations;
+use crate::cursors::Cursors;
 use crate::firm_counts::{Container, FirmCounts, FirmIndex, OverflowCounts};
 use crate::leases::Leases;
 use crate::market::{Expiries, Market};
@@ -58,6 +59,7 @@ pub struct Store {
     overflow_counts: OverflowCounts,
     pub spans: Spans,
     pub annotations: Annotations,
+    pub cursors: Cursors,
     pub leases: Leases,
     pub session_names: SessionNames,
     pub expiries: Expiries,

@@ -89,6 +89,7 @@ impl Book {
 
         call.tagged = Some(Box::default());
         let outcome = match request.operation {
+            _ if let Err(reason) = self.check_role(call.context, &request.operation) => Err(reason),
             Operation::New(order) => self.enter_tagged_order(call, &order, request),
             Operation::Replace(replacement) => {
                 self.replace_tagged_order(call, &replacement, request)
@@ -99,6 +100,7 @@ impl Book {
             } => self.cancel_tagged_order(call, original_client_order_id, request),
             _ => self.mass_cancel_with_tag(call, request),
         };
+        let outcome = outcome.map_err(|reason| call.explain_refusal(reason));
 
         if let Err(reason) = outcome {
             let target_id = request.operation.get_target_id();

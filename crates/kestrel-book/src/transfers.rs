@@ -79,6 +79,7 @@ impl Book {
         let key = self.store.levels[order.containers[LEVEL_LIST]].get_key();
         self.remove_order(slot);
         order.owner = owner;
+        order.flags.set(OrderFlags::HAS_CURSOR, false);
         order.links[SESSION_LIST].next = NO_SLOT;
         self.insert_order(order, key);
         Ok(OperationResult::Applied)

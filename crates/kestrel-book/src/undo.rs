@@ -9,11 +9,12 @@ use kestrel_protocol::state_machine::{Mode, UndoMark};
 use crate::book::Book;
 use crate::firm_counts::FirmIndex;
 use crate::leases::NoteKey;
-use crate::market::{Expiry, MarketChange};
+use crate::market::{Expiry, ExpiryListKey, MarketChange};
 use crate::session_names::{NameClaim, NameKey};
 use crate::store::{LEVEL_LIST, LevelKey, Links, Order, OrderFlags, Owner, Store};
 use crate::{
-    Annotation, ClientLimits, ClientOrderId, ClientTag, Lease, SelfTradePrevention, Symbol,
+    Annotation, ClientLimits, ClientOrderId, ClientTag, Lease, OrderCursor, SelfTradePrevention,
+    Symbol,
 };
 
 /// The inverse of one change.
@@ -44,10 +45,12 @@ enum UndoEntry {
     SetFlags(Slot, OrderFlags),
     LinkExpiry {
         slot: Slot,
-        expiry: Expiry,
+        key: ExpiryListKey,
         next: Slot,
     },
     UnlinkExpiry(Slot),
+    SetCursor(Slot, Option<OrderCursor>),
+    FreeCursorIndex,
     /// Stands for the last [`OwningEntry`].
     Owning,
 }
@@ -123,8 +126,10 @@ impl UndoEntry {
                     .update_account(client, |account| account.limits = limits);
             }
             Self::SetFlags(slot, flags) => store.orders[slot].flags = flags,
-            Self::LinkExpiry { slot, expiry, next } => store.link_expiry(slot, expiry, next),
+            Self::LinkExpiry { slot, key, next } => store.link_expiry(slot, key, next),
             Self::UnlinkExpiry(slot) => drop(store.unlink_expiry(slot)),
+            Self::SetCursor(slot, cursor) => drop(store.set_cursor(slot, cursor)),
+            Self::FreeCursorIndex => store.cursors.issued_count -= 1,
             Self::Owning => {
                 let (_, entry) = owning_entries
                     .pop_back()
@@ -209,6 +214,9 @@ impl Book {
         {
             self.unlink_expiry(slot);
         }
+        if self.store.find_cursor(slot).is_some() {
+            self.set_cursor(slot, None);
+        }
 
         let order = &self.store.orders[slot];
         self.undo_log.record(UndoEntry::InsertOrder {
@@ -264,15 +272,30 @@ impl Book {
 
     #[inline(never)]
     pub(crate) fn link_expiry(&mut self, slot: Slot, expiry: Expiry) {
-        self.store.link_expiry(slot, expiry, NO_SLOT);
+        let client = self.store.orders[slot].owner.client;
+        let client = (self.store.rules_version >= RulesVersion::V4).then_some(client);
+        self.store.link_expiry(slot, (expiry, client), NO_SLOT);
         self.undo_log.record(UndoEntry::UnlinkExpiry(slot));
     }
 
     #[inline(never)]
-    fn unlink_expiry(&mut self, slot: Slot) {
-        let (expiry, next) = self.store.unlink_expiry(slot);
+    pub(crate) fn unlink_expiry(&mut self, slot: Slot) {
+        let (key, next) = self.store.unlink_expiry(slot);
         self.undo_log
-            .record(UndoEntry::LinkExpiry { slot, expiry, next });
+            .record(UndoEntry::LinkExpiry { slot, key, next });
+    }
+
+    #[cold]
+    pub(crate) fn set_cursor(&mut self, slot: Slot, cursor: Option<OrderCursor>) {
+        let previous = self.store.set_cursor(slot, cursor);
+        self.undo_log.record(UndoEntry::SetCursor(slot, previous));
+    }
+
+    pub(crate) fn allocate_cursor_index(&mut self) -> u64 {
+        let index = self.store.cursors.issued_count;
+        self.store.cursors.issued_count = index.saturating_add(1);
+        self.undo_log.record(UndoEntry::FreeCursorIndex);
+        index
     }
 
     pub(crate) fn change_market(&mut self, change: MarketChange) {

@@ -24,6 +24,10 @@ pub fn compute_sum_work_units(level_count: usize) -> u64 {
     (level_count.min(128) / 8 + level_count / 256) as u64
 }
 
+fn is_fill_or_kill(operation: &Operation) -> bool {
+    matches!(operation, Operation::New(order) if order.time_in_force == TimeInForce::Fok)
+}
+
 /// What the number of an incoming order's makers depends on.
 #[derive(Clone, Copy)]
 pub(crate) struct Demand {
@@ -104,9 +108,20 @@ impl Book {
             };
         }
 
-        let is_order = matches!(operation, Some(Operation::New(_) | Operation::Replace(_)));
-        match demand.filter(|demand| !self.is_ordinary(*demand)) {
-            None if has_backlog && is_order && self.must_remove_own_backlog(owner) => {
+        let Some(operation @ (Operation::New(_) | Operation::Replace(_))) = operation else {
+            return WorkClass::Ordinary;
+        };
+        // The check of a `fok` order sums its whole reach, wherever its matching ends.
+        let is_ordinary = |demand: Demand| {
+            self.is_ordinary(demand)
+                || (!is_fill_or_kill(&operation)
+                    && self.is_stopped_within(&operation, demand, ORDINARY_ORDER_COUNT))
+        };
+        match demand.filter(|demand| !is_ordinary(*demand)) {
+            None if has_backlog
+                && (self.must_remove_own_backlog(owner)
+                    || self.find_counted_backlog(context, &operation).is_some()) =>
+            {
                 WorkClass::Costly
             }
             None => WorkClass::Ordinary,
@@ -122,9 +137,9 @@ impl Book {
         operation: &MarketOperation,
     ) -> WorkClass {
         match *operation {
-            MarketOperation::RenewSessionLease { .. } | MarketOperation::GetClient => {
-                WorkClass::Ordinary
-            }
+            MarketOperation::RenewSessionLease { .. }
+            | MarketOperation::ExtendSessionLease { .. }
+            | MarketOperation::GetClient => WorkClass::Ordinary,
             MarketOperation::EndSessionLease {
                 session,
                 cancels_orders,
@@ -177,12 +192,44 @@ impl Book {
     }
 
     pub(crate) fn reaches_stall_limit(&self, context: &Context, operation: &Operation) -> bool {
-        let is_fok =
-            matches!(operation, Operation::New(order) if order.time_in_force == TimeInForce::Fok);
         self.find_demand(context, operation).is_some_and(|demand| {
-            (!is_fok || self.is_covered(demand))
+            (!is_fill_or_kill(operation) || self.is_covered(demand))
                 && !self.reaches_at_most(demand, STALL_WORK_UNITS as usize)
+                && !self.is_stopped_within(operation, demand, STALL_WORK_UNITS as usize)
         })
+    }
+
+    /// Returns whether a rule ends the matching of `operation` after at most `maker_count_max` makers, whatever its quantity.
+    fn is_stopped_within(
+        &self,
+        operation: &Operation,
+        demand: Demand,
+        maker_count_max: usize,
+    ) -> bool {
+        if self.store.rules_version < RulesVersion::V4 {
+            return false;
+        }
+        let Demand {
+            prevention,
+            mut reach,
+            ..
+        } = demand;
+        match operation {
+            Operation::New(order) if order.is_post_only => return true,
+            Operation::New(order) if order.price.is_none() => {
+                let (rules, reference_price) = self.store.market.get_band(order.symbol);
+                let limit =
+                    reference_price.and_then(|price| rules.compute_band_limit(price, order.side));
+                reach = Reach::new(reach.listing, order.side, limit);
+            }
+            _ => {}
+        }
+
+        let mut makers = self
+            .iter_makers(reach)
+            .take_while(|(_, maker)| !prevention.stops_at(maker));
+        self.get_fill_limit(prevention.firm, prevention.owner.client) <= maker_count_max as u64
+            || makers.nth(maker_count_max).is_none()
     }
 
     pub(crate) fn is_ordinary(&self, demand: Demand) -> bool {

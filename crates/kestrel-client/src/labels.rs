@@ -208,9 +208,9 @@ impl Session {
     ) -> Result<Vec<ListedOrder>, Error> {
         let mut found_orders = Vec::new();
         for &id in ids {
-            let operation = ExtendedOperation::ListPage {
+            let operation = ExtendedOperation::FindOrder {
                 session,
-                start: Some(id),
+                client_order_id: id,
             };
             let response = self.execute_query(&operation).await?;
             match response.decode()? {

@@ -6,7 +6,7 @@ use super::undo::Change;
 use super::{AdminError, AdminOperation, AdminResult};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Domain, PublicKey};
-use kestrel_protocol::ids::{ClientId, ReplicaId, SessionId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId};
 use kestrel_protocol::quota::{QuotaHolder, ReachedLimit, Resource, UNLIMITED};
 use kestrel_protocol::state_machine::{Authority, EventSink, StateMachine};
 
@@ -42,13 +42,16 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
                 Ok(AdminResult::Revoked)
             }
             AdminOperation::RevokeClientAndCancelOrders { client } => {
-                self.revoke_client(self.find_own_client(firm, client)?);
-                let state_machine = &mut self.state.state_machine;
-                let count = state_machine
-                    .get_usage(QuotaHolder::Client(firm, client))
-                    .resting_orders;
-                state_machine.cancel_all_orders(firm, client);
-                Ok(AdminResult::OrdersCanceled { count })
+                let index = self.find_own_client(firm, client)?;
+                self.revoke_key(index);
+                self.clear_book_state(index);
+                let usage = self
+                    .state
+                    .state_machine
+                    .get_usage(QuotaHolder::Client(firm, client));
+                Ok(AdminResult::OrdersCanceled {
+                    count: usage.resting_orders,
+                })
             }
             AdminOperation::ExecuteForClient {
                 client,
@@ -57,6 +60,9 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
             } => {
                 let client = match self.find_suspended_client(client, operation) {
                     Some(client) => client,
+                    None if client == registration.id && rules_version >= RulesVersion::V4 => {
+                        sender
+                    }
                     None => self.find_own_client(firm, client)?,
                 };
                 let authority = Authority::Firm(self.state.clients[client].registration.firm);
@@ -199,6 +205,13 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
         }
     }
 
+    /// Ends the orders of a key that has lost its authority, and frees all else that it holds in the state machine.
+    pub(super) fn clear_book_state(&mut self, index: ClientIndex) {
+        let Registration { firm, id, .. } = self.state.clients[index].registration;
+        self.state.state_machine.release_client(firm, id);
+        self.state.state_machine.cancel_all_orders(firm, id);
+    }
+
     fn set_successor(
         &mut self,
         firm: ReplicaId,
@@ -285,6 +298,22 @@ impl<'a, S: StateMachine, E: EventSink> BatchExecution<'a, S, E> {
             return Ok(Some(AdminResult::Pending { round, firms }));
         }
         approvals.end_round(digest, self.undo);
+
+        let rules_version = self.state.configuration.rules_version;
+        if rules_version >= RulesVersion::V4 {
+            let is_superseded = |pending: AdminOperation<'_>| match (withdrawal, pending) {
+                (
+                    AdminOperation::WithdrawChange(change),
+                    AdminOperation::WithdrawChange(pending),
+                ) => change.supersedes(&pending),
+                (
+                    AdminOperation::Withdraw { operation },
+                    AdminOperation::Withdraw { operation: pending },
+                ) => S::supersedes(operation, pending, rules_version),
+                _ => false,
+            };
+            approvals.remove_stale_operations(is_superseded, self.undo);
+        }
         Ok(None)
     }
 

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::undo::{Change, UndoLog};
-use kestrel_protocol::admin::APPROVALS_PER_FIRM_MAX;
+use kestrel_protocol::admin::{APPROVALS_PER_FIRM_MAX, AdminOperation};
+use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::{ReplicaId, Timestamp};
 
@@ -167,11 +168,29 @@ impl Approvals {
         previous_expiry
     }
 
-    /// Consumes every approval of `operation`, and starts its next round.
-    pub fn end_round(&mut self, operation: Digest, undo: &mut UndoLog) {
+    /// Removes every approval of `operation`.
+    pub fn remove_operation(&mut self, operation: Digest, undo: &mut UndoLog) {
         for firm_index in 0..self.pending.len() as u16 {
             self.remove_approval(ReplicaId(firm_index), operation, undo);
         }
+    }
+
+    /// Removes every approval of the operations whose withdrawal satisfies `is_stale`.
+    pub fn remove_stale_operations(
+        &mut self,
+        is_stale: impl Fn(AdminOperation<'_>) -> bool,
+        undo: &mut UndoLog,
+    ) {
+        let entries = self.withdrawals.iter();
+        let stale_entries = entries.filter(|(_, bytes)| codec::decode(bytes).is_ok_and(&is_stale));
+        for operation in Vec::from_iter(stale_entries.map(|(digest, _)| *digest)) {
+            self.remove_operation(operation, undo);
+        }
+    }
+
+    /// Consumes every approval of `operation`, and starts its next round.
+    pub fn end_round(&mut self, operation: Digest, undo: &mut UndoLog) {
+        self.remove_operation(operation, undo);
         *self.rounds.entry(operation).or_default() += 1;
         undo.record_change(Change::Approval(Box::new(ApprovalChange::RoundEnded(
             operation,

@@ -167,7 +167,9 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         let now = self.state.counters.timestamp;
         let is_exempt = match request.action {
             _ if self.state.is_reserved_session(client, request.session) => true,
-            Action::Execute(operation) => S::is_cancellation(operation),
+            Action::Execute(operation) => {
+                S::is_cancellation(operation, self.state.configuration.rules_version)
+            }
             action => action == Action::Void,
         };
         let blocked_since = self.state.clients[client].state.blocked_since;

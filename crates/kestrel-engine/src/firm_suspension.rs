@@ -18,7 +18,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     }
 
     /// Returns whether a quorum has suspended the key of `firm`. A key that only waits for its configuration is not.
-    fn is_firm_suspended(&self, firm: ReplicaId) -> bool {
+    pub(super) fn is_firm_suspended(&self, firm: ReplicaId) -> bool {
         let index = self.state.clients.find_index(ClientId::from_firm(firm));
         index.is_some_and(|index| self.state.clients[index].state.is_suspended)
             && self.state.configuration.joining_firm != Some(firm)
@@ -38,17 +38,63 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         Ok(self.is_firm_suspended(firm) && unrevoked_count == 0)
     }
 
+    /// Refuses a suspension of the key of `firm` after which no quorum could approve a change, such as a reinstatement.
+    pub(super) fn check_remaining_quorum(&self, firm: ReplicaId) -> Result<(), AdminError> {
+        let other_firms = self.cluster.iter_replicas().filter(|other| *other != firm);
+        let active_count = other_firms
+            .filter(|other| !self.is_firm_suspended(*other))
+            .count();
+        if active_count < self.cluster.get_quorum_size()
+            && self.state.configuration.rules_version >= RulesVersion::V4
+        {
+            return Err(AdminError::TooFewFirms);
+        }
+        Ok(())
+    }
+
     pub(super) fn suspend_firm(&mut self, firm: ReplicaId) {
         let index = self.get_firm_index(firm);
         self.update_client(index, |state| state.is_suspended = true);
         self.publish_client(index);
         self.state.approvals.remove_firm(firm, self.undo);
 
+        let rules_version = self.state.configuration.rules_version;
+        if rules_version >= RulesVersion::V4 {
+            self.clear_book_state(index);
+        }
         for client in Vec::from_iter(self.iter_firm_clients(firm)) {
             self.revoke_key(client);
-            if self.state.configuration.rules_version >= RulesVersion::V3 {
+            if rules_version >= RulesVersion::V4 {
+                self.clear_book_state(client);
+            } else if rules_version == RulesVersion::V3 {
                 let id = self.state.clients[client].registration.id;
                 self.state.state_machine.cancel_all_orders(firm, id);
+            }
+        }
+    }
+
+    /// Closes the sessions of the revoked clients of `firm`, whose suspension ends, so that they use none of its quotas.
+    /// Until then, those clients could read the outcomes of their last requests.
+    pub(super) fn close_revoked_sessions(&mut self, firm: ReplicaId) {
+        for client in Vec::from_iter(self.iter_firm_clients(firm)) {
+            if self.state.clients[client].registration.is_revoked {
+                self.close_all_sessions(client);
+            }
+        }
+    }
+
+    /// Frees what suspensions under the rules before version 4 have left in the state machine.
+    pub(super) fn complete_earlier_suspensions(&mut self) {
+        for index in (0..self.state.clients.get_count() as u32).map(ClientIndex) {
+            let registration = self.state.clients[index].registration;
+            if registration.is_revoked {
+                self.state
+                    .state_machine
+                    .release_client(registration.firm, registration.id);
+            } else if registration.is_firm_key()
+                && self.check_firm_suspension(registration.firm) == Ok(true)
+            {
+                self.clear_book_state(index);
             }
         }
     }

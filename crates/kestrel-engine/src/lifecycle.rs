@@ -129,6 +129,10 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             .record_change(Change::SessionClosed(index, session));
     }
 
+    pub(super) fn close_all_sessions(&mut self, client: ClientIndex) {
+        while self.close_sessions(client, SessionId(0)..=SessionId(u32::MAX)) > 0 {}
+    }
+
     /// Closes up to [`CLOSED_SESSIONS_MAX`] sessions of `client` with the lowest of `ids`, and returns their number.
     pub(super) fn close_sessions(
         &mut self,

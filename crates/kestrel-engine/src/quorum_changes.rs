@@ -4,7 +4,7 @@ use super::clients::ClientIndex;
 use super::execution::BatchExecution;
 use super::{AdminError, AdminOperation, AdminResult, QuorumChange, SignatureEvidence};
 use kestrel_protocol::crypto::{Domain, SignatureCheck};
-use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
 use kestrel_protocol::quota::Resource;
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
@@ -45,6 +45,11 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
                 });
                 self.advance_all_epochs(index);
                 self.publish_client(index);
+                if let Some(firm) = self.find_key_firm(client)
+                    && self.state.configuration.rules_version >= RulesVersion::V4
+                {
+                    self.close_revoked_sessions(firm);
+                }
             }
             QuorumChange::SetMember { firm, member_entry } => {
                 self.replace_member_entry(firm, member_entry)
@@ -60,6 +65,12 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             .clients
             .find_index(client)
             .ok_or(AdminError::UnknownClient)
+    }
+
+    /// Returns the firm whose own key is `client`.
+    fn find_key_firm(&self, client: ClientId) -> Option<ReplicaId> {
+        let mut firms = self.cluster.iter_replicas();
+        firms.find(|firm| ClientId::from_firm(*firm) == client)
     }
 
     fn check_change(
@@ -96,10 +107,21 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             }
             QuorumChange::SuspendFirm(firm) => self.check_firm_suspension(firm)?,
         };
+        let configuration = &self.state.configuration;
         match change {
             _ if is_in_effect => Err(AdminError::AlreadyInEffect),
             QuorumChange::Suspend(client) => {
-                self.check_evidence(client, evidence.ok_or(AdminError::InvalidEvidence)?)
+                self.check_evidence(client, evidence.ok_or(AdminError::InvalidEvidence)?)?;
+                self.find_key_firm(client)
+                    .map_or(Ok(()), |firm| self.check_remaining_quorum(firm))
+            }
+            QuorumChange::SuspendFirm(firm) => self.check_remaining_quorum(firm),
+            // Rule M1: this suspension refuses the envelopes of the firm's evicted key.
+            QuorumChange::Reinstate(client)
+                if configuration.joining_firm.map(ClientId::from_firm) == Some(client)
+                    && configuration.rules_version >= RulesVersion::V4 =>
+            {
+                Err(AdminError::ConfigurationPending(configuration.number))
             }
             _ => Ok(()),
         }

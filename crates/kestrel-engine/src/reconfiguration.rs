@@ -3,8 +3,8 @@
 use super::configuration::Configuration;
 use super::execution::BatchExecution;
 use super::undo::Change;
-use super::{AdminError, LimitChanges, QuorumChange};
-use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, View};
+use super::{AdminError, AdminOperation, LimitChanges, QuorumChange};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, View};
 use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, MemberEntry};
 use kestrel_protocol::state_machine::{EventSink, StateMachine};
 
@@ -65,6 +65,9 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     pub(super) fn replace_member_entry(&mut self, firm: ReplicaId, member_entry: MemberEntry) {
         let previous = self.state.configuration.firms[firm.to_index()].member_entry;
         let has_new_firm_key = previous.member.firm_key != member_entry.member.firm_key;
+        if has_new_firm_key && self.state.configuration.rules_version >= RulesVersion::V4 {
+            self.release_firm_key(firm);
+        }
         self.update_configuration(|configuration| {
             configuration.number += 1;
             configuration.firms[firm.to_index()].member_entry = member_entry;
@@ -82,6 +85,21 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         self.update_client(index, |state| state.is_suspended = true);
         self.state.approvals.remove_firm(firm, self.undo);
         self.publish_client(index);
+    }
+
+    /// Keeps the next key of `firm` from inheriting the state of the current one, or the approvals about it.
+    fn release_firm_key(&mut self, firm: ReplicaId) {
+        if self.is_firm_suspended(firm) {
+            self.close_revoked_sessions(firm);
+        }
+        self.clear_book_state(self.get_firm_index(firm));
+        let is_stale = |pending: AdminOperation<'_>| match pending {
+            AdminOperation::WithdrawChange(change) => change.changes_firm_status(firm),
+            _ => false,
+        };
+        self.state
+            .approvals
+            .remove_stale_operations(is_stale, self.undo);
     }
 
     pub(super) fn change_limits(&mut self, changes: &LimitChanges) -> Result<(), AdminError> {
@@ -105,7 +123,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
 
         if let Some(firm) = configuration.joining_firm {
             let index = self.get_firm_index(firm);
-            while self.close_sessions(index, SessionId(0)..=SessionId(u32::MAX)) > 0 {}
+            self.close_all_sessions(index);
             self.update_client(index, |state| state.is_suspended = false);
             if self.state.configuration.rules_version >= RulesVersion::V3 {
                 self.discard_signature_evidence(firm);
@@ -126,11 +144,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             state.reinstated_sequence = sequence
         });
         let suspension = QuorumChange::Suspend(ClientId::from_firm(firm)).compute_digest();
-        for approver in self.cluster.iter_replicas() {
-            self.state
-                .approvals
-                .remove_approval(approver, suspension, self.undo);
-        }
+        self.state.approvals.remove_operation(suspension, self.undo);
     }
 
     pub(super) fn get_firm_index(&self, firm: ReplicaId) -> super::ClientIndex {

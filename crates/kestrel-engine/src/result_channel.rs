@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{hint, mem, thread};
 
 use kestrel_protocol::codec::DecodeError;
+use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::state_machine::{
     BatchContext, Context, EventSink, FindFirm, Mode, StateMachine, UndoMark, WorkClass,
 };
@@ -182,8 +183,8 @@ impl<S: StateMachine> StateMachine for ResultReader<S> {
         self.wait_for_entry();
     }
 
-    fn is_cancellation(operation: &[u8]) -> bool {
-        S::is_cancellation(operation)
+    fn is_cancellation(operation: &[u8], rules_version: RulesVersion) -> bool {
+        S::is_cancellation(operation, rules_version)
     }
 
     /// The engine asks this just before it executes the operation. If it then does not, the batch is irregular.

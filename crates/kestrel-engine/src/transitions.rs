@@ -24,6 +24,11 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             {
                 self.set_default_quotas();
             }
+            if self.state.configuration.rules_version < RulesVersion::V4
+                && version >= RulesVersion::V4
+            {
+                self.complete_earlier_suspensions();
+            }
             self.update_configuration(|configuration| configuration.rules_version = version);
         }
 

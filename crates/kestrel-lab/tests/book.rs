@@ -1,5 +1,7 @@
 //! The matching engine against the reference book, on seeded random operations and on named cases.
 
+#[path = "book/cursors.rs"]
+mod cursors;
 #[path = "book/depth_lister.rs"]
 mod depth_lister;
 #[path = "book/determinism.rs"]
@@ -28,6 +30,8 @@ mod version_1;
 mod version_2;
 #[path = "book/version_3.rs"]
 mod version_3;
+#[path = "book/version_4.rs"]
+mod version_4;
 
 use kestrel_book::*;
 use kestrel_lab::reference_book::ReferenceBook;
@@ -124,6 +128,13 @@ impl Books {
                 self.reference.classify_work(&context, &request),
                 "{request:?}"
             );
+            if class == WorkClass::Stalling {
+                assert_eq!(
+                    self.book.confirm_stall(&context, &bytes),
+                    self.reference.confirm_stall(&context, &request),
+                    "{request:?}"
+                );
+            }
         }
         self.book
             .execute_prepared(&context, &bytes, &prepared, &mut result, &mut events);

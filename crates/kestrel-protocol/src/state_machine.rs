@@ -160,7 +160,13 @@ pub trait StateMachine: Sized + Send + 'static {
 
     /// Returns whether `operation` only withdraws or guards earlier ones, and has a short result. It then executes even
     /// when the client has no room for further results.
-    fn is_cancellation(operation: &[u8]) -> bool;
+    fn is_cancellation(operation: &[u8], rules_version: RulesVersion) -> bool;
+
+    /// Returns whether a quorum's operation `executed` alters the state to which `pending` applies. From rules version 4 on,
+    /// the engine then discards the approvals of `pending`.
+    fn supersedes(_executed: &[u8], _pending: &[u8], _rules_version: RulesVersion) -> bool {
+        false
+    }
 
     /// Decodes `operation` into `prepared`, which holds the remains of another operation.
     fn prepare(

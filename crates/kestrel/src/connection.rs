@@ -143,6 +143,10 @@ pub struct Connection {
 }
 
 impl Connection {
+    pub fn get_client_id(&self) -> ClientId {
+        self.client.get_id()
+    }
+
     fn open(
         config: ClusterConfig,
         (client_id, session_id): (ClientId, SessionId),

@@ -2,7 +2,8 @@
 
 use anyhow::anyhow;
 use kestrel_book::{
-    ClientRules, Price, Schedule, SelfTradePrevention, SymbolRules, TimeOfDay, Weekday,
+    ClientRules, Price, RuleChange, Schedule, SelfTradePrevention, Symbol, SymbolRules, TimeOfDay,
+    Weekday,
 };
 
 use crate::arguments::parse_list_element;
@@ -49,6 +50,14 @@ pub struct ClientRuleArguments {
 struct NotionalLimit(Option<Price>);
 
 impl ScheduleArguments {
+    pub fn to_change(&self) -> RuleChange {
+        RuleChange::Schedule {
+            hours: self.hours,
+            time_zone: self.time_zone.clone(),
+            weekdays: (!self.weekdays.is_empty()).then(|| self.weekdays.iter().copied().collect()),
+        }
+    }
+
     /// Returns `schedule` with the values of the options that were given.
     pub fn apply_to(&self, mut schedule: Schedule) -> anyhow::Result<Schedule> {
         if let Some(hours) = self.hours {
@@ -69,6 +78,14 @@ impl ScheduleArguments {
 }
 
 impl SymbolRuleArguments {
+    pub fn to_change(&self, symbol: Option<Symbol>) -> RuleChange {
+        RuleChange::SymbolRules {
+            symbol,
+            tick_size: self.tick_size,
+            band_basis_points: self.band_basis_points,
+        }
+    }
+
     /// Returns `base` with the values of the options that were given.
     pub fn apply_to(&self, base: SymbolRules) -> SymbolRules {
         SymbolRules {
@@ -79,6 +96,13 @@ impl SymbolRuleArguments {
 }
 
 impl ClientRuleArguments {
+    pub fn to_change(&self) -> RuleChange {
+        RuleChange::DefaultClientRules {
+            order_notional_max: self.order_notional_max.map(|limit| limit.0),
+            self_trade_prevention: self.self_trade_prevention,
+        }
+    }
+
     /// Returns `base` with the values of the options that were given.
     pub fn apply_to(&self, base: ClientRules) -> ClientRules {
         ClientRules {

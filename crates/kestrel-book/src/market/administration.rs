@@ -40,6 +40,13 @@ impl Book {
                 session,
                 timeout_us,
             } => return self.renew_session_lease(call, session, timeout_us),
+            MarketOperation::ExtendSessionLease {
+                session,
+                timeout_us,
+            } => {
+                self.check_session_lease(context.client, session)?;
+                return self.renew_session_lease(call, session, timeout_us);
+            }
             MarketOperation::EndSessionLease {
                 session,
                 cancels_orders,
@@ -69,6 +76,13 @@ impl Book {
         let mut rules = self.store.market.rules.clone();
         let mut is_halted = self.store.market.status.is_halted;
         match *operation {
+            MarketOperation::ChangeRules(ref change) => {
+                let own_rules = change
+                    .get_symbol()
+                    .and_then(|symbol| self.store.market.get_symbol(symbol).rules);
+                return self
+                    .execute_quorum_operation(call, &change.to_operation(&rules, own_rules));
+            }
             MarketOperation::SetSchedule(ref schedule) => rules.schedule = schedule.clone(),
             MarketOperation::SetHoliday { date, is_holiday } => {
                 let today = call.context.timestamp.0 / DAY_US;
@@ -114,6 +128,18 @@ impl Book {
         update(&mut state);
         self.change_market(MarketChange::Symbol(symbol, state));
         Ok(())
+    }
+
+    pub(super) fn check_session_lease(
+        &self,
+        client: ClientId,
+        session: SessionId,
+    ) -> Result<(), RejectReason> {
+        let control = self.store.market.get_control((client, Some(session)));
+        require(
+            control.lease_deadline_us.is_some(),
+            RejectReason::LeaseLapsed,
+        )
     }
 
     fn renew_session_lease(

@@ -148,7 +148,7 @@ impl Book {
         Ok(rules.compute_band_limit(centre, terms.side))
     }
 
-    /// Returns whether `first_price` is outside the band, and the side has been blocked long enough to trade there.
+    /// Returns whether `first_price` is outside the band, and the side has been blocked long enough to trade at the order's price.
     fn may_cross_gap(
         &self,
         terms: Terms,
@@ -157,17 +157,20 @@ impl Book {
         first_price: Price,
     ) -> bool {
         let is_within =
-            |count| rules.is_within_bands(reference_price, count, terms.side, first_price);
-        if terms.price.is_none() || is_within(1) {
-            return false;
-        }
+            |count, price| rules.is_within_bands(reference_price, count, terms.side, price);
+        let checked_price = match terms.price {
+            Some(_) if is_within(1, first_price) => return false,
+            Some(limit_price) if self.store.rules_version >= RulesVersion::V4 => limit_price,
+            Some(_) => first_price,
+            None => return false,
+        };
 
         let market = &self.store.market;
         (market.get_band_history(terms.symbol))
             .compute_blocked_duration_us(terms.side, market.clock.timestamp)
             .is_some_and(|duration_us| {
                 duration_us >= BLOCKED_DURATION_MAX_US
-                    || is_within(1 + duration_us / BAND_INTERVAL_US)
+                    || is_within(1 + duration_us / BAND_INTERVAL_US, checked_price)
             })
     }
 

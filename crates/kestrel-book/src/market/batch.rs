@@ -1,5 +1,6 @@
 //! What the passage of batch time does: it opens and closes the venue, lapses leases and removes orders.
 
+use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::state_machine::{Audience, EventSink};
 
 use super::state::Clock;
@@ -11,6 +12,9 @@ use crate::{CancelReason, EventKind, MarketStatus};
 pub const OUTAGE_GAP_US: u64 = 1_500_000;
 /// Covers a renewal interval of 1 s, a censoring primary's replacement, and a view change.
 const LEASE_MARGIN_US: u64 = 3_000_000;
+/// The longest grace period after a step that a permitted difference between two primaries' clocks can cause. Such steps recur
+/// with the rotation, so it is shorter than a term. It equals the default minimum timeout.
+pub const CLOCK_STEP_GRACE_US: u64 = 7_000_000;
 
 /// Returns the shortest lease. One primary can move batch time from `-clock_skew_max_us` to `+clock_skew_max_us`.
 pub fn compute_lease_timeout_min_us(clock_skew_max_us: u64) -> u64 {
@@ -31,6 +35,15 @@ impl Book {
             Some(step_us @ ..=OUTAGE_GAP_US) => {
                 clock.elapsed_us = clock.elapsed_us.saturating_add(step_us);
             }
+            Some(step_us)
+                if step_us - OUTAGE_GAP_US <= clock_skew_max_us.saturating_mul(2)
+                    && self.store.rules_version >= RulesVersion::V4 =>
+            {
+                let grace_us = clock.lease_timeout_min_us.min(CLOCK_STEP_GRACE_US);
+                clock.grace_end_us = clock
+                    .grace_end_us
+                    .max(clock.elapsed_us.saturating_add(grace_us));
+            }
             _ => clock.grace_end_us = clock.elapsed_us.saturating_add(clock.lease_timeout_min_us),
         }
         self.change_market(MarketChange::Clock(clock));
@@ -46,7 +59,9 @@ impl Book {
         }
 
         let budget = compute_removal_budget(step_us.unwrap_or(0), self.store.rules_version);
-        self.lapse_leases(budget);
+        // An overdue lease must not leave its orders trading. `CONTROLS_PER_FIRM_MAX` bounds the lapses.
+        let is_lapse_limited = self.store.rules_version < RulesVersion::V4;
+        self.lapse_leases(if is_lapse_limited { budget } else { usize::MAX });
         self.remove_backlog(call, budget);
         self.update_expiry_cutoff();
         self.store.market.may_have_backlog = self.has_backlog();

@@ -7,8 +7,8 @@ use kestrel_protocol::state_machine::{Audience, Authority, EventSink};
 use crate::book::{Book, Call};
 use crate::store::Order;
 use crate::{
-    CopiedChange, CopiedOrder, DropCopy, EventKind, ListedOrder, Operation, OrderResult,
-    RejectReason, TaggedOperation,
+    CopiedChange, CopiedOrder, DropCopy, EventKind, Operation, OrderResult, RejectReason,
+    TaggedOperation,
 };
 
 impl Book {
@@ -48,10 +48,7 @@ impl Book {
                 EventKind::CopiedOrder(Box::new(CopiedOrder {
                     client: owner.client,
                     session: owner.session,
-                    order: ListedOrder {
-                        state: self.describe_state(slot),
-                        annotation: self.store.annotations.find_annotation(slot),
-                    },
+                    order: self.describe_listed_order(slot),
                 }))
             });
         }

@@ -1,14 +1,16 @@
-//! The orders that expire, in one list for each expiry. The links are outside the order records, so that other orders
+//! The orders that expire, in one list for each expiry and client. The links are outside the order records, so that other orders
 //! pay nothing for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use kestrel_memory::{NO_SLOT, Slot, prefetch_line};
 use kestrel_protocol::codec::{self, DecodeError};
-use kestrel_protocol::ids::{RulesVersion, Timestamp};
+use kestrel_protocol::ids::{ClientId, RulesVersion, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{Market, MarketChange};
+use crate::firm_counts::FirmIndex;
 use crate::store::{Ends, Links, OrderFlags, Store};
 use crate::{Book, Date, TimeInForce};
 
@@ -59,9 +61,19 @@ pub struct ExpiryCutoff {
     date: Date,
 }
 
+/// The lowest value of each variant.
+const VARIANT_STARTS: [Expiry; 3] = [
+    Expiry::Time(Timestamp(0)),
+    Expiry::Date(Date(0)),
+    Expiry::Day(Date(0)),
+];
+
+/// The client is `None` for the orders from before rules version 4, which share one list for each expiry.
+pub type ExpiryListKey = (Expiry, Option<ClientId>);
+
 #[derive(Clone, Copy)]
 struct Entry {
-    expiry: Expiry,
+    key: ExpiryListKey,
     links: Links,
 }
 
@@ -100,7 +112,10 @@ impl Entries {
 pub struct Expiries {
     /// An entry is valid only for an order with [`OrderFlags::HAS_EXPIRY`].
     entries: Entries,
-    lists: BTreeMap<Expiry, Ends>,
+    lists: BTreeMap<ExpiryListKey, Ends>,
+    // Indexes of the `lists` that have a client.
+    client_lists: BTreeSet<(ClientId, Expiry)>,
+    firm_lists: BTreeSet<(FirmIndex, Expiry, ClientId)>,
 }
 
 impl Expiries {
@@ -112,14 +127,27 @@ impl Expiries {
 
     /// Iterates over the first list of each variant of [`Expiry`], if it is due. A list may be repeated.
     pub(super) fn iter_due_lists(&self, market: &Market) -> impl Iterator<Item = (&Expiry, &Ends)> {
-        let variant_starts = [
-            Expiry::Time(Timestamp(0)),
-            Expiry::Date(Date(0)),
-            Expiry::Day(Date(0)),
-        ];
-        (variant_starts.into_iter())
-            .filter_map(|start| self.lists.range(start..).next())
+        (VARIANT_STARTS.into_iter())
+            .filter_map(|start| self.lists.range((start, None)..).next())
+            .map(|((expiry, _), ends)| (expiry, ends))
             .filter(|(expiry, _)| expiry.is_due(market))
+    }
+
+    pub fn find_due_client_order(&self, market: &Market, client: ClientId) -> Option<Slot> {
+        VARIANT_STARTS.into_iter().find_map(|start| {
+            let &(owner, expiry) = self.client_lists.range((client, start)..).next()?;
+            (owner == client && expiry.is_due(market))
+                .then(|| self.lists[&(expiry, Some(client))].first)
+        })
+    }
+
+    pub fn find_due_firm_order(&self, market: &Market, firm: FirmIndex) -> Option<Slot> {
+        VARIANT_STARTS.into_iter().find_map(|start| {
+            let &(owner, expiry, client) =
+                self.firm_lists.range((firm, start, ClientId(0))..).next()?;
+            (owner == firm && expiry.is_due(market))
+                .then(|| self.lists[&(expiry, Some(client))].first)
+        })
     }
 
     pub fn prefetch_entry(&self, slot: Slot) {
@@ -146,6 +174,25 @@ impl Book {
         if cutoff != previous && self.store.rules_version >= RulesVersion::V3 {
             self.change_market(MarketChange::ExpiryCutoff(cutoff));
         }
+        if self.store.rules_version >= RulesVersion::V4 {
+            self.move_day_orders_back();
+        }
+    }
+
+    /// After a step back of the trading date, lets the `day` orders of a later date expire at the next close.
+    fn move_day_orders_back(&mut self) {
+        let market = &self.store.market;
+        let current = Expiry::Day(market.status.trading_date.max(market.expiry_cutoff.date));
+        let later_keys = (
+            Bound::Excluded((current, Some(ClientId(u32::MAX)))),
+            Bound::Unbounded,
+        );
+        while let Some((_, &Ends { first, .. })) =
+            self.store.expiries.lists.range(later_keys).next()
+        {
+            self.unlink_expiry(first);
+            self.link_expiry(first, current);
+        }
     }
 
     /// Returns the latest trading day that has closed and of which orders still await their expiry.
@@ -153,8 +200,8 @@ impl Book {
     pub fn find_closing_date(&self) -> Option<Date> {
         let market = &self.store.market;
         let find_last_due = |variant: fn(Date) -> Expiry| {
-            let due_range = variant(Date(0))..variant(market.status.trading_date);
-            match self.store.expiries.lists.range(due_range).next_back()? {
+            let due_range = (variant(Date(0)), None)..(variant(market.status.trading_date), None);
+            match self.store.expiries.lists.range(due_range).next_back()?.0 {
                 (Expiry::Date(date) | Expiry::Day(date), _) => Some(*date),
                 (Expiry::Time(_), _) => None,
             }
@@ -171,7 +218,7 @@ impl Store {
     #[inline(always)]
     pub fn find_expiry(&self, slot: Slot) -> Option<Expiry> {
         let has_expiry = self.orders[slot].flags.contains(OrderFlags::HAS_EXPIRY);
-        has_expiry.then(|| self.expiries.entries.get_entry(slot).expiry)
+        has_expiry.then(|| self.expiries.entries.get_entry(slot).key.0)
     }
 
     pub fn find_expiry_links(&self, slot: Slot) -> Option<Links> {
@@ -179,21 +226,30 @@ impl Store {
         has_expiry.then(|| self.expiries.entries.get_entry(slot).links)
     }
 
-    /// Adds the order at `slot` to the list of `expiry`, before `next`, or at the end if that is [`NO_SLOT`].
-    pub fn link_expiry(&mut self, slot: Slot, expiry: Expiry, next: Slot) {
+    /// Adds the order at `slot` to the list of `key`, before `next`, or at the end if that is [`NO_SLOT`].
+    pub fn link_expiry(&mut self, slot: Slot, key: ExpiryListKey, next: Slot) {
         self.save_images(|store| {
-            let Expiries { entries, lists } = &store.expiries;
+            let Expiries { entries, lists, .. } = &store.expiries;
             match next {
-                NO_SLOT => [slot, lists.get(&expiry).map_or(NO_SLOT, |ends| ends.last)],
+                NO_SLOT => [slot, lists.get(&key).map_or(NO_SLOT, |ends| ends.last)],
                 _ => [slot, entries.get_entry(next).links.previous],
             }
         });
         self.orders[slot].flags.set(OrderFlags::HAS_EXPIRY, true);
-        let Expiries { entries, lists } = &mut self.expiries;
-        let ends = lists.entry(expiry).or_insert(Ends {
+        let Expiries {
+            entries,
+            lists,
+            client_lists,
+            firm_lists,
+        } = &mut self.expiries;
+        let ends = lists.entry(key).or_insert(Ends {
             first: NO_SLOT,
             last: NO_SLOT,
         });
+        if let (NO_SLOT, (expiry, Some(client))) = (ends.first, key) {
+            client_lists.insert((client, expiry));
+            firm_lists.insert((self.orders[slot].firm, expiry, client));
+        }
 
         let backward_link =
             (entries.get_mut(next)).map_or(&mut ends.last, |entry| &mut entry.links.previous);
@@ -201,36 +257,58 @@ impl Store {
         *(entries.get_mut(previous)).map_or(&mut ends.first, |entry| &mut entry.links.next) = slot;
 
         let links = Links { previous, next };
-        entries.set_entry(slot, Entry { expiry, links });
+        entries.set_entry(slot, Entry { key, links });
     }
 
     /// Returns the arguments with which [`Self::link_expiry`] reverts it.
-    pub fn unlink_expiry(&mut self, slot: Slot) -> (Expiry, Slot) {
+    pub fn unlink_expiry(&mut self, slot: Slot) -> (ExpiryListKey, Slot) {
         self.save_images(|store| [slot, store.expiries.entries.get_entry(slot).links.previous]);
         self.orders[slot].flags.set(OrderFlags::HAS_EXPIRY, false);
-        let Expiries { entries, lists } = &mut self.expiries;
-        let Entry { expiry, links } = entries.get_entry(slot);
+        let Expiries {
+            entries,
+            lists,
+            client_lists,
+            firm_lists,
+        } = &mut self.expiries;
+        let Entry { key, links } = entries.get_entry(slot);
         let Links { previous, next } = links;
 
-        let ends = lists.get_mut(&expiry).expect("a linked order has a list");
+        let ends = lists.get_mut(&key).expect("a linked order has a list");
         *(entries.get_mut(previous)).map_or(&mut ends.first, |entry| &mut entry.links.next) = next;
         *(entries.get_mut(next)).map_or(&mut ends.last, |entry| &mut entry.links.previous) =
             previous;
         if ends.first == NO_SLOT {
-            lists.remove(&expiry);
+            lists.remove(&key);
+            if let (expiry, Some(client)) = key {
+                client_lists.remove(&(client, expiry));
+                firm_lists.remove(&(self.orders[slot].firm, expiry, client));
+            }
         }
-        (expiry, next)
+        (key, next)
     }
 
     /// Writes the first order of each list. The successor of each expiring order follows them, by ascending slot.
     pub fn write_expiry_heads(&self, output: &mut Vec<u8>) {
-        let lists = self.expiries.lists.iter();
-        let heads = Vec::from_iter(lists.map(|(expiry, ends)| (*expiry, ends.first)));
-        codec::encode_into(&heads, output);
+        codec::encode_into(&self.expiries.lists.len(), output);
+        for ((expiry, client), ends) in &self.expiries.lists {
+            codec::encode_into(&(expiry, ends.first), output);
+            if self.rules_version >= RulesVersion::V4 {
+                codec::encode_into(client, output);
+            }
+        }
     }
 
     pub fn read_expiries(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
-        let heads: Vec<(Expiry, Slot)> = codec::decode_prefix(input)?;
+        let mut heads = Vec::new();
+        for _ in 0..codec::decode_prefix::<usize>(input)? {
+            let (expiry, first): (Expiry, Slot) = codec::decode_prefix(input)?;
+            let client = if self.rules_version >= RulesVersion::V4 {
+                codec::decode_prefix(input)?
+            } else {
+                None
+            };
+            heads.push(((expiry, client), first));
+        }
         let invalid_slot = DecodeError::Invalid("an expiry has a free, repeated or unknown slot");
         let mut successors = vec![NO_SLOT; self.orders.get_length()];
         for (slot, next) in codec::decode_prefix::<Vec<(Slot, Slot)>>(input)? {
@@ -239,12 +317,15 @@ impl Store {
                 .ok_or(invalid_slot.clone())? = next;
         }
 
-        for (expiry, mut slot) in heads {
+        for (key, mut slot) in heads {
             while let Some(order) = self.orders.get(slot) {
-                if order.open_quantity == 0 || order.flags.contains(OrderFlags::HAS_EXPIRY) {
+                if order.open_quantity == 0
+                    || order.flags.contains(OrderFlags::HAS_EXPIRY)
+                    || key.1.is_some_and(|client| client != order.owner.client)
+                {
                     return Err(invalid_slot);
                 }
-                self.link_expiry(slot, expiry, NO_SLOT);
+                self.link_expiry(slot, key, NO_SLOT);
                 slot = successors[slot as usize];
             }
         }

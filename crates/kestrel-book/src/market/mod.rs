@@ -3,6 +3,7 @@
 mod administration;
 mod bands;
 mod batch;
+mod capacity;
 mod drop_copy;
 mod expiries;
 mod makers;
@@ -11,6 +12,7 @@ mod protection;
 mod queries;
 mod reachable;
 mod removal;
+mod rule_changes;
 mod rules;
 mod skip_index;
 mod state;
@@ -21,8 +23,8 @@ pub use bands::{
     BAND_INTERVAL_US, BLOCKAGE_LIFETIME_US, BLOCKED_DURATION_MAX_US, REFERENCE_NOTIONAL_MIN,
     REFERENCE_QUANTITY_MIN,
 };
-pub use batch::{OUTAGE_GAP_US, compute_lease_timeout_min_us};
-pub(crate) use expiries::{Expiries, Expiry};
+pub use batch::{CLOCK_STEP_GRACE_US, OUTAGE_GAP_US, compute_lease_timeout_min_us};
+pub(crate) use expiries::{Expiries, Expiry, ExpiryListKey};
 pub use operation::{
     CONTROLS_PER_FIRM_MAX, ClientInfo, DROP_COPIES_PER_FIRM_MAX, KillSwitch, LEASE_TIMEOUT_MAX_US,
     MarketInfo, MarketOperation, MarketStatus, SESSION_PAGE_SIZE, SYMBOL_PAGE_SIZE, SessionInfo,
@@ -30,5 +32,6 @@ pub use operation::{
 };
 pub use reachable::REACHABLE_SCAN_ORDERS_MAX;
 pub use removal::compute_removal_budget;
+pub use rule_changes::RuleChange;
 pub use rules::{ClientRules, MarketRules, SymbolRules};
 pub(crate) use state::{Market, MarketChange, list_scopes};

@@ -5,8 +5,8 @@ use kestrel_protocol::state_machine::Authority;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientLimits, ClientRules, Date, ExtendedOperation, MarketRules, Price, Schedule, Symbol,
-    SymbolRules,
+    ClientLimits, ClientRules, Date, ExtendedOperation, MarketRules, Price, RuleChange, Schedule,
+    Symbol, SymbolRules,
 };
 
 /// Sessions and clients of one firm that have a lease, an engaged kill switch or orders that await removal.
@@ -56,7 +56,7 @@ pub enum MarketOperation {
     SetClientRules(Option<ClientRules>),
     /// `Authority::Firm`: the client may enter no order, and receives a copy of the orders and fills of its firm.
     SetDropCopy(bool),
-    /// This and the following variants need `Authority::Quorum`.
+    /// This and the following variants through `ChangeRules` need `Authority::Quorum`.
     SetSchedule(Schedule),
     /// It also forgets the holidays that are more than a week old.
     SetHoliday {
@@ -77,6 +77,14 @@ pub enum MarketOperation {
         symbol: Symbol,
         price: Price,
     },
+    /// Changes only the settings that it names. It needs rules version 4.
+    ChangeRules(RuleChange),
+    /// Like `RenewSessionLease`, but it is refused with `LeaseLapsed` unless the lease is armed. So a request that was delayed
+    /// in the network cannot arm the lease of a process that has died. It needs rules version 4.
+    ExtendSessionLease {
+        session: SessionId,
+        timeout_us: u64,
+    },
 }
 
 impl MarketOperation {
@@ -92,9 +100,9 @@ impl MarketOperation {
             | Self::GetClient
             | Self::ListSessions { .. }
             | Self::SetKillSwitch { .. } => authority != Authority::Quorum,
-            Self::RenewSessionLease { .. } | Self::EndSessionLease { .. } => {
-                authority == Authority::Client
-            }
+            Self::RenewSessionLease { .. }
+            | Self::ExtendSessionLease { .. }
+            | Self::EndSessionLease { .. } => authority == Authority::Client,
             Self::SetClientRules(_) | Self::SetDropCopy(_) => {
                 matches!(authority, Authority::Firm(_))
             }

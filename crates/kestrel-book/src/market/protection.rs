@@ -42,6 +42,9 @@ impl Book {
             expiry.is_none_or(|expiry| !expiry.is_due(market)),
             RejectReason::InvalidExpiry,
         )?;
+        if order.needs_lease {
+            self.check_session_lease(call.context.client, call.context.session)?;
+        }
         self.check_trading_is_allowed(call)?;
 
         let terms = Terms {

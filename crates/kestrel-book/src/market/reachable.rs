@@ -40,6 +40,7 @@ impl Book {
             }
         }
 
+        self.remove_counted_backlog(call, operation);
         if self.store.rules_version < RulesVersion::V3
             && let Some(demand) = self.find_demand(call.context, operation)
         {

@@ -98,6 +98,7 @@ pub struct Market {
     // Indexes of `controls`.
     pub lease_deadlines: BTreeSet<(u64, Scope)>,
     pub removals: BTreeMap<Scope, CancelReason>,
+    pub firm_removals: BTreeSet<(ReplicaId, Scope)>,
     pub blocked_scopes: BTreeSet<Scope>,
     pub control_counts: [u32; REPLICA_COUNT_MAX],
 }
@@ -120,6 +121,7 @@ impl Default for Market {
             controls: BTreeMap::new(),
             lease_deadlines: BTreeSet::new(),
             removals: BTreeMap::new(),
+            firm_removals: BTreeSet::new(),
             blocked_scopes: BTreeSet::new(),
             control_counts: [0; _],
         }
@@ -244,6 +246,7 @@ impl Market {
         if let Some(previous) = previous {
             self.control_counts[previous.firm.to_index()] -= 1;
             self.removals.remove(&scope);
+            self.firm_removals.remove(&(previous.firm, scope));
             self.blocked_scopes.remove(&scope);
             if let Some(deadline_us) = previous.lease_deadline_us {
                 self.lease_deadlines.remove(&(deadline_us, scope));
@@ -255,6 +258,8 @@ impl Market {
             self.control_counts[control.firm.to_index()] += 1;
             self.removals
                 .extend(control.removal.map(|reason| (scope, reason)));
+            self.firm_removals
+                .extend(control.removal.map(|_| (control.firm, scope)));
             self.blocked_scopes
                 .extend(control.is_blocking().then_some(scope));
             let deadline = control

@@ -53,6 +53,8 @@ impl OrderFlags {
     pub const SHORT_SALE: Self = Self(2);
     /// [`super::Store::expiries`] has an entry for its slot.
     pub const HAS_EXPIRY: Self = Self(4);
+    /// [`super::Store::cursors`] has an entry for its slot.
+    pub const HAS_CURSOR: Self = Self(8);
 
     #[inline(always)]
     pub const fn new(is_post_only: bool, is_short_sale: bool) -> Self {

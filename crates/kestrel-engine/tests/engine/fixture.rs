@@ -11,7 +11,7 @@ use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::{Ed25519Verifier, PublicKey, Signature};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
-    ClientId, Epoch, Position, ReplicaId, RequestNumber, SessionId, Timestamp,
+    ClientId, Epoch, Position, ReplicaId, RequestNumber, RulesVersion, SessionId, Timestamp,
 };
 use kestrel_protocol::quota::Quotas;
 use kestrel_protocol::request::{Action, Outcome, RESULT_BYTES_MAX, Request};
@@ -76,7 +76,7 @@ impl Call {
 impl StateMachine for Recorder {
     type Prepared = ();
 
-    fn is_cancellation(operation: &[u8]) -> bool {
+    fn is_cancellation(operation: &[u8], _: RulesVersion) -> bool {
         operation == CANCELLATION
     }
 

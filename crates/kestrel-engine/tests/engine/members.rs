@@ -18,6 +18,7 @@ use kestrel_protocol::membership::{
     CONFIGURATION_NUMBER_MAX, CONFIGURATION_PROOF_BYTES_MAX, ChainError, ConfigurationProof,
     MEMBER_ADDRESSES_BYTES_MAX, MemberAddresses, MemberEntry, Membership,
 };
+use kestrel_protocol::quota::Resource;
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Outcome, SessionError};
 use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_protocol::state_machine::{Authority, Mode};
@@ -307,6 +308,131 @@ fn other_firms_may_only_cancel_the_orders_of_a_suspended_firm() {
 
     fixture.engine.roll_back(sequence);
     assert_eq!(create_snapshot(&fixture.engine), expected);
+}
+
+fn approve_as_firm(fixture: &mut Fixture, firm: u16, change: QuorumChange) -> AdminResult {
+    administer_as_firm(
+        fixture,
+        firm,
+        ApproveChange {
+            round: 0,
+            change,
+            evidence: None,
+        },
+    )
+}
+
+#[test]
+fn change_discards_the_pending_approvals_about_the_state_that_it_replaces() {
+    let [old_replica_key, old_firm_key, new_replica_key, new_firm_key] =
+        [1, 2, 3, 4].map(create_usable_key);
+    let mut relocation = create_change(0, old_replica_key, old_firm_key);
+    if let QuorumChange::SetMember { member_entry, .. } = &mut relocation {
+        member_entry.addresses = MemberAddresses::from("moved").unwrap();
+    }
+    let replacement = create_change(0, new_replica_key, new_firm_key);
+    let create_quota = |resource, value| QuorumChange::SetQuota {
+        firm: ReplicaId(0),
+        resource,
+        value,
+    };
+    let create_limit = |count| {
+        QuorumChange::SetLimits(LimitChanges {
+            clients_per_firm_max: Some(count),
+            ..LimitChanges::default()
+        })
+    };
+    let suspension = QuorumChange::SuspendFirm(ReplicaId(0));
+
+    for (pending, executed, is_discarded) in [
+        (relocation, replacement, true),
+        (
+            relocation,
+            create_change(0, new_replica_key, old_firm_key),
+            true,
+        ),
+        (suspension, replacement, true),
+        (suspension, relocation, false),
+        (replacement, suspension, false),
+        (
+            create_quota(Resource::Clients, 5),
+            create_quota(Resource::Clients, 6),
+            true,
+        ),
+        (
+            create_quota(Resource::Clients, 5),
+            create_quota(Resource::Symbols, 6),
+            false,
+        ),
+        (create_limit(5), create_limit(6), true),
+    ] {
+        let mut fixture = Fixture::new(Limits::default());
+        approve_as_quorum(&mut fixture, create_replacement(), None);
+        start_view(&mut fixture, View::from_configuration(1));
+        for firm in [1, 2] {
+            approve_as_firm(&mut fixture, firm, pending);
+        }
+        assert_eq!(
+            approve_as_quorum(&mut fixture, executed, None),
+            AdminResult::Applied
+        );
+        start_view(&mut fixture, View::from_configuration(2));
+
+        let expected = if is_discarded {
+            create_pending(0, &[3])
+        } else {
+            AdminResult::Applied
+        };
+        assert_eq!(
+            approve_as_firm(&mut fixture, 3, pending),
+            expected,
+            "{pending:?} after {executed:?}"
+        );
+    }
+}
+
+#[test]
+fn reinstatement_cannot_activate_a_firm_key_that_is_being_replaced() {
+    let mut fixture = Fixture::new(Limits::default());
+    let reinstatement = QuorumChange::Reinstate(get_firm_client(0));
+    approve_as_quorum(&mut fixture, QuorumChange::SuspendFirm(ReplicaId(0)), None);
+    for firm in [1, 2] {
+        approve_as_firm(&mut fixture, firm, reinstatement);
+    }
+    approve_as_quorum(&mut fixture, create_replacement(), None);
+
+    assert_eq!(
+        approve_as_firm(&mut fixture, 3, reinstatement),
+        AdminResult::Refused(AdminError::ConfigurationPending(1))
+    );
+    let outcomes = fixture.execute_requests(get_firm_client(0), &[create_open_request(1, 1, 7)]);
+    assert_eq!(outcomes, [Outcome::Refused(SessionError::Suspended)]);
+}
+
+#[test]
+fn suspension_that_would_leave_no_quorum_of_firm_keys_is_refused() {
+    let mut fixture = Fixture::new(Limits::default());
+    approve_as_quorum(&mut fixture, QuorumChange::SuspendFirm(ReplicaId(0)), None);
+    let evidence = SignatureEvidence {
+        sequence: fixture.engine.get_point().sequence,
+        envelope_digest: Default::default(),
+        signature: Signature([7; 64]),
+    };
+    let suspension = QuorumChange::SuspendFirm(ReplicaId(1));
+    for change in [suspension, QuorumChange::Suspend(get_firm_client(1))] {
+        let result = approve_as_quorum(&mut fixture, change, Some(evidence));
+        assert_eq!(result, AdminResult::Refused(AdminError::TooFewFirms));
+    }
+
+    approve_as_quorum(
+        &mut fixture,
+        QuorumChange::Reinstate(get_firm_client(0)),
+        None,
+    );
+    assert_eq!(
+        approve_as_quorum(&mut fixture, suspension, None),
+        AdminResult::Applied
+    );
 }
 
 /// Returns four members whose replica keys have the seeds 0 to 3.

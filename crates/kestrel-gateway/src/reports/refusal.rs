@@ -71,9 +71,11 @@ impl From<RejectReason> for Refusal {
             RejectReason::SymbolHalted
             | RejectReason::MarketClosed
             | RejectReason::MarketHalted => OrderRejectCode::ExchangeClosed,
-            RejectReason::KillSwitch | RejectReason::ReadOnly | RejectReason::RemovalInProgress => {
-                OrderRejectCode::ExchangeOption
-            }
+            RejectReason::KillSwitch
+            | RejectReason::ReadOnly
+            | RejectReason::FirmKey
+            | RejectReason::LeaseLapsed
+            | RejectReason::RemovalInProgress => OrderRejectCode::ExchangeOption,
             RejectReason::InvalidExpiry => OrderRejectCode::TooLateToEnter,
             RejectReason::OrderQuantityLimit
             | RejectReason::NotionalLimit

@@ -164,7 +164,7 @@ fn replaces_may_follow_each_other_at_once() {
 #[test]
 fn request_behind_a_rejected_replace_applies_to_the_last_accepted_order() {
     // The book refuses the first quantity, and the gateway the second.
-    for quantity in ["0", "0.5"] {
+    for quantity in ["10000000000000", "0.5"] {
         let mut world = start_with_order(0);
         world.send_message(&format!("G 11=Y|41=X|{BUY}|38={quantity}"));
         send_replace(&mut world, "Z", "Y", 7000);

@@ -4,7 +4,13 @@ use kestrel_book::{CancelReason, MASS_CANCEL_ORDERS_MAX, Operation, REACHABLE_SC
 use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Authority, Context};
 
+use super::venue::Scope;
 use super::{EventHandler, Level, Order, OrderKey, ReferenceBook, get_level_rank};
+
+pub(super) enum BacklogEntry {
+    Scope(Scope),
+    ExpiredOrder(OrderKey),
+}
 
 impl ReferenceBook {
     /// Makes all orders of `client` await removal.
@@ -29,6 +35,7 @@ impl ReferenceBook {
         emit: &mut impl EventHandler,
     ) {
         self.venue.is_scan_incomplete = false;
+        self.venue.has_counted_backlog = false;
         let is_order = matches!(operation, Operation::New(_) | Operation::Replace(_));
         if !is_order || context.authority != Authority::Client || !self.venue.has_backlog() {
             return;
@@ -53,6 +60,7 @@ impl ReferenceBook {
             }
         }
 
+        self.remove_counted_backlog(context, operation, emit);
         let Some(taker) = self.find_taker(context, operation) else {
             return;
         };
@@ -61,6 +69,65 @@ impl ReferenceBook {
         } else {
             self.remove_under_v2_rules(context, &taker, emit);
         }
+    }
+
+    fn remove_counted_backlog(
+        &mut self,
+        context: &Context,
+        operation: &Operation,
+        emit: &mut impl EventHandler,
+    ) {
+        let mut step_count = 0;
+        while let Some(entry) = self.find_counted_backlog(context, operation) {
+            match entry {
+                _ if step_count == MASS_CANCEL_ORDERS_MAX => {
+                    self.venue.has_counted_backlog = true;
+                    break;
+                }
+                BacklogEntry::Scope(scope) => _ = self.remove_scope_orders(scope, 1, emit),
+                BacklogEntry::ExpiredOrder(key) => {
+                    self.remove_unsolicited(context.timestamp, key, CancelReason::Expired, emit)
+                }
+            }
+            step_count += 1;
+        }
+        self.work_units += 2 * step_count as u64;
+    }
+
+    /// Returns the first part of the backlog of the client, of its firm or of the book, if that one is at a limit.
+    pub(super) fn find_counted_backlog(
+        &self,
+        context: &Context,
+        operation: &Operation,
+    ) -> Option<BacklogEntry> {
+        let is_immediate = matches!(operation, Operation::New(order) if order.price.is_none() || !order.time_in_force.is_resting());
+        let venue = &self.venue;
+        if is_immediate || context.rules_version < RulesVersion::V4 || !venue.has_backlog() {
+            return None;
+        }
+
+        let find_entry = |is_selected: &dyn Fn(Option<ClientId>) -> bool| {
+            let scope = venue
+                .removals
+                .keys()
+                .find(|scope| is_selected(Some(scope.0)));
+            scope.copied().map(BacklogEntry::Scope).or_else(|| {
+                let mut orders = venue.expiring_orders.iter();
+                let (_, key) = orders.find(|((expiry, (client, _)), _)| {
+                    venue.is_expired(*expiry) && is_selected(*client)
+                })?;
+                Some(BacklogEntry::ExpiredOrder(*key))
+            })
+        };
+        let selectors: [&dyn Fn(Option<ClientId>) -> bool; 3] = [
+            &|client| client == Some(context.client),
+            &|client| client.is_some_and(|client| venue.firms[&client] == context.firm),
+            &|_| true,
+        ];
+        let holders = self.list_full_holders(context).into_iter().zip(selectors);
+        holders
+            .filter(|(is_full, _)| *is_full)
+            .find_map(|(_, selector)| find_entry(selector))
     }
 
     pub(super) fn must_remove_own_backlog(&self, context: &Context) -> bool {

@@ -66,7 +66,7 @@ impl Reference {
 }
 
 /// Returns `price`, or the limit of `band_count` bands around `centre` if `side` may not trade at `price`.
-fn clamp_price(
+pub(super) fn clamp_price(
     rules: SymbolRules,
     centre: Price,
     band_count: u64,
@@ -121,7 +121,11 @@ impl ReferenceBook {
                     || is_within(
                         reference.price,
                         duration_us / BAND_INTERVAL_US + 1,
-                        first_price,
+                        if self.rules_version >= RulesVersion::V4 {
+                            order.price
+                        } else {
+                            first_price
+                        },
                     )
                 {
                     centre = Some(first_price);

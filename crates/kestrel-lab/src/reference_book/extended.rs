@@ -3,12 +3,12 @@
 use foldhash::HashMap;
 use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
-    Annotation, CancelCause, CancelReason, ClientOrderId, ClientTag, CopiedOrder, EventKind,
-    ExtendedOperation, LISTED_ANNOTATION_BYTES, LISTED_EXPIRY_BYTES, LISTED_ORDER_BYTES, Lease,
-    Liquidity, ListedOrder, NOTES_PER_FIRM_MAX, Operation, OperationResult, OrderChange,
-    OrderResult, OrderState, OrderUpdate, PAGE_BYTES_MAX, PAGE_STARTS_MAX, Quantity,
-    RESULT_UPDATES_MAX, RejectReason, TAGGED_ORDERS_PER_FIRM_MAX, TaggedOperation, TaggedOrder,
-    TaggedResult, TimeInForce,
+    Annotation, CancelCause, CancelReason, ClientOrderId, ClientTag, CopiedOrder,
+    DROP_COPY_NOTES_MAX, EventKind, ExtendedOperation, LISTED_ANNOTATION_BYTES,
+    LISTED_EXPIRY_BYTES, LISTED_ORDER_BYTES, Lease, Liquidity, ListedOrder, NOTES_PER_FIRM_MAX,
+    Operation, OperationResult, OrderChange, OrderResult, OrderState, OrderUpdate, PAGE_BYTES_MAX,
+    PAGE_STARTS_MAX, Quantity, RESULT_UPDATES_MAX, RejectReason, TAGGED_ORDERS_PER_FIRM_MAX,
+    TaggedOperation, TaggedOrder, TaggedResult, TimeInForce,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::quota::QuotaHolder;
@@ -125,7 +125,7 @@ impl Extension {
         }
     }
 
-    fn check_capacity(&self, firm: ReplicaId) -> Result<(), RejectReason> {
+    pub fn check_capacity(&self, firm: ReplicaId) -> Result<(), RejectReason> {
         let order_count = self.order_counts.get(&firm).copied().unwrap_or(0);
         require(
             order_count < TAGGED_ORDERS_PER_FIRM_MAX,
@@ -373,11 +373,13 @@ impl ReferenceBook {
             _ => context.authority == Authority::Client,
         };
         require(is_allowed, RejectReason::NotAuthorized)?;
+        let role_check = self.check_extended_role(context, operation);
         let lease = self.extension.leases.entry(context.client).or_default();
         require(
             operation.get_term().is_none_or(|term| term == lease.term),
             RejectReason::StaleLease,
         )?;
+        role_check?;
 
         let notes = self.extension.notes.entry(context.firm).or_default();
         match operation.clone() {
@@ -397,7 +399,31 @@ impl ReferenceBook {
             ExtendedOperation::ListPage { session, start } => {
                 let (orders, next) = self.read_page(context, session, start)?;
                 self.work_units += RESULT_ENTRY_WORK_UNITS * orders.len() as u64;
+                let next = self.issue_cursor(next);
                 return Ok(OperationResult::Page { orders, next });
+            }
+            ExtendedOperation::FindOrder {
+                session,
+                client_order_id,
+            } => {
+                let key = OrderKey {
+                    session,
+                    ..OrderKey::new(context, client_order_id)
+                };
+                let order = ListedOrder {
+                    state: self
+                        .find_order(key)
+                        .ok_or(RejectReason::UnknownOrder)?
+                        .to_state(),
+                    annotation: self
+                        .extension
+                        .find_order(key)
+                        .map(|tagged| tagged.annotation),
+                };
+                return Ok(OperationResult::Page {
+                    orders: vec![order],
+                    next: None,
+                });
             }
             ExtendedOperation::ListPageStarts { session, start } => {
                 return self.read_page_starts(context, session, start);
@@ -434,7 +460,14 @@ impl ReferenceBook {
             ExtendedOperation::SetNote { session, note, .. } => {
                 let key = (context.client, session);
                 let previous = notes.get(&key).cloned();
-                let has_capacity = previous.is_some() || notes.len() < NOTES_PER_FIRM_MAX as usize;
+                let is_full_drop_copy = context.rules_version >= RulesVersion::V4
+                    && self
+                        .venue
+                        .drop_copies
+                        .contains(&(context.firm, context.client))
+                    && notes.keys().filter(|other| other.0 == key.0).count() >= DROP_COPY_NOTES_MAX;
+                let has_capacity = previous.is_some()
+                    || (notes.len() < NOTES_PER_FIRM_MAX as usize && !is_full_drop_copy);
                 self.check_tag_quotas(context, &previous.unwrap_or_default(), &note)?;
                 require(
                     has_capacity || note == ClientTag::default(),
@@ -492,6 +525,7 @@ impl ReferenceBook {
         self.copy_target(context, &request.operation, emit);
         let mut emitter = Emitter::new(context, emit);
         let outcome = self.apply_tagged(context, request, &mut emitter);
+        let outcome = outcome.map_err(|reason| self.venue.explain_refusal(reason));
         if let Err(reason) = outcome {
             let target_id = request.operation.get_target_id();
             let target =
@@ -519,6 +553,7 @@ impl ReferenceBook {
         emitter: &mut Emitter<impl EventHandler>,
     ) -> Result<OrderResult, RejectReason> {
         let TaggedOperation { operation, tag, .. } = request.clone();
+        self.check_basic_role(context, &operation)?;
         let target_id = operation.get_target_id();
         let target_key = target_id.map(|id| OrderKey::new(context, id));
         if let Some(key) = target_key.filter(|key| self.find_order(*key).is_some()) {
@@ -587,7 +622,7 @@ impl ReferenceBook {
         context: &Context,
         session: SessionId,
         start: Option<ClientOrderId>,
-    ) -> Result<(Vec<ListedOrder>, Option<ClientOrderId>), RejectReason> {
+    ) -> Result<(Vec<ListedOrder>, Option<Order>), RejectReason> {
         let context = Context {
             session,
             ..*context
@@ -604,7 +639,7 @@ impl ReferenceBook {
                 page_bytes += LISTED_ANNOTATION_BYTES + annotation.tag.as_bytes().len();
             }
             if page_bytes > PAGE_BYTES_MAX {
-                return Ok((page, Some(order.key.id)));
+                return Ok((page, Some(order)));
             }
             let state = order.to_state();
             page.push(ListedOrder { state, annotation });
@@ -622,7 +657,7 @@ impl ReferenceBook {
         while starts.len() < PAGE_STARTS_MAX {
             let (orders, next) = self.read_page(context, session, start)?;
             self.work_units += orders.len() as u64;
-            let Some(next) = next else {
+            let Some(next) = self.issue_cursor(next) else {
                 break;
             };
             starts.push(next);

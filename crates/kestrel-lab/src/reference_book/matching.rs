@@ -8,7 +8,7 @@ use kestrel_book::{
 use kestrel_protocol::ids::{ClientId, RulesVersion};
 use kestrel_protocol::state_machine::{Audience, Context};
 
-use super::venue::Venue;
+use super::venue::{Venue, create_expiry_rank};
 use super::{
     EventHandler, Level, Order, OrderKey, ReferenceBook, emit_cancellation, get_level_rank, require,
 };
@@ -75,6 +75,7 @@ impl Order {
             client_prevention: venue.get_client_prevention(context),
             entry_number: number,
             priority_number: number,
+            expiry_rank: create_expiry_rank(context.rules_version, context.client, number),
         }
     }
 }
@@ -114,14 +115,19 @@ impl ReferenceBook {
             self.check_order_quotas(context, &order)?;
         }
         self.check_post_only(&order)?;
-        if new.time_in_force == TimeInForce::Fok {
-            self.work_units += self.count_check_units(context, &order);
-        }
+        let check_units = match new.time_in_force {
+            TimeInForce::Fok => self.count_check_units(context, &order),
+            _ => 0,
+        };
+        self.work_units += check_units;
         if new.time_in_force == TimeInForce::Fok && !self.can_fill_completely(context, &order)? {
             return Ok(OperationResult::Accepted(OrderResult {
                 canceled_quantity: new.quantity,
                 ..Default::default()
             }));
+        }
+        if context.rules_version >= RulesVersion::V4 {
+            self.work_units -= check_units;
         }
         Ok(self.match_order(context, order, may_rest, emit))
     }
@@ -153,7 +159,8 @@ impl ReferenceBook {
             .checked_add(original.cumulative_quantity)
             .is_some();
         let is_removal = open_quantity == 0
-            && replacement.quantity.0 > 0
+            && replacement.includes_fills
+            && (replacement.quantity.0 > 0 || context.rules_version >= RulesVersion::V4)
             && context.rules_version > RulesVersion::INITIAL;
         require(
             (open_quantity > 0 || is_removal) && has_valid_total,
@@ -188,6 +195,8 @@ impl ReferenceBook {
         if loses_priority {
             self.emit_depth(&original, emit);
             order.priority_number = self.allocate_number();
+            order.expiry_rank =
+                create_expiry_rank(context.rules_version, context.client, order.priority_number);
         }
         Ok(self.match_order(context, order, true, emit))
     }

@@ -9,6 +9,7 @@ mod extended;
 mod matching;
 mod queries;
 mod quotas;
+mod roles;
 mod session_names;
 #[cfg(test)]
 mod tests;
@@ -23,8 +24,8 @@ use foldhash::HashMap;
 use kestrel_book::work::RESULT_ENTRY_WORK_UNITS;
 use kestrel_book::{
     BookConfiguration, CancelReason, Cancellation, ClientLimits, ClientOrderId, DepthLevel,
-    DepthUpdate, EventKind, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, OrderResult, Price,
-    Quantity, RejectReason, Request, SelfTradePrevention, Side, Symbol,
+    DepthUpdate, EventKind, MASS_CANCEL_ORDERS_MAX, Operation, OperationResult, OrderCursor,
+    OrderResult, Price, Quantity, RejectReason, Request, SelfTradePrevention, Side, Symbol,
 };
 
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
@@ -33,7 +34,7 @@ use kestrel_protocol::state_machine::{Audience, Authority, Context};
 
 use self::extended::Extension;
 use self::quotas::Holdings;
-use self::venue::{Expiry, Venue};
+use self::venue::{Expiry, ExpiryRank, Venue};
 
 /// Receives each event of an operation with its audience. The event's position is that of the operation.
 pub trait EventHandler: FnMut(Audience, EventKind) {}
@@ -80,6 +81,8 @@ struct Order {
     entry_number: u64,
     /// Orders the queue of a price level.
     priority_number: u64,
+    /// Orders the removal of the orders with one expiry.
+    expiry_rank: ExpiryRank,
 }
 
 #[derive(Clone, Default)]
@@ -141,6 +144,9 @@ pub struct ReferenceBook {
     accounts: HashMap<ClientId, Account>,
     order_count: u32,
     last_number: u64,
+    /// The entry number of the order of each issued cursor, and the inverse.
+    cursor_entries: HashMap<OrderCursor, u64>,
+    cursors: HashMap<u64, OrderCursor>,
     extension: Extension,
     rules_version: RulesVersion,
     holdings: HashMap<ReplicaId, Holdings>,
@@ -166,6 +172,8 @@ impl ReferenceBook {
             accounts: HashMap::default(),
             order_count: 0,
             last_number: 0,
+            cursor_entries: HashMap::default(),
+            cursors: HashMap::default(),
             extension: Extension::default(),
             rules_version: RulesVersion::INITIAL,
             holdings: HashMap::default(),
@@ -236,6 +244,7 @@ impl ReferenceBook {
             _ => context.authority == Authority::Client,
         };
         let result = match *operation {
+            _ if let Err(reason) = self.check_basic_role(context, operation) => Err(reason),
             _ if !is_authorized => Err(RejectReason::NotAuthorized),
             Operation::New(order) => self.enter_order(context, &order, emit),
             Operation::Cancel {
@@ -266,6 +275,7 @@ impl ReferenceBook {
             Operation::HaltSymbol(symbol) => self.update_symbol(symbol, Some(true), emit),
             Operation::ResumeSymbol(symbol) => self.update_symbol(symbol, Some(false), emit),
         };
+        let result = result.map_err(|reason| self.venue.explain_refusal(reason));
         let result = result.unwrap_or_else(OperationResult::Rejected);
         let entry_count = match &result {
             OperationResult::Orders { orders, .. } => orders.len(),
@@ -322,6 +332,7 @@ impl ReferenceBook {
             symbol.is_none_or(|selected| selected == order.symbol)
                 && side.is_none_or(|selected| selected == order.side)
         });
+        let next = self.issue_cursor(next);
         Ok(self.cancel_orders(context, &orders, next, CancelReason::MassCancel, emit))
     }
 
@@ -427,7 +438,7 @@ impl ReferenceBook {
         if let Some(expiry) = order.expiry {
             self.venue
                 .expiring_orders
-                .insert((expiry, order.priority_number), order.key);
+                .insert((expiry, order.expiry_rank), order.key);
         }
         let market = self.markets.entry(order.symbol).or_default();
         let (quantity, order_count) = &mut market.totals[order.side as usize];
@@ -461,7 +472,7 @@ impl ReferenceBook {
         if let Some(expiry) = order.expiry {
             self.venue
                 .expiring_orders
-                .remove(&(expiry, order.priority_number));
+                .remove(&(expiry, order.expiry_rank));
         }
         session.order_counts[order.side as usize] -= 1;
         account.order_count -= 1;

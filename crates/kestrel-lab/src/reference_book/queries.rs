@@ -1,9 +1,10 @@
 //! The operations that only read.
 
 use kestrel_book::{
-    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, ORDER_PAGE_SIZE, OperationResult, Price,
-    Quantity, RejectReason, RestingOrder, Side, Symbol,
+    ClientOrderId, DEPTH_PAGE_LEVELS, Depth, DepthLevel, FIRST_CURSOR, ORDER_PAGE_SIZE,
+    OperationResult, OrderCursor, Price, Quantity, RejectReason, RestingOrder, Side, Symbol,
 };
+use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::state_machine::Context;
 
 use super::{Market, Order, OrderKey, ReferenceBook, Session, get_level_rank};
@@ -31,14 +32,33 @@ impl Order {
 }
 
 impl ReferenceBook {
-    /// Returns up to `page_size` of the session's orders from `start` on, and the id of the next one.
+    pub(super) fn issue_cursor(&mut self, order: Option<Order>) -> Option<OrderCursor> {
+        let order = order?;
+        if self.rules_version < RulesVersion::V4 {
+            return Some(order.key.id);
+        }
+        let unused_cursor = ClientOrderId(FIRST_CURSOR.0 + self.cursors.len() as u64);
+        let cursor = *self
+            .cursors
+            .entry(order.entry_number)
+            .or_insert(unused_cursor);
+        self.cursor_entries.insert(cursor, order.entry_number);
+        Some(cursor)
+    }
+
+    /// Returns up to `page_size` of the session's orders from `start` on, and the next one.
     pub(super) fn get_page(
         &self,
         context: &Context,
         start: Option<ClientOrderId>,
         page_size: usize,
-    ) -> Result<(Vec<Order>, Option<ClientOrderId>), RejectReason> {
+    ) -> Result<(Vec<Order>, Option<Order>), RejectReason> {
+        let session = self.find_session(context.client, context.session);
         let entry_number = match start {
+            Some(cursor) if let Some(number) = self.cursor_entries.get(&cursor) => {
+                let id = session.and_then(|session| session.ids_by_entry.get(number));
+                id.map(|_| *number).ok_or(RejectReason::UnknownOrder)?
+            }
             Some(id) => {
                 self.find_order(OrderKey::new(context, id))
                     .ok_or(RejectReason::UnknownOrder)?
@@ -46,12 +66,11 @@ impl ReferenceBook {
             }
             None => 0,
         };
-        let session = self.find_session(context.client, context.session);
         let mut orders = session
             .into_iter()
             .flat_map(|session| session.iter_orders(entry_number));
         let page = orders.by_ref().take(page_size).collect();
-        Ok((page, orders.next().map(|order| order.key.id)))
+        Ok((page, orders.next()))
     }
 
     pub(super) fn read_order(
@@ -66,14 +85,14 @@ impl ReferenceBook {
     }
 
     pub(super) fn list_orders(
-        &self,
+        &mut self,
         context: &Context,
         start: Option<ClientOrderId>,
     ) -> Result<OperationResult, RejectReason> {
         let (orders, next) = self.get_page(context, start, ORDER_PAGE_SIZE)?;
         Ok(OperationResult::Orders {
             orders: orders.into_iter().map(Order::to_resting_order).collect(),
-            next,
+            next: self.issue_cursor(next),
         })
     }
 

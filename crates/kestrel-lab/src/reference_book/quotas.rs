@@ -107,6 +107,27 @@ impl ReferenceBook {
         })
     }
 
+    /// Returns whether the client, its firm and the book are at a limit that can refuse an order.
+    pub(super) fn list_full_holders(&self, context: &Context) -> [bool; 3] {
+        let &Context { firm, client, .. } = context;
+        let [client_quotas, firm_quotas] = self.get_quotas(context);
+        let client_usage = self.get_usage(QuotaHolder::Client(firm, client));
+        let firm_usage = self.get_usage(QuotaHolder::Firm(firm));
+        let is_full = |usage: BookUsage, quotas: &Quotas| {
+            usage.resting_orders >= quotas.resting_orders
+                || usage.tag_bytes + ClientTag::BYTES_MAX as u64 > quotas.tag_bytes
+        };
+        [
+            is_full(client_usage, client_quotas)
+                || client_usage.resting_orders >= self.get_limits(client).open_orders_max.into(),
+            is_full(firm_usage, firm_quotas)
+                || firm_usage.price_levels >= firm_quotas.price_levels
+                || firm_usage.symbols >= firm_quotas.symbols
+                || self.extension.check_capacity(firm).is_err(),
+            self.order_count >= self.configuration.orders_max,
+        ]
+    }
+
     pub(super) fn get_fill_limit(&self, context: &Context) -> u64 {
         let [client, firm] = self.get_quotas(context);
         client.fills_per_order.min(firm.fills_per_order)

@@ -5,10 +5,10 @@ use std::mem::discriminant;
 
 use foldhash::HashMap;
 use kestrel_book::{
-    CancelReason, ClientRules, CopiedChange, Date, DropCopy, EventKind, KillSwitch, MarketRules,
-    MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult, Price, RejectReason,
-    SelfTradePrevention, Side, Symbol, SymbolRules, TaggedOperation, TimeInForce,
-    compute_lease_timeout_min_us, compute_removal_budget,
+    CLOCK_STEP_GRACE_US, CancelReason, ClientRules, CopiedChange, Date, DropCopy, EventKind,
+    KillSwitch, MarketRules, MarketStatus, NewOrder, OUTAGE_GAP_US, Operation, OperationResult,
+    Price, RejectReason, SelfTradePrevention, Side, Symbol, SymbolRules, TaggedOperation,
+    TimeInForce, compute_lease_timeout_min_us, compute_removal_budget,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, SessionId, Timestamp};
 use kestrel_protocol::state_machine::{Audience, Authority, BatchContext, Context};
@@ -27,6 +27,20 @@ pub(super) enum Expiry {
     Day(Date),
 }
 
+/// The order's client, from rules version 4 on, and the number at which the order got its expiry or lost its priority.
+pub(super) type ExpiryRank = (Option<ClientId>, u64);
+
+pub(super) fn create_expiry_rank(
+    rules_version: RulesVersion,
+    client: ClientId,
+    number: u64,
+) -> ExpiryRank {
+    (
+        (rules_version >= RulesVersion::V4).then_some(client),
+        number,
+    )
+}
+
 #[derive(Clone)]
 pub(super) struct Venue {
     pub rules: MarketRules,
@@ -43,10 +57,11 @@ pub(super) struct Venue {
     pub lease_deadlines: BTreeMap<Scope, u64>,
     pub kill_switches: BTreeMap<Scope, KillSwitch>,
     pub removals: BTreeMap<Scope, CancelReason>,
-    /// By expiry and priority number.
-    pub expiring_orders: BTreeMap<(Expiry, u64), OrderKey>,
+    pub expiring_orders: BTreeMap<(Expiry, ExpiryRank), OrderKey>,
     /// Set if the current request has not examined all orders that it could reach.
     pub is_scan_incomplete: bool,
+    /// Set if orders that await removal still count toward a full limit of the current request.
+    pub has_counted_backlog: bool,
     /// The latest batch time, while an order that it has expired still rests.
     expired_time: Timestamp,
     /// The latest trading date, while an order of an earlier date still rests.
@@ -74,6 +89,7 @@ impl Venue {
             removals: BTreeMap::new(),
             expiring_orders: BTreeMap::new(),
             is_scan_incomplete: false,
+            has_counted_backlog: false,
             expired_time: Timestamp(0),
             expired_date: Date(0),
             has_irreversible_expiry: false,
@@ -103,7 +119,7 @@ impl Venue {
         }
     }
 
-    fn is_expired(&self, expiry: Expiry) -> bool {
+    pub fn is_expired(&self, expiry: Expiry) -> bool {
         match expiry {
             Expiry::Time(time) => self.now.max(self.expired_time) >= time,
             Expiry::Date(date) | Expiry::Day(date) => {
@@ -120,7 +136,7 @@ impl Venue {
         ];
         let mut firsts = starts
             .into_iter()
-            .filter_map(|start| self.expiring_orders.range((start, 0)..).next());
+            .filter_map(|start| self.expiring_orders.range((start, (None, 0))..).next());
         firsts
             .find(|((expiry, _), _)| self.is_expired(*expiry))
             .map(|(_, key)| *key)
@@ -129,7 +145,7 @@ impl Venue {
     /// Keeps the expired orders expired, if batch time or the trading date steps back before their removal.
     fn retain_expiries(&mut self) {
         let has_expired = |start: Expiry| {
-            let first = self.expiring_orders.range((start, 0)..).next();
+            let first = self.expiring_orders.range((start, (None, 0))..).next();
             self.has_irreversible_expiry
                 && first.is_some_and(|((expiry, _), _)| {
                     discriminant(expiry) == discriminant(&start) && self.is_expired(*expiry)
@@ -140,6 +156,15 @@ impl Venue {
             .then(|| self.status.trading_date.max(self.expired_date));
         (self.expired_time, self.expired_date) =
             (time.unwrap_or_default(), date.unwrap_or_default());
+    }
+
+    pub fn explain_refusal(&self, reason: RejectReason) -> RejectReason {
+        match reason {
+            _ if self.has_counted_backlog && reason.is_capacity_limit() => {
+                RejectReason::RemovalInProgress
+            }
+            _ => reason,
+        }
     }
 
     pub fn has_backlog(&self) -> bool {
@@ -247,6 +272,12 @@ impl ReferenceBook {
         venue.lease_timeout_min_us = compute_lease_timeout_min_us(batch.clock_skew_max_us);
         if (0..=OUTAGE_GAP_US.into()).contains(&step_us) {
             venue.lease_time_us += step_us as u64;
+        } else if self.rules_version >= RulesVersion::V4
+            && (0..=i128::from(OUTAGE_GAP_US) + 2 * i128::from(batch.clock_skew_max_us))
+                .contains(&step_us)
+        {
+            let grace_us = CLOCK_STEP_GRACE_US.min(venue.lease_timeout_min_us);
+            venue.grace_end_us = venue.grace_end_us.max(venue.lease_time_us + grace_us);
         } else {
             venue.grace_end_us = venue
                 .lease_time_us
@@ -258,15 +289,21 @@ impl ReferenceBook {
             && venue.status.is_open == (venue.now >= venue.status.opens_at);
         if !is_same_phase {
             venue.update_status(venue.status.is_halted, emit);
+            self.move_day_orders_back();
         }
 
+        let venue = &mut self.venue;
         let mut budget = compute_removal_budget(step_us.max(0) as u64, batch.rules_version);
         let leases = venue
             .lease_deadlines
             .iter()
             .map(|(scope, deadline_us)| (*deadline_us, *scope));
         let overdue = leases.filter(|lease| venue.lease_time_us >= venue.grace_end_us.max(lease.0));
-        for (_, scope) in BTreeSet::from_iter(overdue).into_iter().take(budget) {
+        let mut overdue = Vec::from_iter(BTreeSet::from_iter(overdue));
+        if self.rules_version < RulesVersion::V4 {
+            overdue.truncate(budget);
+        }
+        for (_, scope) in overdue {
             venue.lease_deadlines.remove(&scope);
             venue
                 .removals
@@ -286,7 +323,28 @@ impl ReferenceBook {
             budget -= 1;
         }
         self.venue.retain_expiries();
+        self.move_day_orders_back();
         self.free_symbols();
+    }
+
+    /// Gives the current trading date to the `day` orders of a later one.
+    pub(super) fn move_day_orders_back(&mut self) {
+        if self.rules_version < RulesVersion::V4 {
+            return;
+        }
+        let current = Expiry::Day(self.venue.status.trading_date.max(self.venue.expired_date));
+        let last_rank = (Some(ClientId(u32::MAX)), u64::MAX);
+        while let Some((_, &key)) = self
+            .venue
+            .expiring_orders
+            .range((current, last_rank)..)
+            .next()
+        {
+            let mut order = self.remove_order(key).expect("the order rests");
+            order.expiry = Some(current);
+            order.expiry_rank = (Some(key.client), self.allocate_number());
+            self.insert_order(order);
+        }
     }
 
     /// Removes up to `budget` orders of a scope in `removals`, and returns their number.
@@ -349,7 +407,12 @@ impl ReferenceBook {
         let is_expired = order
             .expiry
             .is_some_and(|expiry| self.venue.is_expired(expiry));
-        require(!is_expired, RejectReason::InvalidExpiry)
+        require(!is_expired, RejectReason::InvalidExpiry)?;
+        let scope = (order.key.client, Some(order.key.session));
+        require(
+            !new.needs_lease || self.venue.lease_deadlines.contains_key(&scope),
+            RejectReason::LeaseLapsed,
+        )
     }
 
     pub(super) fn check_trading_is_allowed(&self, context: &Context) -> Result<(), RejectReason> {

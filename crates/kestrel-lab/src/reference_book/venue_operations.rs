@@ -57,6 +57,7 @@ impl ReferenceBook {
                 .is_none_or(|session| session.orders.is_empty()),
             MarketOperation::EndSessionLease { .. }
             | MarketOperation::RenewSessionLease { .. }
+            | MarketOperation::ExtendSessionLease { .. }
             | MarketOperation::GetClient => true,
             _ => false,
         };
@@ -77,9 +78,18 @@ impl ReferenceBook {
         let venue = &mut self.venue;
         match (context.authority, operation) {
             (Authority::Quorum, _) => self.change_rules(context, operation, emit)?,
+            (Authority::Client, &MarketOperation::ExtendSessionLease { session, .. })
+                if !venue.lease_deadlines.contains_key(&(client, Some(session))) =>
+            {
+                return Err(RejectReason::LeaseLapsed);
+            }
             (
                 Authority::Client,
                 &MarketOperation::RenewSessionLease {
+                    session,
+                    timeout_us,
+                }
+                | &MarketOperation::ExtendSessionLease {
                     session,
                     timeout_us,
                 },
@@ -193,6 +203,12 @@ impl ReferenceBook {
         let mut rules = self.venue.rules.clone();
         let mut is_halted = self.venue.status.is_halted;
         match operation.clone() {
+            MarketOperation::ChangeRules(change) => {
+                let own_rules = change
+                    .get_symbol()
+                    .and_then(|symbol| self.venue.symbol_rules.get(&symbol).copied());
+                return self.change_rules(context, &change.to_operation(&rules, own_rules), emit);
+            }
             MarketOperation::SetSchedule(schedule) => rules.schedule = schedule,
             MarketOperation::SetHoliday { date, is_holiday } => {
                 let oldest_day = (context.timestamp.0 / DAY_US).saturating_sub(7);
@@ -231,6 +247,7 @@ impl ReferenceBook {
         require(rules.validate().is_ok(), RejectReason::InvalidRules)?;
         self.venue.rules = rules;
         self.venue.update_status(is_halted, emit);
+        self.move_day_orders_back();
         Ok(())
     }
 

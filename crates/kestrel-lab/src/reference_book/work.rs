@@ -8,7 +8,12 @@ use kestrel_protocol::ids::RulesVersion;
 use kestrel_protocol::quota::UNLIMITED;
 use kestrel_protocol::state_machine::{Context, STALL_WORK_UNITS, WorkClass};
 
+use super::bands::clamp_price;
 use super::{Order, OrderKey, ReferenceBook};
+
+fn is_fill_or_kill(operation: &Operation) -> bool {
+    matches!(operation, Operation::New(order) if order.time_in_force == TimeInForce::Fok)
+}
 
 impl ReferenceBook {
     /// Returns the work units of the operation that has executed last.
@@ -33,8 +38,20 @@ impl ReferenceBook {
                 if self.venue.has_backlog() && self.rules_version < RulesVersion::V3 {
                     taker.is_some_and(|taker| self.find_maker(&taker).is_some())
                 } else {
+                    let taker = taker.filter(|taker| {
+                        is_fill_or_kill(&operation)
+                            || !self.is_stopped_within(
+                                context,
+                                &operation,
+                                *taker,
+                                ORDINARY_ORDER_COUNT,
+                            )
+                    });
                     match taker.map(|taker| self.classify_taker(&taker)) {
-                        None | Some(WorkClass::Ordinary) => self.must_remove_own_backlog(context),
+                        None | Some(WorkClass::Ordinary) => {
+                            self.must_remove_own_backlog(context)
+                                || self.find_counted_backlog(context, &operation).is_some()
+                        }
                         Some(class) => return class,
                     }
                 }
@@ -57,14 +74,17 @@ impl ReferenceBook {
 
     /// Returns whether `request` reaches more than [`STALL_WORK_UNITS`] makers.
     pub fn confirm_stall(&self, context: &Context, request: &Request) -> bool {
-        let operation = request.get_operation();
-        let Some(taker) = operation.and_then(|operation| self.find_taker(context, &operation))
-        else {
+        let Some(operation) = request.get_operation() else {
             return false;
         };
-        let is_fok = matches!(operation, Some(Operation::New(order)) if order.time_in_force == TimeInForce::Fok);
+        let Some(taker) = self.find_taker(context, &operation) else {
+            return false;
+        };
         let (_, order_count) = self.sum_crossed_levels(&taker, |_, count| count > STALL_WORK_UNITS);
-        if order_count <= STALL_WORK_UNITS || (is_fok && !self.is_covered(&taker)) {
+        if order_count <= STALL_WORK_UNITS
+            || (is_fill_or_kill(&operation) && !self.is_covered(&taker))
+            || self.is_stopped_within(context, &operation, taker, STALL_WORK_UNITS as usize)
+        {
             return false;
         }
 
@@ -77,6 +97,33 @@ impl ReferenceBook {
             is_reached
         });
         reached_makers.nth(STALL_WORK_UNITS as usize).is_some()
+    }
+
+    /// Returns whether post-only, the band, self-trade prevention or `fills_per_order` limits `taker` to `count` makers.
+    fn is_stopped_within(
+        &self,
+        context: &Context,
+        operation: &Operation,
+        mut taker: Order,
+        count: usize,
+    ) -> bool {
+        if context.rules_version < RulesVersion::V4 {
+            return false;
+        }
+        if let Operation::New(order) = operation {
+            if order.is_post_only {
+                return true;
+            }
+            if let (None, Some(reference)) = (order.price, self.venue.references.get(&order.symbol))
+            {
+                let rules = self.venue.get_symbol_rules(order.symbol);
+                taker.price = clamp_price(rules, reference.price, 1, order.side, taker.price);
+            }
+        }
+        let makers = Vec::from_iter(self.iter_makers(&taker).take(count + 1));
+        makers.len() <= count
+            || self.get_fill_limit(context) <= count as u64
+            || makers.iter().any(|maker| taker.is_stopped_by(maker))
     }
 
     /// Returns the incoming order of a new order, or of a replace whose target rests.

@@ -60,7 +60,9 @@ impl Registry {
                 client,
                 session,
                 operation,
-            } if is_own_client(client) => {
+            } if is_own_client(client)
+                || (client == sender.client && sender.rules_version >= RulesVersion::V4) =>
+            {
                 let authority = Authority::Firm(firm);
                 return Some((
                     Context {
@@ -115,7 +117,9 @@ impl Registry {
                 change,
                 evidence,
             } => {
-                let is_valid = self.is_change_valid(cluster, sequence, change, evidence);
+                let is_valid = self.is_change_valid(cluster, sequence, change, evidence)
+                    && (sender.rules_version < RulesVersion::V4
+                        || !self.is_unsafe_change(cluster, change));
                 if is_valid
                     && self
                         .approvals
@@ -248,12 +252,15 @@ impl Registry {
                     .push(BookChange::SetQuotas(QuotaHolder::Firm(firm), *quotas));
             }
             QuorumChange::SetMember { firm, member_entry } => {
-                self.set_member_entry(firm, member_entry)
+                self.set_member_entry(firm, member_entry, rules_version)
             }
             QuorumChange::SetLimits(changes) => self.set_limits(&changes),
             QuorumChange::SuspendFirm(firm) => self.suspend_firm(firm, rules_version),
             QuorumChange::Suspend(client) => self.get_client(client).is_suspended = true,
             QuorumChange::Reinstate(client) => {
+                if rules_version >= RulesVersion::V4 {
+                    self.close_revoked_sessions(client);
+                }
                 let client = self.get_client(client);
                 client.is_suspended = false;
                 client.reinstated_sequence = sequence;

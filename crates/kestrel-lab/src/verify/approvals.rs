@@ -1,12 +1,13 @@
 //! Plain rules for the firms' approvals.
 
 use foldhash::HashMap;
+use kestrel_book::Book;
 use kestrel_engine::APPROVAL_LIFETIME_US;
 use kestrel_protocol::admin::{APPROVALS_PER_FIRM_MAX, QuorumChange};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
-use kestrel_protocol::ids::{ReplicaId, Timestamp};
-use kestrel_protocol::state_machine::Context;
+use kestrel_protocol::ids::{ReplicaId, RulesVersion, Timestamp};
+use kestrel_protocol::state_machine::{Context, StateMachine};
 
 /// What is approved, in its encoding.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -18,6 +19,21 @@ pub(super) enum Subject {
 impl Subject {
     pub fn from_change(change: QuorumChange) -> Self {
         Self::Change(codec::encode(&change))
+    }
+
+    fn supersedes(&self, pending: &Self, rules_version: RulesVersion) -> bool {
+        let decode_change =
+            |bytes| codec::decode::<QuorumChange>(bytes).expect("from_change encoded it");
+        match (self, pending) {
+            _ if rules_version < RulesVersion::V4 => false,
+            (Self::Operation(executed), Self::Operation(pending)) => {
+                Book::supersedes(executed, pending, rules_version)
+            }
+            (Self::Change(executed), Self::Change(pending)) => {
+                decode_change(executed).supersedes(&decode_change(pending))
+            }
+            _ => false,
+        }
     }
 }
 
@@ -66,9 +82,16 @@ impl Approvals {
         }
         for approvals in &mut self.pending {
             approvals.remove(&subject);
+            approvals.retain(|pending, _| !subject.supersedes(pending, sender.rules_version));
         }
         self.rounds.insert(subject, round + 1);
         true
+    }
+
+    pub fn remove_change(&mut self, change: QuorumChange) {
+        for approvals in &mut self.pending {
+            approvals.remove(&Subject::from_change(change));
+        }
     }
 
     pub fn remove_firm(&mut self, firm: ReplicaId) {

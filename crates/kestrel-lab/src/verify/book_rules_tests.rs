@@ -2,6 +2,7 @@
 //!
 //! Clients 0, 7 and 14 belong to firm 0, and client 1 to firm 1.
 
+mod authority;
 mod default_quotas;
 mod removals;
 mod sweeps;

@@ -5,7 +5,6 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence, View};
 use kestrel_protocol::membership::{CONFIGURATION_NUMBER_MAX, MemberEntry, Membership};
 
-use super::approvals::Subject;
 use super::registry::{BookChange, Registry};
 
 pub(super) struct Members {
@@ -64,16 +63,71 @@ impl Registry {
         self.members.can_change() && limits.is_ok_and(|limits| limits != self.limits)
     }
 
-    pub fn set_member_entry(&mut self, firm: ReplicaId, member_entry: MemberEntry) {
+    pub fn set_member_entry(
+        &mut self,
+        firm: ReplicaId,
+        member_entry: MemberEntry,
+        rules_version: RulesVersion,
+    ) {
         self.members.begin_change();
         let previous = std::mem::replace(&mut self.members.entries[firm.to_index()], member_entry);
         if previous.member.firm_key != member_entry.member.firm_key {
+            if rules_version >= RulesVersion::V4 {
+                self.release_firm_key(firm);
+            }
             self.members.joining_firm = Some(firm);
             self.approvals.remove_firm(firm);
             let client = self.get_client(ClientId::from_firm(firm));
             client.key = member_entry.member.firm_key;
             client.is_suspended = true;
         }
+    }
+
+    fn release_firm_key(&mut self, firm: ReplicaId) {
+        let id = ClientId::from_firm(firm);
+        if self.is_firm_suspended(firm) {
+            self.close_revoked_sessions(id);
+        }
+        self.book_changes.extend([
+            BookChange::ReleaseClient(firm, id),
+            BookChange::CancelAllOrders(id),
+        ]);
+        for change in [
+            QuorumChange::Suspend(id),
+            QuorumChange::Reinstate(id),
+            QuorumChange::SuspendFirm(firm),
+        ] {
+            self.approvals.remove_change(change);
+        }
+    }
+
+    /// Closes the sessions of the revoked clients of the firm whose key is `firm_key`, if there is one.
+    pub fn close_revoked_sessions(&mut self, firm_key: ClientId) {
+        let mut sessions = Vec::new();
+        for (id, client) in &self.clients {
+            if client.is_revoked && ClientId::from_firm(client.firm) == firm_key {
+                sessions.extend(client.sessions.keys().map(|session| (*id, *session)));
+            }
+        }
+        for (id, session) in sessions {
+            self.close_session(id, session);
+        }
+    }
+
+    /// Returns whether `change` would leave no quorum of firm keys, or would activate a key that is being replaced.
+    pub fn is_unsafe_change(&self, cluster: &Cluster, change: QuorumChange) -> bool {
+        let suspended_id = match change {
+            QuorumChange::Suspend(id) => id,
+            QuorumChange::SuspendFirm(firm) => ClientId::from_firm(firm),
+            QuorumChange::Reinstate(id) => {
+                return self.members.joining_firm.map(ClientId::from_firm) == Some(id);
+            }
+            _ => return false,
+        };
+        let is_active = |firm: &ReplicaId| {
+            ClientId::from_firm(*firm) != suspended_id && !self.is_firm_suspended(*firm)
+        };
+        cluster.iter_replicas().filter(is_active).count() < cluster.get_quorum_size()
     }
 
     pub fn set_limits(&mut self, changes: &LimitChanges) {
@@ -101,8 +155,14 @@ impl Registry {
     pub fn suspend_firm(&mut self, firm: ReplicaId, rules_version: RulesVersion) {
         self.approvals.remove_firm(firm);
         for (id, client) in &mut self.clients {
+            if client.firm == firm && rules_version >= RulesVersion::V4 {
+                self.book_changes.push(BookChange::ReleaseClient(firm, *id));
+            }
             if *id == ClientId::from_firm(firm) {
                 client.is_suspended = true;
+                if rules_version >= RulesVersion::V4 {
+                    self.book_changes.push(BookChange::CancelAllOrders(*id));
+                }
             } else if client.firm == firm {
                 client.is_revoked = true;
                 if rules_version >= RulesVersion::V3 {
@@ -110,6 +170,22 @@ impl Registry {
                 }
             }
         }
+    }
+
+    /// Returns what the switch to rules version 4 changes in the book.
+    pub fn list_upgrade_changes(&self) -> Vec<BookChange> {
+        let mut changes = Vec::new();
+        for (&id, client) in &self.clients {
+            let firm = client.firm;
+            let is_suspended_firm = id == ClientId::from_firm(firm)
+                && self.is_firm_suspended(firm)
+                && !self.can_suspend_firm(firm);
+            if client.is_revoked || is_suspended_firm {
+                changes.push(BookChange::ReleaseClient(firm, id));
+            }
+            changes.extend(is_suspended_firm.then_some(BookChange::CancelAllOrders(id)));
+        }
+        changes
     }
 
     /// `sequence` is that of the last batch before the view.
@@ -124,11 +200,7 @@ impl Registry {
             self.get_client(id).is_suspended = false;
             if rules_version >= RulesVersion::V3 {
                 self.get_client(id).reinstated_sequence = sequence;
-                let subject = Subject::from_change(QuorumChange::Suspend(id));
-                for approver in 0..self.firms.len() as u16 {
-                    self.approvals
-                        .remove_approval(ReplicaId(approver), &subject);
-                }
+                self.approvals.remove_change(QuorumChange::Suspend(id));
             }
             for session in Vec::from_iter(self.clients[&id].sessions.keys().copied()) {
                 self.close_session(id, session);

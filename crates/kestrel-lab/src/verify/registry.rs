@@ -4,7 +4,7 @@
 //! firm that leaves megabytes of results unacknowledged reaches them.
 
 use foldhash::HashMap;
-use kestrel_book::Operation;
+use kestrel_book::Book;
 use kestrel_protocol::cluster::{Cluster, Limits};
 
 use kestrel_engine::{RESERVE_DIVISOR, RESERVED_SESSION_COUNT};
@@ -15,7 +15,7 @@ use kestrel_protocol::ids::{
 };
 use kestrel_protocol::quota::{BookUsage, QuotaHolder, Quotas, Resource, UNLIMITED};
 use kestrel_protocol::request::{Action, OPERATION_BYTES_MAX, Request};
-use kestrel_protocol::state_machine::Context;
+use kestrel_protocol::state_machine::{Context, StateMachine};
 
 use super::approvals::Approvals;
 use super::members::Members;
@@ -300,13 +300,7 @@ fn decide_admission(
         return RequestDecision::Deferred;
     }
 
-    let is_cancellation = |bytes| {
-        let request = kestrel_book::Request::decode(bytes, context.rules_version);
-        matches!(
-            request.and_then(|request| request.get_operation()),
-            Some(Operation::Cancel { .. } | Operation::MassCancel { .. })
-        )
-    };
+    let is_cancellation = |bytes| Book::is_cancellation(bytes, context.rules_version);
     let is_exempt = is_reserved_session(context)
         || request.action == Action::Void
         || matches!(request.action, Action::Execute(bytes) if is_cancellation(bytes));

@@ -177,6 +177,12 @@ impl SessionRules {
         {
             self.set_default_quotas(handler.get_book_mut());
         }
+        if self.rules_version < RulesVersion::V4
+            && rules_version >= RulesVersion::V4
+            && let Some(book) = handler.get_book_mut()
+        {
+            apply_changes(book, self.registry.list_upgrade_changes());
+        }
         self.rules_version = rules_version;
         self.registry.approvals.set_time(batch.timestamp);
         if let BatchKind::ViewStart(view) = batch.kind {
@@ -357,19 +363,19 @@ impl BookHandler<'_> {
                 self.book.get_work_units()
             }
             BookEffect::Changes(changes) => {
-                changes
-                    .into_iter()
-                    .for_each(|change| self.apply_change(change));
+                apply_changes(self.book, changes);
                 0
             }
         }
     }
+}
 
-    fn apply_change(&mut self, change: BookChange) {
+fn apply_changes(book: &mut ReferenceBook, changes: Vec<BookChange>) {
+    for change in changes {
         match change {
-            BookChange::SetQuotas(holder, quotas) => self.book.set_quotas(holder, quotas),
-            BookChange::ReleaseClient(firm, client) => self.book.release_client(firm, client),
-            BookChange::CancelAllOrders(client) => self.book.cancel_all_orders(client),
+            BookChange::SetQuotas(holder, quotas) => book.set_quotas(holder, quotas),
+            BookChange::ReleaseClient(firm, client) => book.release_client(firm, client),
+            BookChange::CancelAllOrders(client) => book.cancel_all_orders(client),
         }
     }
 }

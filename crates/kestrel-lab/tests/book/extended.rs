@@ -233,7 +233,7 @@ fn largest_operations_and_results_fit_their_limits() {
 }
 
 /// Lists session 0 from session 1, and calls `interfere` before each request. Returns the ids and the round count.
-fn list_orders(books: &mut Books, mut interfere: impl FnMut(&mut Books)) -> (Vec<u64>, usize) {
+pub fn list_orders(books: &mut Books, mut interfere: impl FnMut(&mut Books)) -> (Vec<u64>, usize) {
     let mut lister = OrderLister::new(SessionId(0));
     for round_count in 1.. {
         let mut results = Vec::new();

@@ -16,7 +16,7 @@ impl Books {
         self.reference.set_quotas(holder, quotas);
     }
 
-    fn set_quota(&mut self, holder: QuotaHolder, resource: Resource, value: u64) {
+    pub fn set_quota(&mut self, holder: QuotaHolder, resource: Resource, value: u64) {
         let mut quotas = Quotas::UNLIMITED;
         quotas[resource] = value;
         self.set_quotas(holder, quotas);

@@ -39,6 +39,47 @@ impl QuorumChange {
     pub fn compute_digest(&self) -> Digest {
         Digest::from_value(Domain::QuorumChange, self)
     }
+
+    /// Returns whether this change alters the state to which `pending` applies. From rules version 4 on, its execution then
+    /// discards the approvals of `pending`.
+    pub fn supersedes(&self, pending: &Self) -> bool {
+        match (*self, *pending) {
+            (
+                Self::SetQuota { firm, resource, .. },
+                Self::SetQuota {
+                    firm: pending_firm,
+                    resource: pending_resource,
+                    ..
+                },
+            ) => (firm, resource) == (pending_firm, pending_resource),
+            (
+                Self::SetMember { firm, .. },
+                Self::SetMember {
+                    firm: pending_firm, ..
+                },
+            ) => firm == pending_firm,
+            (Self::SetLimits(changes), Self::SetLimits(pending_changes)) => {
+                let mut pairs = changes
+                    .list_set_fields()
+                    .into_iter()
+                    .zip(pending_changes.list_set_fields());
+                pairs.any(|pair| pair == (true, true))
+            }
+            (Self::SuspendFirm(firm), _) => pending.changes_firm_status(firm),
+            _ => false,
+        }
+    }
+
+    /// Returns whether it suspends or reinstates the key of `firm`.
+    pub fn changes_firm_status(&self, firm: ReplicaId) -> bool {
+        let key = ClientId::from_firm(firm);
+        [
+            Self::Suspend(key),
+            Self::Reinstate(key),
+            Self::SuspendFirm(firm),
+        ]
+        .contains(self)
+    }
 }
 
 /// An envelope with an invalid signature, which the approving firm has found in the final batch at `sequence`.
@@ -80,6 +121,18 @@ impl LimitChanges {
     /// A checkpoint after each batch would keep the ledger from ever catching up.
     const CHECKPOINT_INTERVAL_US_MIN: u64 = 1_000_000;
     const CHECKPOINT_LOG_BYTES_MIN: u64 = 1 << 20;
+
+    /// Returns whether each field has a value.
+    fn list_set_fields(&self) -> [bool; 6] {
+        [
+            self.checkpoint_interval_us.is_some(),
+            self.checkpoint_log_bytes.is_some(),
+            self.session_window.is_some(),
+            self.results_per_client_max.is_some(),
+            self.sessions_per_client_max.is_some(),
+            self.clients_per_firm_max.is_some(),
+        ]
+    }
 
     /// Returns `current` with these values. Clients size their requests in flight by `session_window` and
     /// `results_per_client_max`, and learn of a change only later, so those two may not decrease.

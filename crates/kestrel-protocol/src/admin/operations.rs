@@ -23,7 +23,8 @@ pub enum AdminOperation<'a> {
         client: ClientId,
     },
     /// Executes `operation` for one of the firm's clients, whatever its status, under `Authority::Firm`. Any firm
-    /// may cancel all orders of a revoked client of a suspended firm.
+    /// may cancel all orders of a revoked client of a suspended firm. From rules version 4 on, `client` may also be the firm's
+    /// own key, which could enter orders under earlier rules.
     ExecuteForClient {
         client: ClientId,
         session: SessionId,
@@ -250,4 +251,8 @@ pub enum AdminError {
     InvalidLimits,
     #[error("the firm is not suspended")]
     FirmNotSuspended,
+    #[error(
+        "the suspension would leave fewer than 2f + 1 firm keys, and no change could be approved again; reinstate or replace a suspended firm first"
+    )]
+    TooFewFirms,
 }

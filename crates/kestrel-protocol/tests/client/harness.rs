@@ -15,7 +15,7 @@ use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::crypto::{Ed25519Verifier, SecretKey, Signer};
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{
-    ClientId, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
+    ClientId, ReplicaId, RequestNumber, RulesVersion, Sequence, SessionId, Timestamp, View,
 };
 use kestrel_protocol::message::client::{ReceiptPart, Reply, ReplyHeader, ToClient, ToReplica};
 use kestrel_protocol::message::consensus::{LocalCommit, Statement};
@@ -36,7 +36,7 @@ pub struct Echo;
 impl StateMachine for Echo {
     type Prepared = ();
 
-    fn is_cancellation(operation: &[u8]) -> bool {
+    fn is_cancellation(operation: &[u8], _: RulesVersion) -> bool {
         operation == CANCELLATION
     }
 

@@ -14,7 +14,7 @@ use kestrel_protocol::codec::{self, DecodeError};
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader};
 use kestrel_protocol::ids::{
-    ClientId, Epoch, ReplicaId, RequestNumber, Sequence, SessionId, Timestamp, View,
+    ClientId, Epoch, ReplicaId, RequestNumber, RulesVersion, Sequence, SessionId, Timestamp, View,
 };
 use kestrel_protocol::message::consensus::{LocalCommit, Statement, Vote};
 use kestrel_protocol::message::peer::PeerMessage;
@@ -46,7 +46,7 @@ pub struct Recorder(Vec<u8>);
 impl StateMachine for Recorder {
     type Prepared = ();
 
-    fn is_cancellation(_: &[u8]) -> bool {
+    fn is_cancellation(_: &[u8], _: RulesVersion) -> bool {
         false
     }
 

@@ -183,9 +183,11 @@ pub fn print_order(
     is_json: bool,
 ) -> anyhow::Result<()> {
     let (connection, session) = connect_reader(arguments)?;
-    let start = Some(id);
-    let results = connection
-        .execute_queries::<OperationResult>(&[ExtendedOperation::ListPage { session, start }])?;
+    let query = ExtendedOperation::FindOrder {
+        session,
+        client_order_id: id,
+    };
+    let results = connection.execute_queries::<OperationResult>(&[query])?;
     let OperationResult::Page { orders, .. } = &results[0] else {
         bail!(
             "the read of order {id} was {}",

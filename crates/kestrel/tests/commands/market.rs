@@ -338,6 +338,41 @@ async fn listings_continue_over_several_pages() {
 }
 
 #[test]
+fn pending_approval_reverts_no_later_change() {
+    let fixture = Fixture::create_cluster(4).start();
+    let run_as_firm =
+        |firm: u16, command: &str| fixture.run(&format!("firm {command} --firm {firm}"));
+    for firm in 0..2 {
+        run_as_firm(firm, "approve symbol-rules --tick-size 0.05");
+        run_as_firm(firm, "approve symbol-rules --band-percent 30");
+    }
+    assert_contains(
+        &approve_as_quorum(&fixture, "symbol-rules --band-percent 2"),
+        "applied",
+    );
+    assert_eq!(
+        run_as_firm(0, "approvals").trim(),
+        "symbol-rules (tick size 0.0500): pending, 2 of 3 approvals, from firms [0, 1]"
+    );
+
+    assert_contains(
+        &run_as_firm(0, "withdraw symbol-rules --tick-size 0.05"),
+        "withdrawn",
+    );
+    for (firm, expected) in [(2, "pending"), (3, "applied")] {
+        assert_contains(
+            &run_as_firm(firm, "approve symbol-rules --tick-size 0.05"),
+            expected,
+        );
+    }
+    let expected_rules = json!({"tick_size": "0.0500", "band_basis_points": 200});
+    assert_eq!(
+        fixture.read_json("market")["rules"]["symbols"],
+        expected_rules
+    );
+}
+
+#[test]
 fn omitted_options_keep_their_values() {
     let fixture = Fixture::create_cluster(4).start();
     for change in [

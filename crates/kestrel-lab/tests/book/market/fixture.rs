@@ -13,6 +13,7 @@ pub const START: &str = "2027-01-08T15:00:00Z";
 pub struct Venue {
     pub books: Books,
     pub now: Timestamp,
+    pub clock_skew_max_us: u64,
     pub rules_version: RulesVersion,
 }
 
@@ -33,6 +34,7 @@ impl Venue {
         let mut venue = Self {
             books: Books::new(configuration, mode),
             now: Timestamp(0),
+            clock_skew_max_us: CLOCK_SKEW_MAX_US,
             rules_version,
         };
         venue.set_time(START);
@@ -49,7 +51,7 @@ impl Venue {
             position: POSITION,
             timestamp,
             rules_version: self.rules_version,
-            clock_skew_max_us: CLOCK_SKEW_MAX_US,
+            clock_skew_max_us: self.clock_skew_max_us,
         };
         let mut events = Events::default();
         self.books.book.begin_batch(&batch, &mut events);

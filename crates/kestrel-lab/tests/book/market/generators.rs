@@ -123,6 +123,48 @@ pub fn vary_order(random: &mut SmallRng, order: &mut NewOrder, now: Timestamp, t
     }
 }
 
+fn generate_version_4_request(random: &mut SmallRng) -> (Authority, Request) {
+    let session = SessionId(random.gen_range(0..2));
+    let client_order_id = ClientOrderId(random.gen_range(0..64));
+    let cursor = ClientOrderId(FIRST_CURSOR.0 + random.gen_range(0..40));
+    let start = random.gen_bool(0.5).then_some(cursor);
+    let operation = match random.gen_range(0..8) {
+        0 => ExtendedOperation::ListPage { session, start },
+        1 => ExtendedOperation::ListPageStarts { session, start },
+        2 => {
+            return (
+                Authority::Client,
+                Request::Basic(Operation::ListOrders { start }),
+            );
+        }
+        3 => ExtendedOperation::FindOrder {
+            session,
+            client_order_id,
+        },
+        4 => ExtendedOperation::Market(MarketOperation::ExtendSessionLease {
+            session,
+            timeout_us: 0,
+        }),
+        5 => {
+            let change = RuleChange::SymbolRules {
+                symbol: random.gen_bool(0.5).then(|| "A".parse().unwrap()),
+                tick_size: random.gen_bool(0.5).then(|| Price(random.gen_range(0..2))),
+                band_basis_points: random.gen_bool(0.5).then_some(500),
+            };
+            let operation = ExtendedOperation::Market(MarketOperation::ChangeRules(change));
+            return (Authority::Quorum, Request::Extended(operation.into()));
+        }
+        _ => {
+            let order = NewOrder {
+                needs_lease: true,
+                ..create_order(client_order_id.0, Side::Sell, 1)
+            };
+            return (Authority::Client, Request::Basic(Operation::New(order)));
+        }
+    };
+    (Authority::Client, Request::Extended(operation.into()))
+}
+
 /// Executes one random batch, and adds its reject and cancel reasons to `outcomes`.
 pub fn execute_random_batch(
     venue: &mut Venue,
@@ -159,28 +201,32 @@ pub fn execute_random_batch(
     let today = Date((venue.now.0 / DAY_US) as u16);
     for _ in 0..random.gen_range(0..40) {
         let owner = random.gen_range(0..8);
-        let (result, new_events) = if random.gen_bool(0.1) {
-            let (authority, operation) = generate_control(random, today);
-            venue.control(owner, authority, operation)
-        } else {
-            let mut request = extended::generate_request(random, 64, 0);
-            match &mut request {
-                Request::Basic(Operation::New(order)) => {
-                    vary_order(random, order, venue.now, today)
+        let (result, new_events) =
+            if venue.rules_version >= RulesVersion::V4 && random.gen_bool(0.15) {
+                let (authority, request) = generate_version_4_request(random);
+                venue.execute(owner, authority, &request)
+            } else if random.gen_bool(0.1) {
+                let (authority, operation) = generate_control(random, today);
+                venue.control(owner, authority, operation)
+            } else {
+                let mut request = extended::generate_request(random, 64, 0);
+                match &mut request {
+                    Request::Basic(Operation::New(order)) => {
+                        vary_order(random, order, venue.now, today)
+                    }
+                    Request::Extended(extended) => match &mut **extended {
+                        ExtendedOperation::Tagged(TaggedOperation {
+                            operation: Operation::New(order),
+                            ..
+                        }) => vary_order(random, order, venue.now, today),
+                        ExtendedOperation::AcquireLease { .. } => continue,
+                        _ => {}
+                    },
+                    Request::Basic(_) => {}
                 }
-                Request::Extended(extended) => match &mut **extended {
-                    ExtendedOperation::Tagged(TaggedOperation {
-                        operation: Operation::New(order),
-                        ..
-                    }) => vary_order(random, order, venue.now, today),
-                    ExtendedOperation::AcquireLease { .. } => continue,
-                    _ => {}
-                },
-                Request::Basic(_) => {}
-            }
-            let authority = create_context(owner, request.get_operation().as_ref()).authority;
-            venue.execute(owner, authority, &request)
-        };
+                let authority = create_context(owner, request.get_operation().as_ref()).authority;
+                venue.execute(owner, authority, &request)
+            };
         outcomes.extend(
             result
                 .get_reject_reason()

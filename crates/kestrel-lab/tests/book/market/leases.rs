@@ -47,8 +47,9 @@ fn longest_lease_lapses_after_an_hour() {
 }
 
 #[test]
-fn many_leases_lapse_in_bounded_steps() {
-    let mut venue = Venue::create_default();
+fn many_leases_lapse_in_bounded_steps_under_rules_version_3() {
+    let mut venue =
+        Venue::create_with_version(MarketRules::default(), Mode::Final, RulesVersion::V3);
     for session in (0..200).map(SessionId) {
         let operation = MarketOperation::RenewSessionLease {
             session,
@@ -66,7 +67,7 @@ fn many_leases_lapse_in_bounded_steps() {
     };
     assert_eq!(
         sessions[0].session.0 as usize,
-        compute_removal_budget(7, RulesVersion::CURRENT)
+        compute_removal_budget(7, RulesVersion::V3)
     );
     assert!(sessions[0].has_lease);
 }

@@ -19,7 +19,9 @@ use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::quota::{Quotas, Resource};
 
 use super::evidence::find_evidence;
-use super::market_changes::{MarketChangeArguments, describe_change, is_change_in_effect};
+use super::market_changes::{
+    MarketChangeArguments, describe_change, is_change_in_effect, resolve_rule_change,
+};
 use super::members::{
     cancel_suspended_orders, check_member_change, format_limit_changes, parse_limit_changes,
     read_member_change,
@@ -257,10 +259,24 @@ impl ChangeArguments {
         let changes = self.list_changes()?;
         let connection = self.firm.connect()?;
         for mut change in changes {
-            if let Change::Market(operation) = &mut change {
-                self.market.fill_omitted_options(&connection, operation)?;
+            let mut approved_form = change.clone();
+            if let Change::Market(MarketOperation::ChangeRules(rule_change)) = &change {
+                change = Change::Market(resolve_rule_change(&connection, rule_change)?);
+                // Programs and earlier releases approve the form that names every value.
+                let rank_form = |form| {
+                    let (_, firms) = read_approvals(&connection, form)?;
+                    anyhow::Ok((
+                        firms
+                            .iter()
+                            .any(|firm| ClientId::from_firm(*firm) == connection.get_client_id()),
+                        firms.len(),
+                    ))
+                };
+                if rank_form(&change)? > rank_form(&approved_form)? {
+                    approved_form = change.clone();
+                }
             }
-            let state = process(&connection, &change).with_context(|| change.to_string())?;
+            let state = process(&connection, &approved_form).with_context(|| change.to_string())?;
             print_line!("{change}: {state}")?;
         }
         Ok(())

@@ -281,7 +281,10 @@ pub fn print_orders(
 ) -> anyhow::Result<()> {
     let clients = match client {
         Some(client) => vec![client],
-        None => Vec::from_iter(read_clients(connection)?.iter().map(|listed| listed.client)),
+        // The firm's own key could enter orders before rules version 4.
+        None => (read_clients(connection)?.iter().map(|listed| listed.client))
+            .chain([connection.get_client_id()])
+            .collect(),
     };
 
     let sessions = read_book_sessions(connection, &clients)?.into_iter();

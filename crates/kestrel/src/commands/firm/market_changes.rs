@@ -1,7 +1,7 @@
 //! The changes of the venue's rules that need a quorum of firms.
 
 use kestrel_book::{
-    ClientRules, MarketInfo, MarketOperation, Schedule, Symbol, SymbolInfo, SymbolRules,
+    ClientRules, MarketInfo, MarketOperation, RuleChange, Schedule, Symbol, SymbolInfo, SymbolRules,
 };
 
 use super::approvals::{ChangeKind, exit_with_usage_error, parse_value};
@@ -9,7 +9,7 @@ use crate::commands::market::{read_market, read_symbol_page};
 use crate::connection::Connection;
 use crate::market_arguments::{
     ClientRuleArguments, ScheduleArguments, SymbolRuleArguments, describe_client_rules,
-    describe_schedule, describe_symbol_rules,
+    describe_schedule, describe_symbol_rules, format_band, format_notional,
 };
 
 #[derive(clap::Args)]
@@ -23,8 +23,7 @@ pub struct MarketChangeArguments {
 }
 
 impl MarketChangeArguments {
-    /// Returns `None` for a `kind` that is not a change of the venue's rules. It needs no connection, so each
-    /// operation must still pass [`Self::fill_omitted_options`].
+    /// Returns `None` for a `kind` that is not a change of the venue's rules.
     pub fn list_operations(
         &self,
         kind: ChangeKind,
@@ -34,13 +33,11 @@ impl MarketChangeArguments {
         let map_values = |create: &dyn Fn(&str) -> MarketOperation| {
             values.iter().map(|text| create(text)).collect()
         };
-        let symbol_rules = self.symbol_rules.apply_to(SymbolRules::default());
 
         Ok(Some(match kind {
             ChangeKind::Schedule => {
-                vec![MarketOperation::SetSchedule(
-                    self.schedule.apply_to(Schedule::default())?,
-                )]
+                self.schedule.apply_to(Schedule::default())?;
+                vec![MarketOperation::ChangeRules(self.schedule.to_change())]
             }
             ChangeKind::Holiday | ChangeKind::NoHoliday => {
                 map_values(&|text| MarketOperation::SetHoliday {
@@ -51,14 +48,17 @@ impl MarketChangeArguments {
             ChangeKind::HaltMarket => vec![MarketOperation::SetMarketHalt(true)],
             ChangeKind::ResumeMarket => vec![MarketOperation::SetMarketHalt(false)],
             ChangeKind::SymbolRules if values.is_empty() => {
-                vec![MarketOperation::SetDefaultSymbolRules(symbol_rules)]
+                vec![MarketOperation::ChangeRules(
+                    self.symbol_rules.to_change(None),
+                )]
             }
-            ChangeKind::SymbolRules | ChangeKind::NoSymbolRules => {
-                map_values(&|text| MarketOperation::SetSymbolRules {
-                    symbol: parse_value(text),
-                    rules: (kind == ChangeKind::SymbolRules).then_some(symbol_rules),
-                })
-            }
+            ChangeKind::SymbolRules => map_values(&|text| {
+                MarketOperation::ChangeRules(self.symbol_rules.to_change(Some(parse_value(text))))
+            }),
+            ChangeKind::NoSymbolRules => map_values(&|text| MarketOperation::SetSymbolRules {
+                symbol: parse_value(text),
+                rules: None,
+            }),
             ChangeKind::ReferencePrice => map_values(&|text| {
                 let (symbol, price) = (text.rsplit_once('=')).unwrap_or_else(|| {
                     exit_with_usage_error(format_args!(
@@ -70,42 +70,11 @@ impl MarketChangeArguments {
                     price: parse_value(price),
                 }
             }),
-            ChangeKind::ClientRules => vec![MarketOperation::SetDefaultClientRules(
-                self.client_rules.apply_to(ClientRules::default()),
-            )],
+            ChangeKind::ClientRules => {
+                vec![MarketOperation::ChangeRules(self.client_rules.to_change())]
+            }
             _ => return Ok(None),
         }))
-    }
-
-    /// Gives each value of `operation` whose option was omitted the value that is in effect.
-    pub fn fill_omitted_options(
-        &self,
-        connection: &Connection,
-        operation: &mut MarketOperation,
-    ) -> anyhow::Result<()> {
-        let current = read_market(connection)?.rules;
-        match operation {
-            MarketOperation::SetSchedule(schedule) => {
-                *schedule = self.schedule.apply_to(current.schedule)?
-            }
-            MarketOperation::SetDefaultClientRules(rules) => {
-                *rules = self.client_rules.apply_to(current.clients)
-            }
-            MarketOperation::SetDefaultSymbolRules(rules) => {
-                *rules = self.symbol_rules.apply_to(current.symbols)
-            }
-            MarketOperation::SetSymbolRules {
-                symbol,
-                rules: Some(rules),
-            } => {
-                let info = find_symbol(connection, *symbol)?;
-                *rules = self
-                    .symbol_rules
-                    .apply_to(info.map_or(current.symbols, |info| info.rules));
-            }
-            _ => {}
-        }
-        Ok(())
     }
 
     fn check_usage(&self, kind: ChangeKind, values: &[String]) {
@@ -146,6 +115,78 @@ impl MarketChangeArguments {
     }
 }
 
+/// Returns the operation that has the effect of `change` now, and that names every value.
+pub fn resolve_rule_change(
+    connection: &Connection,
+    change: &RuleChange,
+) -> anyhow::Result<MarketOperation> {
+    let info = change
+        .get_symbol()
+        .map(|symbol| find_symbol(connection, symbol));
+    let own_rules = info.transpose()?.flatten().map(|info| info.rules);
+    Ok(change.to_operation(&read_market(connection)?.rules, own_rules))
+}
+
+fn describe_rule_change(change: &RuleChange) -> String {
+    let (subject, values) = match change.clone() {
+        RuleChange::Schedule {
+            hours,
+            time_zone,
+            weekdays,
+        } => (
+            "schedule".to_owned(),
+            vec![
+                hours.map(|(open, close)| format!("{open}-{close}")),
+                // Another firm may have chosen the text.
+                time_zone.map(|zone| format!("in {}", zone.escape_debug())),
+                weekdays.map(|days| {
+                    let names = Vec::from_iter(days.iter().map(|day| day.as_str()));
+                    format!("on {}", names.join(","))
+                }),
+            ],
+        ),
+        RuleChange::SymbolRules {
+            symbol,
+            tick_size,
+            band_basis_points,
+        } => (
+            symbol.map_or("symbol-rules".to_owned(), |symbol| {
+                format!("symbol-rules {symbol}")
+            }),
+            vec![
+                tick_size.map(|size| format!("tick size {size}")),
+                band_basis_points.map(|band_basis_points| {
+                    let rules = SymbolRules {
+                        band_basis_points,
+                        ..SymbolRules::default()
+                    };
+                    format!("band {}", format_band(&rules))
+                }),
+            ],
+        ),
+        RuleChange::DefaultClientRules {
+            order_notional_max,
+            self_trade_prevention,
+        } => (
+            "client-rules".to_owned(),
+            vec![
+                order_notional_max.map(|order_notional_max| {
+                    let rules = ClientRules {
+                        order_notional_max,
+                        ..ClientRules::default()
+                    };
+                    format!("order_notional_max {}", format_notional(&rules))
+                }),
+                self_trade_prevention.map(|mode| format!("self-trade prevention {mode}")),
+            ],
+        ),
+    };
+    format!(
+        "{subject} ({})",
+        Vec::from_iter(values.into_iter().flatten()).join(", ")
+    )
+}
+
 pub fn describe_change(operation: &MarketOperation) -> String {
     match operation {
         MarketOperation::SetSchedule(schedule) => {
@@ -172,6 +213,7 @@ pub fn describe_change(operation: &MarketOperation) -> String {
         MarketOperation::SetReferencePrice { symbol, price } => {
             format!("reference-price {symbol}={price}")
         }
+        MarketOperation::ChangeRules(change) => describe_rule_change(change),
         _ => format!("{operation:?}"),
     }
 }
@@ -183,6 +225,9 @@ pub fn is_change_in_effect(
 ) -> anyhow::Result<bool> {
     let MarketInfo { status, rules } = read_market(connection)?;
     Ok(match *operation {
+        MarketOperation::ChangeRules(ref change) => {
+            is_change_in_effect(connection, &resolve_rule_change(connection, change)?)?
+        }
         MarketOperation::SetSchedule(ref schedule) => rules.schedule == *schedule,
         MarketOperation::SetHoliday { date, is_holiday } => {
             rules.holidays.contains(&date) == is_holiday

@@ -1,0 +1,441 @@
+//! The results that rules version 4 corrects. Most cases also assert the result under version 3, which is frozen.
+
+use RejectReason::*;
+use kestrel_protocol::quota::{QuotaHolder, Resource};
+
+use super::market::{FIRM, SECOND_US, Venue, create_priced_order, execute_random_batch};
+use super::*;
+
+const CLIENT_HOLDER: QuotaHolder = QuotaHolder::Client(ReplicaId(0), ClientId(0));
+const FIRM_HOLDER: QuotaHolder = QuotaHolder::Firm(ReplicaId(0));
+
+/// Returns the results of `run_case` under rules versions 3 and 4.
+fn compare_versions<T>(run_case: impl Fn(&mut Venue) -> T) -> [T; 2] {
+    [RulesVersion::V3, RulesVersion::V4].map(|version| {
+        run_case(&mut Venue::create_with_version(
+            MarketRules::default(),
+            Mode::Final,
+            version,
+        ))
+    })
+}
+
+fn change_rules(venue: &mut Venue, operation: MarketOperation) {
+    assert_eq!(
+        venue.control(0, Authority::Quorum, operation).0,
+        OperationResult::Applied
+    );
+}
+
+#[test]
+fn random_days_with_small_quotas_match_the_reference_across_the_upgrade() {
+    let resources = [
+        Resource::RestingOrders,
+        Resource::PriceLevels,
+        Resource::Symbols,
+        Resource::TagBytes,
+        Resource::FillsPerOrder,
+    ];
+    for seed in 0..40 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let mut venue =
+            Venue::create_with_version(MarketRules::default(), Mode::Final, RulesVersion::V3);
+        for index in 0..150 {
+            if index == 30 {
+                venue.rules_version = RulesVersion::V4;
+            }
+            for holder in [CLIENT_HOLDER, FIRM_HOLDER] {
+                let resource = *resources.choose(&mut random).unwrap();
+                venue.books.set_quota(
+                    holder,
+                    resource,
+                    *[1, 3, 20, 200].choose(&mut random).unwrap(),
+                );
+            }
+            execute_random_batch(&mut venue, &mut random, &mut Default::default());
+            venue.books.book =
+                Book::restore(&venue.books.write_snapshot(), Mode::Final, &find_firm).unwrap();
+        }
+    }
+}
+
+#[test]
+fn firm_key_and_drop_copy_can_neither_trade_nor_use_controls() {
+    let session = SessionId(0);
+    let order = Operation::New(create_order(1, Side::Buy, 1));
+    let tagged_order = TaggedOperation {
+        term: 0,
+        operation: order,
+        replaces_as_post_only: false,
+        tag: ClientTag::default(),
+    };
+    let operations = [
+        ExtendedOperation::Tagged(tagged_order),
+        ExtendedOperation::TransferOrder {
+            previous_client: ClientId(1),
+            client_order_id: ClientOrderId(0),
+        },
+        ExtendedOperation::SetSessionName {
+            term: 0,
+            session,
+            name: Some(SessionName(1)),
+        },
+        ExtendedOperation::Market(MarketOperation::RenewSessionLease {
+            session,
+            timeout_us: 0,
+        }),
+        ExtendedOperation::Market(MarketOperation::EndSessionLease {
+            session,
+            cancels_orders: true,
+        }),
+        ExtendedOperation::Market(MarketOperation::SetKillSwitch {
+            session: Some(session),
+            is_engaged: true,
+        }),
+    ];
+    let mut requests = Vec::from(operations.map(|operation| Request::Extended(operation.into())));
+    requests.push(Request::Basic(order));
+
+    let mut venue = Venue::create_default();
+    venue.control(0, FIRM, MarketOperation::SetDropCopy(true));
+    let snapshot = venue.books.write_snapshot();
+    for (client, expected) in [
+        (ClientId::from_firm(ReplicaId(0)), FirmKey),
+        (ClientId(0), ReadOnly),
+    ] {
+        let context = Context {
+            client,
+            ..create_context(0, None)
+        };
+        let mut execute = |request: &Request| {
+            venue
+                .books
+                .execute_in_context(&context, request)
+                .0
+                .get_reject_reason()
+        };
+        for request in &requests {
+            assert_eq!(execute(request), Some(expected), "{request:?}");
+        }
+        assert_eq!(
+            execute(&Request::Basic(Operation::ListOrders { start: None })),
+            None
+        );
+    }
+    assert!(venue.books.write_snapshot() == snapshot);
+}
+
+#[test]
+fn drop_copy_cannot_use_all_notes_of_its_firm() {
+    let note_counts = compare_versions(|venue| {
+        venue.control(0, FIRM, MarketOperation::SetDropCopy(true));
+        let sessions = (0..1100).map(SessionId).filter(|&session| {
+            let note = ClientTag::new(b"note").unwrap();
+            let request = Request::Extended(
+                ExtendedOperation::SetNote {
+                    term: 0,
+                    session,
+                    note,
+                }
+                .into(),
+            );
+            venue
+                .execute(0, Authority::Client, &request)
+                .0
+                .is_accepted()
+        });
+        sessions.count()
+    });
+    assert_eq!(note_counts, [1100, DROP_COPY_NOTES_MAX]);
+}
+
+#[test]
+fn delayed_extension_and_order_are_refused_after_a_lapse() {
+    let extension = MarketOperation::ExtendSessionLease {
+        session: SessionId(0),
+        timeout_us: 0,
+    };
+    let results = compare_versions(|venue| {
+        venue.renew_lease();
+        [1, 8].map(|delay_seconds| {
+            (0..delay_seconds).for_each(|_| _ = venue.advance_time(SECOND_US));
+            let order = NewOrder {
+                needs_lease: true,
+                ..create_order(delay_seconds, Side::Sell, 1)
+            };
+            let (result, _) = venue.control(1, Authority::Client, extension.clone());
+            [result.get_reject_reason(), venue.enter(0, order).err()]
+        })
+    });
+    assert_eq!(
+        results,
+        [
+            [[Some(Malformed); 2]; 2],
+            [[None; 2], [Some(LeaseLapsed); 2]]
+        ]
+    );
+    let is_cancellation =
+        compare_versions(|venue| Book::is_cancellation(&extension.encode(), venue.rules_version));
+    assert_eq!(is_cancellation, [false, true]);
+}
+
+#[test]
+fn no_order_trades_after_its_deadline_however_many_leases_lapse() {
+    let filled_quantities = compare_versions(|venue| {
+        for session in (0..1500).map(SessionId) {
+            venue.control(
+                0,
+                Authority::Client,
+                MarketOperation::RenewSessionLease {
+                    session,
+                    timeout_us: 0,
+                },
+            );
+            let context = Context {
+                session,
+                rules_version: venue.rules_version,
+                ..create_context(0, None)
+            };
+            let request = Request::Basic(Operation::New(create_order(0, Side::Sell, 1)));
+            venue.books.execute_in_context(&context, &request);
+        }
+        (0..7).for_each(|_| _ = venue.advance_time(SECOND_US));
+        venue.enter(4, create_order(0, Side::Buy, 1500))
+    });
+    assert_eq!(filled_quantities, [Ok(1500 - 1024), Ok(0)]);
+}
+
+#[test]
+fn lease_lapses_although_permitted_clock_differences_recur() {
+    let order_counts = compare_versions(|venue| {
+        venue.clock_skew_max_us = 10 * SECOND_US;
+        venue.advance_time(0);
+        venue.rest_sells(0, 1, TimeInForce::Gtc);
+        venue.renew_lease();
+        // The clock of each primary is 2 s ahead of its predecessor's, and the lease lasts 23 s.
+        [(); 5].map(|()| {
+            venue.advance_time(2 * SECOND_US);
+            (0..8).for_each(|_| _ = venue.advance_time(SECOND_US));
+            venue.books.book.get_order_count()
+        })
+    });
+    assert_eq!(order_counts, [[1; 5], [1, 1, 0, 0, 0]]);
+}
+
+/// Rests `count` orders of `owner` that expire in the next microsecond.
+fn rest_expiring_orders(venue: &mut Venue, owner: u32, count: u64) {
+    venue.rest_sells(owner, count, TimeInForce::Gtt(Timestamp(venue.now.0 + 1)));
+}
+
+#[test]
+fn expired_orders_fill_no_limit_behind_the_backlog_of_another_firm() {
+    for (owner, holder, resource, value, reason) in [
+        (
+            1,
+            CLIENT_HOLDER,
+            Resource::RestingOrders,
+            10,
+            ClientOrderQuota,
+        ),
+        (2, FIRM_HOLDER, Resource::RestingOrders, 10, FirmOrderQuota),
+        (2, FIRM_HOLDER, Resource::PriceLevels, 1, FirmLevelQuota),
+    ] {
+        let results = compare_versions(|venue| {
+            venue.books.set_quota(holder, resource, value);
+            venue.rest_sells(4, 1200, TimeInForce::Gtc);
+            rest_expiring_orders(venue, owner, 10);
+            venue.control(
+                4,
+                Authority::Client,
+                MarketOperation::SetKillSwitch {
+                    session: None,
+                    is_engaged: true,
+                },
+            );
+            venue.advance_time(1);
+            venue.enter(0, create_priced_order(99, Side::Sell, 1, "5"))
+        });
+        assert_eq!(results, [Err(reason), Ok(0)], "{resource}");
+    }
+}
+
+#[test]
+fn order_is_told_to_retry_while_too_many_ended_orders_fill_its_quota() {
+    let results = compare_versions(|venue| {
+        venue.books.set_quota(FIRM_HOLDER, Resource::PriceLevels, 1);
+        rest_expiring_orders(venue, 2, 1200);
+        venue.advance_time(1);
+        [(); 2].map(|()| venue.enter(0, create_priced_order(0, Side::Sell, 1, "5")))
+    });
+    assert_eq!(
+        results,
+        [[Err(FirmLevelQuota); 2], [Err(RemovalInProgress), Ok(0)]]
+    );
+}
+
+#[test]
+fn day_order_expires_at_the_next_close_after_the_trading_date_moves_back() {
+    let order_counts = compare_versions(|venue| {
+        let set_hours = |venue: &mut Venue, open: &str, close: &str| {
+            let [open, close] = [open, close].map(|text| text.parse().unwrap());
+            change_rules(
+                venue,
+                MarketOperation::SetSchedule(Schedule {
+                    open,
+                    close,
+                    ..Schedule::default()
+                }),
+            );
+        };
+        set_hours(venue, "14:00", "13:00");
+        venue.rest_sells(0, 2, TimeInForce::Day);
+        set_hours(venue, "09:00", "16:00");
+        ["2027-01-08T15:59:59Z", "2027-01-08T16:00:00Z"].map(|time| {
+            venue.set_time(time);
+            venue.books.book.get_order_count()
+        })
+    });
+    assert_eq!(order_counts, [[2, 2], [2, 0]]);
+}
+
+#[test]
+fn small_order_inside_a_widened_band_opens_no_price_outside_it() {
+    let results = compare_versions(|venue| {
+        change_rules(
+            venue,
+            MarketOperation::SetDefaultSymbolRules(SymbolRules::STANDARD),
+        );
+        change_rules(
+            venue,
+            MarketOperation::SetReferencePrice {
+                symbol: "A".parse().unwrap(),
+                price: "100".parse().unwrap(),
+            },
+        );
+        for (id, quantity, price) in [(0, 1, "81"), (1, 1000, "73")] {
+            venue
+                .enter(0, create_priced_order(id, Side::Buy, quantity, price))
+                .unwrap();
+        }
+        [0, 32, 30].map(|delay_seconds| {
+            venue.advance_time(delay_seconds * SECOND_US);
+            venue.enter(4, create_priced_order(0, Side::Sell, 500, "73"))
+        })
+    });
+    assert_eq!(
+        results,
+        [
+            [Err(PriceBand), Ok(500), Ok(500)],
+            [Err(PriceBand), Err(PriceBand), Ok(500)]
+        ]
+    );
+}
+
+#[test]
+fn filled_fok_order_costs_one_unit_per_fill() {
+    let work_units = compare_versions(|venue| {
+        venue
+            .books
+            .set_quota(CLIENT_HOLDER, Resource::FillsPerOrder, 1000);
+        for id in 1..=80 {
+            venue
+                .enter(
+                    4,
+                    NewOrder {
+                        price: Some(Price(id)),
+                        ..create_order(id, Side::Sell, 1)
+                    },
+                )
+                .unwrap();
+        }
+        let order = NewOrder {
+            time_in_force: TimeInForce::Fok,
+            ..create_order(0, Side::Buy, 80)
+        };
+        assert_eq!(venue.enter(0, order), Ok(80));
+        venue.books.book.get_work_units()
+    });
+    assert_eq!(work_units, [170, 80]);
+}
+
+#[test]
+fn order_that_a_rule_stops_within_four_makers_is_never_throttled() {
+    let order = create_order(99, Side::Buy, 10_000);
+    for (fill_limit, order) in [
+        (4, order),
+        (
+            100,
+            NewOrder {
+                is_post_only: true,
+                ..order
+            },
+        ),
+        (
+            100,
+            NewOrder {
+                self_trade_prevention: SelfTradePrevention::CancelIncoming,
+                ..order
+            },
+        ),
+    ] {
+        let classes = compare_versions(|venue| {
+            venue
+                .books
+                .set_quota(CLIENT_HOLDER, Resource::FillsPerOrder, fill_limit);
+            venue.rest_sells(0, 50, TimeInForce::Gtc);
+            let context = Context {
+                rules_version: venue.rules_version,
+                ..create_context(0, None)
+            };
+            venue
+                .books
+                .book
+                .classify_work(&context, &codec::encode(&Operation::New(order)))
+        });
+        assert_eq!(
+            classes,
+            [WorkClass::Costly, WorkClass::Ordinary],
+            "{order:?}"
+        );
+    }
+}
+
+#[test]
+fn replace_to_a_total_of_zero_removes_the_order() {
+    let order_counts = compare_versions(|venue| {
+        venue.rest_sells(0, 1, TimeInForce::Gtc);
+        [false, true].map(|includes_fills| {
+            let replacement = Replacement {
+                client_order_id: ClientOrderId(1),
+                original_client_order_id: ClientOrderId(0),
+                price: Price(100),
+                quantity: Quantity(0),
+                includes_fills,
+            };
+            venue.trade(0, Operation::Replace(replacement));
+            venue.books.book.get_order_count()
+        })
+    });
+    assert_eq!(order_counts, [[1, 1], [1, 0]]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the depth shows expired orders")]
+fn known_issue_depth_shows_orders_that_await_removal() {
+    let mut venue = Venue::create_default();
+    rest_expiring_orders(&mut venue, 0, 100);
+    venue.advance_time(1);
+    assert_eq!(venue.enter(4, create_order(0, Side::Buy, 1)), Ok(0));
+    let query = Operation::GetDepth {
+        symbol: "A".parse().unwrap(),
+        bids_below: None,
+        asks_above: None,
+    };
+    let (OperationResult::Depth(depth), _) = venue.trade(4, query) else {
+        panic!("the result of GetDepth is a page of depth");
+    };
+    assert!(
+        depth.asks.is_empty(),
+        "known issue: the depth shows expired orders"
+    );
+}
