@@ -164,11 +164,11 @@ fn replaces_may_follow_each_other_at_once() {
 #[test]
 fn request_behind_a_rejected_replace_applies_to_the_last_accepted_order() {
     // The book refuses the first quantity, and the gateway the second.
-    for quantity in ["10000000000000", "0.5"] {
+    for (quantity, reason) in [("9223372036854775808", 2), ("0.5", 99)] {
         let mut world = start_with_order(0);
         world.send_message(&format!("G 11=Y|41=X|{BUY}|38={quantity}"));
         send_replace(&mut world, "Z", "Y", 7000);
-        world.expect_message("35=9|11=Y|41=X|39=0|434=2|102=99");
+        world.expect_message(&format!("35=9|11=Y|41=X|39=0|434=2|102={reason}"));
         world.expect_message("150=5|11=Z|41=X|38=7000");
 
         world.send_message(&format!("G 11=V|41=Z|{BUY}|38={quantity}"));

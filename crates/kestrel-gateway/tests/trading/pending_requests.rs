@@ -166,7 +166,7 @@ fn order_that_is_pending_at_the_close_trades_on_the_next_day_only_if_it_lasts_th
 #[test]
 fn replace_without_an_account_keeps_that_of_the_last_accepted_request() {
     for (quantity, original_name, account) in [
-        (10_u64.pow(13), "B", "FIRST"),
+        (1_u64 << 63, "B", "FIRST"),
         (5, "B", "SECOND"),
         (5, "A", "SECOND"),
     ] {

@@ -124,7 +124,7 @@ fn quickfix_client_trades_and_receives_offline_fills() {
         .expect_message("150=F|39=1|11=a1|151=6|851=1");
     alpha.expect_message("150=5|39=1|11=a2|41=a1|38=7|14=4|151=3|44=102.0000");
     alpha
-        .send_message("G 11=a3|41=a2|55=KES|54=2|40=2|44=102|38=10000000000000")
+        .send_message("G 11=a3|41=a2|55=KES|54=2|40=2|44=102|38=10000000000000000000")
         .expect_message("35=9|434=2|39=1|11=a3|41=a2");
     alpha
         .send_message("H 11=a1|55=KES|54=2|790=q")
