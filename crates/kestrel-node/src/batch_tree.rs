@@ -15,9 +15,19 @@ pub enum PathError {
     Conflicting,
 }
 
+/// In increasing order of retention.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum EntryState {
+    Proposed,
+    /// Fetched for a history that this replica needs (rule O8).
+    Fetched,
+    /// In the log.
+    Stored,
+}
+
 struct Entry {
     batch: Arc<Batch>,
-    is_stored: bool,
+    state: EntryState,
 }
 
 /// Holds every stored batch above the final sequence, and so every confirmed history (rule V4).
@@ -58,17 +68,26 @@ impl BatchTree {
                 batch.get_point(),
                 Entry {
                     batch,
-                    is_stored: false,
+                    state: EntryState::Proposed,
                 },
             );
+        }
+    }
+
+    /// Adds a batch that [`Self::drop_proposed`] keeps.
+    pub fn insert_fetched(&mut self, batch: Arc<Batch>) {
+        let point = batch.get_point();
+        self.insert(batch);
+        if let Some(entry) = self.entries.get_mut(&point) {
+            entry.state = entry.state.max(EntryState::Fetched);
         }
     }
 
     /// Notes that the held `batch` is in the log. Returns false if it already was, or is not held.
     pub fn mark_stored(&mut self, batch: &Batch) -> bool {
         match self.entries.get_mut(&batch.get_point()) {
-            Some(entry) if !entry.is_stored => {
-                entry.is_stored = true;
+            Some(entry) if entry.state != EntryState::Stored => {
+                entry.state = EntryState::Stored;
                 self.unstored_bytes -= batch.get_size();
                 true
             }
@@ -77,8 +96,17 @@ impl BatchTree {
     }
 
     pub fn drop_unstored(&mut self) {
-        self.entries.retain(|_, entry| entry.is_stored);
-        self.unstored_bytes = 0;
+        self.drop_below(EntryState::Stored);
+    }
+
+    pub fn drop_proposed(&mut self) {
+        self.drop_below(EntryState::Fetched);
+    }
+
+    fn drop_below(&mut self, state: EntryState) {
+        for (_, entry) in self.entries.extract_if(.., |_, entry| entry.state < state) {
+            self.unstored_bytes -= entry.batch.get_size();
+        }
     }
 
     /// Drops the batches up to `final_sequence`, on every branch.
@@ -88,7 +116,7 @@ impl BatchTree {
             && first.key().sequence <= final_sequence
         {
             let entry = first.remove();
-            if !entry.is_stored {
+            if entry.state != EntryState::Stored {
                 self.unstored_bytes -= entry.batch.get_size();
             }
         }

@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::crypto::Digest;
 use crate::ids::View;
 use crate::message::consensus::{
-    Certificate, CommitProof, Rank, Report, Statement, TimeoutCertificate,
+    Certificate, CommitProof, Rank, Report, Statement, TimeoutCertificate, Vote,
 };
 
 /// One atomic step. After a crash, the log holds a prefix of the appended records.
@@ -21,7 +21,8 @@ pub enum Record {
     Batch(Arc<Batch>),
     /// Extends the voted chain by one stored batch (rule O3).
     Voted { batch_digest: Digest },
-    /// Accepts a certificate. One of a later view also switches the voted chain to its history (rule V5).
+    /// Accepts a certificate. One of a later view, or one that conflicts with the voted chain, also switches that
+    /// chain to its history (rules V5 and O7).
     Certificate(Certificate),
     /// Marks a stored history as final.
     Committed(CommitProof),
@@ -40,7 +41,7 @@ pub struct DurableState {
     pub report: Report,
     /// The end of the voted chain: the certificate's history, extended by the report's batches.
     pub tip: HistoryPoint,
-    /// The latest confirm vote.
+    /// The latest vote outside the voted chain: a confirm vote, or the end of a chain that the replica has left (rule O7).
     pub confirmed: Option<Statement>,
     pub is_fenced: bool,
 }
@@ -82,6 +83,11 @@ impl DurableState {
             .map_or(tip_rank, |confirmed| confirmed.get_rank().max(tip_rank))
     }
 
+    /// Returns whether `point` is the certified history, or one of the voted chain after it.
+    pub fn has_voted_for(&self, point: HistoryPoint) -> bool {
+        self.report.iter_points().any(|voted| voted == point)
+    }
+
     pub fn apply(&mut self, record: &Record) {
         match record {
             Record::State(state) => *self = (**state).clone(),
@@ -99,7 +105,20 @@ impl DurableState {
 
     fn apply_certificate(&mut self, certificate: &Certificate) {
         let certified = &certificate.body.0;
-        // Rule V5: the chain switches once per view. Votes past a later certificate of the same view may have
+        // Rule O7: no request can complete on a chain that conflicts with a certificate of its view.
+        let held = self.get_certified();
+        if certified.view == held.view
+            && (held.point.sequence.next()..self.tip.sequence).contains(&certified.point.sequence)
+            && !self.has_voted_for(certified.point)
+        {
+            let last_vote = Vote::new(certified.view, self.tip).0;
+            if last_vote.get_rank() == self.get_vote_mark() {
+                self.confirmed = Some(last_vote);
+            }
+            self.tip = certified.point;
+        }
+
+        // Rule V5: otherwise it switches once per view. Votes past a later certificate of the same view may have
         // completed requests on the fast path.
         if certified.view > self.get_certified().view
             || certified.point.sequence >= self.tip.sequence

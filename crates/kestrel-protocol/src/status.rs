@@ -16,6 +16,8 @@ pub enum ReplicaState {
     Active,
     /// Unable to vote, for the cause in [`ReplicaStatus::impairment`].
     Impaired,
+    /// Able to vote, but it hears too few voting peers for a quorum.
+    NoQuorum,
 }
 
 /// A fault of the replica's own machine.

@@ -39,12 +39,15 @@ impl Monitored for HttpThread {
         self.metrics.encode()
     }
 
-    /// A replica is ready while it votes. A view change does not count against it, since one happens at every rotation.
+    /// A replica is ready while it votes and hears a quorum. A view change does not count against it, since one happens at every rotation.
     fn check_readiness(&self) -> Result<(), String> {
         let status = self.status.lock().clone();
         match status.state {
             ReplicaState::Active | ReplicaState::ChangingView => Ok(()),
-            ReplicaState::Starting | ReplicaState::Fenced | ReplicaState::Impaired => {
+            ReplicaState::Starting
+            | ReplicaState::Fenced
+            | ReplicaState::Impaired
+            | ReplicaState::NoQuorum => {
                 let cause = status
                     .waiting_for
                     .map(|cause| format!(", waiting for {cause}"))

@@ -240,6 +240,7 @@ impl Metrics {
             ("changing_view", ReplicaState::ChangingView),
             ("active", ReplicaState::Active),
             ("impaired", ReplicaState::Impaired),
+            ("no_quorum", ReplicaState::NoQuorum),
         ];
         set_gauges(
             &self.state,

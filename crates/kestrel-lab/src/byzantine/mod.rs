@@ -6,8 +6,10 @@
 mod bad_signature;
 mod censorship;
 mod double_vote;
+mod eager_timeout;
 mod endless_rejoin;
 mod equivocation;
+mod excluded_backups;
 mod false_report;
 mod false_status;
 mod flood;
@@ -16,6 +18,7 @@ mod forgery;
 mod fork;
 mod large_frames;
 mod obsolete_offers;
+mod private_rejoin;
 mod replay;
 mod replayed_forwards;
 mod selective_silence;
@@ -41,6 +44,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::censorship::{Censor, Victim};
+use self::excluded_backups::BackupExcluder;
 
 /// A message on its way into the lying replica.
 #[derive(Clone, Copy)]
@@ -209,9 +213,29 @@ pub enum Misbehaviour {
     ReplayedForwards,
     /// As primary, fill every batch with copies of an envelope, whatever its firm's quota.
     QuotaFlood,
+    /// As primary, make `f` backups halt the view. Answer no client.
+    #[value(skip)]
+    HaltedBackups,
+    /// As primary, order another chain at `f` backups, without leaving evidence. Answer no client.
+    #[value(skip)]
+    ForkedBackups,
+    /// Time out every other primary's view at once.
+    #[value(skip)]
+    EagerTimeout,
+    /// Ask only the current primary for a view change.
+    #[value(skip)]
+    PrivateRejoin,
 }
 
 impl Misbehaviour {
+    /// The attacks on progress, which the simulator's seeded runs add to the misbehaviours that they draw.
+    pub const PROGRESS_ATTACKS: [Self; 4] = [
+        Self::HaltedBackups,
+        Self::ForkedBackups,
+        Self::EagerTimeout,
+        Self::PrivateRejoin,
+    ];
+
     fn create_liar(self, context: &mut ByzantineContext) -> Box<dyn ByzantineFilter> {
         match self {
             Self::Equivocation => Box::new(equivocation::Equivocator::new(2)),
@@ -244,6 +268,10 @@ impl Misbehaviour {
             Self::LargeFrames => Box::<large_frames::LargeFrameSender>::default(),
             Self::ReplayedForwards => Box::<replayed_forwards::ForwardReplayer>::default(),
             Self::QuotaFlood => Box::new(forgery::Forger::new(forgery::Forgery::Pad)),
+            Self::HaltedBackups => Box::new(BackupExcluder::Halting),
+            Self::ForkedBackups => Box::new(BackupExcluder::Forking(Default::default())),
+            Self::EagerTimeout => Box::new(eager_timeout::EagerTimeoutSender),
+            Self::PrivateRejoin => Box::new(private_rejoin::PrivateRejoiner),
             Self::Flood => Box::new(flood::Flooder),
             Self::EndlessRejoin => Box::new(endless_rejoin::EndlessRejoiner),
             Self::WrongTransfer => Box::new(wrong_transfer::TransferCorrupter),

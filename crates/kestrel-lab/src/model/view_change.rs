@@ -124,12 +124,16 @@ impl ViewChangeModel {
         }
 
         if is_active {
+            let has_left_chain = (replica.votes.iter())
+                .any(|vote| !self.histories.is_prefix(*vote, replica.chain.tip));
+            let needs_certificate = (has_restarted && self.flaw != Some(Flaw::VoteInStartView))
+                || (has_left_chain && self.flaw.is_none());
             for tip in self.list_children(replica.chain.tip) {
                 let is_certified = state.certificates.contains(&Certified {
                     view: state.view,
                     history: tip,
                 });
-                if has_restarted && !is_certified && self.flaw != Some(Flaw::VoteInStartView) {
+                if needs_certificate && !is_certified {
                     continue;
                 }
                 let mut next = replica.clone();
@@ -151,9 +155,7 @@ impl ViewChangeModel {
             let (held, histories) = (replica.chain, &self.histories);
             let is_higher = held.certified != *certified
                 && histories.is_prefix(held.certified.history, certified.history);
-            let is_on_chain = histories.is_prefix(certified.history, held.tip)
-                || histories.is_prefix(held.tip, certified.history);
-            if !is_active || (is_higher && is_on_chain) {
+            if !is_active || is_higher {
                 let mut next = ReplicaState {
                     fenced_in: None,
                     local_commit: Some(certified.history),
@@ -161,6 +163,18 @@ impl ViewChangeModel {
                 };
                 next.chain = self.apply_certificate(held, *certified);
                 next.votes.insert(certified.history);
+                if is_active {
+                    // It also replies for the batches that it adopts.
+                    let adopted = self
+                        .list_extensions(held.certified.history)
+                        .into_iter()
+                        .skip(1);
+                    next.votes.extend(
+                        adopted.filter(|history| {
+                            self.histories.is_prefix(*history, certified.history)
+                        }),
+                    );
+                }
                 steps.push(next);
             }
         }
@@ -245,10 +259,13 @@ impl ViewChangeModel {
             let is_stored = count(&|replica| {
                 has_stored(replica) || self.histories.is_prefix(history, replica.chain.tip)
             }) > 0;
+            // A client's local commit names only a sequence, so it also covers a reply on a chain that its sender has left.
+            let get_sequence = |history| self.histories.get_point(history).sequence;
             let commit_count = count(&|replica| {
-                replica
-                    .local_commit
-                    .is_some_and(|covering| self.histories.is_prefix(history, covering))
+                replica.local_commit.is_some_and(|covering| {
+                    self.histories.is_prefix(history, covering)
+                        || (has_replied(replica) && get_sequence(covering) >= get_sequence(history))
+                })
             });
 
             let certified = Certified {

@@ -103,11 +103,18 @@ fn draw_replacements(configuration: &mut Configuration, liars: &[usize], random:
 }
 
 fn run_phases(world: &mut World, liars: &[usize], mut random: SmallRng) -> CheckResult {
+    let mut attack_random = SmallRng::seed_from_u64(!world.context.configuration.seed);
     for node in liars {
         let misbehaviour_count = random.gen_range(1..=3);
         let misbehaviours =
             Misbehaviour::value_variants().choose_multiple(&mut random, misbehaviour_count);
-        world.make_node_lie(*node, &Vec::from_iter(misbehaviours.copied()));
+        let attacks = Misbehaviour::PROGRESS_ATTACKS
+            .into_iter()
+            .filter(|_| attack_random.gen_ratio(1, 5));
+        world.make_node_lie(
+            *node,
+            &Vec::from_iter(misbehaviours.copied().chain(attacks)),
+        );
     }
     if world.context.configuration.client_count > 1 && random.gen_ratio(1, 3) {
         world.make_client_lie(

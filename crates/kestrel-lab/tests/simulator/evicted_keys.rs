@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_lab::simulator::{
-    CheckResult, Configuration, Counter, Endpoint, Payload, Verdict, World, create_replica_key,
+    CheckResult, Configuration, Counter, Endpoint, Payload, Verdict, World,
 };
 use kestrel_node::node::RejectionKind;
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, FinalRun};
@@ -12,20 +12,10 @@ use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp, View};
 use kestrel_protocol::message::consensus::{LocalCommit, Vote};
 use kestrel_protocol::message::peer::{History, PeerMessage};
-use kestrel_protocol::signed::{Quorum, Signable, Signed};
+
+use crate::support::*;
 
 const REPLICA_COUNT: usize = 4;
-
-fn forge_quorum<T: Signable + Copy>(cluster: &Cluster, body: T) -> Quorum<T> {
-    let sign = |id| {
-        (
-            id,
-            Signed::sign(body, cluster, id, &create_replica_key(id)).signature,
-        )
-    };
-    let signatures = (0..3).map(ReplicaId).map(sign).collect();
-    Quorum { body, signatures }
-}
 
 /// Replaces every member. The last one's fetches get the result of `forge_answer`, until it has refused that.
 fn join_after_forged_answer(forge_answer: fn(&Cluster) -> PeerMessage) -> CheckResult {
@@ -61,28 +51,83 @@ fn join_after_forged_answer(forge_answer: fn(&Cluster) -> PeerMessage) -> CheckR
     world.check_history()
 }
 
+/// Returns a first batch that is not the cluster's.
+fn forge_run(cluster: &Cluster) -> FinalRun {
+    let batch = Arc::new(Batch::from(BatchContent {
+        parent: cluster.get_genesis_point(),
+        timestamp: Timestamp(1),
+        kind: BatchKind::PROPOSED,
+        envelopes: Vec::new(),
+    }));
+    FinalRun {
+        proof: forge_quorum(
+            cluster,
+            LocalCommit(Vote::new(View(0), batch.get_point()).0),
+        ),
+        batches: vec![batch],
+    }
+}
+
 #[test]
 fn new_member_refuses_a_history_of_evicted_keys() {
     join_after_forged_answer(|cluster| {
-        let batch = Arc::new(Batch::from(BatchContent {
-            parent: cluster.get_genesis_point(),
-            timestamp: Timestamp(1),
-            kind: BatchKind::PROPOSED,
-            envelopes: Vec::new(),
-        }));
-        let run = FinalRun {
-            proof: forge_quorum(
-                cluster,
-                LocalCommit(Vote::new(View(0), batch.get_point()).0),
-            ),
-            batches: vec![batch],
-        };
         PeerMessage::History(Box::new(History {
-            runs: vec![Arc::new(run)],
+            runs: vec![Arc::new(forge_run(cluster))],
             ..History::default()
         }))
     })
     .unwrap();
+}
+
+/// Of the three signers one is evicted, one lies, and one stands for a correct replica's abandoned local commit.
+#[test]
+fn new_member_does_not_finalize_one_peers_history_whose_proof_needs_an_evicted_key() -> CheckResult
+{
+    for is_sent_as_run in [true, false] {
+        let mut configuration = Configuration::new(REPLICA_COUNT);
+        configuration.replacements = vec![ReplicaId(0)];
+        configuration.limits.checkpoint_log_bytes = 1 << 30;
+        let mut world = World::start(configuration)?;
+        let (liar, victim) = (1, world.get_joining_node(1));
+        let run = forge_run(world.get_cluster());
+        let mut forged = History::default();
+        if is_sent_as_run {
+            forged.runs.push(Arc::new(run));
+        } else {
+            (forged.progress.commit_proof, forged.batches) = (Some(run.proof), run.batches);
+        }
+
+        // The liar is heard first, and no other peer has shown a proof.
+        world.set_interceptor(move |packet| {
+            match &mut packet.payload {
+                _ if packet.target != Endpoint::Node(victim) => {}
+                Payload::Peer(PeerMessage::StartupAnswer(answer)) => {
+                    answer.progress.commit_proof = None
+                }
+                Payload::Peer(
+                    message @ (PeerMessage::History(_) | PeerMessage::CheckpointOffer { .. }),
+                ) => {
+                    if packet.source != Endpoint::Node(liar) {
+                        return Verdict::Drop;
+                    }
+                    *message = PeerMessage::History(Box::new(forged.clone()));
+                }
+                _ => {}
+            }
+            Verdict::Deliver
+        });
+        world.approve_replacement();
+        world.run_for(to_duration(2000))?;
+        assert_eq!(
+            get_running_status(&world, victim).final_sequence,
+            Sequence(0)
+        );
+
+        world.heal_and_check()?;
+        assert_eq!(world.get_count(Counter::StateTransferStarted), 0);
+        world.check_archive(victim)?;
+    }
+    Ok(())
 }
 
 #[test]

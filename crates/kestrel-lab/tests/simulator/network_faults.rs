@@ -94,3 +94,18 @@ fn fetched_certificate_completes_a_request_when_only_one_replica_hears_votes() {
         Ok(())
     });
 }
+
+#[test]
+fn replica_that_hears_no_quorum_is_not_active() {
+    run_scenario(|world| {
+        drop_packets(world, |packet| {
+            matches!(
+                (packet.source, packet.target),
+                (Endpoint::Node(_), Endpoint::Node(_))
+            )
+        });
+        world.run_for(to_duration(2000))?;
+        assert!((0..world.get_node_count()).all(|node| !world.is_active(node)));
+        Ok(())
+    });
+}

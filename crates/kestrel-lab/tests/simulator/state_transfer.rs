@@ -2,12 +2,14 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use kestrel_lab::byzantine::Misbehaviour;
 use kestrel_lab::simulator::{
     Counter, Crash, Endpoint, MessageKind, Payload, Verdict, Violation, World,
 };
 use kestrel_node::node::RejectionKind;
+use kestrel_protocol::checkpoint::{Manifest, StableCheckpoint};
 use kestrel_protocol::message::peer::PeerMessage;
 
 use crate::support::*;
@@ -93,10 +95,7 @@ fn checkpoint_offers_that_disagree_with_their_proof_are_not_counted() {
             Payload::Peer(PeerMessage::CheckpointOffer {
                 checkpoint: offer, ..
             }) => {
-                std::sync::Arc::make_mut(offer)
-                    .manifest
-                    .chunk_digests
-                    .reverse();
+                Arc::make_mut(offer).manifest.chunk_digests.reverse();
                 Verdict::Deliver
             }
             _ => Verdict::Deliver,
@@ -273,4 +272,91 @@ fn replica_whose_answers_are_late_fetches_less_often() {
         assert!((4..=12).contains(&answer_count), "{answer_count}");
         Ok(())
     });
+}
+
+#[test]
+fn replica_fetches_the_log_if_no_peer_holds_the_checkpoint_that_all_offer() {
+    run_scenario(|world| {
+        let node = create_lagging_node(world)?;
+        world.set_interceptor(|packet| {
+            if let Payload::Peer(PeerMessage::Chunk { data, .. }) = &mut packet.payload {
+                data.clear();
+            }
+            Verdict::Deliver
+        });
+        world.start_node(node)?;
+        wait_for_catch_up(world, node)?;
+        assert!(world.get_count(Counter::StateTransferStarted) > 0);
+        assert_eq!(world.get_count(Counter::StateTransferFinished), 0);
+        Ok(())
+    });
+}
+
+/// The liar alone holds the proofs of two newer checkpoints, and the correct peers have pruned the log before theirs.
+#[test]
+fn newer_checkpoints_that_nobody_serves_give_way_to_an_older_one() {
+    run_scenario(|world| {
+        let node = create_lagging_node(world)?;
+        let liar = get_backup(world, 1);
+        world.mark_faulty(liar);
+        let stable_sequence = get_running_status(world, liar).stable_sequence;
+        let mut offers = [1, 2].map(|distance| {
+            let mut point = world.get_cluster().get_genesis_point();
+            point.sequence.0 = stable_sequence.0 + distance;
+            let manifest = Manifest::new(point, &[0], 16);
+            let proof = forge_quorum(world.get_cluster(), manifest.to_vote());
+            Arc::new(StableCheckpoint { manifest, proof })
+        });
+        let mut has_lied = false;
+        world.set_interceptor(move |packet| {
+            match &mut packet.payload {
+                Payload::Peer(PeerMessage::CheckpointOffer { checkpoint, .. }) => {
+                    if packet.source == Endpoint::Node(liar) {
+                        offers.reverse();
+                        (*checkpoint, has_lied) = (Arc::clone(&offers[0]), true);
+                    } else if !has_lied {
+                        return Verdict::Drop;
+                    }
+                }
+                Payload::Peer(PeerMessage::History(history))
+                    if history
+                        .runs
+                        .iter()
+                        .any(|run| run.get_last_sequence() < stable_sequence) =>
+                {
+                    history.runs.clear()
+                }
+                _ => {}
+            }
+            Verdict::Deliver
+        });
+        world.start_node(node)?;
+        world.run_for(to_duration(3000))?;
+        assert!(world.is_active(node));
+        assert_eq!(world.get_count(Counter::StateTransferFinished), 1);
+        Ok(())
+    });
+}
+
+/// After its transfer the replica cannot store the log for 2 s, while newer checkpoints become stable.
+#[test]
+fn replica_that_is_congested_after_a_state_transfer_needs_no_second_one() {
+    run_configured_scenario(
+        |configuration| configuration.capacity.unsynced_bytes_max = 600,
+        |world| {
+            let node = create_lagging_node(world)?;
+            world.set_load(LOAD_INTERVAL);
+            world.start_node(node)?;
+            world.wait_until("the transfer ends", |world| {
+                world.get_count(Counter::StateTransferFinished) > 0
+            })?;
+            world.set_extra_sync_delay(node, to_duration(2000));
+            world.run_for(to_duration(1000))?;
+            world.set_extra_sync_delay(node, to_duration(0));
+            world.set_load(None);
+            wait_for_catch_up(world, node)?;
+            assert_eq!(world.get_count(Counter::StateTransferFinished), 1);
+            Ok(())
+        },
+    );
 }

@@ -1,21 +1,24 @@
 //! Steps that many scenarios share.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_lab::simulator::{
     CheckResult, Configuration, Counter, Crash, Endpoint, Packet, Payload, Verdict, Violation,
-    World,
+    World, create_replica_key,
 };
 use kestrel_protocol::batch::{Batch, BatchContent, BatchKind, HistoryPoint};
+use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Mac;
 use kestrel_protocol::envelope::Envelope;
 use kestrel_protocol::ids::{Sequence, Timestamp};
 use kestrel_protocol::message::client::ToReplica;
-use kestrel_protocol::message::consensus::ProposalHeader;
-use kestrel_protocol::message::peer::{PeerMessage, Proposal};
+use kestrel_protocol::message::consensus::{CommitProof, ProposalHeader};
+use kestrel_protocol::message::peer::{PeerMessage, Progress, Proposal, StartupAnswer};
+use kestrel_protocol::signed::{Quorum, Signable, Signed};
 use kestrel_protocol::status::ReplicaStatus;
 
 /// Mean interval of a load that keeps several requests in flight.
@@ -193,4 +196,48 @@ pub fn list_suspicions(world: &World) -> Vec<(Counter, u64)> {
     counts
         .filter(|(counter, _)| matches!(counter, Counter::Suspected(_)))
         .collect()
+}
+
+/// Signs `body` with the genesis keys of the first `2f + 1` replicas.
+pub fn forge_quorum<T: Signable + Copy>(cluster: &Cluster, body: T) -> Quorum<T> {
+    let sign = |id| {
+        (
+            id,
+            Signed::sign(body, cluster, id, &create_replica_key(id)).signature,
+        )
+    };
+    let signers = cluster.iter_replicas().take(cluster.get_quorum_size());
+    let signatures = signers.map(sign).collect();
+    Quorum { body, signatures }
+}
+
+/// Returns the commit proofs that the local commits in `packets` complete, shortest history first.
+pub fn assemble_commit_proofs(cluster: &Cluster, packets: &[Packet]) -> Vec<CommitProof> {
+    let mut statements = BTreeMap::new();
+    for packet in packets {
+        if let Payload::Peer(PeerMessage::LocalCommit(signed)) = &packet.payload {
+            let (_, signatures) = statements
+                .entry(signed.body.0.get_rank())
+                .or_insert((signed.body, BTreeMap::new()));
+            signatures.insert(signed.signer, signed.signature);
+        }
+    }
+    let proofs = statements.into_values().map(|(body, signatures)| Quorum {
+        body,
+        signatures: signatures
+            .into_iter()
+            .take(cluster.get_quorum_size())
+            .collect(),
+    });
+    proofs.filter(|proof| proof.is_valid(cluster)).collect()
+}
+
+/// Returns an unrequested startup answer, with which a liar can pass on any proof.
+pub fn create_startup_answer(progress: Progress) -> PeerMessage {
+    PeerMessage::StartupAnswer(Box::new(StartupAnswer {
+        nonce: 0,
+        is_fenced: false,
+        progress,
+        signed_by_requester: Default::default(),
+    }))
 }

@@ -28,7 +28,7 @@ const PENALTY_EXPONENT_MAX: u32 = 8;
 const REJOIN_BURST: u32 = 3;
 /// The backoff shrinks after this many timeouts' worth of quick progress.
 const QUICK_TIMEOUT_COUNT: u32 = 4;
-/// The backups allow the primary this fraction of `rotation_interval` more.
+/// The backups allow the primary this fraction of a term more. A view that lacks more of it is *short*.
 const ROTATION_SLACK_DIVISOR: u32 = 8;
 
 #[derive(Clone, Copy, Default)]
@@ -37,6 +37,8 @@ struct ReplicaRecord {
     failure_count: u32,
     /// Its views before this one are skipped (rule F1).
     penalized_until: View,
+    /// Its latest view that was not short.
+    full_view: View,
     rejoin_budget: TokenBucket,
 }
 
@@ -68,6 +70,10 @@ pub(super) struct FailureDetector {
     last_stall_at: Duration,
     /// The latest view that yielded a commit proof, or the one in which the process started.
     productive_view: View,
+    /// The view in which the process started, or the one before it entered its configuration.
+    start_view: View,
+    /// Pays for the early resignations beyond `f` short views per cycle, whoever has asked for them.
+    excess_budget: TokenBucket,
     /// Recent views that this replica timed out for delay, less those that ran their term.
     delay_suspicion_count: u32,
     /// Until then, a forwarded envelope can be in or behind a proposal whose copies were missing.
@@ -91,6 +97,8 @@ impl FailureDetector {
             waiting_since: None,
             last_stall_at: Duration::ZERO,
             productive_view: start_view,
+            start_view,
+            excess_budget: TokenBucket::default(),
             delay_suspicion_count: 0,
             missing_copies_until: Duration::ZERO,
             polled_at: Duration::ZERO,
@@ -217,9 +225,14 @@ impl FailureDetector {
         self.find_suspicion(observation)
     }
 
+    /// Returns the length of a term. At least half of it remains after a view change, however slow a quorum's disks are.
+    fn get_term(&self) -> Duration {
+        (self.timing.rotation_interval).max(2 * VIEW_CHANGE_SYNC_COUNT * self.quorum_sync_duration)
+    }
+
     fn find_suspicion(&self, observation: Observation<'_>) -> Option<Suspicion> {
         let consensus = observation.consensus;
-        let term = self.timing.rotation_interval;
+        let term = self.get_term();
         let stall_duration = self.get_stall_duration(observation.now);
         let progress_timeout = self.get_progress_timeout(observation.peers);
         if consensus.is_primary() {
@@ -228,8 +241,8 @@ impl FailureDetector {
             if consensus.is_in_start_view() || (consensus.is_active() && is_term_over) {
                 return Some(Suspicion::Rotation);
             }
-        } else if consensus.is_active()
-            && observation.get_view_age() >= term + term / ROTATION_SLACK_DIVISOR
+        } else if observation.get_view_age() >= term + term / ROTATION_SLACK_DIVISOR
+            && (consensus.is_active() || observation.get_view_age() >= progress_timeout)
         {
             return Some(Suspicion::Rotation);
         } else if self.silence_timer.has_expired(
@@ -269,6 +282,22 @@ impl FailureDetector {
         view.0.saturating_sub(self.productive_view.0) <= self.cluster.get_replica_count() as u64
     }
 
+    /// Rule F1: returns whether fewer than `f` available primaries have had a short view in the cycle before `view`.
+    ///
+    /// Liars can make any replica look slow to any other, and turn one correct timeout into a view change. So a
+    /// replica counts the views that ended early, not those that it has skipped itself.
+    fn may_shorten_view(&self, view: View, observation: Observation<'_>) -> bool {
+        let cycle_length = self.cluster.get_replica_count() as u64;
+        let first_view = view.0.saturating_sub(cycle_length).max(self.start_view.0) + 1;
+        let short_views = (first_view..view.0).map(View).filter(|earlier| {
+            let primary = self.cluster.get_primary(*earlier);
+            let mut peers = observation.peers.iter_others();
+            self.records[primary.to_index()].full_view != *earlier
+                && peers.all(|(id, _)| id != primary || self.is_available(id, observation))
+        });
+        short_views.count() < self.cluster.get_fault_limit()
+    }
+
     /// Rule F1: skips a primary that is down or fenced, and up to `f` that are slow or failed before.
     pub fn should_skip_view(&self, observation: Observation<'_>) -> bool {
         let Observation {
@@ -299,7 +328,23 @@ impl FailureDetector {
         skipped_primaries.truncate(self.cluster.get_fault_limit());
 
         let primary = consensus.get_primary();
-        !self.is_available(primary, observation) || skipped_primaries.contains(&primary)
+        !self.is_available(primary, observation)
+            || (skipped_primaries.contains(&primary) && self.may_shorten_view(view, observation))
+    }
+
+    fn has_rejoin_allowance(&self, id: ReplicaId, now: Duration) -> bool {
+        self.records[id.to_index()].rejoin_budget.get_debt(now)
+            < REJOIN_BURST * self.timing.rejoin_interval
+    }
+
+    fn get_excess_cost(&self) -> Duration {
+        self.cluster.get_replica_count() as u32 * self.timing.rejoin_interval
+    }
+
+    /// The burst covers that of every replica.
+    fn has_excess_allowance(&self, now: Duration) -> bool {
+        let burst = REJOIN_BURST * self.cluster.get_replica_count() as u32;
+        self.excess_budget.get_debt(now) < burst * self.get_excess_cost()
     }
 
     /// Iterates over the peers that ask for a view after `view`, within their allowance.
@@ -313,8 +358,7 @@ impl FailureDetector {
             peer.heartbeat
                 .rejoin_view
                 .is_some_and(|needed| needed > view)
-                && self.records[id.to_index()].rejoin_budget.get_debt(now)
-                    < REJOIN_BURST * self.timing.rejoin_interval
+                && self.has_rejoin_allowance(*id, now)
                 && peer.is_reachable(now, self.get_silence_timeout(peers))
         });
         asking.map(|(id, _)| id)
@@ -322,11 +366,37 @@ impl FailureDetector {
 
     /// Rule R3: the primary resigns early for a fenced or restarted replica.
     fn is_rejoin_view_due(&self, observation: Observation<'_>) -> bool {
+        let view = observation.consensus.get_view();
         observation.get_view_age() >= self.timing.progress_timeout
             && self
-                .iter_rejoining_peers(observation.consensus.get_view(), observation)
+                .iter_rejoining_peers(view, observation)
                 .next()
                 .is_some()
+            && (self.has_excess_allowance(observation.now)
+                || self.may_shorten_view(view, observation))
+    }
+
+    /// Charges the peers that have asked for the end of `view`. A liar can ask the primary alone, or withdraw its
+    /// request, so an early resignation without a known requester is charged to every replica.
+    fn charge_rejoin(&mut self, view: View, has_resigned: bool, observation: Observation<'_>) {
+        let now = observation.now;
+        let mut requesters: Vec<_> = self.iter_rejoining_peers(view, observation).collect();
+        if has_resigned && requesters.is_empty() {
+            let replicas = self.cluster.iter_replicas();
+            requesters.extend(replicas.filter(|id| self.has_rejoin_allowance(*id, now)));
+        }
+        for id in requesters {
+            self.records[id.to_index()]
+                .rejoin_budget
+                .charge(now, self.timing.rejoin_interval);
+        }
+
+        if has_resigned
+            && self.has_excess_allowance(now)
+            && !self.may_shorten_view(view, observation)
+        {
+            self.excess_budget.charge(now, self.get_excess_cost());
+        }
     }
 
     /// Restarts the progress timer after a commit proof of `view`, and shrinks the backoff while progress is quick.
@@ -348,6 +418,7 @@ impl FailureDetector {
     /// Notes the entry into `view` from an earlier configuration. The views in between were not skipped.
     pub fn note_configuration(&mut self, view: View) {
         self.productive_view = view;
+        self.start_view = View(view.0.saturating_sub(1));
     }
 
     /// Forgets the failures of the previous holder of `id`.
@@ -367,8 +438,13 @@ impl FailureDetector {
         }
         self.waiting_since = Some(now);
 
+        let term = self.timing.rotation_interval;
+        let is_short = now - ended.entered_at < term - term / ROTATION_SLACK_DIVISOR;
         let cycle_length = self.cluster.get_replica_count() as u64;
         let primary = &mut self.records[self.cluster.get_primary(ended.view).to_index()];
+        if !is_short {
+            primary.full_view = ended.view;
+        }
         if ended.suspicion.is_some_and(Suspicion::is_fault) {
             primary.penalized_until = View(
                 ended
@@ -386,13 +462,11 @@ impl FailureDetector {
         }
 
         if ended.was_active {
-            let rejoining_peers: Vec<_> =
-                self.iter_rejoining_peers(ended.view, observation).collect();
-            for id in rejoining_peers {
-                self.records[id.to_index()]
-                    .rejoin_budget
-                    .charge(now, self.timing.rejoin_interval);
-            }
+            let has_resigned = is_short
+                && !has_stalled
+                && ended.suspicion == Some(Suspicion::Rotation)
+                && ended.view > self.start_view;
+            self.charge_rejoin(ended.view, has_resigned, observation);
         }
     }
 }

@@ -26,6 +26,8 @@ pub(super) struct FetchConditions {
     /// The sequence of the stored checkpoint that lacks a proof.
     pub unstable_sequence: Option<Sequence>,
     pub is_transferring: bool,
+    /// No correct peer is known to hold the checkpoint of that transfer, so every second round asks for the log.
+    pub needs_log: bool,
     pub fault_limit: u32,
 }
 
@@ -33,8 +35,10 @@ pub(super) struct FetchConditions {
 pub(super) struct Fetcher {
     /// When to ask the next peer. `None` while nothing is missing.
     fetch_at: Option<Duration>,
-    /// The issued sequence when `fetch_at` was set. Progress past it means that no fetch is needed yet.
-    issued_sequence: Sequence,
+    /// The voted sequence when `fetch_at` was set. Progress past it means that no fetch is needed yet.
+    voted_sequence: Sequence,
+    /// Fetches since the latest [`Self::suspend`].
+    fetch_count: usize,
     /// The peer that was asked last, and whether its answer is outstanding.
     peer: ReplicaId,
     is_outstanding: bool,
@@ -52,9 +56,8 @@ pub(super) struct Fetcher {
 fn is_peer_ahead(peer: &Peer, observation: Observation<'_>, conditions: &FetchConditions) -> bool {
     let consensus = observation.consensus;
     let claimed = &peer.previous_heartbeat;
-    let can_use_certificate = (claimed.certificate_rank.view == consensus.get_view()
-        || consensus.is_fenced())
-        && !consensus.has_left_view();
+    let can_use_certificate =
+        claimed.certificate_rank.view == consensus.get_view() || consensus.is_fenced();
 
     claimed.view > consensus.get_view()
         || claimed.final_sequence > consensus.get_final_sequence()
@@ -85,6 +88,7 @@ impl Fetcher {
     /// Fetches nothing until the next [`Self::poll`].
     pub fn suspend(&mut self) {
         self.timeout_count = 0;
+        self.fetch_count = 0;
         self.fetch_at = None;
         self.is_outstanding = false;
     }
@@ -115,9 +119,9 @@ impl Fetcher {
             return self.suspend();
         };
 
-        let issued_sequence = consensus.get_chain().get_issued_point().sequence;
+        let voted_sequence = consensus.get_tip().sequence;
         let has_progressed =
-            std::mem::replace(&mut self.issued_sequence, issued_sequence) != issued_sequence;
+            std::mem::replace(&mut self.voted_sequence, voted_sequence) != voted_sequence;
         if self.fetch_at.is_none() || (has_progressed && !self.is_outstanding) {
             // In a running view the batch is usually still on its way from the primary.
             let delay = if consensus.is_active() {
@@ -144,12 +148,16 @@ impl Fetcher {
         let unanswered_count = &mut self.unanswered_counts[source.to_index()];
         *unanswered_count = UNANSWERED_COUNT_MAX.min(*unanswered_count + 1);
 
+        // A signature does not show that anyone holds the data, so each round over the peers has another target.
+        let round = self.fetch_count / peers.iter_others().count();
+        self.fetch_count += 1;
+        let target = missing_points.get(round % missing_points.len().max(1));
         let request = PeerMessage::Fetch {
             final_sequence: consensus.get_final_sequence(),
             target: consensus
                 .find_missing_report_point(source)
-                .or(missing_points.first().copied()),
-            prefers_log: self.prefers_log(now),
+                .or(target.copied()),
+            prefers_log: self.prefers_log(now) || (conditions.needs_log && round % 2 == 1),
         };
         outbox.send(Target::One(source), request);
     }
@@ -163,17 +171,22 @@ impl Fetcher {
         Ok(())
     }
 
+    /// Refuses the outstanding answers of the previous holder of `id`.
+    pub fn reset_peer(&mut self, id: ReplicaId) {
+        self.unanswered_counts[id.to_index()] = 0;
+    }
+
     /// Lets the next fetch leave at `next_fetch_at`, if `sender`'s answer was the outstanding one.
     pub fn note_answer(
         &mut self,
         sender: ReplicaId,
         next_fetch_at: Duration,
-        issued_sequence: Sequence,
+        voted_sequence: Sequence,
     ) {
         if sender == self.peer && self.is_outstanding {
             self.timeout_count = self.timeout_count.saturating_sub(1);
             self.fetch_at = Some(next_fetch_at);
-            self.issued_sequence = issued_sequence;
+            self.voted_sequence = voted_sequence;
             self.is_outstanding = false;
         }
     }

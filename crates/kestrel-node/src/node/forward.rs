@@ -25,6 +25,8 @@ pub(super) enum ExclusionReason {
     FullWindow,
     /// The executors are behind, so a correct primary closes no batch.
     Execution,
+    /// Both of the above. The time counts toward censorship once batches have overtaken the envelope.
+    ExecutionInFullWindow,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,10 +63,32 @@ pub(super) struct ForwardedEnvelope {
     execution_wait: Duration,
     /// The time with [`ExclusionReason::BehindQuorum`] or [`ExclusionReason::FullWindow`], which `observed_wait` excludes.
     lagging_wait: Duration,
-    /// The size of the batches that the primary has closed after it had the forward.
-    later_bytes: usize,
-    /// How many of those should have held the envelope.
+    /// The time with [`ExclusionReason::ExecutionInFullWindow`], which `observed_wait` excludes.
+    blocked_wait: Duration,
+    /// The batches since `observed_wait` shows that the primary has the forward.
+    later_batches: LaterBatches,
+    /// The batches since `observed_wait` and `blocked_wait` together show that.
+    blocked_later_batches: LaterBatches,
+}
+
+/// Batches that the primary has closed after it had the forward.
+#[derive(Default)]
+struct LaterBatches {
+    byte_count: usize,
+    /// How many of them should have held the envelope.
     overtaking_count: u32,
+}
+
+impl LaterBatches {
+    fn add_batch(&mut self, batch_bytes: usize, promoted_bytes_max: usize) {
+        self.byte_count += batch_bytes;
+        let has_capacity = batch_bytes + ENVELOPE_BYTES_MAX <= BATCH_BYTES_TARGET;
+        self.overtaking_count += u32::from(has_capacity || self.byte_count > promoted_bytes_max);
+    }
+
+    fn have_overtaken(&self) -> bool {
+        self.overtaking_count >= OVERTAKING_COUNT_MIN
+    }
 }
 
 impl ForwardedEnvelope {
@@ -81,8 +105,9 @@ impl ForwardedEnvelope {
             observed_wait: Duration::ZERO,
             execution_wait: Duration::ZERO,
             lagging_wait: Duration::ZERO,
-            later_bytes: 0,
-            overtaking_count: 0,
+            blocked_wait: Duration::ZERO,
+            later_batches: LaterBatches::default(),
+            blocked_later_batches: LaterBatches::default(),
         }
     }
 
@@ -103,6 +128,7 @@ impl ForwardedEnvelope {
             Some(ExclusionReason::BehindQuorum | ExclusionReason::FullWindow) => {
                 self.lagging_wait += duration
             }
+            Some(ExclusionReason::ExecutionInFullWindow) => self.blocked_wait += duration,
             Some(ExclusionReason::Unobservable) => {}
         }
         if exclusion_reason == Some(ExclusionReason::Execution) {
@@ -138,16 +164,18 @@ impl ForwardedEnvelope {
         }
 
         if !self.is_answered && self.observed_wait >= lateness_limit / 2 {
-            self.later_bytes += batch_bytes;
-            let has_capacity = batch_bytes + ENVELOPE_BYTES_MAX <= BATCH_BYTES_TARGET;
-            self.overtaking_count +=
-                u32::from(has_capacity || self.later_bytes > promoted_bytes_max);
+            self.later_batches
+                .add_batch(batch_bytes, promoted_bytes_max);
+        }
+        if !self.is_answered && self.observed_wait + self.blocked_wait >= lateness_limit / 2 {
+            self.blocked_later_batches
+                .add_batch(batch_bytes, promoted_bytes_max);
         }
     }
 
     /// Returns the wait that counts against the primary.
     pub fn get_wait(&self) -> Duration {
-        if self.overtaking_count >= OVERTAKING_COUNT_MIN {
+        if self.later_batches.have_overtaken() {
             self.observed_wait
         } else {
             self.observed_wait - self.execution_wait
@@ -160,8 +188,11 @@ impl ForwardedEnvelope {
         timeout: Duration,
         exclusion_reason: Option<ExclusionReason>,
     ) -> bool {
-        exclusion_reason != Some(ExclusionReason::BehindQuorum)
-            && self.get_wait() + self.lagging_wait >= timeout
+        let mut wait = self.get_wait() + self.lagging_wait;
+        if self.blocked_later_batches.have_overtaken() {
+            wait += self.blocked_wait;
+        }
+        exclusion_reason != Some(ExclusionReason::BehindQuorum) && wait >= timeout
     }
 
     /// Returns `None` if the envelope is punctual so far, or if the kind of its lateness is still open.
@@ -169,8 +200,7 @@ impl ForwardedEnvelope {
         let wait = self.get_wait();
         if wait < lateness_limit {
             None
-        } else if self.overtaking_count >= OVERTAKING_COUNT_MIN
-            || wait >= STALL_LIMIT_FACTOR * lateness_limit
+        } else if self.later_batches.have_overtaken() || wait >= STALL_LIMIT_FACTOR * lateness_limit
         {
             Some(Lateness::Selective)
         } else {

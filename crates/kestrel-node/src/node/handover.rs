@@ -114,6 +114,7 @@ impl Node {
             if cluster.is_replaced_after(peer, previous_number) {
                 self.peers.reset_peer(peer);
                 self.detector.reset_record(peer);
+                self.fetcher.reset_peer(peer);
             }
         }
 

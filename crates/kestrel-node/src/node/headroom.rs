@@ -15,6 +15,7 @@ const MEASUREMENT_DURATION: Duration = Duration::from_millis(200);
 /// A peer whose final history has not grown for this long is not catching up.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// One peer gets headroom in one period of eight, after about a minute in a row. That bounds the harm of a liar.
+/// A liar can ask the current primary alone, so each primary grants its own share of both.
 const PERIOD_COST: Duration = PERIOD.saturating_mul(8);
 const PERIOD_BURST: Duration = PERIOD_COST.saturating_mul(60);
 
@@ -46,7 +47,7 @@ pub(super) struct Headroom {
 }
 
 impl Headroom {
-    /// Begins the next period if it is due. Backups call it too, so that a peer's budget is used up at all replicas.
+    /// Begins the next period if it is due. Backups call it too, so that a new primary knows who is catching up.
     pub fn poll_period(&mut self, observation: Observation<'_>) {
         let Observation {
             now,
@@ -57,6 +58,15 @@ impl Headroom {
             return;
         }
 
+        let primary_count = 1 + peers
+            .iter_others()
+            .filter(|(_, peer)| peer.is_connected && peer.heartbeat.is_voting)
+            .count();
+        let cost = if consensus.is_primary() {
+            PERIOD_COST * primary_count as u32
+        } else {
+            Duration::ZERO
+        };
         self.is_peer_catching_up = false;
         for (id, peer) in peers.iter_others() {
             let heartbeat = &peer.heartbeat;
@@ -70,7 +80,7 @@ impl Headroom {
                 && (heartbeat.final_sequence < self.period_sequence
                     || heartbeat.rejoin_view.is_some())
                 && now < progress.deadline
-                && progress.budget.try_charge(now, PERIOD_COST, PERIOD_BURST);
+                && progress.budget.try_charge(now, cost, PERIOD_BURST);
         }
         self.period_start = now;
         self.period_sequence = consensus.get_final_sequence();

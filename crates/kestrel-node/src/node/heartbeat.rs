@@ -6,9 +6,13 @@ use super::Node;
 use super::detector::Observation;
 use super::mempool::Task;
 use super::outbox::Target;
+use super::peers::Peer;
 use kestrel_protocol::ids::{Now, ReplicaId, View};
 use kestrel_protocol::message::peer::{Heartbeat, PeerMessage};
 use kestrel_protocol::status::{ReplicaState, ReplicaStatus};
+
+/// The status counts a peer as unreachable after this long, or the failure detector's timeout if that is longer.
+const STATUS_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Schedule {
@@ -130,6 +134,8 @@ impl Node {
             ReplicaState::Impaired
         } else if !consensus.is_voting() {
             ReplicaState::Starting
+        } else if self.count_voting_replicas() < self.identity.cluster.get_quorum_size() {
+            ReplicaState::NoQuorum
         } else if !consensus.is_active() || consensus.is_in_start_view() {
             ReplicaState::ChangingView
         } else {
@@ -141,7 +147,7 @@ impl Node {
             .or_else(|| {
                 self.transfer
                     .as_ref()
-                    .map(|transfer| transfer.describe_wait())
+                    .map(|transfer| transfer.download.describe_wait())
             })
             .or_else(|| self.startup.describe_wait(consensus))
             .or_else(|| self.describe_view_wait());
@@ -162,14 +168,29 @@ impl Node {
         }
     }
 
+    fn iter_reachable_peers(&self) -> impl Iterator<Item = &Peer> {
+        let timeout = STATUS_SILENCE_TIMEOUT.max(self.detector.get_silence_timeout(&self.peers));
+        let peers = self.peers.iter_others().map(|(_, peer)| peer);
+        peers.filter(move |peer| peer.is_reachable(self.outbox.now.monotonic, timeout))
+    }
+
+    /// Counts the peers that are connected, and have sent a message recently.
+    pub fn count_reachable_peers(&self) -> usize {
+        self.iter_reachable_peers().count()
+    }
+
+    /// Counts this replica, and the reachable peers that vote.
+    fn count_voting_replicas(&self) -> usize {
+        1 + self
+            .iter_reachable_peers()
+            .filter(|peer| peer.heartbeat.is_voting)
+            .count()
+    }
+
     fn describe_view_wait(&self) -> Option<String> {
         let view = self.consensus.get_view();
         let quorum_size = self.identity.cluster.get_quorum_size();
-        let available_peers = self
-            .identity
-            .iter_peers()
-            .filter(|peer| self.detector.is_available(*peer, self.observe()));
-        let available_count = 1 + available_peers.count();
+        let available_count = self.count_voting_replicas();
 
         if available_count < quorum_size {
             Some(format!(

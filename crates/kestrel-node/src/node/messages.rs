@@ -6,9 +6,8 @@ use std::time::Duration;
 use super::mempool::Task;
 use super::outbox::Target;
 use super::proposer::Forward;
-use super::transfer::Transfer;
+use super::transfer::{Offer, Transfer};
 use super::{Node, Rejection};
-use crate::effect::Event;
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::client::ReplicaSet;
 use kestrel_protocol::ids::{ClientId, ReplicaId, View};
@@ -155,14 +154,16 @@ impl Node {
                 index,
                 data,
             } => {
-                let retry_at = self.outbox.now.monotonic + self.timing.retransmit_interval;
-                let transfer = self
+                let (now, retry_interval) =
+                    (self.outbox.now.monotonic, self.timing.retransmit_interval);
+                let download = self
                     .transfer
                     .as_mut()
-                    .filter(|transfer| transfer.get_sequence() == sequence);
-                transfer
+                    .map(|transfer| &mut transfer.download);
+                download
+                    .filter(|download| download.get_sequence() == sequence)
                     .ok_or(Rejection::Unsolicited)?
-                    .handle_chunk(sender, index, &data, retry_at)
+                    .handle_chunk(sender, index, &data, now, retry_interval)
             }
             message => self.pass_to_ledger(sender, message),
         }
@@ -343,30 +344,28 @@ impl Node {
         }
 
         let now = self.outbox.now.monotonic;
-        let final_sequence = self.consensus.get_final_sequence();
         let is_useful = self.consensus.handle_fetched_batches(
+            sender,
             &history.runs,
             history.batches,
             &mut self.outbox,
         )?;
-        if self.consensus.get_final_sequence() > final_sequence
+        let has_supplied_runs = is_useful && !history.runs.is_empty();
+        if has_supplied_runs
             && self.fetcher.prefers_log(now)
             && self.fetcher.add_log_source(sender) > self.identity.cluster.get_fault_limit()
         {
             self.extend_log_preference();
         }
 
-        if self.transfer.is_none() {
+        if self.transfer.is_none() || has_supplied_runs {
             let next_fetch_at = if is_useful {
                 now
             } else {
                 now + self.timing.fetch_delay
             };
-            self.fetcher.note_answer(
-                sender,
-                next_fetch_at,
-                self.consensus.get_chain().get_issued_point().sequence,
-            );
+            self.fetcher
+                .note_answer(sender, next_fetch_at, self.consensus.get_tip().sequence);
         }
         Ok(())
     }
@@ -380,18 +379,16 @@ impl Node {
         self.handle_fetched_progress(sender, progress)?;
         let now = self.outbox.now.monotonic;
         let cluster = &self.identity.cluster;
-        let sequence = checkpoint.manifest.point.sequence;
-        let chunk_timeout = self.timing.get_chunk_timeout(&self.peers);
-
-        if sequence > self.consensus.get_final_sequence()
-            && !self.fetcher.prefers_log(now)
-            && self.transfer.as_ref().is_none_or(|transfer| {
-                transfer.is_replaced_by(sequence, now, chunk_timeout, cluster)
-            })
+        if checkpoint.manifest.point.sequence <= self.consensus.get_final_sequence()
+            || self.fetcher.prefers_log(now)
         {
-            self.transfer = Some(Transfer::new(checkpoint, cluster, &self.consensus, now)?);
-            self.outbox
-                .report_event(Event::StateTransferStarted(sequence));
+            return Ok(());
+        }
+
+        let offer = Offer::verify(sender, checkpoint, cluster, &self.consensus)?;
+        match &mut self.transfer {
+            Some(transfer) => transfer.handle_offer(offer, &mut self.outbox),
+            None => self.transfer = Some(Transfer::new(offer, cluster, &mut self.outbox)),
         }
         Ok(())
     }

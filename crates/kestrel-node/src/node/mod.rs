@@ -11,13 +11,14 @@
 //! | `proposer`, `queue`, `quota`, `mac_reports` | Admits envelopes at the primary, and shares the log fairly |
 //! | `pacing`, `headroom` | Decide when a batch closes and when the log syncs |
 //! | `detector`, `watch`, `forward`, `evidence`, `health` | Decide when to leave a view, and notice this machine's own faults |
-//! | `fetch`, `transfer`, `checkpoint` | Bring the replica up to date |
+//! | `fetch`, `transfer`, `download`, `checkpoint` | Bring the replica up to date |
 //! | `handover` | Moves to the next configuration once the firms' approval of it is final |
 //! | `messages`, `poll`, `serve`, `heartbeat` | Route messages and timers to those parts, and answer peers |
 
 mod checkpoint;
 mod consensus;
 mod detector;
+mod download;
 mod evidence;
 mod fetch;
 mod flood_limit;

@@ -167,7 +167,7 @@ impl Peers {
         self.get_peer_mut(id).request_budget.charge(now, cost);
     }
 
-    /// Returns the smoothed round trip to the farthest member of the nearest quorum.
+    /// Returns the smoothed round trip to the farthest member of the nearest reachable quorum.
     pub fn get_round_trip(&self) -> Duration {
         self.quorum_round_trip
     }
@@ -188,9 +188,12 @@ impl Peers {
 
         let mut round_trips: Vec<_> = self
             .iter_others()
+            .filter(|(_, peer)| peer.is_reachable(now.monotonic, ROUND_TRIP_MAX))
             .map(|(_, peer)| peer.round_trip)
             .collect();
-        self.quorum_round_trip = *round_trips.select_nth_unstable(self.quorum_size - 2).1;
+        if round_trips.len() >= self.quorum_size - 1 {
+            self.quorum_round_trip = *round_trips.select_nth_unstable(self.quorum_size - 2).1;
+        }
     }
 
     pub fn note_vote(&mut self, vote: Signed<Vote>) {

@@ -73,7 +73,16 @@ impl Node {
                     self.peers
                         .note_certificate(statement, voters, now, &self.timing);
                 }
-                Notice::Finalized(view) => self.detector.note_progress(view, now, &self.peers),
+                Notice::Finalized(view) => {
+                    // Liars can release withheld proofs of earlier views one by one. Those count only while this
+                    // replica catches up with a view that a quorum has started.
+                    let consensus = &self.consensus;
+                    if view == consensus.get_view()
+                        || (!consensus.is_active() && consensus.is_behind_quorum())
+                    {
+                        self.detector.note_progress(view, now, &self.peers);
+                    }
+                }
                 Notice::ViewEnded(ended) => self.begin_view(ended),
                 Notice::Activated => {
                     self.outbox.submit_mempool_task(Task::ResetAudit);
@@ -198,33 +207,40 @@ impl Node {
     }
 
     pub(super) fn poll_catch_up(&mut self) {
+        let now = self.outbox.now.monotonic;
         let final_sequence = self.consensus.get_final_sequence();
         self.transfer
-            .take_if(|transfer| transfer.get_sequence() <= final_sequence);
+            .take_if(|transfer| transfer.download.get_sequence() <= final_sequence);
         if self.is_congested() {
+            // The peers cannot supply runs that this replica does not fetch.
+            if self.fetcher.prefers_log(now) {
+                self.extend_log_preference();
+            }
             return self.fetcher.suspend();
         }
 
-        if let Some(complete) = self.transfer.take_if(|transfer| transfer.is_complete()) {
-            let (checkpoint, snapshot) = complete.into_parts();
+        if let Some(complete) = self
+            .transfer
+            .take_if(|transfer| transfer.download.is_complete())
+        {
+            let (checkpoint, snapshot) = complete.download.into_parts();
             self.checkpoints.set_stable(Arc::clone(&checkpoint));
             self.consensus
                 .install_checkpoint(checkpoint, snapshot, &mut self.outbox);
             self.outbox.submit_mempool_task(Task::ResetWatches);
             return self.fetcher.suspend();
         }
+        let chunk_timeout = self.timing.get_chunk_timeout(&self.peers);
         if let Some(transfer) = &mut self.transfer {
-            transfer.request_chunks(
-                &self.peers,
-                self.timing.get_chunk_timeout(&self.peers),
-                &mut self.outbox,
-            );
+            transfer.poll(&self.peers, final_sequence, chunk_timeout, &mut self.outbox);
         }
 
         let conditions = FetchConditions {
             silence_timeout: self.detector.get_silence_timeout(&self.peers),
             unstable_sequence: self.checkpoints.get_unstable_sequence(),
             is_transferring: self.transfer.is_some(),
+            needs_log: (self.transfer.as_ref())
+                .is_some_and(|transfer| transfer.needs_log(now, chunk_timeout)),
             fault_limit: self.identity.cluster.get_fault_limit() as u32,
         };
         let observation = Observation {
@@ -259,13 +275,15 @@ impl Node {
             (!consensus.can_vote_on_batch(batch_bytes)).then_some(ExclusionReason::FullWindow)
         };
         let is_executing = consensus.get_chain().get_unexecuted_count() > UNEXECUTED_COUNT_MAX;
-        if !consensus.is_active()
-            || consensus.get_suspicion().is_some()
-            || (is_executing && lag.is_some())
-        {
+        if !consensus.is_active() || consensus.get_suspicion().is_some() {
             return Some(ExclusionReason::Unobservable);
         }
-        lag.or(is_executing.then_some(ExclusionReason::Execution))
+        match lag {
+            _ if !is_executing => lag,
+            None => Some(ExclusionReason::Execution),
+            Some(ExclusionReason::FullWindow) => Some(ExclusionReason::ExecutionInFullWindow),
+            Some(_) => Some(ExclusionReason::Unobservable),
+        }
     }
 
     pub(super) fn poll_suspicion(&mut self) {

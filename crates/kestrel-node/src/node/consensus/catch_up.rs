@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Consensus;
+use super::claims::FinalityClaim;
 use crate::batch_tree::PathError;
 use crate::effect::Event;
 use crate::node::Rejection;
 use crate::node::outbox::Outbox;
 use kestrel_protocol::batch::{Batch, FinalRun, HistoryPoint, is_within_run_limits};
+use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::message::consensus::CommitProof;
 use kestrel_protocol::message::peer::HISTORY_BYTES_TARGET;
 
@@ -30,6 +32,7 @@ impl Consensus {
             self.is_voted_chain_unissued().then_some(self.get_tip()),
             self.find_next_header()
                 .filter(|point| point.sequence.0 <= order_limit && self.can_vote_on_proposals()),
+            self.latest_start_base.filter(|_| !self.is_active()),
         ];
 
         let own_points = targets
@@ -52,23 +55,25 @@ impl Consensus {
     /// Uses a peer's answer to a fetch (rule O8). Returns whether it held a batch that this replica lacked.
     pub fn handle_fetched_batches(
         &mut self,
+        sender: ReplicaId,
         runs: &[Arc<FinalRun>],
         batches: Vec<Arc<Batch>>,
         outbox: &mut Outbox,
     ) -> Result<bool, Rejection> {
         self.limit_unstored_batches();
-        let proofs = self.insert_final_runs(runs)?;
+        let mut proofs = self.insert_final_runs(runs)?;
+        let has_new_claim = self.select_final_proofs(sender, runs, &mut proofs);
 
         let mut missing_points = BTreeSet::from_iter(self.find_missing_points());
         let mut batch_count = 0;
         for batch in batches {
             if missing_points.contains(&batch.get_point()) && self.is_within_size_limit(&batch) {
                 missing_points.insert(batch.parent);
-                self.chain.tree.insert(batch);
+                self.chain.tree.insert_fetched(batch);
                 batch_count += 1;
             }
         }
-        let is_useful = batch_count > 0 || !proofs.is_empty();
+        let is_useful = batch_count > 0 || has_new_claim || !proofs.is_empty();
         if is_useful {
             outbox.report_event(Event::FetchedBatches { batch_count });
         }
@@ -80,7 +85,36 @@ impl Consensus {
         Ok(is_useful)
     }
 
-    /// Adds the runs that extend the final history to the tree, and returns the proofs to finalize them with.
+    /// Rule M5: replaces the verified `proofs` of `runs` with those that are known to be final. That takes a proof of
+    /// current members at or after them, or `f + 1` peers. Returns whether `sender` has claimed a longer history than before.
+    fn select_final_proofs(
+        &mut self,
+        sender: ReplicaId,
+        runs: &[Arc<FinalRun>],
+        proofs: &mut Vec<CommitProof>,
+    ) -> bool {
+        let cluster = &self.identity.cluster;
+        let proven_count = (proofs.iter())
+            .rposition(|proof| proof.has_only_current_signers(cluster))
+            .map_or(0, |index| index + 1);
+        if proven_count == proofs.len() {
+            return false;
+        }
+
+        let batches = runs.iter().flat_map(|run| &run.batches);
+        let claim = FinalityClaim {
+            points: batches.map(|batch| batch.get_point()).collect(),
+            proofs: proofs.split_off(proven_count),
+        };
+        let is_new = self.finality_claims.add_claim(sender, claim);
+        proofs.extend(
+            self.finality_claims
+                .list_confirmed_proofs(cluster.get_fault_limit()),
+        );
+        is_new
+    }
+
+    /// Adds the runs that extend the final history to the tree, and returns their verified proofs.
     /// The hash chain links the runs, so only one proof per `HISTORY_BYTES_TARGET` is verified.
     fn insert_final_runs(&mut self, runs: &[Arc<FinalRun>]) -> Result<Vec<CommitProof>, Rejection> {
         const NOT_CHAINED: Rejection =

@@ -64,11 +64,6 @@ impl Consensus {
 
     /// Accepts the highest certificate whose history is held. Returns whether there was one.
     pub(super) fn advance_certificate(&mut self, outbox: &mut Outbox) -> bool {
-        if self.has_left_view() {
-            self.current.pending_certificate = None;
-            return false;
-        }
-
         let is_active = self.is_active();
         let is_usable = |vote: &Vote| !is_active || self.chain.tree.contains(&vote.0.point);
         let votes = &mut self.current.votes;
@@ -103,6 +98,8 @@ impl Consensus {
 
     /// Makes sure that the certified history is stored and issued. Returns false if final state has passed it, in
     /// which case a higher certificate exists.
+    ///
+    /// Rule O7: if the voted chain conflicts with it, the replica leaves that chain, and votes on no further proposal.
     fn adopt_certified_history(
         &mut self,
         certified: &Statement,
@@ -111,13 +108,10 @@ impl Consensus {
         let tip = self.get_tip();
         let is_same_view = certified.view == self.get_certified().view;
         if is_same_view && certified.point.sequence <= tip.sequence {
-            let mut voted_points = self.get_durable_state().report.iter_points();
-            let is_on_chain = voted_points.any(|point| point == certified.point);
-            return if is_on_chain {
-                Ok(true)
-            } else {
-                Err(PathError::Conflicting)
-            };
+            if self.get_durable_state().has_voted_for(certified.point) {
+                return Ok(true);
+            }
+            self.halt_view(Suspicion::Equivocation, outbox);
         }
         if certified.point.sequence < self.get_final_sequence() {
             return Ok(false);
@@ -126,9 +120,9 @@ impl Consensus {
         let path = self.chain.find_path(certified.point)?;
         let is_tip_speculative = is_same_view && tip.sequence >= self.get_final_sequence();
         if is_tip_speculative && !path.iter().any(|batch| batch.parent == tip) {
-            return Err(PathError::Conflicting);
+            self.halt_view(Suspicion::Equivocation, outbox);
         }
-        self.issue_path(&path, outbox);
+        self.adopt_path(&path, certified.view, outbox);
         Ok(true)
     }
 

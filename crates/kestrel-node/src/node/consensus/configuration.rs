@@ -58,6 +58,11 @@ impl Consensus {
             outbox.send(Target::Others, PeerMessage::Configuration(Box::new(proof)));
         }
 
+        // Rule M5: a signer or a claimant may just have been evicted.
+        self.pending_proof
+            .take_if(|proof| !proof.has_only_current_signers(cluster));
+        self.finality_claims = Default::default();
+
         // Rule M4: this disk lacks what another key has promised for the replica id.
         let previous_number = self.get_view().get_configuration_number();
         if cluster.is_replaced_after(self.identity.id, previous_number) && !self.is_fenced() {

@@ -16,6 +16,7 @@ use crate::quorum_check::QuorumCheck;
 use kestrel_protocol::batch::{Batch, HistoryPoint, is_within_run_limits};
 use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::ids::{Sequence, View};
+use kestrel_protocol::message::client::ReplyHeader;
 use kestrel_protocol::message::consensus::{CommitProof, LocalCommit, Stored};
 use kestrel_protocol::message::peer::Progress;
 use kestrel_protocol::record::Record;
@@ -59,7 +60,10 @@ impl Consensus {
             if !self.is_commit_proof_valid(&proof) {
                 return Err(Rejection::InvalidSignature);
             }
-            self.pending_proof = Some(proof);
+            // Rule M5. A correct peer's latest proof can have an evicted signer until the new configuration has started.
+            if proof.has_only_current_signers(&self.identity.cluster) {
+                self.pending_proof = Some(proof);
+            }
         }
         Ok(())
     }
@@ -135,7 +139,7 @@ impl Consensus {
             }
         };
 
-        self.issue_path(&path, outbox);
+        self.adopt_path(&path, statement.view, outbox);
         self.log.append(Record::Committed(proof.clone()), outbox);
         let run = self.chain.finalize(path, proof, outbox);
         self.settle_batches(outbox);
@@ -203,14 +207,35 @@ impl Consensus {
     fn discard_final_messages(&mut self) {
         let final_sequence = self.get_final_sequence();
         self.current.local_commits.discard_through(final_sequence);
+        self.finality_claims.discard_through(final_sequence);
         remove_through(&mut self.current.proposals, final_sequence);
     }
 
+    /// Issues `path`, which is certified in `view`. Its clients may need this replica's replies although it has not
+    /// voted, so those are queued too, unless the batch is a window behind (rule O4).
+    pub(super) fn adopt_path(&mut self, path: &[Arc<Batch>], view: View, outbox: &mut Outbox) {
+        let new_batches = self.issue_path(path, outbox);
+        if !self.is_voting() || !self.is_active() || view != self.get_view() {
+            return;
+        }
+
+        let window = self.identity.cluster.get_limits().speculation_window;
+        let stale_sequence = Sequence(self.get_proven_sequence().0.saturating_sub(window))
+            .max(self.get_certified().point.sequence);
+        let latest_batches = &new_batches[new_batches.len().saturating_sub(window as usize)..];
+        for point in latest_batches.iter().map(|batch| batch.get_point()) {
+            if point.sequence > stale_sequence {
+                self.replies.push_adopted(ReplyHeader { view, point });
+            }
+        }
+    }
+
     /// Stores and issues `path`, which begins after the final history. Batches that conflict with it are rolled back.
-    pub(super) fn issue_path(&mut self, path: &[Arc<Batch>], outbox: &mut Outbox) {
+    /// Returns the batches that were not issued before.
+    fn issue_path<'a>(&mut self, path: &'a [Arc<Batch>], outbox: &mut Outbox) -> &'a [Arc<Batch>] {
         let issued_count = path.partition_point(|batch| self.chain.is_issued(&batch.get_point()));
         let Some(first_new) = path.get(issued_count) else {
-            return;
+            return &[];
         };
 
         let batch_count = self.chain.roll_back(first_new.parent.sequence, outbox);
@@ -222,6 +247,7 @@ impl Consensus {
             self.store_batch(batch, outbox);
             self.issue_batch(Arc::clone(batch), outbox);
         }
+        &path[issued_count..]
     }
 
     /// Executes the voted chain again after a restart or a state transfer.
@@ -230,7 +256,7 @@ impl Consensus {
             return;
         }
         match self.chain.find_path(self.get_tip()) {
-            Ok(path) => self.issue_path(&path, outbox),
+            Ok(path) => _ = self.issue_path(&path, outbox),
             Err(PathError::Missing(_)) => {}
             Err(PathError::Conflicting) => self.halt_view(Suspicion::Equivocation, outbox),
         }

@@ -27,8 +27,11 @@ impl Consensus {
     }
 
     /// Ends the catch-up once the final history has reached `sequence`, the highest that the startup answers proved.
+    /// An eviction can void that proof (rule M5).
     pub(super) fn finish_catch_up(&mut self, sequence: Sequence, outbox: &mut Outbox) {
-        if self.participation == Participation::Starting && self.get_final_sequence() >= sequence {
+        if self.participation == Participation::Starting
+            && self.get_final_sequence() >= sequence.min(self.get_proven_sequence())
+        {
             self.participation = Participation::CaughtUp;
             outbox.report_event(Event::Started);
         }

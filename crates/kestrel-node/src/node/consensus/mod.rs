@@ -8,6 +8,7 @@
 mod catch_up;
 mod certify;
 mod chain;
+mod claims;
 mod collector;
 mod configuration;
 mod finalize;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(super) use self::chain::Chain;
+use self::claims::FinalityClaims;
 pub(super) use self::collector::Collector;
 pub(super) use self::log::{PendingWrites, SyncTimes, WriteLog};
 use self::replies::ReplyQueue;
@@ -139,6 +141,9 @@ pub(super) struct Consensus {
     current: ViewState,
     /// A verified commit proof whose history this replica does not hold yet.
     pending_proof: Option<CommitProof>,
+    finality_claims: FinalityClaims,
+    /// The latest `start_base` of any view. Its fetch continues in the next views, which usually start from it too.
+    latest_start_base: Option<HistoryPoint>,
     notices: VecDeque<Notice>,
 }
 
@@ -175,6 +180,8 @@ impl Consensus {
 
             current: ViewState::default(),
             pending_proof: None,
+            finality_claims: FinalityClaims::default(),
+            latest_start_base: None,
             notices: VecDeque::new(),
         };
         (consensus, engine)
@@ -314,11 +321,6 @@ impl Consensus {
 
     pub fn is_in_start_view(&self) -> bool {
         self.get_view() == self.start_view
-    }
-
-    /// Returns whether this replica takes no further part in a view that it was active in (rule O7).
-    pub fn has_left_view(&self) -> bool {
-        self.current.is_halted && self.is_active()
     }
 
     pub fn get_suspicion(&self) -> Option<Suspicion> {

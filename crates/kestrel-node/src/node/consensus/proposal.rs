@@ -295,7 +295,7 @@ impl Consensus {
         (!is_on_own_chain && held.header.body.compute_point() != vote.point).then_some(held.header)
     }
 
-    /// Stops voting in the current view and times it out.
+    /// Stops voting on the current view's proposals, and times it out.
     pub fn halt_view(&mut self, reason: Suspicion, outbox: &mut Outbox) {
         if !self.current.is_halted && self.is_voting() {
             let view = self.get_view();
@@ -310,14 +310,19 @@ impl Consensus {
             <= self.identity.cluster.get_limits().batch_bytes_max + BATCH_OVERHEAD_BYTES
     }
 
+    /// The fetched batches are dropped last, so that a lying primary's proposals cannot displace them.
     pub(super) fn limit_unstored_batches(&mut self) {
         let limits = self.identity.cluster.get_limits();
+        let tree = &mut self.chain.tree;
         if self.current.proposals.len() > PROPOSAL_WINDOWS_MAX * limits.speculation_window as usize
-            || self.chain.tree.get_unstored_bytes()
-                > UNSTORED_WINDOWS_MAX * limits.speculation_bytes_max
+            || tree.get_unstored_bytes() > UNSTORED_WINDOWS_MAX * limits.speculation_bytes_max
         {
             self.current.proposals.clear();
-            self.chain.tree.drop_unstored();
+            tree.drop_proposed();
+            if tree.get_unstored_bytes() > (UNSTORED_WINDOWS_MAX - 1) * limits.speculation_bytes_max
+            {
+                tree.drop_unstored();
+            }
         }
     }
 

@@ -21,6 +21,10 @@ use kestrel_protocol::trace::{Stage, Trace};
 const HELD_BYTES_MAX: usize = 32 << 20;
 /// A reply up to this size is held up to four times that, so that one client's large replies displace no others.
 const SMALL_REPLY_BYTES_MAX: usize = 4 << 10;
+/// Held batches past which an adopted one is not answered. Its clients retry.
+const HELD_BATCH_COUNT_MAX: usize = 4096;
+/// The `vote_position` of an adopted batch until a certificate covers it.
+const UNWRITTEN_POSITION: WritePosition = WritePosition(u64::MAX);
 
 /// The sampled envelopes of one proposal.
 #[derive(Default)]
@@ -104,6 +108,23 @@ impl ReplyQueue {
         self.batches.push_back(batch);
     }
 
+    /// Queues a certified batch that this replica has not voted for. Its replies wait for a durable certificate.
+    pub fn push_adopted(&mut self, header: ReplyHeader) {
+        if self.batches.len() < HELD_BATCH_COUNT_MAX {
+            self.push_vote(
+                header,
+                UNWRITTEN_POSITION,
+                ProposalTraces::default(),
+                Duration::ZERO,
+            );
+        }
+    }
+
+    /// Forgets the adopted batches that no certificate covers, because their view has ended.
+    pub fn discard_unwritten(&mut self) {
+        self.discard_latest(|batch| batch.vote_position == UNWRITTEN_POSITION);
+    }
+
     pub fn store_results(
         &mut self,
         point: &HistoryPoint,
@@ -157,6 +178,7 @@ impl ReplyQueue {
         for batch in uncertified {
             if batch.header.view == rank.view && batch.header.point.sequence <= rank.sequence {
                 batch.certificate_position = Some(position);
+                batch.vote_position = batch.vote_position.min(position);
             }
         }
     }
@@ -173,10 +195,11 @@ impl ReplyQueue {
 
     /// Forgets the batches after `sequence`.
     pub fn discard_after(&mut self, sequence: Sequence) {
-        while let Some(batch) = self
-            .batches
-            .pop_back_if(|batch| batch.header.point.sequence > sequence)
-        {
+        self.discard_latest(|batch| batch.header.point.sequence > sequence);
+    }
+
+    fn discard_latest(&mut self, is_discarded: impl Fn(&VotedBatch) -> bool) {
+        while let Some(batch) = self.batches.pop_back_if(|batch| is_discarded(batch)) {
             self.held_bytes -= batch.get_reply_bytes();
         }
 

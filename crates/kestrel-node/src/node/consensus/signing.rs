@@ -212,7 +212,10 @@ impl Consensus {
                     target,
                 },
             ) => {
-                if self.is_voting() && view == self.get_view() {
+                // Rule O7: the replica may have left the chain of this vote meanwhile.
+                let is_withdrawn = self.current.is_halted
+                    && matches!(&*message, PeerMessage::Vote(vote) if !self.chain.is_issued(&vote.body.0.point));
+                if self.is_voting() && view == self.get_view() && !is_withdrawn {
                     self.log.send_after(position, target, *message, outbox);
                 }
             }

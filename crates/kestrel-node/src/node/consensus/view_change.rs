@@ -109,13 +109,14 @@ impl Consensus {
             was_active: self.is_active(),
         }));
 
+        self.replies.discard_unwritten();
         self.log.append(Record::View(certificate.clone()), outbox);
         self.current = ViewState {
             entered_at: outbox.now.monotonic,
             position: self.log.get_promise_position(),
             ..ViewState::default()
         };
-        self.chain.tree.drop_unstored();
+        self.chain.tree.drop_proposed();
 
         outbox.report_event(Event::EnteredView(self.get_view()));
         outbox.send(Target::Others, PeerMessage::TimeoutCertificate(certificate));
@@ -293,6 +294,7 @@ impl Consensus {
             &reports,
             self.identity.cluster.get_fault_limit(),
         ));
+        self.latest_start_base = self.current.start_base;
     }
 
     /// Returns whether the start history is known and still needs this replica's confirm vote.

@@ -34,7 +34,6 @@ impl Consensus {
         let speculative_bytes = self.chain.get_speculative_bytes();
         self.is_voting()
             && self.is_active()
-            && !self.current.is_halted
             && self.chain.get_issued_point() == self.get_tip()
             && self.get_tip().sequence.0 - base.0 < limits.speculation_window
             && (speculative_bytes == 0
@@ -42,8 +41,9 @@ impl Consensus {
     }
 
     /// Rule O3: a vote leaves before it is durable, so in its start view a process votes only for certified batches.
+    /// So does one that has halted the view (rule O7).
     pub fn can_vote_on_proposals(&self) -> bool {
-        self.can_extend_chain(0) && !self.is_in_start_view()
+        self.can_extend_chain(0) && !self.current.is_halted && !self.is_in_start_view()
     }
 
     /// Returns whether the window has capacity for a proposal of `batch_bytes`.
