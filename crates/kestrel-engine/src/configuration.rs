@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use kestrel_protocol::batch::RecoveryPoint;
 use kestrel_protocol::cluster::{Genesis, Limits};
 use kestrel_protocol::ids::{ReplicaId, RulesVersion};
 use kestrel_protocol::membership::{MemberEntry, Membership};
@@ -24,6 +25,9 @@ pub struct Configuration {
     pub limits: Limits,
     /// Indexed by [`ReplicaId`].
     pub firms: Vec<FirmConfiguration>,
+    /// Oldest first. Snapshots hold them from rules version 4 on.
+    #[serde(skip)]
+    pub recoveries: Vec<RecoveryPoint>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +55,7 @@ impl Configuration {
             number: 0,
             started_number: 0,
             joining_firm: None,
+            recoveries: Vec::new(),
             rules_version: RulesVersion::INITIAL,
             limits: genesis.limits,
             firms: Membership::from_genesis(genesis)

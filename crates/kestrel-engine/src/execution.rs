@@ -9,7 +9,7 @@ use super::sessions::SessionHint;
 use super::undo::{Change, UndoLog};
 use super::work::BatchWork;
 use super::{AdminResult, Applied, ClientProfile, Engine, Execution, RequestOutcome, State};
-use kestrel_protocol::batch::Batch;
+use kestrel_protocol::batch::{Batch, BatchKind};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::codec;
 
@@ -130,7 +130,9 @@ impl<S: StateMachine> Engine<S> {
             is_checkpoint,
             ..Execution::default()
         };
-        if get_numbers(&self.state) != previous_numbers {
+        // An adopted membership can keep the numbers, and makes a checkpoint due.
+        let may_have_adopted = is_checkpoint && matches!(batch.kind, BatchKind::ViewStart(_));
+        if may_have_adopted || get_numbers(&self.state) != previous_numbers {
             execution.changed_configuration = Some(self.state.configuration.to_state());
         }
         self.undo.end_batch(&mut self.state.sessions.outcomes);

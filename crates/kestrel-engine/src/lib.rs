@@ -20,6 +20,7 @@ mod observation;
 mod pipeline;
 mod quorum_changes;
 mod reconfiguration;
+mod recovery;
 mod reply;
 mod result_channel;
 mod rules;

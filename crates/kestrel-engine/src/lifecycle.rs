@@ -38,12 +38,13 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         };
 
         let session = &self.state.sessions[index];
-        if session.epoch.0.checked_add(1) == Some(request.epoch.0) {
+        let current = session
+            .epoch
+            .max(self.state.configuration.get_epoch_floor());
+        if current.0.checked_add(1) == Some(request.epoch.0) {
             self.advance_epoch(index, nonce);
         } else if (session.epoch, session.nonce) != (request.epoch, nonce) {
-            return Err(SessionError::WrongEpoch {
-                current: session.epoch,
-            });
+            return Err(SessionError::WrongEpoch { current });
         }
         Ok(index)
     }
@@ -55,7 +56,9 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         nonce: u64,
     ) -> Result<SessionIndex, SessionError> {
         let client_state = &self.state.clients[client].state;
-        let current = client_state.closed_epoch;
+        let current = client_state
+            .closed_epoch
+            .max(self.state.configuration.get_epoch_floor());
         if current.0.checked_add(1) != Some(request.epoch.0) {
             return Err(SessionError::WrongEpoch { current });
         }
@@ -77,9 +80,14 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         let session = &mut self.state.sessions[index];
         self.undo.record_change(Change::SessionReopened {
             session: index,
+            previous_epoch: session.epoch,
             previous_nonce: session.nonce,
         });
-        session.epoch.0 += 1;
+        session.epoch.0 = session
+            .epoch
+            .max(self.state.configuration.get_epoch_floor())
+            .0
+            + 1;
         session.nonce = nonce;
     }
 
@@ -102,11 +110,14 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
         epoch: Epoch,
     ) -> SessionError {
         let client = &self.state.clients[client];
-        let current = client.state.closed_epoch;
+        let epoch_floor = self.state.configuration.get_epoch_floor();
+        let current = client.state.closed_epoch.max(epoch_floor);
         if !(Epoch(1)..=current).contains(&epoch) {
             SessionError::WrongEpoch { current }
         } else if client.registration.is_revoked {
             SessionError::Revoked
+        } else if epoch <= epoch_floor {
+            SessionError::HistoryLost
         } else {
             SessionError::Closed
         }

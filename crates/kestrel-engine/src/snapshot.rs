@@ -97,6 +97,9 @@ impl<S: StateMachine> Engine<S> {
         codec::encode_into(&(state.configuration.rules_version, header), output);
         if !has_initial_rules {
             codec::encode_into(&state.configuration, output);
+            if state.configuration.rules_version >= RulesVersion::V4 {
+                codec::encode_into(&state.configuration.recoveries, output);
+            }
             codec::encode_into(&state.work_shares, output);
             codec::encode_into(&state.approvals.withdrawals, output);
             for client in state.clients.iter_clients() {
@@ -203,7 +206,10 @@ fn restore_configuration(
     version: RulesVersion,
     cluster: &Cluster,
 ) -> Result<Configuration, DecodeError> {
-    let configuration: Configuration = codec::decode_prefix(input)?;
+    let mut configuration: Configuration = codec::decode_prefix(input)?;
+    if version >= RulesVersion::V4 {
+        configuration.recoveries = codec::decode_prefix(input)?;
+    }
     if configuration.rules_version != version {
         return Err(DecodeError::Invalid(
             "the engine snapshot names two rules versions",

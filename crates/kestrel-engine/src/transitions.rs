@@ -38,15 +38,21 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
             self.step_time_back(batch.timestamp);
         }
 
+        self.track_recovery(batch);
+        let has_adopted =
+            matches!(batch.kind, BatchKind::ViewStart(view) if self.adopt_membership(view));
+
         // Rule M5: a replica that has passed this batch accepts only checkpoints that the new members have signed.
         let starts_configuration =
             matches!(batch.kind, BatchKind::ViewStart(view) if self.start_view(view));
 
         let state = &mut *self.state;
         self.work = BatchWork::new(state, batch);
-        state
-            .counters
-            .advance(batch, &state.configuration.limits, starts_configuration)
+        state.counters.advance(
+            batch,
+            &state.configuration.limits,
+            starts_configuration || has_adopted,
+        )
     }
 
     pub(super) fn update_configuration(&mut self, update: impl FnOnce(&mut Configuration)) {

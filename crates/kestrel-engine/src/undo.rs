@@ -11,7 +11,7 @@ use super::sessions::{Session, SessionIndex};
 use super::work::WorkShares;
 use super::{Configuration, Counters, Engine, State};
 use kestrel_protocol::crypto::PublicKey;
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::ids::{Epoch, Sequence};
 use kestrel_protocol::state_machine::{Mode, StateMachine, UndoMark};
 
 /// One entry of the undo log. Nearly every request adds the first two. They own nothing, so that a commit discards
@@ -30,6 +30,7 @@ pub(super) enum Change {
     SessionCreated,
     SessionReopened {
         session: SessionIndex,
+        previous_epoch: Epoch,
         previous_nonce: u64,
     },
     /// Holds the index that the session had, and the session without its cached outcomes.
@@ -225,9 +226,10 @@ impl<S: StateMachine> State<S> {
             }
             Change::SessionReopened {
                 session,
+                previous_epoch,
                 previous_nonce,
             } => {
-                self.sessions[session].epoch.0 -= 1;
+                self.sessions[session].epoch = previous_epoch;
                 self.sessions[session].nonce = previous_nonce;
             }
             Change::ClientRegistered => self.clients.pop_client(),

@@ -5,8 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use kestrel_config::{
-    ClusterDirectory, ConfigError, load_key_file, parse_public_key, read_secret_file, read_text,
-    write_secret_file,
+    ClusterDirectory, ConfigError, format_public_key, load_key_file, parse_public_key,
+    read_secret_file, read_text, write_public_file, write_secret_file,
 };
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::{PublicKey, Signer};
@@ -133,7 +133,8 @@ fn find_public_key(
     }
 }
 
-/// Stores the label key of `client`, which `firm_key` has registered with `client_key`.
+/// Stores the label key of `client`, which `firm_key` has registered with `client_key`. It also stores the public
+/// file, from which a lost label key is derived again. Files of another key of that client are renamed.
 pub fn store_registered_key(
     directory: &ClusterDirectory,
     cluster: &Cluster,
@@ -141,12 +142,44 @@ pub fn store_registered_key(
     client: ClientId,
     client_key: PublicKey,
 ) -> Result<(), ConfigError> {
+    for known_key in cluster
+        .find_firm(client)
+        .into_iter()
+        .flat_map(|firm| list_firm_keys(cluster, firm))
+    {
+        let path = get_key_path(directory, client, &known_key);
+        let mut stored = ClientSecrets::default();
+        if stored.read_secret(&path).is_some() && stored.client_key != Some(client_key) {
+            rename_replaced_file(&path)?;
+        }
+    }
+
     let mut secrets = ClientSecrets {
         client_key: Some(client_key),
         ..ClientSecrets::default()
     };
     secrets.derive_as_firm(cluster, client, firm_key);
-    secrets.store_secrets(directory, client).map(drop)
+    secrets.store_secrets(directory, client)?;
+
+    if find_public_key(directory, cluster, client) == Some(client_key) {
+        return Ok(());
+    }
+    let public_path = directory.get_client_public_path(client);
+    if public_path.exists() {
+        rename_replaced_file(&public_path)?;
+    }
+    write_public_file(
+        &public_path,
+        &format!("{}\n", format_public_key(&client_key)),
+    )
+}
+
+fn rename_replaced_file(path: &Path) -> Result<(), ConfigError> {
+    fs::rename(path, path.with_added_extension("replaced")).map_err(|cause| ConfigError::Io {
+        action: "rename",
+        path: path.to_owned(),
+        cause,
+    })
 }
 
 /// Stores the label keys of `client` that the private keys in `directory` derive, and returns the new files.

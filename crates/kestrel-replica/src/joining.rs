@@ -57,6 +57,9 @@ pub fn wait_for_membership(
     };
     update_replica_addresses(&cluster, &source.replicas);
 
+    // A move that was approved while the replica was down changes the address at which it must listen.
+    source.fetch_chain(&[], FETCH_TIMEOUT);
+
     let mut warning_time = Instant::now();
     while cluster.get_replica_key(id) != Some(key) {
         if find_replica_id(&cluster, &key).is_some_and(|replica_id| replica_id != id) {

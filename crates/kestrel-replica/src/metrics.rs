@@ -52,6 +52,7 @@ pub struct Metrics {
     disk_free_bytes: Gauge,
     is_disk_space_low: Gauge,
     archive_missing_batches: Gauge,
+    pub is_fetching_archive: Gauge,
 }
 
 fn register<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
@@ -170,6 +171,11 @@ impl Metrics {
                 "is_disk_space_low",
                 "1 while free space is below free_bytes_warning",
             ),
+            is_fetching_archive: register(
+                target,
+                "is_fetching_archive",
+                "1 while a peer may hold batches or a base that the archive lacks",
+            ),
             archive_missing_batches: register(
                 target,
                 "archive_missing_batches",
@@ -283,6 +289,8 @@ impl Metrics {
         self.disk_free_bytes
             .set(i64::try_from(status.free_bytes).unwrap_or(i64::MAX));
         self.is_disk_space_low.set(i64::from(status.is_space_low));
+        self.is_fetching_archive
+            .set(i64::from(status.is_fetching_archive));
         self.archive_missing_batches
             .set(status.missing_batch_count as i64);
         set_gauges(

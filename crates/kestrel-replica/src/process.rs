@@ -16,6 +16,7 @@ use crate::error::ServerError;
 use crate::joining;
 use crate::options::ServerOptions;
 use crate::placement::Placement;
+use crate::progress_file;
 use crate::server::Server;
 
 /// Runs replica `id` until SIGINT, SIGTERM or a failure. SIGHUP reloads the peers' addresses from `cluster.toml`.
@@ -24,6 +25,8 @@ pub fn run<S: StateMachine>(
     id: ReplicaId,
     settings: &ReplicaSettings,
 ) -> Result<(), ServerError> {
+    // SIGHUP would otherwise end the wait for membership. The reload follows once the replica runs.
+    let signals = Signals::new([SIGHUP])?;
     let mut config = joining::load_config(directory, id)?;
     joining::wait_for_membership(directory, &mut config, id)?;
     let options = ServerOptions::from_config(directory, config, id, settings)?;
@@ -32,7 +35,7 @@ pub fn run<S: StateMachine>(
     let directory = directory.clone();
     let cluster = Arc::clone(&options.cluster);
     let addresses = options.replica_addresses.clone();
-    run_process::<S>(options, &pid_path, move || {
+    run_process::<S>(options, &pid_path, signals, move || {
         reload_addresses(&directory, &cluster, &addresses)
     })
 }
@@ -42,7 +45,7 @@ pub fn run_with_options<S: StateMachine>(
     options: ServerOptions,
     pid_path: &Path,
 ) -> Result<(), ServerError> {
-    run_process::<S>(options, pid_path, || ())
+    run_process::<S>(options, pid_path, Signals::new([SIGHUP])?, || ())
 }
 
 /// `pid_path` is written only once the data directory is locked, so a refused second process leaves the first one's
@@ -50,9 +53,11 @@ pub fn run_with_options<S: StateMachine>(
 fn run_process<S: StateMachine>(
     options: ServerOptions,
     pid_path: &Path,
+    mut signals: Signals,
     handle_hangup: impl Fn() + Send + 'static,
 ) -> Result<(), ServerError> {
-    let mut signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+    signals.add_signal(SIGINT)?;
+    signals.add_signal(SIGTERM)?;
     let signal_handle = signals.handle();
     if let Err(error) = kestrel_memory::start_exit_helper() {
         tracing::warn!(%error, "cannot start the exit helper; peers will notice a crash later");
@@ -73,6 +78,13 @@ fn run_process<S: StateMachine>(
             }
             handle_hangup();
         }
+        Ok(())
+    })?;
+
+    let progress_path = pid_path.with_file_name(progress_file::FILE_NAME);
+    let (status, shutdown) = (Arc::clone(&server.status), Arc::clone(&server.shutdown));
+    server.spawn("progress", &Placement::default(), move || {
+        progress_file::record_progress(&progress_path, &status, &shutdown);
         Ok(())
     })?;
 

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::batch::FinalRun;
+use kestrel_protocol::batch::{FinalRun, is_within_run_limits};
 use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, History, PeerMessage};
 
 use crate::archive::backfill::Backfill;
+use crate::archive::file::SequenceRange;
 use crate::archive::writer::{Archive, Source};
 use crate::checkpoint::file::Checkpoint;
 use crate::checkpoint::server::ChunkServer;
@@ -16,8 +17,9 @@ use crate::checkpoint::writer::CheckpointWriter;
 use crate::error::Result;
 use crate::log::pool::SegmentPool;
 use crate::peer_queue::PeerRequest;
+use crate::prune::PIN_DIRECTORY;
 use crate::shared::{Shared, WriteTask};
-use crate::store::Store;
+use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, Store};
 
 /// Short enough that seven replicas at the highest rate write less than `free_bytes_min` between two checks.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,6 +45,8 @@ pub struct StorageStatus {
     pub checkpoint_sequence: Sequence,
     /// Final batches that the archive lacks and has not pruned.
     pub missing_batch_count: u64,
+    /// Whether a peer may hold some of them, or the state after them.
+    pub is_fetching_archive: bool,
 }
 
 /// Writes the archive and the checkpoints, answers peers, fills archive gaps, prepares and retires log segments, and
@@ -55,6 +59,7 @@ pub struct Background {
     archive: Archive,
     backfill: Backfill,
     chunk_server: ChunkServer,
+    base_server: ChunkServer,
     warnings: Vec<String>,
     /// The archive is durable through the newest durable checkpoint, so the log is released through it.
     checkpoint_sequence: Sequence,
@@ -83,7 +88,8 @@ impl Background {
             checkpoints: CheckpointWriter::new(store),
             archive,
             backfill: Backfill::new(store),
-            chunk_server: ChunkServer::default(),
+            chunk_server: ChunkServer::new(&[CHECKPOINT_DIRECTORY]),
+            base_server: ChunkServer::new(&[PIN_DIRECTORY, ARCHIVE_DIRECTORY]),
             warnings,
             checkpoint_sequence,
             archived_sequence: Sequence(0),
@@ -120,17 +126,13 @@ impl Background {
             self.next_slice_at = interval.map(|interval| now + interval);
         }
 
-        if let Some((request, runs)) = backfill_answer {
+        if let Some((request, answer)) = backfill_answer {
             self.backfill
-                .handle_answer(now, request, runs, &self.archive);
+                .handle_answer(now, request, answer, &mut self.archive)?;
         }
         if let Some(request) = self.backfill.poll(now, &mut self.archive)? {
             self.shared.lock().peers.expected_answer = Some(request);
-            let first_sequence = request.first_sequence;
-            outputs.push(Output::Send(
-                request.peer,
-                PeerMessage::BackfillRequest { first_sequence },
-            ));
+            outputs.push(Output::Send(request.peer, request.to_message()));
         }
 
         self.warnings.append(&mut self.archive.warnings);
@@ -172,16 +174,13 @@ impl Background {
     }
 
     pub fn get_status(&self) -> StorageStatus {
+        let gaps = self.archive.find_gaps();
         StorageStatus {
             free_bytes: self.free_bytes,
             is_space_low: self.free_bytes < self.store.options.free_bytes_warning,
             checkpoint_sequence: self.checkpoint_sequence,
-            missing_batch_count: self
-                .archive
-                .find_gaps()
-                .iter()
-                .map(|gap| gap.last.0 - gap.first.0 + 1)
-                .sum(),
+            is_fetching_archive: self.backfill.is_fetching(&gaps),
+            missing_batch_count: gaps.iter().map(|gap| gap.last.0 - gap.first.0 + 1).sum(),
         }
     }
 
@@ -309,31 +308,39 @@ impl Background {
                 let result = self.archive.read_runs_for_backfill(first_sequence);
                 let runs = self.report_read_failure(now, result);
                 let byte_count = runs.as_deref().map_or(HISTORY_BYTES_TARGET, measure_runs);
-                let runs = runs.unwrap_or_default();
+                let answer = self.create_backfill_answer(first_sequence, runs.unwrap_or_default());
+                // An answer for a pruned batch reads up to one block.
                 (
-                    PeerMessage::Backfill {
-                        first_sequence,
-                        runs,
-                    },
-                    byte_count,
+                    answer,
+                    byte_count.max(self.store.options.archive_block_bytes),
                 )
             }
-            PeerRequest::Chunk { sequence, index } => {
-                let result = self
-                    .chunk_server
-                    .read_chunk(&self.store, now, peer, sequence, index);
+            PeerRequest::Chunk { sequence, index } | PeerRequest::BaseChunk { sequence, index } => {
+                let is_base = matches!(request, PeerRequest::BaseChunk { .. });
+                let server = if is_base {
+                    &mut self.base_server
+                } else {
+                    &mut self.chunk_server
+                };
+                let result = server.read_chunk(&self.store, now, peer, sequence, index);
                 let data = self.report_read_failure(now, result);
                 let chunk_bytes = self.store.cluster.get_limits().checkpoint_chunk_bytes;
                 let byte_count = data.as_ref().map_or(chunk_bytes, Vec::len);
                 let data = data.unwrap_or_default().into();
-                (
+                let answer = if is_base {
+                    PeerMessage::BaseChunk {
+                        sequence,
+                        index,
+                        data,
+                    }
+                } else {
                     PeerMessage::Chunk {
                         sequence,
                         index,
                         data,
-                    },
-                    byte_count,
-                )
+                    }
+                };
+                (answer, byte_count)
             }
         };
 
@@ -343,6 +350,47 @@ impl Background {
             .peers
             .charge_peer(now, peer, Duration::from_micros(cost_us));
         answer
+    }
+
+    /// Returns `runs` or, if they lack `first_sequence`, an offer of the checkpoint from which the archive continues.
+    fn create_backfill_answer(
+        &mut self,
+        first_sequence: Sequence,
+        mut runs: Vec<Arc<FinalRun>>,
+    ) -> PeerMessage {
+        let range = runs.first().map(|run| SequenceRange::from_run(run));
+        if range.is_none_or(|range| range.first > first_sequence) {
+            let pin_sequence_max = range.map_or(Sequence(0), |range| range.last);
+            let offer = self
+                .store
+                .find_base_offer(first_sequence, pin_sequence_max)
+                .ok()
+                .flatten();
+            if let Some(offer) =
+                offer.filter(|offer| offer.proof.has_correct_signer(&self.store.cluster))
+            {
+                return PeerMessage::BaseOffer {
+                    first_sequence,
+                    checkpoint: Arc::new(offer),
+                };
+            }
+            // Without a usable base, the peer can still fetch the batches after it.
+            let unpruned_sequence = self.archive.get_first_sequence();
+            if first_sequence < unpruned_sequence {
+                runs.extend(
+                    self.archive
+                        .read_run(unpruned_sequence)
+                        .ok()
+                        .flatten()
+                        .map(Arc::new),
+                );
+            }
+        }
+        runs.retain(|run| is_within_run_limits(&run.batches));
+        PeerMessage::Backfill {
+            first_sequence,
+            runs,
+        }
     }
 
     /// Returns the data that was read, which is empty if its file is missing, or `None` after a warning.

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::message::consensus::CommitProof;
 use kestrel_protocol::record::Record;
 
+use crate::archive::file::OPEN_EXTENSION;
 use crate::disk::{COPY_BYTES, Disk, OpenMode};
-use crate::error::Result;
+use crate::error::{Result, ignore_damage};
 use crate::log::format::format_segment_path;
 use crate::recovery::Recovery;
 use crate::shared::Shared;
@@ -14,6 +17,9 @@ use crate::store::{
     ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, EVIDENCE_DIRECTORY,
     LOG_DIRECTORY, RETIRED_EXTENSION, Store, TEMPORARY_EXTENSION, retry_after_races,
 };
+
+/// Listings of one directory in a backup. Only a prune or a repair during the copy needs a further one.
+const COPY_PASS_COUNT_MAX: usize = 16;
 
 impl Store {
     /// Copies the data of a running or stopped replica into the empty directory `target`, and verifies its log and
@@ -26,36 +32,47 @@ impl Store {
     pub fn restore(&self, backup: Arc<dyn Disk>) -> Result<()> {
         let backup = self.with_disk(backup);
         backup.load_configurations()?;
-        match backup.has_superseded_proof() {
-            Ok(true) => Err(backup.report_unusable(
+        if !backup.is_history_proven()? {
+            return Err(backup.report_unusable(
                 "",
-                "its history ends with a proof that evicted keys can have forged; start the replica without data, \
-                 and it fetches the history from its peers",
-            )),
-            // The copy decides which damage is acceptable.
-            Err(error) if !error.is_damage() => Err(error),
-            _ => backup.copy_fenced(self),
+                "its history ends with a proof that evicted keys can have forged, or with no readable proof; start \
+                 the replica without data, and it fetches the history from its peers",
+            ));
         }
+        backup.copy_fenced(self)
     }
 
-    /// Rule M5: returns whether the stable checkpoint or the last final batch lacks a correct signer.
-    fn has_superseded_proof(&self) -> Result<bool> {
+    /// Rule M5: returns whether a readable proof with a correct signer covers what a start would restore.
+    fn is_history_proven(&self) -> Result<bool> {
         let cluster = &self.cluster;
-        if cluster.get_configuration_number() == 0 {
-            return Ok(false);
+        if !cluster
+            .iter_replicas()
+            .any(|id| cluster.is_replaced_after(id, 0))
+        {
+            return Ok(true);
         }
-        if let Some(sequence) = self.find_stable_sequence()? {
-            let (_, manifest) = self.open_checkpoint(CHECKPOINT_DIRECTORY, sequence)?;
-            if !self
-                .read_proof(CHECKPOINT_DIRECTORY, &manifest)?
-                .has_correct_signer(cluster)
-            {
-                return Ok(true);
+
+        let mut start_sequence = Sequence(0);
+        // `None` if the checkpoint has no readable proof.
+        let mut is_start_proven = Some(true);
+        for (sequence, _, path) in self.list_start_checkpoints()?.into_iter().rev() {
+            if let Some(checkpoint) = ignore_damage(self.read_checkpoint_file(&path, sequence))? {
+                start_sequence = sequence;
+                is_start_proven = [CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY]
+                    .into_iter()
+                    .find_map(|directory| self.read_proof(directory, &checkpoint.manifest).ok())
+                    .map(|proof| proof.has_correct_signer(cluster));
+                break;
             }
         }
-        let proof = self.find_last_proof()?;
-        Ok(proof
-            .is_some_and(|proof| !proof.is_valid(cluster) || !proof.has_correct_signer(cluster)))
+
+        let is_credible =
+            |proof: CommitProof| proof.is_valid(cluster) && proof.has_correct_signer(cluster);
+        let is_end_proven = self.find_replayed_proof(start_sequence)?.map(is_credible);
+        let last_proof = ignore_damage(self.find_last_proof())?.flatten();
+        Ok(is_start_proven != Some(false)
+            && is_end_proven.or(is_start_proven) == Some(true)
+            && last_proof.is_none_or(is_credible))
     }
 
     /// Lifts the fence of a stopped replica, and returns whether it was fenced. The replica may then contradict votes
@@ -65,6 +82,7 @@ impl Store {
             .recover_log()?
             .log;
         let was_fenced = log.get_state().is_fenced;
+        self.write_waiver(log.get_state().get_view())?;
         log.append_uncounted(&Record::Fenced(false));
         log.mark_synced()?;
         Ok(was_fenced)
@@ -111,42 +129,77 @@ impl Store {
         Ok(())
     }
 
-    /// Copies the files of `directory`, and lists it again if a running replica renames or removes one.
+    /// Copies the files of `directory`, and lists it again if a prune or a repair removes one.
     fn copy_directory(&self, target: &Self, directory: &str) -> Result<()> {
-        let mut copied_names = BTreeSet::new();
-        // A listing can miss a file that is being renamed, so there are at least two.
-        let mut remaining_pass_count = 2;
-        while remaining_pass_count > 0 {
-            remaining_pass_count -= 1;
-            for name in self.list_names(directory)? {
-                let is_unused =
-                    name.ends_with(TEMPORARY_EXTENSION) || name.ends_with(RETIRED_EXTENSION);
-                let path = format!("{directory}/{name}");
-                if is_unused || name.contains(DAMAGED_INFIX) || !copied_names.insert(name) {
-                    continue;
-                }
-                match self.copy_file(target, &path) {
-                    Err(error) if error.is_not_found() => {
-                        target.remove_file(&path)?;
-                        remaining_pass_count = 1;
+        // A running replica renames these at each checkpoint, so they are read before a slow target gets any of them.
+        let is_short_lived =
+            |path: &str| directory == CHECKPOINT_DIRECTORY || path.ends_with(OPEN_EXTENSION);
+        let mut copied_paths = BTreeSet::new();
+        for _ in 0..COPY_PASS_COUNT_MAX {
+            let (files, other_paths) = retry_after_races(|| {
+                let (short_lived_paths, other_paths): (Vec<_>, Vec<_>) = self
+                    .list_used_paths(directory)?
+                    .into_iter()
+                    .partition(|path| is_short_lived(path));
+                let files = short_lived_paths
+                    .into_iter()
+                    .map(|path| Ok((self.read_unchanged_file(&path)?, path)));
+                Ok((files.collect::<Result<Vec<_>>>()?, other_paths))
+            })?;
+            for (contents, path) in files {
+                target.write_copied_file(&path, &contents)?;
+            }
+
+            let mut is_complete = true;
+            for path in other_paths {
+                if copied_paths.insert(path.clone()) {
+                    match self.read_unchanged_file(&path) {
+                        Err(error) if error.is_not_found() => is_complete = false,
+                        result => target.write_copied_file(&path, &result?)?,
                     }
-                    result => result?,
                 }
             }
+            if is_complete {
+                return Ok(());
+            }
         }
-        Ok(())
+        let detail = format!(
+            "files were removed during each of {COPY_PASS_COUNT_MAX} copies; pause the prunes"
+        );
+        Err(self.report_unusable(directory, detail))
     }
 
-    /// Copies one file. It fails as missing if the file was renamed meanwhile, because it may have been overwritten.
-    fn copy_file(&self, target: &Self, path: &str) -> Result<()> {
-        let source = self.open_file(path, OpenMode::Read)?;
-        let mut copy = target.open_file(path, OpenMode::Create)?;
+    fn list_used_paths(&self, directory: &str) -> Result<BTreeSet<String>> {
+        let is_used = |name: &String| {
+            !name.ends_with(TEMPORARY_EXTENSION)
+                && !name.ends_with(RETIRED_EXTENSION)
+                && !name.contains(DAMAGED_INFIX)
+        };
+        // One listing can miss a file that is being renamed.
+        let names = [self.list_names(directory)?, self.list_names(directory)?];
+        Ok(names
+            .into_iter()
+            .flatten()
+            .filter(is_used)
+            .map(|name| format!("{directory}/{name}"))
+            .collect())
+    }
+
+    /// Reads one file. It fails as missing if the file was renamed meanwhile, because it may have been overwritten.
+    fn read_unchanged_file(&self, path: &str) -> Result<Vec<u8>> {
         // An unreadable sector becomes a damaged block or chunk of the copy.
-        for offset in (0..source.get_length()?).step_by(COPY_BYTES) {
-            let (data, _) = source.read_readable_range(offset, COPY_BYTES as u64)?;
-            copy.write_at(offset, &data)?;
+        let result = self
+            .open_file(path, OpenMode::Read)?
+            .read_readable_range(0, u64::MAX);
+        self.open_file(path, OpenMode::Read)?;
+        Ok(result?.0)
+    }
+
+    fn write_copied_file(&self, path: &str, contents: &[u8]) -> Result<()> {
+        let mut copy = self.open_file(path, OpenMode::Create)?;
+        for (offset, data) in (0..).step_by(COPY_BYTES).zip(contents.chunks(COPY_BYTES)) {
+            copy.write_at(offset, data)?;
         }
-        copy.sync()?;
-        self.open_file(path, OpenMode::Read).map(drop)
+        copy.sync()
     }
 }

@@ -41,6 +41,27 @@ impl Store {
         Ok(loaded_number)
     }
 
+    /// Fails if a stored configuration is damaged, or is missing before a later one.
+    pub(crate) fn check_configurations(&self) -> Result<()> {
+        for (expected, number) in
+            (1..).zip(self.list_numbers(EVIDENCE_DIRECTORY, CONFIGURATION_EXTENSION)?)
+        {
+            let path = format_configuration_path(expected);
+            if number != expected
+                || self
+                    .read_container_file::<ConfigurationProof>(&path)?
+                    .membership
+                    .number
+                    != expected
+            {
+                return Err(
+                    self.report_damage(&path, "it is missing, or holds another configuration")
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Durably writes the known configurations after `stored_number`, and returns the number of the last.
     pub(crate) fn write_configurations(&self, mut stored_number: u64) -> Result<u64> {
         for proof in self.cluster.iter_configurations_after(stored_number) {

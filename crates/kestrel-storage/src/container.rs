@@ -12,8 +12,8 @@ use crate::directory::{DataDirectory, File};
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
 
-/// The version of every written container. Version 2 has the layout of version 1, and all batch kinds of release 0.3.0.
-pub const FORMAT_VERSION: u16 = 2;
+/// The version of every written container. All have one layout. Version 2 adds clock checks, and 3 recovery batches.
+pub const FORMAT_VERSION: u16 = 3;
 const INITIAL_FORMAT_VERSION: u16 = 1;
 /// Upper bound of a container of a segment header, an archive block header, or a manifest without its digests.
 pub(crate) const HEADER_BYTES_MAX: u64 = 192;
@@ -118,6 +118,15 @@ impl DataDirectory {
                 path: file.get_description().to_owned(),
                 detail: format!("it {error}"),
             }),
+        }
+    }
+
+    /// Fails if the file at `path` begins with an intact header of another cluster or format version.
+    pub(crate) fn check_first_header<T: Stored>(&self, path: &str) -> Result<()> {
+        let file = self.open_file(path, OpenMode::Read);
+        match file.and_then(|file| self.read_container::<T>(&file, 0, HEADER_BYTES_MAX)) {
+            Err(error) if !error.is_damage() => Err(error),
+            _ => Ok(()),
         }
     }
 

@@ -64,3 +64,11 @@ impl StorageError {
         matches!(self, Self::Damaged { .. })
     }
 }
+
+/// Returns `None` in place of an error of damage.
+pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_damage() => Ok(None),
+        result => result.map(Some),
+    }
+}

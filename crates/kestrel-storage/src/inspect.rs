@@ -7,6 +7,7 @@ use crate::archive::file::SequenceRange;
 use crate::archive::index::ArchiveIndex;
 use crate::disk::OpenMode;
 use crate::error::Result;
+use crate::prune::PIN_DIRECTORY;
 use crate::store::{
     ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, DIRECTORIES, LOG_DIRECTORY, Store,
     retry_after_races,
@@ -31,7 +32,7 @@ pub struct Inspection {
     pub archive_bytes: u64,
     /// Files that an earlier start moved aside.
     pub moved_files: Vec<String>,
-    /// Damage in the log, the checkpoints and the evidence. Archive blocks are verified when they are read.
+    /// Damage in the log, the checkpoints, the pins and the evidence. [`Store::check_archive`] reads the archive.
     pub problems: Vec<String>,
 }
 
@@ -56,6 +57,10 @@ impl Store {
             };
             self.inspect_recovery(&mut inspection)?;
             inspection.record_damage(self.check_base())?;
+            inspection.record_damage(self.check_configurations())?;
+            for sequence in self.list_checkpoints(PIN_DIRECTORY)? {
+                inspection.record_damage(self.read_proven_checkpoint(PIN_DIRECTORY, sequence))?;
+            }
             let index = ArchiveIndex::load_all(self)?;
             (inspection.base_sequence, inspection.archived_ranges) =
                 (index.base, index.merge_ranges([]));

@@ -38,6 +38,7 @@ mod shared;
 mod signal;
 mod store;
 
+pub use archive::check::ArchiveCheck;
 pub use archive::file::SequenceRange;
 pub use background::{Background, Output, StorageStatus};
 pub use checkpoint::file::Checkpoint;

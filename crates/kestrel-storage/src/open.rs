@@ -86,6 +86,7 @@ impl Store {
             ledger: Ledger::new(self, Arc::clone(&shared), final_engine?),
             record_count: 0,
         };
+        replay.state.waived_view = self.read_waived_view()?;
         replay.replay_files(&mut archive, &summary, events)?;
 
         let mut warnings = recovery.warnings;

@@ -65,7 +65,7 @@ impl Default for StorageOptions {
             slice_interval: Duration::from_millis(5),
             queued_bytes_max: 32 << 20,
             peer_bytes_per_second: 64 << 20,
-            backfill_interval: Duration::from_millis(50),
+            backfill_interval: Duration::from_millis(20),
             backfill_timeout: Duration::from_secs(2),
             backfill_retry_interval: Duration::from_secs(10),
             free_bytes_warning: 4 << 30,

@@ -8,7 +8,7 @@ use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 use kestrel_protocol::message::peer::{HISTORY_BYTES_TARGET, PeerMessage, Progress};
 
-use crate::archive::backfill::BackfillRequest;
+use crate::archive::backfill::{BackfillRequest, BackfillSubject};
 
 /// Queued chunk requests per peer. Of the other requests, one of each kind is queued.
 const CHUNK_REQUEST_COUNT_MAX: usize = 4;
@@ -26,6 +26,10 @@ pub(crate) enum PeerRequest {
         first_sequence: Sequence,
     },
     Chunk {
+        sequence: Sequence,
+        index: u32,
+    },
+    BaseChunk {
         sequence: Sequence,
         index: u32,
     },
@@ -48,9 +52,9 @@ impl Peer {
 #[derive(Default)]
 pub(crate) struct PeerQueue {
     peers: BTreeMap<ReplicaId, Peer>,
-    /// The only `Backfill` message that is accepted.
+    /// The only request of the backfill whose answer is accepted.
     pub expected_answer: Option<BackfillRequest>,
-    pub backfill_answer: Option<(BackfillRequest, Vec<Arc<FinalRun>>)>,
+    pub backfill_answer: Option<(BackfillRequest, PeerMessage)>,
 }
 
 impl PeerQueue {
@@ -81,23 +85,43 @@ impl PeerQueue {
             PeerMessage::BackfillRequest { first_sequence } => {
                 self.push_request(peer, PeerRequest::Backfill { first_sequence });
             }
+            PeerMessage::BaseChunkRequest { sequence, index } => {
+                self.push_request(peer, PeerRequest::BaseChunk { sequence, index });
+            }
             PeerMessage::Backfill {
                 first_sequence,
                 runs,
             } => {
-                let request = BackfillRequest {
-                    peer,
+                let answer = PeerMessage::Backfill {
                     first_sequence,
+                    runs: limit_runs(runs),
                 };
-                if self
-                    .expected_answer
-                    .take_if(|expected| *expected == request)
-                    .is_some()
-                {
-                    self.backfill_answer = Some((request, limit_runs(runs)));
-                }
+                self.push_answer(peer, BackfillSubject::Runs { first_sequence }, answer);
+            }
+            PeerMessage::BaseOffer { first_sequence, .. } => {
+                self.push_answer(peer, BackfillSubject::Runs { first_sequence }, message);
+            }
+            PeerMessage::BaseChunk {
+                sequence, index, ..
+            } => {
+                self.push_answer(
+                    peer,
+                    BackfillSubject::BaseChunk { sequence, index },
+                    message,
+                );
             }
             _ => {}
+        }
+    }
+
+    fn push_answer(&mut self, peer: ReplicaId, subject: BackfillSubject, answer: PeerMessage) {
+        let request = BackfillRequest { peer, subject };
+        if self
+            .expected_answer
+            .take_if(|expected| *expected == request)
+            .is_some()
+        {
+            self.backfill_answer = Some((request, answer));
         }
     }
 

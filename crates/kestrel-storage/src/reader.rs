@@ -15,7 +15,7 @@ use crate::archive::index::ArchiveIndex;
 use crate::archive::repair::IntactBlock;
 use crate::checkpoint::file::Checkpoint;
 use crate::disk::OpenMode;
-use crate::error::{Result, StorageError};
+use crate::error::{Result, StorageError, ignore_damage};
 use crate::log::format::{SEGMENT_EXTENSION, format_segment_path};
 use crate::prune::PIN_DIRECTORY;
 use crate::store::{
@@ -169,7 +169,7 @@ impl Store {
         self.open_verifiable_reader(None)
     }
 
-    /// Returns the final history that ends at `sequence`, or `None` if that batch is pruned, missing or not final.
+    /// Returns the final history that ends at `sequence`, if that batch is held and final, or the next one is archived.
     pub fn find_final_point(&self, sequence: Sequence) -> Result<Option<HistoryPoint>> {
         if sequence == Sequence(0) {
             return Ok(Some(self.cluster.get_genesis_point()));
@@ -178,8 +178,12 @@ impl Store {
             if self.find_base_sequence()? == Some(sequence) {
                 return Ok(Some(self.read_base_point()?).filter(|point| point.sequence == sequence));
             }
-            let run = self.find_final_run(sequence)?;
-            Ok(run.and_then(|run| Some(run.batches.first()?.get_point())))
+            Ok(match self.find_final_run(sequence)? {
+                Some(run) => Some(run.batches[0].get_point()),
+                None => self
+                    .find_archived_run(sequence.next())?
+                    .map(|run| run.batches[0].parent),
+            })
         })
     }
 
@@ -205,6 +209,29 @@ impl Store {
             run => run,
         };
         Ok(run.map(|run| run.proof))
+    }
+
+    /// Returns the commit proof of the last readable batch that a start would replay after `sequence`.
+    pub(crate) fn find_replayed_proof(
+        &self,
+        mut sequence: Sequence,
+    ) -> Result<Option<CommitProof>> {
+        let mut index = ArchiveIndex::load_all(self)?;
+        let mut proof = None;
+        loop {
+            let entry = index.find_entry(sequence.next());
+            let archived = entry.map(|entry| index.read_run(self, entry, sequence.next()));
+            let run = match ignore_damage(archived.transpose())?.flatten() {
+                None => ignore_damage(self.read_log_tail(sequence))?
+                    .and_then(|mut tail| tail.runs.pop()),
+                run => run,
+            };
+            let Some(run) = run else {
+                return Ok(proof);
+            };
+            sequence = run.get_last_sequence();
+            proof = Some(run.proof);
+        }
     }
 
     /// Returns the run that begins with `sequence`.
@@ -396,6 +423,12 @@ impl FinalReader {
                 self.current_file = None;
             }
             let entry = self.index.find_entry(sequence);
+            if entry.is_none() && sequence < self.index.get_first_sequence() {
+                let detail = format!(
+                    "a prune has removed batch {sequence} during the read; repeat the command"
+                );
+                return Err(self.store.report_unusable(ARCHIVE_DIRECTORY, detail));
+            }
             let path = entry
                 .ok_or_else(|| self.store.report_gap(sequence))?
                 .format_path();

@@ -7,12 +7,14 @@ use std::sync::Arc;
 
 use kestrel_config::DEVELOPMENT_NAME;
 use kestrel_protocol::checkpoint::StableCheckpoint;
-use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::ids::{Sequence, View};
 use kestrel_protocol::record::{DurableState, Record};
+use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::file::{
     CHECKPOINT_EXTENSION, Checkpoint, format_checkpoint_path, format_proof_path,
 };
+use crate::container::Stored;
 use crate::error::Result;
 use crate::log::appender::FrameAppender;
 use crate::log::format::{SEGMENT_EXTENSION, format_segment_path};
@@ -27,10 +29,18 @@ use crate::store::{
 };
 
 pub(crate) const FENCE_MARKER: &str = "fence";
+const WAIVER_PATH: &str = "waiver";
+
+#[derive(Serialize, Deserialize)]
+struct Waiver(View);
+
+impl Stored for Waiver {
+    const MAGIC: &'static [u8; 8] = b"KSTLWAIV";
+}
 
 /// The files from which the engines can be restored, the preferred one last.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum CheckpointKind {
+pub(crate) enum CheckpointKind {
     ArchiveBase,
     Retired,
     Current,
@@ -93,35 +103,7 @@ impl<'a> Recovery<'a> {
     /// Returns the newest intact checkpoint: a current one, a retired one, or the base of the archive.
     pub fn recover_checkpoint(&mut self) -> Result<Option<Checkpoint>> {
         let store = self.store;
-        let mut candidates = Vec::new();
-        for (kind, directory, extension) in [
-            (
-                CheckpointKind::Current,
-                CHECKPOINT_DIRECTORY,
-                CHECKPOINT_EXTENSION,
-            ),
-            (
-                CheckpointKind::Retired,
-                CHECKPOINT_DIRECTORY,
-                RETIRED_EXTENSION,
-            ),
-            (
-                CheckpointKind::ArchiveBase,
-                ARCHIVE_DIRECTORY,
-                CHECKPOINT_EXTENSION,
-            ),
-        ] {
-            for number in store.list_numbers(directory, extension)? {
-                candidates.push((
-                    Sequence(number),
-                    kind,
-                    format_path(directory, number, extension),
-                ));
-            }
-        }
-        candidates.sort_unstable();
-
-        for (sequence, kind, path) in candidates.into_iter().rev() {
+        for (sequence, kind, path) in store.list_start_checkpoints()?.into_iter().rev() {
             let checkpoint = match store.read_checkpoint_file(&path, sequence) {
                 // The name of the archive's base also records the prune, so that file stays.
                 Err(error) if error.is_damage() && kind != CheckpointKind::Current => None,
@@ -249,6 +231,51 @@ impl Store {
             "{PROBLEM}; use a directory on a disk, or set {VOLATILE_DISK_VARIABLE}=1 for a trial"
         );
         Err(self.report_unusable("", detail))
+    }
+
+    /// Returns the files from which a start can restore the engines, the preferred one last.
+    pub(crate) fn list_start_checkpoints(&self) -> Result<Vec<(Sequence, CheckpointKind, String)>> {
+        let mut candidates = Vec::new();
+        for (kind, directory, extension) in [
+            (
+                CheckpointKind::Current,
+                CHECKPOINT_DIRECTORY,
+                CHECKPOINT_EXTENSION,
+            ),
+            (
+                CheckpointKind::Retired,
+                CHECKPOINT_DIRECTORY,
+                RETIRED_EXTENSION,
+            ),
+            (
+                CheckpointKind::ArchiveBase,
+                ARCHIVE_DIRECTORY,
+                CHECKPOINT_EXTENSION,
+            ),
+        ] {
+            for number in self.list_numbers(directory, extension)? {
+                candidates.push((
+                    Sequence(number),
+                    kind,
+                    format_path(directory, number, extension),
+                ));
+            }
+        }
+        candidates.sort_unstable();
+        Ok(candidates)
+    }
+
+    /// Records that the operator accepts forgotten messages through `view`. It must precede the lifting of the fence.
+    pub(crate) fn write_waiver(&self, view: View) -> Result<()> {
+        self.write_atomically(WAIVER_PATH, &self.encode_container(&Waiver(view)))
+    }
+
+    pub(crate) fn read_waived_view(&self) -> Result<Option<View>> {
+        match self.read_container_file(WAIVER_PATH) {
+            Ok(Waiver(view)) => Ok(Some(view)),
+            Err(error) if error.is_not_found() || error.is_damage() => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     pub(crate) fn check_empty(&self) -> Result<()> {

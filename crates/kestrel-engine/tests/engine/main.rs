@@ -7,6 +7,7 @@ mod generator;
 mod members;
 mod properties;
 mod quotas;
+mod recovery;
 mod retries;
 mod sessions;
 mod suspension;

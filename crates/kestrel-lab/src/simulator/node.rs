@@ -199,6 +199,10 @@ impl Node {
         let mut streams = StreamHost::new(machine, options.directory.clone());
         let opened = store.open(&mut streams)?;
         let report = opened.report.clone();
+        // A salvage ends the voted chain with a batch that no simulated node has appended.
+        if let Some(batch) = opened.state.batches.get_batch(&opened.state.durable.tip) {
+            context.agreement.record_batch(batch);
+        }
         let process = Process::new(opened, options, streams, context.now);
         let state = process.log.get_state();
         let status = process.node.get_status();

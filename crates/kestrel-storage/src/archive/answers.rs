@@ -1,6 +1,6 @@
 //! Holds the peers' answers to a backfill until their batches are known to be final (rule M5).
 //!
-//! A commit proof suffices if all its signers are still members. Otherwise `f + 1` peers must have archived the batch.
+//! A commit proof alone does not show that: evicted keys can complete one, and a recovery can abandon its history.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +10,13 @@ use kestrel_protocol::ids::{ReplicaId, Sequence};
 
 use super::file::trim_run;
 
-/// For each peer, a chain of runs with valid proofs. None is empty, and all begin at one sequence.
 #[derive(Default)]
-pub(super) struct Answers(BTreeMap<ReplicaId, Vec<FinalRun>>);
+pub(super) struct Answers {
+    /// For each peer, a chain of runs with valid proofs. None is empty, and all begin at one sequence.
+    runs: BTreeMap<ReplicaId, Vec<FinalRun>>,
+    /// The end of an answered run, which this replica's own files show to be final.
+    pub local_point: Option<HistoryPoint>,
+}
 
 /// Returns whether `runs` hold `point`, or `None` if they end before it.
 fn compare_point(runs: &[FinalRun], point: HistoryPoint) -> Option<bool> {
@@ -25,20 +29,20 @@ fn compare_point(runs: &[FinalRun], point: HistoryPoint) -> Option<bool> {
 
 impl Answers {
     pub fn get_first_sequence(&self) -> Option<Sequence> {
-        Some(self.0.values().next()?[0].batches[0].get_sequence())
+        Some(self.runs.values().next()?[0].batches[0].get_sequence())
     }
 
     pub fn has_answer(&self, peer: ReplicaId) -> bool {
-        self.0.contains_key(&peer)
+        self.runs.contains_key(&peer)
     }
 
     pub fn add_answer(&mut self, peer: ReplicaId, runs: Vec<FinalRun>) {
-        self.0.insert(peer, runs);
+        self.runs.insert(peer, runs);
     }
 
     fn count_answers(&self, run: &FinalRun, is_matching: bool) -> usize {
         let comparisons = self
-            .0
+            .runs
             .values()
             .map(|runs| compare_point(runs, run.proof.body.0.point));
         comparisons
@@ -48,27 +52,28 @@ impl Answers {
 
     /// Removes and returns the longest prefix of an answer that is final, and drops the answers that contradict it.
     ///
-    /// If `is_complete`, no further peer has these batches. A proof with a correct signer then suffices, unless an
-    /// answer contradicts it.
+    /// A run is final if `f + 1` peers hold it, or if it ends at `local_point`. If `is_complete`, no further peer has
+    /// these batches. A proof by current members alone then suffices, unless an answer contradicts it.
     pub fn take_final_runs(
         &mut self,
         cluster: &Cluster,
         is_complete: bool,
     ) -> Option<Vec<FinalRun>> {
         let is_final = |run: &FinalRun| {
-            run.proof.count_current_signers(cluster) == cluster.get_quorum_size()
-                || self.count_answers(run, true) > cluster.get_fault_limit()
+            self.count_answers(run, true) > cluster.get_fault_limit()
+                || (self.local_point == Some(run.proof.body.0.point)
+                    && run.proof.has_correct_signer(cluster))
                 || (is_complete
-                    && run.proof.has_correct_signer(cluster)
+                    && run.proof.has_only_current_signers(cluster)
                     && self.count_answers(run, false) == 0)
         };
-        let final_runs = (self.0.values())
+        let final_runs = (self.runs.values())
             .filter_map(|runs| Some(&runs[..=runs.iter().rposition(is_final)?]))
             .max_by_key(|runs| runs.last().map(FinalRun::get_last_sequence))?
             .to_vec();
 
         let end = final_runs.last()?.proof.body.0.point;
-        self.0.retain(|_, runs| {
+        self.runs.retain(|_, runs| {
             let is_matching = compare_point(runs, end) == Some(true);
             let later_runs = runs
                 .drain(..)

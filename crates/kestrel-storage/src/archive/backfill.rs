@@ -1,24 +1,73 @@
 //! Fills gaps in the archive from peers, one request at a time.
 //!
 //! Each request goes to the next peer, so none sets the pace. A peer that has failed is asked again only after
-//! `backfill_retry_interval`, or for batches that all others lack.
+//! `backfill_retry_interval`, or for batches that all others lack. If the peers have pruned the start of a gap, the
+//! pass ends by fetching the checkpoint from which their archives continue.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_protocol::batch::FinalRun;
+use kestrel_protocol::batch::{FinalRun, is_within_run_limits};
+use kestrel_protocol::checkpoint::StableCheckpoint;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::message::peer::PeerMessage;
 
 use super::answers::Answers;
+use super::base::BaseWriter;
 use super::file::{SequenceRange, trim_run};
 use super::writer::{Archive, Source};
 use crate::error::Result;
-use crate::store::Store;
+use crate::prune::PIN_DIRECTORY;
+use crate::store::{ARCHIVE_DIRECTORY, Store};
+
+/// A silent peer may hold what the others have pruned. Their base is adopted after this many passes without it.
+const INCOMPLETE_PASS_COUNT_MAX: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BackfillSubject {
+    Runs { first_sequence: Sequence },
+    BaseChunk { sequence: Sequence, index: u32 },
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct BackfillRequest {
     pub peer: ReplicaId,
-    pub first_sequence: Sequence,
+    pub subject: BackfillSubject,
+}
+
+impl BackfillRequest {
+    pub fn to_message(self) -> PeerMessage {
+        match self.subject {
+            BackfillSubject::Runs { first_sequence } => {
+                PeerMessage::BackfillRequest { first_sequence }
+            }
+            BackfillSubject::BaseChunk { sequence, index } => {
+                PeerMessage::BaseChunkRequest { sequence, index }
+            }
+        }
+    }
+}
+
+/// One attempt at all gaps.
+#[derive(Default)]
+struct Pass {
+    /// No peer has supplied the gaps before this sequence.
+    cursor: Sequence,
+    /// Whether something that was given up may still be available, because a peer was silent or a transfer failed.
+    is_incomplete: bool,
+    /// Each peer's verified offer that has not been tried.
+    offers: BTreeMap<ReplicaId, Arc<StableCheckpoint>>,
+    /// Set once every gap has been tried.
+    remaining_gaps: Option<Vec<SequenceRange>>,
+    transfer: Option<BaseTransfer>,
+}
+
+struct BaseTransfer {
+    peer: ReplicaId,
+    writer: BaseWriter,
+    /// The end of the last gap that the checkpoint covers.
+    gap_end: Sequence,
 }
 
 pub(crate) struct Backfill {
@@ -33,8 +82,15 @@ pub(crate) struct Backfill {
     failed_peers: Vec<ReplicaId>,
     /// The lowest later batch of the current gap that one of `failed_peers` has shown.
     resume_sequence: Option<Sequence>,
-    /// No peer has supplied the gaps before this sequence in the current pass.
-    cursor: Sequence,
+    /// Whether one of `failed_peers` has not answered.
+    has_silent_peer: bool,
+    pass: Pass,
+    /// The consecutive passes that were incomplete.
+    incomplete_pass_count: u32,
+    /// The gaps of which every peer has said that it cannot fill them.
+    unfillable_gaps: Vec<SequenceRange>,
+    /// A checkpoint has been fetched for the gaps through this sequence.
+    covered_sequence: Sequence,
     deadline: Duration,
 }
 
@@ -48,13 +104,22 @@ impl Backfill {
             demoted_until: vec![Duration::ZERO; store.cluster.get_replica_count()],
             failed_peers: Vec::new(),
             resume_sequence: None,
-            cursor: Sequence(0),
+            has_silent_peer: false,
+            pass: Pass::default(),
+            incomplete_pass_count: 0,
+            unfillable_gaps: Vec::new(),
+            covered_sequence: Sequence(0),
             deadline: Duration::ZERO,
         }
     }
 
     pub fn get_deadline(&self) -> Duration {
         self.deadline
+    }
+
+    /// Returns whether a peer may hold a part of `gaps`, or the state after them.
+    pub fn is_fetching(&self, gaps: &[SequenceRange]) -> bool {
+        !gaps.iter().all(|gap| self.unfillable_gaps.contains(gap))
     }
 
     /// Looks for gaps at the next poll, unless a request is unanswered.
@@ -74,10 +139,44 @@ impl Backfill {
             return Ok(None);
         }
         if let Some(request) = self.unanswered.take() {
-            self.record_failure(now, request.peer);
+            if self.pass.transfer.take().is_some() {
+                self.pass.is_incomplete = true;
+            } else {
+                self.has_silent_peer = true;
+                self.record_failure(now, request.peer);
+            }
         }
 
-        while let Some(gap) = find_gap(archive, self.cursor) {
+        self.unanswered = match self.request_runs(now, archive)? {
+            None => self.request_base_chunk(archive)?,
+            request => request,
+        };
+        if self.unanswered.is_some() {
+            self.deadline = now + self.store.options.backfill_timeout;
+            return Ok(self.unanswered);
+        }
+
+        self.deadline = now + self.store.options.backfill_retry_interval;
+        let pass = std::mem::take(&mut self.pass);
+        if pass.is_incomplete {
+            self.incomplete_pass_count = self.incomplete_pass_count.saturating_add(1);
+        } else {
+            self.incomplete_pass_count = 0;
+            self.unfillable_gaps = pass.remaining_gaps.unwrap_or_default();
+        }
+        Ok(None)
+    }
+
+    /// Archives the answers that are final, and returns the next request for runs in this pass.
+    fn request_runs(
+        &mut self,
+        now: Duration,
+        archive: &mut Archive,
+    ) -> Result<Option<BackfillRequest>> {
+        if self.pass.remaining_gaps.is_some() {
+            return Ok(None);
+        }
+        while let Some(gap) = find_gap(archive, self.pass.cursor) {
             if self.answers.get_first_sequence() != Some(gap.first) {
                 self.answers = Answers::default();
             }
@@ -94,23 +193,81 @@ impl Backfill {
             }
             if let Some(peer) = peer {
                 self.peer = peer;
-                self.deadline = now + self.store.options.backfill_timeout;
-                self.unanswered = Some(BackfillRequest {
-                    peer,
+                let subject = BackfillSubject::Runs {
                     first_sequence: gap.first,
-                });
-                return Ok(self.unanswered);
+                };
+                return Ok(Some(BackfillRequest { peer, subject }));
             }
-            self.cursor = self.resume_sequence.unwrap_or(gap.last.next());
+            self.pass.cursor = self.resume_sequence.unwrap_or(gap.last.next());
+            self.pass.is_incomplete |= self.has_silent_peer;
             self.clear_failures();
         }
 
-        self.cursor = Sequence(0);
         self.clear_failures();
-        self.deadline = now + self.store.options.backfill_retry_interval;
+        self.answers = Answers::default();
         archive.seal_file(Source::Backfill)?;
         archive.reload_index()?;
+        self.pass.remaining_gaps = Some(archive.find_gaps());
+        if self.pass.is_incomplete && self.incomplete_pass_count < INCOMPLETE_PASS_COUNT_MAX {
+            self.pass.offers.clear();
+        }
         Ok(None)
+    }
+
+    /// Returns the next request for the lowest offered checkpoint that follows a gap, and stores that once it is whole.
+    fn request_base_chunk(&mut self, archive: &mut Archive) -> Result<Option<BackfillRequest>> {
+        loop {
+            if let Some(transfer) = self.pass.transfer.take() {
+                if let Some(request) = transfer.writer.create_request(transfer.peer) {
+                    self.pass.transfer = Some(transfer);
+                    return Ok(Some(request));
+                }
+                match transfer.writer.finish_file(&self.store) {
+                    Ok(()) => self.covered_sequence = transfer.gap_end,
+                    // A concurrent prune or export has removed the temporary file.
+                    Err(error) if error.is_not_found() => self.pass.is_incomplete = true,
+                    Err(error) => return Err(error),
+                }
+                archive.reload_index()?;
+            }
+
+            let offers = self.pass.offers.iter();
+            let lowest = offers.min_by_key(|(_, offer)| offer.manifest.point.sequence);
+            let Some((peer, offer)) = lowest.map(|(peer, offer)| (*peer, Arc::clone(offer))) else {
+                return Ok(None);
+            };
+            self.pass.offers.remove(&peer);
+            self.pass.transfer = self.begin_transfer(peer, offer, archive)?;
+        }
+    }
+
+    fn begin_transfer(
+        &self,
+        peer: ReplicaId,
+        offer: Arc<StableCheckpoint>,
+        archive: &mut Archive,
+    ) -> Result<Option<BaseTransfer>> {
+        let point = offer.manifest.point;
+        let gap = archive
+            .find_gaps()
+            .into_iter()
+            .rfind(|gap| gap.last <= point.sequence);
+        let Some(gap) = gap.filter(|gap| {
+            gap.last > self.covered_sequence && archive.find_point(point.sequence) == Some(point)
+        }) else {
+            return Ok(None);
+        };
+        // A base would hide the batches before the gap, which may not be exported yet.
+        let directory = if gap.first == archive.get_first_sequence() {
+            ARCHIVE_DIRECTORY
+        } else {
+            PIN_DIRECTORY
+        };
+        Ok(Some(BaseTransfer {
+            peer,
+            writer: BaseWriter::create(&self.store, directory, offer)?,
+            gap_end: gap.last,
+        }))
     }
 
     fn choose_peer(&self, now: Duration) -> Option<ReplicaId> {
@@ -134,57 +291,126 @@ impl Backfill {
     fn clear_failures(&mut self) {
         self.failed_peers.clear();
         self.resume_sequence = None;
+        self.has_silent_peer = false;
     }
 
-    /// Keeps the valid prefix of `runs` for the next [`Self::poll`].
+    /// Keeps what is valid of `answer` for the next [`Self::poll`].
     pub fn handle_answer(
         &mut self,
         now: Duration,
         request: BackfillRequest,
-        runs: Vec<Arc<FinalRun>>,
-        archive: &Archive,
-    ) {
+        answer: PeerMessage,
+        archive: &mut Archive,
+    ) -> Result<()> {
         if self
             .unanswered
             .take_if(|unanswered| *unanswered == request)
             .is_none()
         {
-            return;
+            return Ok(());
         }
         self.deadline = now + self.store.options.backfill_interval;
-        let gap = find_gap(archive, request.first_sequence);
-        let Some(mut gap) = gap.filter(|gap| gap.first == request.first_sequence) else {
-            return;
+        let BackfillSubject::Runs { first_sequence } = request.subject else {
+            if let (Some(transfer), PeerMessage::BaseChunk { data, .. }) =
+                (&mut self.pass.transfer, answer)
+                && !transfer.writer.append_chunk(&data)?
+            {
+                self.pass.transfer = None;
+                self.pass.is_incomplete = true;
+            }
+            return Ok(());
         };
 
-        let mut later_sequence = None;
-        let mut valid_runs: Vec<FinalRun> = Vec::new();
+        let gap = find_gap(archive, first_sequence).filter(|gap| gap.first == first_sequence);
+        match (gap, answer) {
+            (Some(gap), PeerMessage::Backfill { runs, .. }) => {
+                self.handle_runs(now, request.peer, gap, runs, archive)
+            }
+            (Some(gap), PeerMessage::BaseOffer { checkpoint, .. }) => {
+                self.handle_offer(now, request.peer, gap, checkpoint)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Notes that `peer` lacks the first batch of the gap, and continues at `sequence`.
+    fn record_later_start(&mut self, peer: ReplicaId, sequence: Sequence) {
+        self.failed_peers.push(peer);
+        self.resume_sequence = self.resume_sequence.into_iter().chain([sequence]).min();
+    }
+
+    fn handle_offer(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        gap: SequenceRange,
+        offer: Arc<StableCheckpoint>,
+    ) {
+        let sequence = offer.manifest.point.sequence;
+        if sequence < gap.first
+            || offer.proof.body != offer.manifest.to_vote()
+            || !offer.proof.has_correct_signer(&self.store.cluster)
+        {
+            return self.record_failure(now, peer);
+        }
+        self.record_later_start(peer, sequence.min(gap.last).next());
+        self.pass.offers.insert(peer, offer);
+    }
+
+    /// Keeps the prefix of `runs` that is valid, and that agrees with this replica's history at both ends of `gap`.
+    fn handle_runs(
+        &mut self,
+        now: Duration,
+        peer: ReplicaId,
+        mut gap: SequenceRange,
+        runs: Vec<Arc<FinalRun>>,
+        archive: &mut Archive,
+    ) {
+        let mut parent = archive.find_point(Sequence(gap.first.0 - 1));
+        let mut valid_runs = Vec::new();
         for run in runs {
             let range = SequenceRange::from_run(&run);
             let is_useful = range.first.max(gap.first) <= range.last.min(gap.last);
-            if !is_useful || !run.is_valid(&self.store.cluster) {
+            if !is_useful
+                || !is_within_run_limits(&run.batches)
+                || !run.is_valid(&self.store.cluster)
+            {
                 break;
             }
             if range.first > gap.first {
-                later_sequence = Some(range.first);
+                if valid_runs.is_empty() {
+                    return self.record_later_start(peer, range.first);
+                }
                 break;
             }
             let run = trim_run(Arc::unwrap_or_clone(run), gap.first);
-            if valid_runs
-                .last()
-                .is_some_and(|previous| previous.proof.body.0.point != run.batches[0].parent)
+            let end = run.proof.body.0.point;
+            if parent
+                .replace(end)
+                .is_some_and(|parent| parent != run.batches[0].parent)
             {
                 break;
+            }
+
+            if let Some(batch) = run.batches.get((gap.last.0 - gap.first.0) as usize) {
+                let [is_joined, is_held] = [batch.get_point(), end]
+                    .map(|point| archive.find_point(point.sequence).map(|own| own == point));
+                if is_joined == Some(false) || is_held == Some(false) {
+                    return self.record_failure(now, peer);
+                }
+                if is_held == Some(true) {
+                    self.answers.local_point = Some(end);
+                }
             }
             valid_runs.push(run);
             gap.first = range.last.next();
         }
 
         if valid_runs.is_empty() {
-            self.record_failure(now, request.peer);
-            self.resume_sequence = self.resume_sequence.into_iter().chain(later_sequence).min();
+            self.record_failure(now, peer);
         } else {
-            self.answers.add_answer(request.peer, valid_runs);
+            self.answers.add_answer(peer, valid_runs);
         }
     }
 }

@@ -5,7 +5,6 @@ use std::io::{self, Read};
 use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::Sequence;
-use kestrel_protocol::message::peer::PEER_MESSAGE_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 
 use crate::container::{Checksum, HEADER_BYTES_MAX, Stored, compute_checksum};
@@ -18,6 +17,8 @@ pub(crate) const OPEN_EXTENSION: &str = "open";
 const SEALED_SUFFIX: &str = ".runs";
 /// zstd's fastest level with entropy coding. Most of the gain on order flow comes from that stage.
 pub(crate) const COMPRESSION_LEVEL: i32 = 1;
+/// Upper bound of a decompressed block. Earlier releases, and a salvage that has lost proofs, exceed `RUN_BYTES_MAX`.
+const DECODED_BLOCK_BYTES_MAX: usize = 1 << 30;
 
 /// The sequences from `first` to `last`, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,7 +82,7 @@ pub(crate) fn decode_run(
     range: SequenceRange,
 ) -> std::result::Result<FinalRun, String> {
     let mut encoded_run = Vec::with_capacity(3 * payload.len());
-    decompress_frame(payload, PEER_MESSAGE_BYTES_MAX, &mut encoded_run)
+    decompress_frame(payload, DECODED_BLOCK_BYTES_MAX, &mut encoded_run)
         .map_err(|error| error.to_string())?;
     let run: FinalRun = codec::decode(&encoded_run).map_err(|error| error.to_string())?;
 

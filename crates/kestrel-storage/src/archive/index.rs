@@ -92,6 +92,30 @@ impl ArchiveIndex {
         ranges
     }
 
+    /// Returns the unpruned sequences that neither a file nor `extra_ranges` hold, before the last held one or through
+    /// `final_sequence`.
+    pub fn find_gaps(
+        &self,
+        extra_ranges: impl IntoIterator<Item = SequenceRange>,
+        final_sequence: Sequence,
+    ) -> Vec<SequenceRange> {
+        let (mut first, mut gaps) = (self.get_first_sequence(), Vec::new());
+        for range in self.merge_ranges(extra_ranges) {
+            if first < range.first {
+                let last = Sequence(range.first.0 - 1);
+                gaps.push(SequenceRange { first, last });
+            }
+            first = first.max(range.last.next());
+        }
+        if first <= final_sequence {
+            gaps.push(SequenceRange {
+                first,
+                last: final_sequence,
+            });
+        }
+        gaps
+    }
+
     /// Returns the lowest sequence from `first` that no file holds.
     pub fn find_missing_sequence(&self, first: Sequence) -> Sequence {
         self.merge_ranges([])

@@ -2,6 +2,8 @@
 
 mod answers;
 pub(crate) mod backfill;
+pub(crate) mod base;
+pub(crate) mod check;
 pub(crate) mod file;
 pub(crate) mod index;
 pub(crate) mod repair;

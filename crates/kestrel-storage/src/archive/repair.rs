@@ -5,13 +5,15 @@
 
 use std::ops::Range;
 
+use kestrel_protocol::batch::FinalRun;
 use kestrel_protocol::ids::Sequence;
 
 use super::file::{BlockHeader, OPEN_EXTENSION, SequenceRange, decode_run, format_open_path};
 use crate::container::compute_checksum;
 use crate::disk::OpenMode;
 use crate::error::Result;
-use crate::store::{ARCHIVE_DIRECTORY, Store, format_path};
+use crate::log::format::{SEGMENT_EXTENSION, SegmentHeader, format_segment_path};
+use crate::store::{ARCHIVE_DIRECTORY, LOG_DIRECTORY, Store, format_path};
 
 /// Every block begins at a multiple of this size.
 pub(crate) const BLOCK_ALIGNMENT_MIN: usize = 512;
@@ -59,6 +61,40 @@ impl Store {
         }
         blocks.extend(self.find_proven_blocks(contents, offset).into_iter().rev());
         blocks
+    }
+
+    /// Iterates over the intact blocks that decode to a chain of batches, with their runs.
+    pub(crate) fn iter_decoded_blocks<'a>(
+        &self,
+        contents: &'a [u8],
+    ) -> impl DoubleEndedIterator<Item = (IntactBlock, FinalRun)> + use<'a> {
+        self.find_intact_blocks(contents)
+            .into_iter()
+            .filter_map(|block| {
+                let run = decode_run(&contents[block.payload.clone()], block.range).ok()?;
+                Some((block, run))
+            })
+    }
+
+    fn find_decodable_blocks(&self, contents: &[u8]) -> Vec<IntactBlock> {
+        self.iter_decoded_blocks(contents)
+            .map(|(block, _)| block)
+            .collect()
+    }
+
+    /// Fails if a log segment or an archive file is of another cluster or format version. Their blocks would otherwise
+    /// pass for damaged.
+    pub(crate) fn check_file_headers(&self) -> Result<()> {
+        for number in self.list_numbers(LOG_DIRECTORY, SEGMENT_EXTENSION)? {
+            self.check_first_header::<SegmentHeader>(&format_segment_path(number))?;
+        }
+        for number in self.list_numbers(ARCHIVE_DIRECTORY, OPEN_EXTENSION)? {
+            self.check_first_header::<BlockHeader>(&format_open_path(Sequence(number)))?;
+        }
+        for range in self.list_sealed_ranges()? {
+            self.check_first_header::<BlockHeader>(&range.format_sealed_path())?;
+        }
+        Ok(())
     }
 
     /// Returns the blocks from `offset` that are proven to be final, the last one first. The checksums have no key, so
@@ -122,6 +158,7 @@ impl Store {
                 Err(error) if !error.is_damage() => return Err(error),
                 _ => {}
             }
+            self.check_first_header::<BlockHeader>(&path)?;
             let (contents, is_readable) = self.read_readable_bytes(&path)?;
             if !is_readable {
                 self.split_archive_file(&path, Sequence(u64::MAX))?;
@@ -153,8 +190,9 @@ impl Store {
     /// Copies the intact blocks of the archive file at `path` that end at or before `through` to sealed files, and
     /// moves the file aside. A crash leaves each of those blocks in a sealed file or in the moved one.
     pub(crate) fn split_archive_file(&self, path: &str, through: Sequence) -> Result<()> {
+        self.check_first_header::<BlockHeader>(path)?;
         let (contents, _) = self.read_readable_bytes(path)?;
-        let mut blocks = self.find_intact_blocks(&contents);
+        let mut blocks = self.find_decodable_blocks(&contents);
         blocks.retain(|block| block.range.last <= through);
 
         // The copy has the name of the original if a read failed outside the blocks, or failed only once.
@@ -194,7 +232,7 @@ impl Store {
             }
             let path = range.format_sealed_path();
             let (contents, is_readable) = self.read_readable_bytes(&path)?;
-            let series = join_blocks(self.find_intact_blocks(&contents));
+            let series = join_blocks(self.find_decodable_blocks(&contents));
             let is_complete = series
                 .first()
                 .is_some_and(|series| series.bytes.start == 0 && series.range == range);
@@ -212,6 +250,7 @@ impl Store {
     pub fn repair_archive(&self) -> Result<Vec<String>> {
         self.check_io("list", "", self.disk.list_directory(""))?;
         let _lock = self.lock()?;
+        self.check_file_headers()?;
         self.load_configurations()?;
         let damaged_paths = self.split_damaged_archive_files(Sequence(0))?;
         self.check_base().map(|()| damaged_paths)

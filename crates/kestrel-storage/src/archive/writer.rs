@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use kestrel_protocol::batch::FinalRun;
+use kestrel_protocol::batch::{FinalRun, HistoryPoint, is_within_run_limits};
 use kestrel_protocol::ids::Sequence;
 use kestrel_protocol::message::peer::HISTORY_BYTES_TARGET;
 
@@ -11,7 +11,7 @@ use super::file::{BlockEncoder, SequenceRange, format_open_path, trim_run};
 use super::index::{ArchiveIndex, IndexEntry};
 use crate::disk::OpenMode;
 use crate::error::{Result, StorageError};
-use crate::store::{ARCHIVE_DIRECTORY, File, Store};
+use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, File, Store};
 
 /// Reads of one block, with a repair or a new listing of the files between them.
 const READ_ATTEMPT_COUNT_MAX: usize = 4;
@@ -37,6 +37,8 @@ struct Stream {
     /// The runs of the next block, merged under the last commit proof.
     pending_run: Option<FinalRun>,
     pending_bytes: usize,
+    /// The end of the last appended run.
+    last_point: Option<HistoryPoint>,
 }
 
 impl Stream {
@@ -104,31 +106,37 @@ impl Archive {
             first: self.final_sequence.next(),
             last: Sequence(u64::MAX),
         };
-        let (mut first, mut gaps) = (self.index.get_first_sequence(), Vec::new());
-        for range in self.index.merge_ranges(
-            self.streams
-                .iter()
-                .flat_map(Stream::iter_ranges)
-                .chain([end]),
-        ) {
-            if first < range.first {
-                gaps.push(SequenceRange {
-                    first,
-                    last: Sequence(range.first.0 - 1),
-                });
-            }
-            first = first.max(range.last.next());
+        let open_ranges = self.streams.iter().flat_map(Stream::iter_ranges);
+        self.index
+            .find_gaps(open_ranges.chain([end]), self.final_sequence)
+    }
+
+    /// Returns the first sequence that has not been pruned.
+    pub fn get_first_sequence(&self) -> Sequence {
+        self.index.get_first_sequence()
+    }
+
+    /// Returns this replica's history at `sequence`, if an archived batch or a checkpoint names it.
+    pub fn find_point(&mut self, sequence: Sequence) -> Option<HistoryPoint> {
+        if sequence == Sequence(0) {
+            return Some(self.store.cluster.get_genesis_point());
         }
-        gaps
+        if let Ok(Some(run)) = self.read_run(sequence) {
+            return Some(run.batches[0].get_point());
+        }
+        if let Ok(Some(run)) = self.read_run(sequence.next()) {
+            return Some(run.batches[0].parent);
+        }
+        [CHECKPOINT_DIRECTORY, ARCHIVE_DIRECTORY]
+            .into_iter()
+            .find_map(|directory| self.store.open_checkpoint(directory, sequence).ok())
+            .map(|(_, manifest)| manifest.point)
     }
 
     pub fn append_run(&mut self, source: Source, run: &FinalRun) -> Result<()> {
         let (range, size) = (SequenceRange::from_run(run), run.get_size());
         let stream = &self.streams[source as usize];
-        let is_consecutive = stream
-            .iter_ranges()
-            .last()
-            .is_none_or(|held| held.last.next() == range.first);
+        let is_consecutive = stream.last_point == run.batches.first().map(|batch| batch.parent);
         let is_full = stream
             .open_file
             .as_ref()
@@ -140,6 +148,7 @@ impl Archive {
         }
         let stream = &mut self.streams[source as usize];
         stream.pending_bytes += size;
+        stream.last_point = Some(run.proof.body.0.point);
         match &mut stream.pending_run {
             Some(pending_run) => {
                 pending_run.batches.extend_from_slice(&run.batches);
@@ -210,11 +219,13 @@ impl Archive {
         Ok(())
     }
 
-    /// Returns consecutive runs from `sequence`, of about [`HISTORY_BYTES_TARGET`] bytes if there are that many.
+    /// Returns consecutive runs from `sequence`, of about [`HISTORY_BYTES_TARGET`] bytes if there are that many. They
+    /// end before a run that exceeds one answer, which the peer gets in parts from another replica.
     pub fn read_runs(&mut self, mut sequence: Sequence) -> Result<Vec<Arc<FinalRun>>> {
         let (mut runs, mut size) = (Vec::new(), 0);
         while size < HISTORY_BYTES_TARGET
             && let Some(run) = self.read_run(sequence)?
+            && is_within_run_limits(&run.batches)
         {
             size += run.get_size();
             sequence = run.get_last_sequence().next();

@@ -66,7 +66,11 @@ impl Store {
     }
 
     /// Like [`Self::open_checkpoint`], for a file with any name.
-    fn open_checkpoint_file(&self, path: &str, sequence: Sequence) -> Result<(File, Manifest)> {
+    pub(crate) fn open_checkpoint_file(
+        &self,
+        path: &str,
+        sequence: Sequence,
+    ) -> Result<(File, Manifest)> {
         let file = self.open_file(path, OpenMode::Read)?;
         let footer = file.read_range(file.get_length()?.saturating_sub(8), 8)?;
         let snapshot_bytes = u64::from_le_bytes(

@@ -7,7 +7,7 @@ use kestrel_protocol::checkpoint::Manifest;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 
 use crate::error::Result;
-use crate::store::{CHECKPOINT_DIRECTORY, File, Store};
+use crate::store::{File, Store};
 
 /// A checkpoint stays open for this long after a peer's last chunk request. It is many chunk timeouts.
 const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -20,12 +20,20 @@ struct ServedCheckpoint {
     requested_at: Duration,
 }
 
-#[derive(Default)]
 pub(crate) struct ChunkServer {
+    /// Where a checkpoint is looked for, in order.
+    directories: &'static [&'static str],
     checkpoints: BTreeMap<ReplicaId, ServedCheckpoint>,
 }
 
 impl ChunkServer {
+    pub fn new(directories: &'static [&'static str]) -> Self {
+        Self {
+            directories,
+            checkpoints: BTreeMap::new(),
+        }
+    }
+
     pub fn close_idle_files(&mut self, now: Duration) {
         self.checkpoints
             .retain(|_, served| now < served.requested_at + TRANSFER_IDLE_TIMEOUT);
@@ -50,7 +58,10 @@ impl ChunkServer {
             Some(served) if served.manifest.point.sequence == sequence => {
                 (served.file, served.manifest)
             }
-            _ => store.open_checkpoint(CHECKPOINT_DIRECTORY, sequence)?,
+            _ => (self.directories.iter())
+                .map(|directory| store.open_checkpoint(directory, sequence))
+                .reduce(|first, next| first.or(next))
+                .expect("a server has a directory")?,
         };
         let result = store.read_chunk(&file, &manifest, index);
 

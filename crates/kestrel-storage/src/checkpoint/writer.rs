@@ -174,6 +174,7 @@ impl CheckpointWriter {
 
     /// Stores the proof of a checkpoint, if that checkpoint is stored.
     pub fn mark_stable(&mut self, stable: &StableCheckpoint) -> Result<()> {
+        self.reinstate_retired_file(&stable.manifest)?;
         match self
             .store
             .open_checkpoint(CHECKPOINT_DIRECTORY, stable.manifest.point.sequence)
@@ -187,6 +188,26 @@ impl CheckpointWriter {
             Err(error) if !error.is_not_found() && !error.is_damage() => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// Newer checkpoints can have retired the one with `manifest` while its proof was queued.
+    fn reinstate_retired_file(&self, manifest: &Manifest) -> Result<()> {
+        let (store, sequence) = (&self.store, manifest.point.sequence);
+        let path = format_path(CHECKPOINT_DIRECTORY, sequence.0, RETIRED_EXTENSION);
+        if store
+            .open_checkpoint_file(&path, sequence)
+            .is_ok_and(|(_, stored)| stored == *manifest)
+            && store.find_stable_sequence()? < Some(sequence)
+            && !store
+                .list_checkpoints(CHECKPOINT_DIRECTORY)?
+                .contains(&sequence)
+        {
+            store.rename_durably(
+                &path,
+                &format_checkpoint_path(CHECKPOINT_DIRECTORY, sequence),
+            )?;
+        }
+        Ok(())
     }
 
     /// A checkpoint that becomes stable after it was pruned to has been rebuilt, so the base is a link to the damaged file.

@@ -32,7 +32,7 @@ struct Window {
     /// For each replica, the parents of its batches.
     parents: Vec<BTreeMap<HistoryPoint, HistoryPoint>>,
     final_digests: BTreeMap<Sequence, Digest>,
-    /// The sequences of the proofs of earlier configurations.
+    /// The sequences whose final digests are needed.
     proof_sequences: BTreeSet<Sequence>,
 }
 
@@ -67,6 +67,63 @@ impl Window {
     }
 }
 
+/// What [`trace_final_digests`] does with a commit proof.
+pub(super) enum ProofUse {
+    /// Returns the final digest at its sequence.
+    Check,
+    /// Takes its history as final.
+    Trust,
+    Skip,
+}
+
+/// Follows the hash chain backwards from the final `root`. Returns the digests that it finds at `sequences`, and at the
+/// proofs that `classify_proof` selects.
+pub(super) fn trace_final_digests(
+    cluster: &Cluster,
+    files: &[SalvageFile],
+    root: HistoryPoint,
+    sequences: BTreeSet<Sequence>,
+    mut classify_proof: impl FnMut(&CommitProof) -> ProofUse,
+) -> BTreeMap<Sequence, Digest> {
+    let mut digests = BTreeMap::new();
+    let mut window = Window {
+        parents: vec![BTreeMap::new(); cluster.get_replica_count()],
+        proof_sequences: sequences,
+        ..Window::default()
+    };
+    window.mark_final(root);
+
+    for (first_sequence, file_index, entry) in list_history_entries(files).into_iter().rev() {
+        let span = first_sequence..Sequence(first_sequence.0.saturating_add(ITEM_SPAN_MAX));
+        digests.extend(window.split_off(span.end));
+        let file = &files[file_index];
+        let item: HistoryItem = file.decode_item(entry).unwrap_or_default();
+
+        for batch in item.intact_batches.iter().chain(&item.carved_batches) {
+            let point = batch.get_point();
+            let parents = &mut window.parents[file.replica.to_index()];
+            if span.contains(&point.sequence) && parents.len() < LINK_COUNT_MAX {
+                parents.insert(point, batch.parent);
+            }
+            if window.final_digests.get(&point.sequence) == Some(&point.digest) {
+                window.mark_final(point);
+            }
+        }
+        for proof in &item.commit_proofs {
+            let point = proof.body.0.point;
+            match classify_proof(proof) {
+                ProofUse::Check if span.contains(&point.sequence) => {
+                    _ = window.proof_sequences.insert(point.sequence)
+                }
+                ProofUse::Trust => window.mark_final(point),
+                _ => {}
+            }
+        }
+    }
+    digests.extend(window.split_off(Sequence(0)));
+    digests
+}
+
 impl Ancestry {
     /// Reads the items of `files` from the last to the first. `base` is final.
     pub fn trace_files(cluster: &Cluster, files: &mut [SalvageFile], base: HistoryPoint) -> Self {
@@ -74,41 +131,18 @@ impl Ancestry {
         if cluster.get_configuration_number() == 0 {
             return ancestry;
         }
-        let mut window = Window {
-            parents: vec![BTreeMap::new(); cluster.get_replica_count()],
-            ..Window::default()
-        };
-        window.mark_final(base);
-
-        for (first_sequence, file_index, entry) in list_history_entries(files).into_iter().rev() {
-            let span = first_sequence..Sequence(first_sequence.0.saturating_add(ITEM_SPAN_MAX));
-            ancestry.final_digests.extend(window.split_off(span.end));
-            let file = &mut files[file_index];
-            let item: HistoryItem = file.decode_item(entry).unwrap_or_default();
-
-            for batch in item.intact_batches.iter().chain(&item.carved_batches) {
-                let point = batch.get_point();
-                let parents = &mut window.parents[file.replica.to_index()];
-                if span.contains(&point.sequence) && parents.len() < LINK_COUNT_MAX {
-                    parents.insert(point, batch.parent);
-                }
-                if window.final_digests.get(&point.sequence) == Some(&point.digest) {
-                    window.mark_final(point);
-                }
-            }
-            for proof in &item.commit_proofs {
-                let point = proof.body.0.point;
+        ancestry.final_digests =
+            trace_final_digests(cluster, files, base, BTreeSet::new(), |proof| {
+                let sequence = proof.body.0.point.sequence;
                 if !is_latest(cluster, proof) {
-                    window
-                        .proof_sequences
-                        .extend(span.contains(&point.sequence).then_some(point.sequence));
-                } else if ancestry.precedes_handover(point.sequence) && proof.is_valid(cluster) {
-                    ancestry.handover_sequence = Some(point.sequence);
-                    window.mark_final(point);
+                    ProofUse::Check
+                } else if ancestry.precedes_handover(sequence) && proof.is_valid(cluster) {
+                    ancestry.handover_sequence = Some(sequence);
+                    ProofUse::Trust
+                } else {
+                    ProofUse::Skip
                 }
-            }
-        }
-        ancestry.final_digests.extend(window.split_off(Sequence(0)));
+            });
         ancestry
     }
 

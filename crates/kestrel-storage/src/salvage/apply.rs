@@ -11,12 +11,14 @@ use kestrel_protocol::message::consensus::{Timeout, Vote};
 use kestrel_protocol::record::{DurableState, Record};
 use kestrel_protocol::signed::Signed;
 
+use super::base::assemble_snapshot;
 use super::export::{CHECKPOINT_DIRECTORIES, is_archive_file};
 use super::format::{Endorsement, ItemKey, SALVAGE_SUFFIX, SalvageWriter, Summary};
 use super::history::merge_history;
 use super::plan::RecoveryPlan;
-use super::report::{PossibleLoss, RecoveryAction};
+use super::report::RecoveryAction;
 use super::{ABANDONED_SUFFIX, parse_leading_number};
+use crate::archive::base::BaseWriter;
 use crate::archive::file::SequenceRange;
 use crate::archive::index::ArchiveIndex;
 use crate::archive::writer::{Archive, Source};
@@ -24,7 +26,7 @@ use crate::checkpoint::file::{Checkpoint, format_checkpoint_path};
 use crate::checkpoint::writer::{CheckpointWriter, Snapshot};
 use crate::error::Result;
 use crate::recovery::Recovery;
-use crate::store::{CHECKPOINT_DIRECTORY, DAMAGED_INFIX, LOG_DIRECTORY, Store};
+use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DAMAGED_INFIX, LOG_DIRECTORY, Store};
 
 const ABANDONMENT_REASON: &str = "a recovery has abandoned final batches";
 
@@ -50,6 +52,7 @@ impl RecoveryPlan {
         store.move_aside_files_after(self.report.final_sequence)?;
         self.import_runs()?;
         self.import_checkpoint()?;
+        self.import_archive_base()?;
 
         let mut log = if abandons_history {
             recovery.replace_log(ABANDONMENT_REASON)?.log
@@ -72,14 +75,15 @@ impl RecoveryPlan {
             RecoveryAction::Import => log.get_state().is_fenced && !abandons_history,
             _ => true,
         };
+        if !is_fenced {
+            store.write_waiver(log.get_state().get_view())?;
+        }
         log.append_uncounted(&Record::Fenced(is_fenced));
         log.mark_synced()
     }
 
     /// Returns whether some replica may have executed batches as final that the recovered history lacks.
     fn abandons_history(&self) -> Result<bool> {
-        let has_lost_proof = (self.report.losses.iter())
-            .any(|loss| matches!(loss, PossibleLoss::FinalBatches { .. }));
         let archived_sequence = self
             .store
             .list_sealed_ranges()?
@@ -87,7 +91,7 @@ impl RecoveryPlan {
             .map(|range| range.last)
             .max();
         let checkpoint_sequence = self.store.list_checkpoints(CHECKPOINT_DIRECTORY)?.pop();
-        Ok(has_lost_proof
+        Ok(self.report.has_lost_final_batches()
             || archived_sequence.max(checkpoint_sequence) > Some(self.report.tip.sequence))
     }
 
@@ -142,16 +146,22 @@ impl RecoveryPlan {
         });
 
         let mut archive = Archive::open(store, base_point.sequence, Sequence(u64::MAX))?;
-        let history = merge_history(&store.cluster, &mut self.files, base_point, |run| {
-            let range = SequenceRange::from_run(&run);
-            let is_held = held_ranges
-                .iter()
-                .any(|held| held.contains(range.first) && held.contains(range.last));
-            if is_held || range.last <= pruned_sequence {
-                return Ok(());
-            }
-            archive.append_run(Source::Backfill, &run)
-        })?;
+        let history = merge_history(
+            &store.cluster,
+            &mut self.files,
+            base_point,
+            &self.lineage,
+            |run| {
+                let range = SequenceRange::from_run(&run);
+                let is_held = held_ranges
+                    .iter()
+                    .any(|held| held.contains(range.first) && held.contains(range.last));
+                if is_held || range.last <= pruned_sequence {
+                    return Ok(());
+                }
+                archive.append_run(Source::Backfill, &run)
+            },
+        )?;
         archive.seal_file(Source::Backfill)?;
 
         if history.final_point.sequence != self.report.final_sequence {
@@ -160,6 +170,53 @@ impl RecoveryPlan {
                 "",
                 "a salvage file has changed or is unreadable; repeat the recovery",
             ));
+        }
+        Ok(())
+    }
+
+    /// Stores the checkpoint to which this replica's backup was pruned, if the archive lacks its first batch.
+    fn import_archive_base(&mut self) -> Result<()> {
+        let store = &self.store;
+        let index = ArchiveIndex::load_sealed(store)?;
+        let first_sequence = index.get_first_sequence();
+        if index.find_entry(first_sequence).is_some() {
+            return Ok(());
+        }
+
+        let mut bases = Vec::new();
+        for file in self
+            .files
+            .iter()
+            .filter(|file| file.replica == store.replica)
+        {
+            for manifest in &file.summary.manifests {
+                let sequence = manifest.point.sequence;
+                let mut proofs = file.summary.checkpoint_proofs.iter();
+                if (first_sequence..=self.report.checkpoint_sequence).contains(&sequence)
+                    && !file
+                        .find_entries(ItemKey::ArchiveBase { sequence })
+                        .is_empty()
+                    && self.lineage.compare_point(manifest.point) == Some(true)
+                    && let Some(proof) = proofs.find(|proof| proof.body == manifest.to_vote())
+                {
+                    bases.push(StableCheckpoint {
+                        manifest: manifest.clone(),
+                        proof: proof.clone(),
+                    });
+                }
+            }
+        }
+        bases.sort_by_key(|base| base.manifest.point);
+        for base in bases {
+            if let Some(snapshot) =
+                assemble_snapshot(&store.cluster, &mut self.files, &base.manifest)
+            {
+                let mut writer = BaseWriter::create(store, ARCHIVE_DIRECTORY, Arc::new(base))?;
+                for chunk in snapshot.chunks(store.cluster.get_limits().checkpoint_chunk_bytes) {
+                    writer.append_chunk(chunk)?;
+                }
+                return writer.finish_file(store);
+            }
         }
         Ok(())
     }

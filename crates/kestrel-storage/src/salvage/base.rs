@@ -2,16 +2,25 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_engine::Engine;
 use kestrel_protocol::batch::HistoryPoint;
-use kestrel_protocol::checkpoint::{CheckpointProof, Manifest, compute_chunk_digest};
+use kestrel_protocol::checkpoint::{
+    CheckpointProof, CheckpointVote, Manifest, compute_chunk_digest,
+};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Digest;
 use kestrel_protocol::ids::Sequence;
+use kestrel_protocol::state_machine::{Mode, StateMachine};
+use memchr::memmem;
 use serde_bytes::ByteBuf;
 
-use super::copies::{COPY_COUNT_MAX, DamagedCopies};
+use super::copies::{COPY_COUNT_MAX, DamagedCopies, select_most_frequent_bytes};
 use super::format::{Holders, ItemKey, SalvageFile, Trust};
+use super::lineage::LatestBatch;
 use crate::checkpoint::file::Checkpoint;
+use crate::container::Stored;
+use crate::error::Result;
+use crate::store::Store;
 
 #[derive(Default)]
 pub(super) struct Base {
@@ -22,6 +31,8 @@ pub(super) struct Base {
     pub newest_point: Option<HistoryPoint>,
     /// The newest checkpoint that too few replicas claim.
     pub unvouched: Option<(Sequence, Holders)>,
+    /// The sequences of the proven checkpoints that an earlier recovery has abandoned.
+    pub abandoned_sequences: Vec<Sequence>,
 }
 
 #[derive(Default)]
@@ -59,29 +70,92 @@ fn collect_candidates(
     candidates
 }
 
-/// Returns the newest vouched checkpoint of which every chunk can be restored.
-pub(super) fn select_base(cluster: &Cluster, files: &mut [SalvageFile], trust: Trust) -> Base {
+/// Returns the newest vouched checkpoint of the current history of which every chunk can be restored, and its engine.
+pub(super) fn select_base<S: StateMachine>(
+    store: &Store,
+    files: &mut [SalvageFile],
+    trust: Trust,
+    latest: &LatestBatch,
+) -> Result<(Base, Engine<S>)> {
+    let cluster = &store.cluster;
     let mut base = Base::default();
-    for ((point, _), candidate) in collect_candidates(cluster, files).into_iter().rev() {
+    for ((point, manifest_digest), candidate) in
+        collect_candidates(cluster, files).into_iter().rev()
+    {
         if candidate.proof.is_none() && !trust.is_vouched(candidate.holders) {
             base.unvouched
                 .get_or_insert((point.sequence, candidate.holders));
             continue;
         }
-        base.newest_point.get_or_insert(point);
+        if latest.lineage.compare_point(point) == Some(false) {
+            base.abandoned_sequences.push(point.sequence);
+            continue;
+        }
 
-        if let Some(manifest) = candidate.manifest
+        let vote = CheckpointVote {
+            point,
+            manifest_digest,
+        };
+        if let Some(manifest) = candidate
+            .manifest
+            .or_else(|| restore_manifest(store, files, vote))
             && let Some(snapshot) = assemble_snapshot(cluster, files, &manifest)
         {
-            base.checkpoint = Some(Checkpoint { manifest, snapshot });
+            let checkpoint = Checkpoint { manifest, snapshot };
+            let engine = store.restore_engine(Some(&checkpoint), Mode::Final)?;
+            if latest.supersedes_checkpoint(cluster, files, point, engine.get_timestamp()) {
+                base.abandoned_sequences.push(point.sequence);
+                continue;
+            }
+            base.newest_point.get_or_insert(point);
+            base.checkpoint = Some(checkpoint);
             base.proof = candidate.proof;
-            break;
+            return Ok((base, engine));
         }
+        base.newest_point.get_or_insert(point);
     }
-    base
+    Ok((base, store.restore_engine(None, Mode::Final)?))
 }
 
-fn assemble_snapshot(
+/// Returns the manifest that `vote` names, from a majority of its damaged copies. A checkpoint file without an intact
+/// manifest is exported whole, and the manifest has one offset in all of them.
+fn restore_manifest(
+    store: &Store,
+    files: &mut [SalvageFile],
+    vote: CheckpointVote,
+) -> Option<Manifest> {
+    let chunk_bytes = store.cluster.get_limits().checkpoint_chunk_bytes;
+    let mut contents = Vec::new();
+    for index in 0..u32::MAX {
+        let key = ItemKey::Chunk {
+            sequence: vote.point.sequence,
+            index,
+        };
+        let mut copies = BTreeMap::new();
+        for file in files.iter_mut() {
+            if let Some(&entry) = file.find_entries(key).first()
+                && let Some(mut copy) = file.read_item(entry).map(ByteBuf::into_vec)
+            {
+                copy.resize(chunk_bytes, 0);
+                copies.insert(file.replica, copy);
+            }
+        }
+        if copies.len() < 3 {
+            break;
+        }
+        contents.extend(select_most_frequent_bytes(&Vec::from_iter(
+            copies.values().map(Vec::as_slice),
+        )));
+    }
+    memmem::rfind_iter(&contents, Manifest::MAGIC).find_map(|offset| {
+        let (manifest, _) = store
+            .parse_container::<Manifest>(&contents[offset..])
+            .ok()?;
+        (manifest.to_vote() == vote).then_some(manifest)
+    })
+}
+
+pub(super) fn assemble_snapshot(
     cluster: &Cluster,
     files: &mut [SalvageFile],
     manifest: &Manifest,

@@ -28,6 +28,8 @@ pub(super) struct Findings<'a> {
     store: &'a Store,
     pub history: HistoryItem,
     pub timeout_certificates: Vec<TimeoutCertificate>,
+    /// The bytes that failed a checksum, without their trailing zeros.
+    pub damaged_regions: Vec<Vec<u8>>,
 }
 
 impl<'a> Findings<'a> {
@@ -36,6 +38,7 @@ impl<'a> Findings<'a> {
             store,
             history: HistoryItem::default(),
             timeout_certificates: Vec::new(),
+            damaged_regions: Vec::new(),
         }
     }
 
@@ -63,6 +66,13 @@ impl<'a> Findings<'a> {
             };
 
             self.carve_bytes(&contents[unread_position..position]);
+            // A frame whose header fails too is a leftover of a recycled segment, or has an intact payload.
+            if !is_intact
+                && header
+                    .is_none_or(|header| header.parse_frame(contents, position as u64).is_some())
+            {
+                self.add_damaged_region(&contents[position..position + frame_bytes]);
+            }
             for record in records {
                 self.add_record(record, is_intact);
             }
@@ -136,8 +146,15 @@ impl<'a> Findings<'a> {
         }
     }
 
+    fn add_damaged_region(&mut self, bytes: &[u8]) {
+        if let Some(last_offset) = bytes.iter().rposition(|byte| *byte != 0) {
+            self.damaged_regions.push(bytes[..=last_offset].to_vec());
+        }
+    }
+
     /// Tries to decode a batch and each kind of quorum at every offset of `bytes`.
     fn carve_bytes(&mut self, bytes: &[u8]) {
+        self.add_damaged_region(bytes);
         let mut remaining_bytes = CARVED_SIZE_FACTOR * bytes.len();
         for offset in 0..bytes.len() {
             let input = &bytes[offset..];

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use kestrel_engine::Engine;
-use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchKind, HistoryPoint};
+use kestrel_protocol::batch::{BATCH_OVERHEAD_BYTES, Batch, BatchContent, BatchKind, HistoryPoint};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::envelope::ENVELOPE_BYTES_MAX;
 use kestrel_protocol::ids::{RulesVersion, Timestamp, View};
@@ -73,6 +73,26 @@ impl Chain {
             .find_map(|certificate| Self::from_certificate(history, certificate))
     }
 
+    /// Rule R5: marks the end of the recovered history, if the report has capacity for one more batch.
+    pub fn append_recovery_batch(&mut self, cluster: &Cluster, timestamp: Timestamp) {
+        if self.report.batch_digests.len() as u64 >= cluster.get_limits().speculation_window {
+            return;
+        }
+        let batch = Batch::from(BatchContent {
+            parent: self.tip,
+            timestamp,
+            kind: BatchKind::Recovery(RulesVersion::CURRENT),
+            envelopes: Vec::new(),
+        });
+        self.push_batch(Arc::new(batch));
+    }
+
+    fn push_batch(&mut self, batch: Arc<Batch>) {
+        self.report.batch_digests.push(batch.get_digest());
+        self.tip = batch.get_point();
+        self.batches.push(batch);
+    }
+
     pub fn contains(&self, point: HistoryPoint) -> bool {
         self.batches.iter().any(|batch| batch.get_point() == point)
     }
@@ -104,9 +124,7 @@ impl<S: StateMachine> TailSelection<'_, S> {
             }
             byte_count += batch.get_size();
             self.engine.execute(&batch, &mut NoEvents);
-            chain.report.batch_digests.push(batch.get_digest());
-            chain.tip = batch.get_point();
-            chain.batches.push(batch);
+            chain.push_batch(batch);
         }
 
         if let Some((first, holders)) = unvouched {
@@ -167,7 +185,9 @@ impl<S: StateMachine> TailSelection<'_, S> {
         let limits = self.cluster.get_limits();
         let is_kind_valid = match batch.kind {
             BatchKind::ViewStart(view) => view <= self.highest_view && batch.envelopes.is_empty(),
-            BatchKind::Recovery(_) => false,
+            BatchKind::Recovery(version) => {
+                version == RulesVersion::CURRENT && batch.envelopes.is_empty()
+            }
             BatchKind::ClockCheck { .. } => batch.envelopes.is_empty(),
             BatchKind::InitialRequests => {
                 self.engine.get_configuration().rules_version == RulesVersion::INITIAL
@@ -204,9 +224,9 @@ impl<S: StateMachine> TailSelection<'_, S> {
     }
 }
 
-/// Returns whether `batch` ends the start history of a view in which no held batch was proposed.
+/// Returns whether `batch` ends the start history of a view, or a recovered history, that no held batch continues.
 pub(super) fn is_unused_view_start(history: &MergedHistory<'_>, batch: &Batch) -> bool {
-    matches!(batch.kind, BatchKind::ViewStart(_))
+    matches!(batch.kind, BatchKind::ViewStart(_) | BatchKind::Recovery(_))
         && !history
             .iter_batches_at(batch.get_sequence().next())
             .any(|held| held.batch.parent == batch.get_point())

@@ -14,7 +14,7 @@ const SUBSET_COUNT_MAX: usize = 4096;
 pub(super) struct DamagedCopies(BTreeMap<ReplicaId, Vec<Vec<u8>>>);
 
 /// Returns the most frequent byte at each offset of `copies`, which have one length.
-fn select_most_frequent_bytes(copies: &[&[u8]]) -> Vec<u8> {
+pub(super) fn select_most_frequent_bytes(copies: &[&[u8]]) -> Vec<u8> {
     let mut merged = copies[0].to_vec();
     for (offset, byte) in merged.iter_mut().enumerate() {
         let count_copies = |value: &u8| copies.iter().filter(|copy| copy[offset] == *value).count();

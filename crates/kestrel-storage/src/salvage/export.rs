@@ -13,13 +13,15 @@ use super::carve::Findings;
 use super::format::{
     HistoryItem, ITEM_BYTES_TARGET, ItemKey, SALVAGE_SUFFIX, SalvageWriter, Summary,
 };
+use super::fragments::write_fragments;
 use super::{ABANDONED_SUFFIX, parse_leading_number};
+use crate::archive::index::ArchiveIndex;
 use crate::checkpoint::file::{CHECKPOINT_EXTENSION, PROOF_EXTENSION};
 use crate::container::Stored;
 use crate::disk::Disk;
 use crate::error::Result;
 use crate::prune::PIN_DIRECTORY;
-use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, LOG_DIRECTORY, Store};
+use crate::store::{ARCHIVE_DIRECTORY, CHECKPOINT_DIRECTORY, DIRECTORIES, LOG_DIRECTORY, Store};
 
 /// The directories that can hold checkpoints and their proofs.
 pub(super) const CHECKPOINT_DIRECTORIES: [&str; 3] =
@@ -39,6 +41,8 @@ struct Export<'a> {
     summary: Summary,
     /// An intact stable checkpoint of this export. No other replica needs a state or an archive file before it.
     stable_sequence: Sequence,
+    /// The first batch up to there that the own archive lacks, if there is a backup that may hold it.
+    first_missing_sequence: Option<Sequence>,
 }
 
 impl Store {
@@ -74,10 +78,18 @@ impl Store {
         key: &dyn Signer,
         now: Timestamp,
     ) -> Result<()> {
+        self.check_file_headers()?;
         self.load_configurations()?;
         let mut stable_sequence = self.find_intact_stable_sequence()?;
         for backup in backups {
-            backup.check_io("list", "", backup.disk.list_directory(""))?;
+            let names = backup.check_io("list", "", backup.disk.list_directory(""))?;
+            if !names
+                .iter()
+                .any(|name| DIRECTORIES.contains(&name.as_str()))
+            {
+                return Err(backup.report_unusable("", "it is not a backup or a data directory"));
+            }
+            backup.check_file_headers()?;
             backup.load_configurations()?;
             stable_sequence = stable_sequence.max(backup.find_intact_stable_sequence()?);
         }
@@ -88,10 +100,15 @@ impl Store {
             ..Summary::default()
         };
 
+        let gaps = ArchiveIndex::load_sealed(self)?.find_gaps([], stable_sequence);
         let mut export = Export {
             writer: SalvageWriter::create(target, name)?,
             summary,
             stable_sequence,
+            first_missing_sequence: gaps
+                .first()
+                .map(|gap| gap.first)
+                .filter(|_| !backups.is_empty()),
         };
         for source in std::iter::once(self).chain(backups) {
             export.add_directory(source)?;
@@ -145,8 +162,14 @@ impl Export<'_> {
             self.add_findings(source, findings)?;
         }
 
+        if let Some(sequence) = source.find_base_sequence()? {
+            self.writer
+                .write_item(ItemKey::ArchiveBase { sequence }, &())?;
+        }
         let covered_paths: Vec<String> = (source.list_sealed_ranges()?.iter())
-            .filter(|range| range.last <= self.stable_sequence)
+            .filter(|range| {
+                range.last <= self.stable_sequence && !self.is_needed_for_gap(range.last)
+            })
             .map(|range| range.format_sealed_path())
             .collect();
         for directory in CHECKPOINT_DIRECTORIES {
@@ -164,10 +187,20 @@ impl Export<'_> {
         Ok(())
     }
 
+    /// Returns whether the batch at `sequence` fills a gap of the own archive, or links one to the stable checkpoint.
+    fn is_needed_for_gap(&self, sequence: Sequence) -> bool {
+        self.first_missing_sequence
+            .is_some_and(|first| sequence >= first)
+    }
+
     /// Adds the proof, or the manifest and the chunks, that the file at `path` holds.
     fn add_checkpoint_file(&mut self, source: &Store, path: &str, name: &str) -> Result<()> {
         let sequence = parse_leading_number(name).map(Sequence);
-        let Some(sequence) = sequence.filter(|sequence| *sequence >= self.stable_sequence) else {
+        let is_needed = |sequence: &Sequence| {
+            *sequence >= self.stable_sequence
+                || (path.starts_with(ARCHIVE_DIRECTORY) && self.is_needed_for_gap(*sequence))
+        };
+        let Some(sequence) = sequence.filter(is_needed) else {
             return Ok(());
         };
         let (contents, _) = source.read_readable_bytes(path)?;
@@ -214,6 +247,10 @@ impl Export<'_> {
         let certificates = highest.into_iter().chain(findings.timeout_certificates);
         self.summary.timeout_certificate =
             certificates.max_by_key(|certificate| certificate.body.0);
+
+        for region in &findings.damaged_regions {
+            write_fragments(&mut self.writer, &source.cluster, region)?;
+        }
 
         let quorum_bytes = QUORUM_BYTES_PER_SIGNATURE * source.cluster.get_quorum_size();
         let mut items = ItemBuilder::default();

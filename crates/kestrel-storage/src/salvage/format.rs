@@ -5,10 +5,13 @@ use std::sync::Arc;
 
 use kestrel_protocol::batch::Batch;
 use kestrel_protocol::checkpoint::{CheckpointProof, Manifest};
+use kestrel_protocol::cluster::Limits;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Digest, Domain, Signer};
 use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
-use kestrel_protocol::membership::ConfigurationProof;
+use kestrel_protocol::membership::{
+    CONFIGURATION_NUMBER_MAX, CONFIGURATION_PROOF_BYTES_MAX, ConfigurationProof,
+};
 use kestrel_protocol::message::consensus::{
     Certificate, CommitProof, Timeout, TimeoutCertificate, Vote,
 };
@@ -27,6 +30,9 @@ pub(super) const SALVAGE_SUFFIX: &str = ".salvage";
 pub(super) const ITEM_BYTES_TARGET: usize = 1 << 20;
 /// Items per file. It bounds the index at 200 MB, and allows an archive of 2 TB.
 const ITEM_COUNT_MAX: usize = 1 << 22;
+/// The longest chain of configurations, and as much again for the manifests.
+const SUMMARY_BYTES_MAX: usize =
+    2 * CONFIGURATION_NUMBER_MAX as usize * CONFIGURATION_PROOF_BYTES_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum ItemKey {
@@ -42,6 +48,24 @@ pub(super) enum ItemKey {
     Summary,
     /// Ends the items. The signature follows.
     End,
+    /// Bytes that failed a checksum. They hold the whole of any batch that begins in their first `ITEM_BYTES_TARGET`.
+    Fragment,
+    /// Says that the replica, or its backup, has pruned to the checkpoint at `sequence`. It has no value.
+    ArchiveBase {
+        sequence: Sequence,
+    },
+}
+
+impl ItemKey {
+    /// Returns the upper bound of an item's value, compressed or not.
+    fn get_bytes_max(self, limits: &Limits) -> usize {
+        match self {
+            Self::Summary => SUMMARY_BYTES_MAX,
+            _ => {
+                2 * (ITEM_BYTES_TARGET + limits.batch_bytes_max.max(limits.checkpoint_chunk_bytes))
+            }
+        }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -126,8 +150,14 @@ impl<'a> SalvageWriter<'a> {
     }
 
     pub fn write_item(&mut self, key: ItemKey, value: &(impl Serialize + ?Sized)) -> Result<()> {
-        let compressed = zstd::bulk::compress(&codec::encode(value), COMPRESSION_LEVEL)
+        let encoded = codec::encode(value);
+        let compressed = zstd::bulk::compress(&encoded, COMPRESSION_LEVEL)
             .expect("the output has the worst-case size");
+        let bytes_max = key.get_bytes_max(self.directory.cluster.get_limits());
+        if encoded.len().max(compressed.len()) > bytes_max {
+            let detail = format!("its item {key:?} would exceed {bytes_max} bytes");
+            return Err(self.directory.report_unusable(&self.name, detail));
+        }
         let header = ItemHeader {
             key,
             compressed_bytes: compressed.len() as u32,
@@ -179,7 +209,7 @@ pub(super) struct SalvageFile {
     /// Why the rest of the file is ignored.
     pub failure: Option<StorageError>,
     file: File,
-    item_bytes_max: usize,
+    limits: Limits,
 }
 
 impl SalvageFile {
@@ -228,15 +258,13 @@ impl SalvageFile {
             return Err(file.report_damage(format!("replica {} has not signed it", signed.signer)));
         }
 
-        let limits = directory.cluster.get_limits();
         let mut salvage_file = Self {
             replica: signed.signer,
             summary: Summary::default(),
             entries,
             failure: None,
             file,
-            item_bytes_max: 2
-                * (ITEM_BYTES_TARGET + limits.batch_bytes_max.max(limits.checkpoint_chunk_bytes)),
+            limits: *directory.cluster.get_limits(),
         };
         let summary_entry = salvage_file.find_entries(ItemKey::Summary).first().copied();
         let summary_entry =
@@ -281,14 +309,15 @@ impl SalvageFile {
             self.file
                 .report_damage(format!("the item at offset {offset} is invalid: {detail}"))
         };
-        let compressed_bytes = u64::from(header.compressed_bytes).min(self.item_bytes_max as u64);
+        let bytes_max = header.key.get_bytes_max(&self.limits);
+        let compressed_bytes = u64::from(header.compressed_bytes).min(bytes_max as u64);
         let compressed = self.file.read_range(offset, compressed_bytes)?;
         if compute_checksum(&compressed) != header.checksum {
             return Err(report_damage(&"it fails its checksum"));
         }
 
         let mut encoded = Vec::new();
-        decompress_frame(&compressed, self.item_bytes_max, &mut encoded)
+        decompress_frame(&compressed, bytes_max, &mut encoded)
             .map_err(|error| report_damage(&error))?;
         codec::decode(&encoded).map_err(|error| report_damage(&error))
     }

@@ -13,6 +13,8 @@ use kestrel_protocol::message::consensus::{Certificate, CommitProof, Rank, State
 use super::ancestry::Ancestry;
 use super::copies::{COPY_COUNT_MAX, DamagedCopies};
 use super::format::{HistoryItem, Holders, SalvageFile, list_history_entries};
+use super::fragments::Fragments;
+use super::lineage::Lineage;
 use crate::error::Result;
 
 /// Bytes of one replica's items after the final history that are kept. It is many times what a replica may vote for.
@@ -38,6 +40,9 @@ pub(super) struct FinalLink {
 pub(super) struct MergedHistory<'a> {
     cluster: &'a Cluster,
     ancestry: Ancestry,
+    /// The ancestors of the base, and then the history of the latest final batch.
+    lineage: &'a Lineage,
+    fragments: Fragments,
     /// The end of the final history that continues the base.
     pub final_point: HistoryPoint,
     /// The statement of the commit proof of `final_point`, if one survives.
@@ -47,8 +52,8 @@ pub(super) struct MergedHistory<'a> {
     /// The batches after the runs so far, on all branches.
     pub batches: BTreeMap<HistoryPoint, HeldBatch>,
     pub certificates: BTreeMap<(Rank, HistoryPoint), Certificate>,
-    /// The highest commit proof that `final_point` does not lead to.
-    pub unreachable_statement: Option<Statement>,
+    /// The proven histories that `final_point` does not lead to, and that are not known to conflict with it.
+    pub unreachable_proofs: BTreeSet<HistoryPoint>,
     /// The highest view of a commit proof or certificate.
     pub highest_view: View,
     /// The end of the last run. It precedes `final_point` while the runs are before the base.
@@ -60,15 +65,18 @@ pub(super) struct MergedHistory<'a> {
     held_items: BTreeMap<ReplicaId, Vec<(Sequence, usize)>>,
 }
 
-/// Passes every final run in `files` to `visit_run`, in order. The runs after `base` continue it without a gap.
+/// Passes every final run in `files` to `visit_run`, in order. The runs after `base` continue it without a gap, and
+/// the others are its ancestors in `lineage`.
 pub(super) fn merge_history<'a>(
     cluster: &'a Cluster,
     files: &mut [SalvageFile],
     base: HistoryPoint,
+    lineage: &'a Lineage,
     mut visit_run: impl FnMut(FinalRun) -> Result<()>,
 ) -> Result<MergedHistory<'a>> {
-    let mut history =
-        MergedHistory::new(cluster, Ancestry::trace_files(cluster, files, base), base);
+    let ancestry = Ancestry::trace_files(cluster, files, base);
+    let fragments = Fragments::read_files(cluster, files);
+    let mut history = MergedHistory::new(cluster, ancestry, lineage, fragments, base);
     for (first_sequence, file_index, entry) in list_history_entries(files) {
         history.apply_proofs_before(first_sequence, &mut visit_run)?;
         let file = &mut files[file_index];
@@ -80,6 +88,7 @@ pub(super) fn merge_history<'a>(
     }
     history.apply_proofs_before(Sequence(u64::MAX), &mut visit_run)?;
     history.drop_through(history.final_point.sequence);
+    history.drop_abandoned_batches();
     if history.run_end != history.final_point {
         history.final_links.clear();
     }
@@ -87,16 +96,24 @@ pub(super) fn merge_history<'a>(
 }
 
 impl<'a> MergedHistory<'a> {
-    fn new(cluster: &'a Cluster, ancestry: Ancestry, base: HistoryPoint) -> Self {
+    fn new(
+        cluster: &'a Cluster,
+        ancestry: Ancestry,
+        lineage: &'a Lineage,
+        fragments: Fragments,
+        base: HistoryPoint,
+    ) -> Self {
         Self {
             cluster,
             ancestry,
+            lineage,
+            fragments,
             final_point: base,
             final_statement: None,
             final_links: VecDeque::new(),
             batches: BTreeMap::new(),
             certificates: BTreeMap::new(),
-            unreachable_statement: None,
+            unreachable_proofs: BTreeSet::new(),
             highest_view: View(0),
             run_end: cluster.get_genesis_point(),
             pending_proofs: BTreeMap::new(),
@@ -220,10 +237,18 @@ impl<'a> MergedHistory<'a> {
 
     fn apply_proof(&mut self, proof: CommitProof) -> Option<FinalRun> {
         let statement = proof.body.0;
+        let is_later = statement.point.sequence > self.final_point.sequence;
+        if !self
+            .lineage
+            .compare_point(statement.point)
+            .unwrap_or(is_later)
+        {
+            return None;
+        }
         let batches = self.find_batches_before(statement.point);
-        if statement.point.sequence > self.final_point.sequence {
+        if is_later {
             if !batches.iter().any(|batch| batch.parent == self.final_point) {
-                self.unreachable_statement = Some(statement);
+                self.unreachable_proofs.insert(statement.point);
                 return None;
             }
             self.final_point = statement.point;
@@ -248,6 +273,23 @@ impl<'a> MergedHistory<'a> {
         self.run_end = statement.point;
         self.drop_through(statement.point.sequence);
         Some(FinalRun { batches, proof })
+    }
+
+    /// Drops the branches that leave the final history before its end, with their proofs and certificates.
+    fn drop_abandoned_batches(&mut self) {
+        let final_point = self.final_point;
+        let mut abandoned_points = BTreeSet::new();
+        self.batches.retain(|point, held| {
+            let parent = held.batch.parent;
+            let is_abandoned = abandoned_points.contains(&parent)
+                || (parent.sequence == final_point.sequence && parent != final_point);
+            abandoned_points.extend(is_abandoned.then_some(*point));
+            !is_abandoned
+        });
+        self.unreachable_proofs
+            .retain(|point| !abandoned_points.contains(point));
+        self.certificates
+            .retain(|(_, point), _| !abandoned_points.contains(point));
     }
 
     fn drop_through(&mut self, sequence: Sequence) {
@@ -326,6 +368,26 @@ impl<'a> MergedHistory<'a> {
                 for replica in copies.iter_replicas() {
                     self.insert_batch(Arc::clone(&batch), replica);
                 }
+                return;
+            }
+        }
+
+        let parent_sequence = Sequence(sequence.0 - 1);
+        let parents = self
+            .iter_batches_at(parent_sequence)
+            .map(|held| held.batch.get_point());
+        let parent_digests: Vec<_> = [self.final_point, self.run_end]
+            .into_iter()
+            .chain(parents.take(COPY_COUNT_MAX))
+            .filter(|point| point.sequence == parent_sequence)
+            .map(|point| point.digest)
+            .collect();
+        if let Some((batch, holders)) =
+            self.fragments
+                .restore_batch(parent_sequence, &parent_digests, is_acceptable)
+        {
+            for replica in holders {
+                self.insert_batch(Arc::clone(&batch), replica);
             }
         }
     }

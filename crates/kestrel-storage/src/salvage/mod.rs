@@ -21,7 +21,9 @@ mod configurations;
 mod copies;
 mod export;
 mod format;
+mod fragments;
 mod history;
+mod lineage;
 mod plan;
 mod report;
 

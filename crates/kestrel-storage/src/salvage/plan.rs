@@ -11,13 +11,14 @@ use kestrel_protocol::message::consensus::{
     Certificate, Statement, Timeout, TimeoutCertificate, Vote,
 };
 use kestrel_protocol::signed::{Quorum, Signable, Signed};
-use kestrel_protocol::state_machine::{Mode, NoEvents, StateMachine};
+use kestrel_protocol::state_machine::{NoEvents, StateMachine};
 
 use super::base::{Base, select_base};
 use super::chain::{Chain, TailSelection, is_unused_view_start};
 use super::configurations::extend_chain;
 use super::format::{Endorsement, Holders, SALVAGE_SUFFIX, SalvageFile, Trust};
 use super::history::{MergedHistory, merge_history};
+use super::lineage::{LatestBatch, Lineage};
 use super::report::{PossibleLoss, RecoveryAction, SalvageReport};
 use crate::disk::Disk;
 use crate::error::Result;
@@ -29,6 +30,8 @@ pub struct RecoveryOptions {
     pub salvage_directory: Arc<dyn Disk>,
     pub key: Arc<dyn Signer>,
     pub now: Timestamp,
+    /// When this replica last saw a batch become final, if a file outside its data directory has recorded that.
+    pub last_progress_time: Option<Timestamp>,
     /// A replica whose claims count as true, as those of `f + 1` replicas do.
     pub trusted_replica: Option<ReplicaId>,
     /// Lifts the fence even if a quorum of the files claims to need no recovery.
@@ -43,6 +46,7 @@ pub struct RecoveryPlan {
     pub(super) options: RecoveryOptions,
     pub(super) files: Vec<SalvageFile>,
     pub(super) base: Base,
+    pub(super) lineage: Lineage,
     pub(super) chain: Chain,
     pub(super) timeout_certificate: Option<TimeoutCertificate>,
     /// What this replica signs for [`RecoveryAction::Endorse`].
@@ -62,17 +66,22 @@ impl Store {
         };
         let (mut files, mut file_problems) = self.open_salvage_files(&options, trust)?;
 
-        let base = select_base(cluster, &mut files, trust);
-        let mut engine = self.restore_engine::<S>(base.checkpoint.as_ref(), Mode::Final)?;
+        let latest = LatestBatch::find_in_files(cluster, &files, options.now);
+        let (base, mut engine) = select_base::<S>(self, &mut files, trust, &latest)?;
+        file_problems.extend(base.abandoned_sequences.iter().map(|sequence| {
+            format!("the checkpoint at batch {sequence} is not used, because a later final history does not include it")
+        }));
         let base_point = engine.get_point();
-        let mut history = merge_history(cluster, &mut files, base_point, |run| {
+        let mut lineage = Lineage::trace_files(cluster, &files, base_point);
+        lineage.extend_after(base_point.sequence, &latest.lineage);
+        let mut history = merge_history(cluster, &mut files, base_point, &lineage, |run| {
             let is_new = |batch: &&Arc<Batch>| batch.get_sequence() > base_point.sequence;
             for batch in run.batches.iter().filter(is_new) {
                 engine.execute(batch, &mut NoEvents);
             }
             Ok(())
         })?;
-        let final_timestamp = engine.get_timestamp();
+        let final_timestamp = engine.get_timestamp().max(latest.timestamp);
 
         let mut start = select_start(cluster, &files, &mut history);
         for batch in &start.chain.batches {
@@ -87,7 +96,20 @@ impl Store {
         };
         selection.extend_chain(&mut start.chain, &mut history);
 
-        let (present, intact) = check_files(cluster, &files, final_timestamp, &mut file_problems);
+        let (present, intact) = check_files(
+            cluster,
+            &files,
+            final_timestamp,
+            &options,
+            &mut file_problems,
+        );
+        let mut losses = list_losses(&base, &history, &start.chain);
+        let approved_number = engine.get_configuration().number;
+        if approved_number < cluster.get_configuration_number() {
+            losses.push(PossibleLoss::ConfigurationApproval {
+                number: approved_number + 1,
+            });
+        }
         let report = SalvageReport {
             missing_replicas: cluster
                 .iter_replicas()
@@ -100,7 +122,7 @@ impl Store {
             tip: start.chain.tip,
             timestamp: engine.get_timestamp(),
             next_position: engine.get_next_position(),
-            losses: list_losses(&base, &history, &start.chain),
+            losses,
             action: select_action(
                 cluster,
                 &files[0],
@@ -109,6 +131,10 @@ impl Store {
                 &options,
             ),
         };
+        if report.has_lost_final_batches() || intact.get_count() < cluster.get_quorum_size() {
+            start.chain.append_recovery_batch(cluster, report.timestamp);
+        }
+        let reachable_points = list_reachable_points(&history);
         Ok(RecoveryPlan {
             report,
             store: self.clone(),
@@ -116,7 +142,8 @@ impl Store {
             options,
             files,
             base,
-            reachable_points: list_reachable_points(&history),
+            lineage,
+            reachable_points,
             chain: start.chain,
             timeout_certificate: start.timeout_certificate,
             endorsed_statement: start.endorsed_statement,
@@ -245,22 +272,43 @@ fn check_files(
     cluster: &Cluster,
     files: &[SalvageFile],
     final_timestamp: Timestamp,
+    options: &RecoveryOptions,
     problems: &mut Vec<String>,
 ) -> (Holders, Holders) {
     let mut present = Holders::default();
     let mut intact = Holders::default();
-    let oldest_time = final_timestamp
-        .0
-        .saturating_sub(cluster.get_limits().clock_skew_max_us);
+    let skew_max_us = cluster.get_limits().clock_skew_max_us;
+    let is_written_before = |file: &SalvageFile, time: Timestamp| {
+        file.summary.created_at.0.saturating_add(skew_max_us) < time.0
+    };
+    let progress_time = options.last_progress_time.map(|time| time.min(options.now));
+    let final_timestamp = final_timestamp.max(progress_time.unwrap_or_default());
+
+    // A replica that has lost every record of time knows only that the cluster had stopped when it wrote its own file.
+    let (own, others) = files
+        .split_first()
+        .expect("the own export is the first file");
+    let stop_time = (others.iter())
+        .filter(|file| file.replica == own.replica && file.summary.endorsement.is_none())
+        .map(|file| file.summary.created_at)
+        .max()
+        .filter(|_| !own.summary.has_votes && progress_time.is_none());
     for file in files
         .iter()
         .filter(|file| file.summary.endorsement.is_none())
     {
         if let Some(failure) = &file.failure {
             problems.push(failure.to_string());
-        } else if file.summary.created_at.0 < oldest_time {
+        } else if is_written_before(file, final_timestamp) {
             problems.push(format!(
                 "{} was written before the last final batch",
+                file.get_description()
+            ));
+        } else if file.summary.has_votes
+            && stop_time.is_some_and(|time| is_written_before(file, time))
+        {
+            problems.push(format!(
+                "{} may precede the last final batch, of which this replica has no record; its firm must write it again",
                 file.get_description()
             ));
         } else if !present.contains(file.replica) {
@@ -308,9 +356,9 @@ fn list_losses(base: &Base, history: &MergedHistory<'_>, chain: &Chain) -> Vec<P
     let mut losses = Vec::new();
 
     let proven_points = history
-        .unreachable_statement
-        .map(|statement| statement.point)
-        .into_iter()
+        .unreachable_proofs
+        .iter()
+        .copied()
         .chain(base.newest_point);
     let lost_final = proven_points
         .filter(is_lost)

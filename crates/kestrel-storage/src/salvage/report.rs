@@ -58,6 +58,11 @@ pub enum PossibleLoss {
         sequence: Sequence,
         holders: Vec<ReplicaId>,
     },
+    #[error(
+        "the history ends before the approval of configuration {number}; the latest members and limits stay in force, \
+         and every other change since then must be repeated"
+    )]
+    ConfigurationApproval { number: u64 },
 }
 
 /// What [`super::RecoveryPlan::apply`] does.
@@ -78,7 +83,7 @@ pub enum RecoveryAction {
 pub struct SalvageReport {
     /// The replicas without a valid and current salvage file. They may hold later history.
     pub missing_replicas: Vec<ReplicaId>,
-    /// Why files were ignored in whole or in part.
+    /// Why files are invalid or outdated. An outdated file still supplies the batches of the recovered history.
     pub file_problems: Vec<String>,
     /// The replicas that claim an intact and unfenced log.
     pub intact_replicas: Vec<ReplicaId>,
@@ -96,6 +101,12 @@ pub struct SalvageReport {
 }
 
 impl SalvageReport {
+    pub(super) fn has_lost_final_batches(&self) -> bool {
+        self.losses
+            .iter()
+            .any(|loss| matches!(loss, PossibleLoss::FinalBatches { .. }))
+    }
+
     /// Returns the sequence through which the recovered history equals every history that was final before.
     pub fn get_certain_sequence(&self) -> Sequence {
         let first_doubtful = self.losses.iter().filter_map(|loss| match loss {

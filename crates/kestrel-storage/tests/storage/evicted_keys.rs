@@ -13,8 +13,8 @@ use kestrel_protocol::signed::{Quorum, Signed};
 use kestrel_storage::{Disk, OpenMode, Store};
 
 use crate::fixture::{
-    Node, check_final_runs, create_batch, create_cluster, create_options, create_run, get_point,
-    sign_quorum,
+    Node, check_final_runs, create_batch, create_cluster, create_filled_disk, create_options,
+    create_run, get_point, list_paths, sign_quorum,
 };
 use crate::peers::{LAST_SEQUENCE, create_rebuilt_node, create_source, run_backfill};
 
@@ -84,14 +84,20 @@ fn backfill_stores_the_true_history_although_a_peer_forges_proofs_with_evicted_k
 }
 
 #[test]
-fn backfill_from_one_peer_needs_proofs_that_a_correct_member_has_signed() {
-    for (evicted_count, is_filled) in [(1, true), (2, false)] {
+fn backfill_from_one_peer_needs_current_signers_or_a_chain_to_the_own_history() {
+    for (evicted_count, is_linked, is_filled) in [
+        (0, false, true),
+        (1, false, false),
+        (1, true, true),
+        (2, false, false),
+        (2, true, false),
+    ] {
         let mut node = open_node_with_gap(evicted_count);
         let gap_length = node.opened.background.get_status().missing_batch_count;
         run_backfill(&mut node, 2, |peer, first| {
-            Some(Vec::from_iter(
-                (peer.0 == 2).then(|| create_run(first, first + 9)),
-            ))
+            Some(Vec::from_iter((peer.0 == 2).then(|| {
+                create_run(first, if is_linked { LAST_SEQUENCE } else { first + 9 })
+            })))
         });
         let missing_count = node.opened.background.get_status().missing_batch_count;
         assert_eq!(missing_count, if is_filled { 0 } else { gap_length });
@@ -120,6 +126,44 @@ fn repair_drops_a_block_of_evicted_keys_within_damaged_bytes() {
         assert_eq!(
             store.find_final_point(Sequence(1)).unwrap().is_some(),
             is_kept
+        );
+    }
+}
+
+#[test]
+fn restore_refuses_evicted_signers_whatever_happens_to_the_checkpoint_proof() {
+    let changes: [fn(&SimulatedDisk, &str); 3] = [
+        |_, _| (),
+        |disk, path| disk.flip_bit(path, 8 * 60).unwrap(),
+        |disk, path| disk.remove_file(path).unwrap(),
+    ];
+    for change_proof in changes {
+        for (evicted_count, is_restored) in [(1, true), (2, false)] {
+            let backup = create_filled_disk(LAST_SEQUENCE);
+            change_proof(&backup, &list_paths(&backup, ".proof")[0]);
+            let result =
+                create_store(&SimulatedDisk::new(1), evicted_count).restore(Arc::new(backup));
+            assert_eq!(result.is_ok(), is_restored, "{result:?}");
+        }
+    }
+}
+
+#[test]
+fn inspection_names_a_damaged_configuration_or_pin() {
+    for prefix in ["evidence/", "pinned/"] {
+        let disk = create_filled_disk(LAST_SEQUENCE);
+        let store = create_store(&disk, 1);
+        Node::open(store.clone()).unwrap().shut_down();
+        store.pin_checkpoint(Sequence(0)).unwrap();
+        let path = list_paths(&disk, "")
+            .into_iter()
+            .find(|path| path.starts_with(prefix))
+            .unwrap();
+        disk.flip_bit(&path, 8 * 60).unwrap();
+        let problems = store.inspect().unwrap().problems;
+        assert!(
+            problems.len() == 1 && problems[0].contains(&path),
+            "{problems:?}"
         );
     }
 }

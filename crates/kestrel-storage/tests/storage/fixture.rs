@@ -416,3 +416,28 @@ impl Node {
         };
     }
 }
+
+/// Returns `batch_count` batches with `body_bytes` each that follow `parent` and are later than the fixed history.
+pub fn create_forked_run(
+    mut parent: HistoryPoint,
+    batch_count: u64,
+    body_bytes: usize,
+) -> FinalRun {
+    let mut batches = Vec::new();
+    for _ in 0..batch_count {
+        let batch = Batch::from(BatchContent {
+            timestamp: Timestamp(2 * BATCH_COUNT + parent.sequence.0),
+            ..BatchContent::clone(&create_batch(parent, vec![0xff; body_bytes]))
+        });
+        parent = batch.get_point();
+        batches.push(Arc::new(batch));
+    }
+    let statement = Statement {
+        point: parent,
+        ..HISTORY[0].1
+    };
+    FinalRun {
+        batches,
+        proof: sign_quorum(LocalCommit(statement)),
+    }
+}

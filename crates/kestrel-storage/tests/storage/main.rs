@@ -1,5 +1,7 @@
 //! Storage under crashes, damage and lying peers, on the simulator's disk and on the real file system.
 
+mod backfill;
+mod checks;
 mod crashes;
 mod damage;
 mod evicted_keys;

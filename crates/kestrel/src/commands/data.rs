@@ -3,18 +3,25 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::ensure;
 use indicatif::HumanBytes;
 use kestrel_config::{ClusterDirectory, write_public_file};
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::ids::{ReplicaId, Sequence};
 
-use kestrel_storage::{Inspection, RealDisk, StorageError, Store};
+use kestrel_storage::{ArchiveCheck, Inspection, RealDisk, SequenceRange, Store};
 
 use super::data_recover::{RecoverArguments, SalvageArguments, recover_replica, salvage_data};
 use crate::arguments::{DataArguments, LocalReplica, create_store};
 
 use crate::output::{Progress, format_count};
+
+const START_REMEDY: &str = "At its next start the replica replaces a damaged configuration or file of checkpoints/, and is \
+    fenced if its log is damaged. A damaged file of pinned/ can be removed";
+const ARCHIVE_REMEDY: &str = "To repair the archive, stop the replica, run `kestrel data repair` and start it; it fetches \
+    the damaged blocks from its peers";
+const GAP_REMEDY: &str =
+    "A running replica fetches the missing batches, unless its peers have pruned them";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -76,15 +83,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             data,
             json,
             archive,
-        } => {
-            let replica = data.load()?;
-            inspect_data(&replica, json)?;
-            if archive {
-                check_archive(&replica.store)
-            } else {
-                Ok(())
-            }
-        }
+        } => inspect_data(&data.load()?, json, archive),
         Command::Repair(data) => repair_archive(&data.load()?),
         Command::Backup { data, to } => {
             let replica = data.load()?;
@@ -93,8 +92,15 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
                 .store
                 .back_up(Arc::new(RealDisk::create_private(&to)))?;
             let copy = create_store(replica.config.cluster.clone(), replica.id, &to);
-            check_archive(&copy)
-                .context("the backup is written, but a part of its trade record is unreadable")?;
+            let check = check_archive(&copy)?;
+            ensure!(
+                check.problems.is_empty(),
+                "the backup is written, but a part of its trade record is unreadable: {}. {ARCHIVE_REMEDY}",
+                check.problems.join("; ")
+            );
+            for gap in check.gaps {
+                print_notice!("warning: {}", describe_gap(gap));
+            }
             if let Err(error) = replica.store.check_base() {
                 print_notice!("warning: {error}");
             }
@@ -160,8 +166,18 @@ fn restore_data(replica: &LocalReplica, backup_directory: &Path) -> anyhow::Resu
     )
 }
 
-fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
-    let inspection = replica.store.inspect()?;
+fn inspect_data(replica: &LocalReplica, is_json: bool, reads_archive: bool) -> anyhow::Result<()> {
+    let mut inspection = replica.store.inspect()?;
+    let mut remedies = Vec::from_iter((!inspection.problems.is_empty()).then_some(START_REMEDY));
+    if reads_archive {
+        let ArchiveCheck { problems, gaps } = check_archive(&replica.store)?;
+        remedies.extend((!problems.is_empty()).then_some(ARCHIVE_REMEDY));
+        remedies.extend((!gaps.is_empty()).then_some(GAP_REMEDY));
+        inspection.problems.extend(problems);
+        inspection
+            .problems
+            .extend(gaps.into_iter().map(describe_gap));
+    }
     let printed = print_line!(
         "{}",
         if is_json {
@@ -173,31 +189,24 @@ fn inspect_data(replica: &LocalReplica, is_json: bool) -> anyhow::Result<()> {
     let problems = format_count(inspection.problems.len() as u64, "problem");
     ensure!(
         inspection.problems.is_empty(),
-        "found {problems}; at its next start the replica rebuilds a damaged file of checkpoints/, and is fenced if its log is damaged"
+        "found {problems}. {}",
+        remedies.join(". ")
     );
     printed
 }
 
-/// Reads all final runs, and fails on a damaged block. A gap is only a warning, because the replica fills it by itself.
-fn check_archive(store: &Store) -> anyhow::Result<()> {
-    const REMEDY: &str = "stop the replica, run `kestrel data repair` and start it; it fetches the damaged blocks from its peers";
-    let reader = match store.read_runs_without_base() {
-        Err(error @ StorageError::Unusable { .. }) => {
-            print_notice!("warning: the archive is not checked: {error}");
-            return Ok(());
-        }
-        result => result?,
-    };
-    let mut progress = Progress::new("checking the archive", reader.last_sequence.0);
-    for run in reader {
-        progress.update(
-            run.map_err(|error| anyhow!("{error}. To repair it, {REMEDY}"))?
-                .get_last_sequence()
-                .0,
-            0,
-        );
-    }
-    Ok(())
+fn describe_gap(gap: SequenceRange) -> String {
+    format!("the archive lacks batches {} to {}", gap.first, gap.last)
+}
+
+fn check_archive(store: &Store) -> anyhow::Result<ArchiveCheck> {
+    let mut progress = None;
+    Ok(store.check_archive(|checked_count, file_count| {
+        let create_progress = || Progress::new("checking the archive", file_count as u64);
+        progress
+            .get_or_insert_with(create_progress)
+            .update(checked_count as u64, 0);
+    })?)
 }
 
 fn format_inspection(inspection: &Inspection) -> String {

@@ -25,7 +25,8 @@ A replica whose fence is lifted may contradict votes that it has lost. Kestrel t
   - a completed request survives, if no disk that took part holds it intact;
   - the positions and results of lost requests stay as clients saw them, or that their retries execute only once;
   - receipts and exports of lost requests agree with the history that follows.
-Afterwards, every firm must reconcile its own records against `kestrel audit export`.";
+Afterwards, every firm must reconcile its own records against `kestrel audit export`, and repeat any lost revocation or
+suspension.";
 const SALVAGE_ADVICE: &str = "stop all replicas, let every firm run `kestrel data salvage`, and pass their files with --salvage";
 
 #[derive(clap::Args)]
@@ -136,6 +137,7 @@ fn recover_from_files(
         salvage_directory: Arc::new(RealDisk::create_private(directory)),
         key: Arc::new(load_unchecked_key(replica)?),
         now: read_clock(),
+        last_progress_time: kestrel_replica::read_progress_time(&replica.directory, replica.id),
         trusted_replica,
         ignores_intact_peers: arguments.ignore_peers,
     })?;
@@ -232,7 +234,7 @@ fn format_report(report: &SalvageReport, fault_limit: usize) -> String {
         ("history digest", tip.digest.to_string()),
     ];
     for problem in &report.file_problems {
-        lines.push(("ignored", escape_control_characters(problem)));
+        lines.push(("file problem", escape_control_characters(problem)));
     }
     lines.extend(report.losses.iter().map(|loss| ("loss", loss.to_string())));
     if report.losses.is_empty() {

@@ -1,7 +1,7 @@
 //! `kestrel gateway`: FIX 4.4 in front of the client library.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use kestrel_gateway::{Application, GatewayConfig, Server, ServerCommand};
@@ -28,6 +28,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    let reload_flag = register_signals(&[SIGHUP])?;
     arguments.log.install_subscriber();
     let default_path = arguments
         .directory
@@ -37,7 +38,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let path = arguments.config.unwrap_or(default_path);
     let gateway_config = GatewayConfig::load(&path, parse_time_zone)?;
     if arguments.echo {
-        return run_server(Server::bind_echo(gateway_config)?, &path);
+        return run_server(Server::bind_echo(gateway_config)?, &path, &reload_flag);
     }
 
     let (directory, config) = arguments.directory.load_writable()?;
@@ -50,13 +51,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             .apply()
     };
     let server = Server::bind(gateway_config, &directory, &config, Arc::new(place_thread))?;
-    run_server(server, &path)
+    run_server(server, &path, &reload_flag)
 }
 
-/// Until here a signal ends the process at once, which is safe: no trader is logged on, and the start can be repeated.
-fn run_server(server: Server<impl Application>, config_path: &Path) -> anyhow::Result<()> {
+/// Until here SIGINT or SIGTERM ends the process at once, which is safe: no trader is logged on, and the start can be repeated.
+fn run_server(
+    server: Server<impl Application>,
+    config_path: &Path,
+    reload_flag: &AtomicBool,
+) -> anyhow::Result<()> {
     let stop_flag = register_signals(&[SIGINT, SIGTERM])?;
-    let reload_flag = register_signals(&[SIGHUP])?;
     let poll_command = || {
         if stop_flag.load(Ordering::Relaxed) {
             return Some(ServerCommand::Stop);

@@ -33,7 +33,7 @@ pub struct Arguments {
     /// Wait up to this long for a successful exit before reporting
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, conflicts_with = "watch")]
     wait: Option<Duration>,
-    /// Succeed only if every replica is active and holds its events
+    /// Succeed only if every replica is active and holds its events and its archive
     #[arg(long, conflicts_with = "watch")]
     all: bool,
 }
@@ -47,7 +47,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     let is_met = |status: &ClusterStatus| {
         status.count_active() >= required_count
-            && !(arguments.all && is_any_fetching_events(status))
+            && !(arguments.all && is_any_fetching_history(status))
     };
     loop {
         let status = wait_for_status(&config, is_met, arguments.wait.unwrap_or_default());
@@ -79,7 +79,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             );
             ensure!(
                 is_met(&status),
-                "--all is not met: a replica is still fetching events from its peers"
+                "--all is not met: a replica is still fetching events or archived batches from its peers"
             );
             return printed;
         }
@@ -88,12 +88,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn is_any_fetching_events(status: &ClusterStatus) -> bool {
+fn is_any_fetching_history(status: &ClusterStatus) -> bool {
     status
         .replicas
         .iter()
         .flatten()
-        .any(|replica| replica.is_fetching_events)
+        .any(|replica| replica.is_fetching_events || replica.is_fetching_archive)
 }
 
 /// Queries until the status satisfies `is_met` and no view change is under way, or until `timeout`.
@@ -176,6 +176,11 @@ fn format_report(config: &ClusterConfig, status: &ClusterStatus) -> String {
                         replica
                             .is_fetching_events
                             .then(|| "fetching events".to_owned())
+                    })
+                    .or_else(|| {
+                        replica
+                            .is_fetching_archive
+                            .then(|| "fetching the archive".to_owned())
                     })
                     .unwrap_or_default()
             }

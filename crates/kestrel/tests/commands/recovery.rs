@@ -109,7 +109,7 @@ fn remove_data_files(fixture: &Fixture, id: usize, directory: &str) {
 
 /// Returns the symbol of each order in the verified export of replica `id`, once it has `expected_count` rows.
 fn export_symbols(fixture: &Fixture, id: usize, expected_count: usize) -> Vec<String> {
-    let export = format!("audit export --replica {id} --orders orders.csv --log log");
+    let export = format!("audit export --replica {id} --orders orders.csv --log log --overwrite");
     wait_until("the export is complete", || {
         fixture.collect_output(&export).status.success()
             && fixture.read_file("orders.csv").lines().count() > expected_count

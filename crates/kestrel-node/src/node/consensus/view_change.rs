@@ -376,7 +376,10 @@ impl Consensus {
             .confirmed
             .filter(|confirmed| confirmed.view == view);
         let voted_point = if self.is_active() {
-            Some(tip)
+            // Rule R5: only a view change adopts a recovery batch. A vote for it could contradict a lost one.
+            let batch = self.chain.tree.get_batch(&tip);
+            let recovery = batch.filter(|batch| matches!(batch.kind, BatchKind::Recovery(_)));
+            Some(recovery.map_or(tip, |batch| batch.parent))
         } else {
             confirmed.map(|confirmed| confirmed.point)
         };

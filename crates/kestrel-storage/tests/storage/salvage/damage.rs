@@ -262,7 +262,8 @@ fn crash_at_every_operation_of_a_recovery_leaves_it_fenced_or_complete() {
         let is_finished = venue.interrupt_recovery(&image, success_count);
 
         let inspection = venue.create_store(0).inspect().unwrap();
-        assert!(inspection.is_fenced || inspection.voted_sequence == expected.tip.sequence);
+        let recovery_batch_sequence = expected.tip.sequence.next();
+        assert!(inspection.is_fenced || inspection.voted_sequence == recovery_batch_sequence);
         assert_eq!(venue.recover_nodes([0])[0].tip, expected.tip);
         let inspection = venue.create_store(0).inspect().unwrap();
         assert!(

@@ -118,6 +118,7 @@ impl Venue {
 
     fn plan_recovery(&self) -> Result<RecoveryPlan, StorageError> {
         create_store(&self.world, self.get_disk(2), 2).plan_recovery::<Book>(RecoveryOptions {
+            last_progress_time: None,
             salvage_directory: self.salvage_disk.clone(),
             key: Arc::new(get_member(&self.world, 2).1),
             now: self.get_time(),

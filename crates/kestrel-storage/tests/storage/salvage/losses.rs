@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_book::Book;
-
-use kestrel_protocol::batch::Batch;
-use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_lab::simulator::Crash;
+use kestrel_protocol::batch::{Batch, BatchContent, BatchKind};
+use kestrel_protocol::ids::{ReplicaId, RulesVersion, Sequence};
 use kestrel_protocol::state_machine::NoEvents;
 use kestrel_storage::{Disk, PossibleLoss};
 
@@ -22,7 +22,15 @@ fn destroy_final_batch(venue: &mut Venue) -> (Vec<Arc<Batch>>, usize) {
     (batches, index)
 }
 
-fn check_restart_at(venue: &Venue, node: usize, expected: &[Arc<Batch>]) {
+fn check_restart_at(venue: &Venue, node: usize, recovered: &[Arc<Batch>]) {
+    let last = recovered.last().unwrap();
+    let recovery_batch = BatchContent {
+        parent: last.get_point(),
+        timestamp: last.timestamp,
+        kind: BatchKind::Recovery(RulesVersion::CURRENT),
+        envelopes: Vec::new(),
+    };
+    let expected = [recovered, &[Arc::new(recovery_batch.into())]].concat();
     let opened = venue
         .create_store(node)
         .open::<Book>(&mut NoEvents)
@@ -95,7 +103,15 @@ fn lost_state_is_named_instead_of_a_silent_empty_book() {
     );
 
     let opened = venue.create_store(0).open::<Book>(&mut NoEvents).unwrap();
-    assert_eq!(opened.state.durable.tip.sequence, Sequence(0));
+    let tip = opened
+        .state
+        .batches
+        .get_batch(&opened.state.durable.tip)
+        .unwrap();
+    assert_eq!(
+        (tip.parent.sequence, tip.kind),
+        (Sequence(0), BatchKind::Recovery(RulesVersion::CURRENT))
+    );
     assert_eq!(venue.read_final_batches(0), []);
 }
 
@@ -130,4 +146,31 @@ fn missing_damaged_and_outdated_files_are_named() {
     let report = venue.plan_recovery(0).unwrap().report;
     assert_eq!(report.missing_replicas, [1, 2, 3, 4].map(ReplicaId));
     assert_eq!(report.file_problems.len(), 3, "{report:?}");
+}
+
+#[test]
+fn lifted_fence_stays_lifted_although_a_peer_remembers_a_lost_vote() {
+    let mut venue = Venue::start(1);
+    let primary = venue.world.get_primary();
+    let [erased_nodes, stopped_nodes] = [[1, 2, 3], [4, 5, 6]]
+        .map(|offsets| offsets.map(|offset| (primary + offset) % REPLICA_COUNT));
+    for node in stopped_nodes {
+        venue.world.crash_node(node, Crash::PowerLoss).unwrap();
+    }
+    let request = venue.world.submit_request(0);
+    venue.world.run_for(Duration::from_millis(100)).unwrap();
+    for node in erased_nodes {
+        venue.world.wipe_disk(node).unwrap();
+    }
+    venue.world.start_all_nodes().unwrap();
+    venue.world.run_for(Duration::from_secs(3)).unwrap();
+
+    venue
+        .world
+        .crash_node(erased_nodes[0], Crash::Kill)
+        .unwrap();
+    assert!(venue.create_store(erased_nodes[0]).lift_fence().unwrap());
+    venue.declare_damage(erased_nodes[0]);
+    venue.world.start_node(erased_nodes[0]).unwrap();
+    venue.world.wait_for_completion(request).unwrap();
 }

@@ -2,6 +2,7 @@
 
 mod carved_copies;
 mod damage;
+mod earlier_incidents;
 mod evicted_keys;
 mod liars;
 mod losses;

@@ -184,6 +184,7 @@ impl Venue {
                 salvage_directory: Arc::new(self.salvage_disk.clone()),
                 key: Arc::new(create_replica_key(ReplicaId(node as u16))),
                 now: self.world.get_wall_time(),
+                last_progress_time: None,
                 trusted_replica: self.trusted_replica,
                 ignores_intact_peers: false,
             })

@@ -1,0 +1,99 @@
+//! What the state does after a salvage, which may have lost the end of the history (rule R5).
+
+use super::configuration::Configuration;
+use super::execution::BatchExecution;
+use kestrel_protocol::batch::{Batch, BatchKind, RecoveryPoint};
+use kestrel_protocol::ids::{Epoch, RulesVersion, Sequence, Timestamp, View};
+use kestrel_protocol::state_machine::{EventSink, StateMachine};
+
+/// Recoveries that the state lists. A further one replaces the last, and keeps its sequence.
+const RECOVERY_COUNT_MAX: usize = 64;
+/// The epochs that a recovery skips, because the lost history may have used them.
+const SKIPPED_EPOCH_COUNT: u32 = 1 << 22;
+
+impl Configuration {
+    /// Returns the epoch that every new session must exceed.
+    pub(super) fn get_epoch_floor(&self) -> Epoch {
+        self.recoveries
+            .last()
+            .map_or(Epoch(0), |recovery| recovery.epoch_floor)
+    }
+}
+
+impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
+    /// Records a recovery batch, or the time of the first proposed batch after one.
+    pub(super) fn track_recovery(&mut self, batch: &Batch) {
+        let recoveries = &self.state.configuration.recoveries;
+        match (batch.kind, recoveries.last()) {
+            (BatchKind::Recovery(version), _) if version >= RulesVersion::V4 => {
+                self.record_recovery(batch.get_sequence());
+            }
+            (BatchKind::Requests(_), Some(last)) if last.resumed_at == Timestamp(0) => {
+                let index = recoveries.len() - 1;
+                self.update_configuration(|configuration| {
+                    configuration.recoveries[index].resumed_at = batch.timestamp;
+                });
+            }
+            _ => {}
+        }
+    }
+
+    #[cold]
+    fn record_recovery(&mut self, sequence: Sequence) {
+        let state = &*self.state;
+        let closed_epochs = state
+            .clients
+            .iter_clients()
+            .map(|client| client.state.closed_epoch);
+        let epoch_max = (state.sessions.iter_sessions().map(|session| session.epoch))
+            .chain(closed_epochs)
+            .fold(state.configuration.get_epoch_floor(), Epoch::max);
+        // One client can raise its own epochs at will, which must not exhaust those of the others.
+        let epoch_floor = Epoch(
+            epoch_max
+                .0
+                .saturating_add(SKIPPED_EPOCH_COUNT)
+                .min(u32::MAX / 2),
+        );
+
+        self.update_configuration(|Configuration { recoveries, .. }| {
+            let is_full = recoveries.len() >= RECOVERY_COUNT_MAX;
+            let replaced = recoveries.pop_if(|_| is_full);
+            recoveries.push(RecoveryPoint {
+                sequence: replaced.map_or(sequence, |replaced| replaced.sequence),
+                resumed_at: Timestamp(0),
+                epoch_floor,
+            });
+        });
+    }
+
+    /// Takes the members and limits of `view` from the signed chain, if the history has lost their approval. Returns
+    /// whether it did. Whoever has verified a proof of `view` knows that configuration.
+    #[cold]
+    pub(super) fn adopt_membership(&mut self, view: View) -> bool {
+        let configuration = &self.state.configuration;
+        let number = view.get_configuration_number();
+        if configuration.rules_version < RulesVersion::V4 || configuration.number > number {
+            return false;
+        }
+        let signed = self.cluster.get_membership(number);
+        let Some(signed) = signed.filter(|signed| *signed != configuration.to_state().membership)
+        else {
+            return false;
+        };
+
+        self.start_view(view);
+        for (firm, member_entry) in self.cluster.iter_replicas().zip(&signed.entries) {
+            if self.state.configuration.firms[firm.to_index()].member_entry != *member_entry {
+                self.replace_member_entry(firm, *member_entry);
+                self.start_view(View::from_configuration(self.state.configuration.number));
+            }
+        }
+        self.update_configuration(|configuration| {
+            configuration.number = number;
+            configuration.started_number = number;
+            configuration.limits = signed.limits;
+        });
+        true
+    }
+}

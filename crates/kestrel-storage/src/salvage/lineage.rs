@@ -1,0 +1,105 @@
+//! Tells the cluster's history from one that an earlier recovery has abandoned.
+//!
+//! An old salvage file or disk holds valid proofs of both. The proven batch with the latest timestamp names the current
+//! one, and the hash chain decides what belongs to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::cluster::Cluster;
+use kestrel_protocol::crypto::Digest;
+use kestrel_protocol::ids::{Sequence, Timestamp};
+
+use super::ancestry::{ProofUse, trace_final_digests};
+use super::format::{HistoryItem, SalvageFile, list_history_entries};
+
+/// One history, at the sequences of the files' proofs and checkpoints, as far back as their batches link it.
+#[derive(Clone, Default)]
+pub(super) struct Lineage(BTreeMap<Sequence, Digest>);
+
+impl Lineage {
+    pub fn trace_files(cluster: &Cluster, files: &[SalvageFile], end: HistoryPoint) -> Self {
+        let mut sequences = BTreeSet::from([end.sequence]);
+        for summary in files.iter().map(|file| &file.summary) {
+            sequences.extend(
+                summary
+                    .manifests
+                    .iter()
+                    .map(|manifest| manifest.point.sequence),
+            );
+            sequences.extend(
+                summary
+                    .checkpoint_proofs
+                    .iter()
+                    .map(|proof| proof.body.point.sequence),
+            );
+        }
+        Self(trace_final_digests(cluster, files, end, sequences, |_| {
+            ProofUse::Check
+        }))
+    }
+
+    /// Returns whether this history passes through `point`, if that is known.
+    pub fn compare_point(&self, point: HistoryPoint) -> Option<bool> {
+        self.0
+            .get(&point.sequence)
+            .map(|digest| *digest == point.digest)
+    }
+
+    /// Continues this history by the part of `other` after `sequence`.
+    pub fn extend_after(&mut self, sequence: Sequence, other: &Self) {
+        self.0.extend(other.0.range(sequence.next()..));
+    }
+}
+
+/// The final batch that was ordered last.
+pub(super) struct LatestBatch {
+    pub timestamp: Timestamp,
+    pub point: HistoryPoint,
+    pub lineage: Lineage,
+}
+
+impl LatestBatch {
+    /// Batches after `now` are left out, because the clocks that accepted them were wrong.
+    pub fn find_in_files(cluster: &Cluster, files: &[SalvageFile], now: Timestamp) -> Self {
+        let timestamp_max = now.0.saturating_add(cluster.get_limits().clock_skew_max_us);
+        let mut latest = (Timestamp(0), cluster.get_genesis_point());
+        for (_, file_index, entry) in list_history_entries(files).into_iter().rev() {
+            let item: HistoryItem = files[file_index].decode_item(entry).unwrap_or_default();
+            let batches = item.intact_batches.iter().chain(&item.carved_batches);
+            let timestamps =
+                BTreeMap::from_iter(batches.map(|batch| (batch.get_point(), batch.timestamp)));
+            for proof in item.commit_proofs.iter().rev() {
+                let point = proof.body.0.point;
+                if let Some(&timestamp) = timestamps.get(&point)
+                    && (timestamp, point) > latest
+                    && timestamp.0 <= timestamp_max
+                    && proof.is_valid(cluster)
+                    && proof.has_only_current_signers(cluster)
+                {
+                    latest = (timestamp, point);
+                }
+            }
+        }
+        let (timestamp, point) = latest;
+        Self {
+            timestamp,
+            point,
+            lineage: Lineage::trace_files(cluster, files, point),
+        }
+    }
+
+    /// Returns whether the checkpoint at `point`, whose last batch has `timestamp`, is longer and older than this batch's
+    /// history without continuing it.
+    pub fn supersedes_checkpoint(
+        &self,
+        cluster: &Cluster,
+        files: &[SalvageFile],
+        point: HistoryPoint,
+        timestamp: Timestamp,
+    ) -> bool {
+        point.sequence > self.point.sequence
+            && timestamp < self.timestamp
+            && Lineage::trace_files(cluster, files, point).compare_point(self.point) != Some(true)
+    }
+}

@@ -1,0 +1,105 @@
+//! Filling the archive from peers that have pruned theirs, or that hold another history.
+
+use std::time::Duration;
+
+use kestrel_lab::simulator::disk::SimulatedDisk;
+use kestrel_protocol::ids::{ReplicaId, Sequence};
+use kestrel_protocol::message::peer::PeerMessage;
+use kestrel_storage::Disk;
+
+use crate::fixture::{
+    Node, Promises, check_final_runs, create_forked_run, create_store, get_point, list_paths,
+};
+use crate::peers::{
+    LAST_SEQUENCE, answer_correctly, create_rebuilt_node, create_source, deliver_message,
+    request_answer, run_backfill,
+};
+
+/// Returns a replica that has pruned about half of its history, and its base.
+fn create_pruned_source() -> (Node, Sequence) {
+    let mut source = Node::create(&SimulatedDisk::new(0));
+    source
+        .append_through(LAST_SEQUENCE / 2, &mut Promises::default())
+        .unwrap();
+    source.poll_until_idle();
+    let report = source.store.prune(Sequence(u64::MAX)).unwrap().unwrap();
+    source
+        .append_through(LAST_SEQUENCE, &mut Promises::default())
+        .unwrap();
+    source.poll_until_idle();
+    (source, report.base_sequence)
+}
+
+/// Lets `source` answer for every peer until `node` needs nothing more. Peer 1 sends wrong chunks.
+fn fetch_from_source(node: &mut Node, source: &mut Node) {
+    assert!(node.opened.background.get_status().is_fetching_archive);
+    let deadline = node.now + Duration::from_secs(10);
+    while node.opened.background.get_status().is_fetching_archive {
+        assert!(node.now < deadline, "the backfill does not end");
+        node.poll().unwrap();
+        if let Some((peer, request)) = node.sent.pop() {
+            let mut answer = request_answer(source, request);
+            if let (ReplicaId(1), PeerMessage::BaseChunk { data, .. }) = (peer, &mut answer) {
+                data.truncate(1);
+            }
+            deliver_message(node, peer, answer);
+        }
+    }
+    node.opened.background.flush().unwrap();
+}
+
+#[test]
+fn new_disk_fetches_the_base_and_the_later_batches_of_pruned_peers() {
+    let (mut source, base) = create_pruned_source();
+    let disk = SimulatedDisk::new(1);
+    create_rebuilt_node(&disk, &mut source).shut_down();
+    disk.remove_file(&list_paths(&disk, ".runs")[0]).unwrap();
+
+    let mut node = Node::open(create_store(&disk, 2)).unwrap();
+    fetch_from_source(&mut node, &mut source);
+    disk.lose_power();
+    assert_eq!(
+        check_final_runs(&create_store(&disk, 3)).unwrap(),
+        (base.0, LAST_SEQUENCE)
+    );
+}
+
+#[test]
+fn fetched_base_does_not_hide_batches_that_the_peers_have_pruned() {
+    let (mut source, base) = create_pruned_source();
+    let mut node = create_rebuilt_node(&SimulatedDisk::new(1), &mut source);
+    fetch_from_source(&mut node, &mut source);
+
+    assert_eq!(node.store.find_base_sequence().unwrap(), None);
+    let reader = node.store.read_from_pin(base).unwrap();
+    assert_eq!(reader.get_point(), get_point(base.0));
+    assert_eq!(
+        reader
+            .map(Result::unwrap)
+            .last()
+            .unwrap()
+            .get_last_sequence()
+            .0,
+        LAST_SEQUENCE
+    );
+}
+
+#[test]
+fn backfill_refuses_a_proven_history_that_does_not_lead_to_its_own() {
+    for (liar, batch_count) in [(1, 3), (2, 3), (1, 200), (3, 200)] {
+        let mut node = create_rebuilt_node(&SimulatedDisk::new(0), &mut create_source().1);
+        run_backfill(&mut node, 3, |peer, first| {
+            if peer.0 == liar {
+                Some(vec![create_forked_run(
+                    get_point(first - 1),
+                    batch_count,
+                    1,
+                )])
+            } else {
+                answer_correctly(first)
+            }
+        });
+        node.opened.background.flush().unwrap();
+        assert_eq!(check_final_runs(&node.store).unwrap(), (0, LAST_SEQUENCE));
+    }
+}

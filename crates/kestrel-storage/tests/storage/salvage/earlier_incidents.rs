@@ -1,0 +1,180 @@
+//! A recovery whose files come from backups, from a rehearsal, or from a history that was abandoned.
+
+use std::sync::Arc;
+
+use kestrel_lab::simulator::disk::SimulatedDisk;
+use kestrel_lab::simulator::signature::SimulatedKey;
+use kestrel_node::effect::LedgerTask;
+use kestrel_protocol::batch::HistoryPoint;
+use kestrel_protocol::ids::{ReplicaId, Sequence, Timestamp};
+use kestrel_protocol::membership::{
+    CONFIGURATION_NUMBER_MAX, ConfigurationProof, MEMBER_ADDRESSES_BYTES_MAX, Membership,
+};
+use kestrel_protocol::message::consensus::Vote;
+use kestrel_protocol::record::Record;
+use kestrel_storage::{Disk, RecoveryOptions, RecoveryPlan, Store};
+
+use crate::fixture::{
+    CLUSTER, Node, Promises, Recorder, check_final_runs, create_cluster, create_filled_disk,
+    create_forked_run, create_options, create_store, get_point, sign_quorum,
+};
+
+const REHEARSAL_TIME: Timestamp = Timestamp(100_000_000);
+const PROGRESS_TIME: Timestamp = Timestamp(200_000_000);
+const NOW: Timestamp = Timestamp(300_000_000);
+
+fn write_salvage_file(
+    directory: &SimulatedDisk,
+    id: u16,
+    disk: &SimulatedDisk,
+    backups: &[Arc<dyn Disk>],
+    time: Timestamp,
+) {
+    let store = Store::new(
+        Arc::new(disk.clone()),
+        CLUSTER.clone(),
+        ReplicaId(id),
+        create_options(0),
+    );
+    store
+        .write_salvage_file(
+            Arc::new(directory.clone()),
+            backups,
+            &SimulatedKey::new(id.into()),
+            time,
+        )
+        .unwrap();
+}
+
+fn plan_recovery(
+    store: &Store,
+    directory: &SimulatedDisk,
+    last_progress_time: Option<Timestamp>,
+) -> RecoveryPlan {
+    let options = RecoveryOptions {
+        salvage_directory: Arc::new(directory.clone()),
+        key: Arc::new(SimulatedKey::new(0)),
+        now: NOW,
+        last_progress_time,
+        trusted_replica: None,
+        ignores_intact_peers: false,
+    };
+    store.plan_recovery::<Recorder>(options).unwrap()
+}
+
+/// Recovers an empty disk from `backups`, without a reported loss.
+fn recover_from_backups(backups: &[Arc<dyn Disk>]) -> Store {
+    let [directory, disk] = [0, 1].map(SimulatedDisk::new);
+    write_salvage_file(&directory, 0, &disk, backups, NOW);
+    let store = create_store(&disk, 2);
+    let plan = plan_recovery(&store, &directory, None);
+    assert_eq!(plan.report.losses, []);
+    plan.apply().unwrap();
+    store
+}
+
+/// Returns a disk whose history leaves the fixed one after batch 6 and has 60 batches, and the end of that history.
+fn create_forked_disk() -> (SimulatedDisk, HistoryPoint) {
+    let disk = SimulatedDisk::new(0);
+    let mut node = Node::create(&disk);
+    node.append_through(6, &mut Promises::default()).unwrap();
+    let mut point = get_point(6);
+    while point.sequence.0 < 60 {
+        let run = create_forked_run(point, 2, 500);
+        point = run.proof.body.0.point;
+        node.opened
+            .log
+            .append(&Record::Certificate(sign_quorum(Vote(run.proof.body.0))));
+        node.run_task(LedgerTask::Finalize(Arc::new(run)));
+        node.poll_until_idle();
+    }
+    node.shut_down();
+    (disk, point)
+}
+
+#[test]
+fn abandoned_history_is_neither_imported_nor_reported_as_lost() {
+    for abandoned_count in [12, 63, 150] {
+        let (current, expected_end) = create_forked_disk();
+        let store = recover_from_backups(&[
+            Arc::new(create_filled_disk(abandoned_count)),
+            Arc::new(current),
+        ]);
+        let last_run = store.read_final_runs().unwrap().map(Result::unwrap).last();
+        assert_eq!(last_run.unwrap().proof.body.0.point, expected_end);
+    }
+}
+
+#[test]
+fn recovery_from_a_backup_keeps_its_archive_and_its_base() {
+    for is_pruned in [false, true] {
+        let backup = create_filled_disk(90);
+        let store = create_store(&backup, 2);
+        let base = is_pruned.then(|| store.prune(Sequence(90)).unwrap().unwrap().base_sequence.0);
+        let mut node = Node::open(store).unwrap();
+        node.append_through(240, &mut Promises::default()).unwrap();
+        node.shut_down();
+
+        let store = recover_from_backups(&[Arc::new(backup)]);
+        assert_eq!(check_final_runs(&store).unwrap(), (base.unwrap_or(0), 240));
+    }
+}
+
+#[test]
+fn files_of_a_rehearsal_are_outdated_although_no_file_holds_a_later_batch() {
+    let [directory, erased_disk, intact_disk] = [0, 1, 2].map(SimulatedDisk::new);
+    Store::new(
+        Arc::new(intact_disk.clone()),
+        CLUSTER.clone(),
+        ReplicaId(3),
+        create_options(0),
+    )
+    .initialize()
+    .unwrap();
+    for id in 0..3 {
+        write_salvage_file(&directory, id, &erased_disk, &[], NOW);
+    }
+
+    for (file_time, progress_time, is_outdated) in [
+        (REHEARSAL_TIME, Some(PROGRESS_TIME), true),
+        (REHEARSAL_TIME, None, true),
+        (PROGRESS_TIME, Some(PROGRESS_TIME), false),
+        (NOW, None, false),
+    ] {
+        write_salvage_file(&directory, 3, &intact_disk, &[], file_time);
+        let report =
+            plan_recovery(&create_store(&erased_disk, 2), &directory, progress_time).report;
+        assert_eq!(
+            report.missing_replicas,
+            Vec::from_iter(is_outdated.then_some(ReplicaId(3)))
+        );
+    }
+}
+
+#[test]
+fn salvage_file_with_the_longest_chain_of_configurations_is_read() {
+    let cluster = create_cluster("storage");
+    let mut membership = Membership::clone(&cluster.get_latest_membership());
+    for entry in &mut membership.entries {
+        entry
+            .addresses
+            .push_str(&"a".repeat(MEMBER_ADDRESSES_BYTES_MAX));
+    }
+    for number in 1..=CONFIGURATION_NUMBER_MAX {
+        membership.number = number;
+        let proof = ConfigurationProof {
+            votes: sign_quorum(membership.to_vote()),
+            membership: Arc::new(membership.clone()),
+        };
+        cluster.add_configuration(&proof).unwrap();
+    }
+
+    let store = Store::new(
+        Arc::new(SimulatedDisk::new(0)),
+        cluster,
+        ReplicaId(0),
+        create_options(0),
+    );
+    let report = plan_recovery(&store, &SimulatedDisk::new(1), None).report;
+    assert_eq!(report.missing_replicas, [1, 2, 3].map(ReplicaId));
+}
