@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kestrel_protocol::client::{Acknowledgement, Command, Event, RequestOptions, SubmitError};
+use kestrel_protocol::client::{
+    Acknowledgement, ClientEnvironment, Command, Event, ReplicaSet, RequestOptions, SubmitError,
+};
 use kestrel_protocol::ids::{ReplicaId, RequestNumber, SessionId};
-use kestrel_protocol::message::client::Overload;
+use kestrel_protocol::message::client::{Overload, ToReplica};
 use kestrel_protocol::request::OPERATION_BYTES_MAX;
 use tokio::sync::{mpsc, watch};
 
@@ -24,6 +26,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
 
 pub enum Task {
     Open(Arc<SharedSession>),
+    Abandon(Arc<SharedSession>),
     Close(Arc<SharedSession>),
     /// The range indexes `Queue::operations`.
     Submit(Arc<SharedSession>, Range<usize>, RequestOptions),
@@ -51,6 +54,8 @@ pub struct Mailbox {
     backlog_max: usize,
     pub attached_count: AtomicUsize,
     pub is_key_refused: AtomicBool,
+    /// The unfinished mass cancels of all sessions.
+    pub mass_cancel_count: watch::Sender<usize>,
     /// The primary's latest refusal, and when it was last seen without a later completion.
     refusal: Mutex<Option<(Overload, Instant)>>,
 }
@@ -65,6 +70,7 @@ impl Mailbox {
             backlog_max,
             attached_count: 0.into(),
             is_key_refused: false.into(),
+            mass_cancel_count: watch::Sender::new(0),
             refusal: Mutex::default(),
         }
     }
@@ -157,6 +163,23 @@ impl Mailbox {
     }
 }
 
+struct NoEffects;
+
+impl ClientEnvironment for NoEffects {
+    fn send_to_replicas(&mut self, _: ReplicaSet, _: &ToReplica) {}
+
+    fn handle_event(&mut self, _: Event<'_>) {}
+}
+
+/// Ends `session` in this process only. `sent_count` is the client's current count of sent envelopes.
+fn end_locally(session: &SharedSession, sent_count: u64) {
+    let mut results = session.lock_results();
+    results.may_have_sent_open = sent_count > results.initial_sent_count;
+    results.sent_through = u64::MAX;
+    drop(results);
+    session.end(Ending::Closed);
+}
+
 /// Turns the state machine's events into results.
 struct Dispatcher {
     mailbox: Arc<Mailbox>,
@@ -246,12 +269,20 @@ impl Dispatcher {
     }
 
     fn run_task(&mut self, task: Task, operations: &[u8], driver: &mut Driver) {
+        let sent_count = driver.get_sent_count(0);
         let client = driver.get_client(0);
         match task {
             Task::Open(session) => {
                 // The application receives a result only when it polls for it, so acknowledgement is always explicit.
                 client.open_session(session.id, Acknowledgement::Explicit);
+                session.lock_results().initial_sent_count = sent_count;
                 self.sessions.insert(session.id, session);
+            }
+            Task::Abandon(session) if self.is_current(&session) => {
+                client.abandon_session(session.id, &mut NoEffects);
+                self.sessions.remove(&session.id);
+                self.recovered.remove(&session.id);
+                end_locally(&session, sent_count);
             }
             Task::Submit(session, range, options) if self.is_current(&session) => {
                 let command = Command {
@@ -275,7 +306,7 @@ impl Dispatcher {
                     .close_session(session.id)
                     .expect("a handle exists only for a session that has opened");
             }
-            Task::Void(..) | Task::Acknowledge(..) | Task::Close(_) => {}
+            Task::Abandon(_) | Task::Void(..) | Task::Acknowledge(..) | Task::Close(_) => {}
             Task::SubscribeStream(subscriber) => self.stream_subscribers.push(subscriber),
             Task::ReportStreamStall => driver.report_stream_stall(0),
             Task::SendStreamRequest(replica, request) => {
@@ -328,8 +359,10 @@ pub fn run_background(mut driver: Driver, mailbox: Arc<Mailbox>, _is_running: wa
         );
     }
     for session in dispatcher.sessions.values() {
-        session.lock_results().sent_through = u64::MAX;
-        session.end(Ending::Closed);
+        end_locally(session, driver.get_sent_count(0));
+        if session.lock_results().is_reader {
+            _ = driver.get_client(0).close_session(session.id);
+        }
     }
     driver.close(CLOSE_TIMEOUT);
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use kestrel_protocol::client::{Acknowledgement, Tuning};
+use kestrel_protocol::client::Tuning;
 use kestrel_protocol::cluster::Cluster;
 use kestrel_protocol::crypto::Signer;
 use kestrel_protocol::ids::{ClientId, ReplicaId, RequestNumber, SessionId};
@@ -17,9 +17,9 @@ use tokio::sync::{mpsc, watch};
 use crate::background::{Mailbox, Task, run_background};
 use crate::lease::LeaseTable;
 use crate::mismatch::describe_mismatch;
-use crate::results::{Ending, SharedSession};
+use crate::results::SharedSession;
 use crate::tasks::TaskThread;
-use crate::{Driver, Endpoints, Error, NotSent, Overload, Session, UnknownCause};
+use crate::{Driver, Endpoints, Error, Overload, UnknownCause};
 
 /// Stream frames that wait for one subscriber. Further ones are dropped.
 const STREAM_FRAMES_MAX: usize = 1024;
@@ -27,7 +27,7 @@ const STREAM_FRAMES_MAX: usize = 1024;
 /// The settings of a [`Client`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
-    /// The timeout of [`Client::open_session`] and [`Session::execute`].
+    /// The timeout of [`Client::open_session`] and [`crate::Session::execute`].
     pub request_timeout: Duration,
     /// The limits of its queues.
     pub tuning: Tuning,
@@ -109,71 +109,7 @@ impl Client {
         })))
     }
 
-    /// Opens a session, or resumes it and shuts out the process that used it before. See [`Session::get_recovered`].
-    /// If this client already has the session open, it returns another handle, and ignores `acknowledgement`.
-    pub async fn open_session(
-        &self,
-        id: SessionId,
-        acknowledgement: Acknowledgement,
-    ) -> Result<Session, Error> {
-        let session = self.resume_session(id, acknowledgement).await?;
-        session.release_recovered();
-        Ok(session)
-    }
-
-    /// Like [`Self::open_session`], but the recovered results count as received only after [`Session::release_recovered`].
-    pub async fn resume_session(
-        &self,
-        id: SessionId,
-        acknowledgement: Acknowledgement,
-    ) -> Result<Session, Error> {
-        let timeout = self.0.options.request_timeout;
-        let result = tokio::time::timeout(timeout, self.wait_until_open(id, acknowledgement)).await;
-        let shared = result.map_err(|_| {
-            if let Some(mismatch) = self.describe_mismatch() {
-                return NotSent::Mismatch(mismatch);
-            }
-            if let Some(cause) = self.get_overload() {
-                return NotSent::OpenOverload { timeout, cause };
-            }
-            let attached_count = self.0.mailbox.attached_count.load(Ordering::Relaxed);
-            NotSent::OpenTimeout {
-                timeout,
-                attached_count,
-                replica_count: self.0.cluster.get_replica_count(),
-            }
-        })??;
-        Ok(Session {
-            client: self.clone(),
-            shared,
-        })
-    }
-
-    async fn wait_until_open(
-        &self,
-        id: SessionId,
-        acknowledgement: Acknowledgement,
-    ) -> Result<Arc<SharedSession>, Error> {
-        loop {
-            let shared = self.find_or_open(id, acknowledgement);
-            let (opened, ended) = (shared.opened.notified(), shared.ended.notified());
-            if shared.recovered.get().is_none() {
-                opened.await;
-            }
-            if let Some(Err(error)) = shared.recovered.get() {
-                return Err(error.clone());
-            }
-            if !shared.lock_results().is_closing {
-                return Ok(shared.clone());
-            }
-            // The id can be opened again once the session has closed.
-            if shared.lock_results().ending.is_none() {
-                ended.await;
-            }
-        }
-    }
-
-    fn lock_sessions(&self) -> MutexGuard<'_, HashMap<SessionId, Arc<SharedSession>>> {
+    pub(crate) fn lock_sessions(&self) -> MutexGuard<'_, HashMap<SessionId, Arc<SharedSession>>> {
         self.0
             .sessions
             .lock()
@@ -191,24 +127,12 @@ impl Client {
         }
     }
 
-    fn find_or_open(&self, id: SessionId, acknowledgement: Acknowledgement) -> Arc<SharedSession> {
-        let mut sessions = self.lock_sessions();
-        if let Some(session) = sessions
-            .get(&id)
-            .filter(|session| session.lock_results().ending.is_none())
-        {
-            return session.clone();
-        }
-        let session = Arc::new(SharedSession::new(id, acknowledgement));
-        if !self.0.mailbox.queue_task(Task::Open(session.clone())) {
-            session.end(Ending::Closed);
-        }
-        sessions.insert(id, session.clone());
-        session
-    }
-
-    /// Ends all sessions and sends the last acknowledgements. Unfinished requests get `Error::OutcomeUnknown`.
+    /// Ends all sessions and sends the last acknowledgements. Unfinished requests get `Error::OutcomeUnknown`. It first
+    /// waits up to `Options::request_timeout` for the mass cancels that have begun.
     pub async fn close(&self) {
+        let mut mass_cancel_count = self.0.mailbox.mass_cancel_count.subscribe();
+        let completion = mass_cancel_count.wait_for(|count| *count == 0);
+        _ = tokio::time::timeout(self.0.options.request_timeout, completion).await;
         self.0.mailbox.close();
         self.wait_until_closed().await;
     }

@@ -45,6 +45,7 @@ pub struct DepthFeed {
 impl DepthFeed {
     /// Reads the whole depth of `symbol` in `session`. Afterwards the levels are exactly those at [`Self::get_position`].
     pub async fn join(session: &Session, symbol: Symbol) -> Result<Self, DepthError> {
+        let session = &session.prepare_paged_read().await?;
         let client = &session.client;
         let stream = client.subscribe(Topic::PublicState, Start::Latest).await?;
         let levels = read_pages(session, symbol).await?;

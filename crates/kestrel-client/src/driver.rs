@@ -187,6 +187,11 @@ impl Driver {
         self.slots[index].connection.route.attached
     }
 
+    /// Returns how many envelopes of a client may have left the process.
+    pub(crate) fn get_sent_count(&self, index: usize) -> u64 {
+        self.slots[index].connection.sent_count
+    }
+
     /// Returns whether a quorum keeps refusing a client's key.
     pub fn is_key_refused(&self, index: usize) -> bool {
         self.slots[index].connection.is_key_refused

@@ -1,8 +1,8 @@
 //! Where a client finds the cluster.
 
-use std::io;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
+use std::{io, thread};
 
 use kestrel_config::{Address, ClusterConfig, ConfigurationFiles, is_development_cluster};
 use kestrel_labels::LabelCipher;
@@ -67,7 +67,7 @@ impl Endpoints {
         }
     }
 
-    /// Looks up the host names. One that fails is logged and retried later, unless no route to a quorum remains.
+    /// Waits until enough host names have been looked up for a route to a quorum. The other lookups continue.
     pub(crate) fn resolve(self) -> io::Result<ResolvedEndpoints> {
         let (expected_count, actual_count) =
             (self.cluster.get_replica_count(), self.replicas.len());
@@ -84,38 +84,59 @@ impl Endpoints {
         };
         let replicas = self.to_source().replicas;
         let relays = convert(self.relays);
-        let mut last_error = None;
-        let mut count_resolved = |addresses: &[RemoteAddress]| {
-            let errors = addresses
-                .iter()
-                .filter_map(|address| address.resolve().err());
-            let errors = errors
-                .inspect(|error| tracing::warn!(%error))
-                .map(|error| last_error = Some(error));
-            addresses.len() - errors.count()
-        };
-        let (relay_count, replica_count) = (count_resolved(&relays), count_resolved(&replicas));
-        let has_firm_relays = self.firm_relays.iter().any(|relays| !relays.is_empty());
-        let has_route =
-            relay_count > 0 || has_firm_relays || replica_count >= self.cluster.get_quorum_size();
-        match last_error {
-            Some(error) if !has_route => Err(error),
-            _ => Ok(ResolvedEndpoints {
-                is_development: is_development_cluster(&self.cluster),
-                cluster: self.cluster,
-                replicas,
-                shared_relays: relays,
-                firm_relays: self
-                    .firm_relays
-                    .into_iter()
-                    .map(|addresses| FirmRelays {
-                        addresses: convert(addresses),
-                        lookup: Once::new(),
-                    })
-                    .collect(),
-            }),
+        // The dialers look up a firm's relays on first use, because those of other firms need not resolve on this host.
+        if self.firm_relays.iter().all(Vec::is_empty) {
+            wait_for_route(&replicas, &relays, self.cluster.get_quorum_size())?;
+        }
+        Ok(ResolvedEndpoints {
+            is_development: is_development_cluster(&self.cluster),
+            cluster: self.cluster,
+            replicas,
+            shared_relays: relays,
+            firm_relays: self.firm_relays.into_iter().map(convert).collect(),
+        })
+    }
+}
+
+/// Looks up all names in parallel, until one of `relays` or `quorum_size` of `replicas` have an address.
+fn wait_for_route(
+    replicas: &[RemoteAddress],
+    relays: &[RemoteAddress],
+    quorum_size: usize,
+) -> io::Result<()> {
+    let (sender, results) = mpsc::channel();
+    for (addresses, replica_count) in [(replicas, 1), (relays, quorum_size)] {
+        for address in addresses {
+            let address = address.clone();
+            let (sender, is_host_name) = (sender.clone(), address.is_host_name());
+            let resolve_address = move || {
+                let result = address
+                    .resolve()
+                    .inspect_err(|error| tracing::warn!(%error));
+                _ = sender.send(result.map(|()| replica_count));
+            };
+            if is_host_name {
+                thread::Builder::new()
+                    .name("resolver".to_owned())
+                    .spawn(resolve_address)?;
+            } else {
+                resolve_address();
+            }
         }
     }
+    drop(sender);
+
+    let mut reachable_count = 0;
+    let mut last_error = None;
+    for result in results {
+        reachable_count += result
+            .map_err(|error| last_error = Some(error))
+            .unwrap_or(0);
+        if reachable_count >= quorum_size {
+            return Ok(());
+        }
+    }
+    Err(last_error.expect("all replicas together are a quorum"))
 }
 
 pub(crate) struct ResolvedEndpoints {
@@ -124,13 +145,7 @@ pub(crate) struct ResolvedEndpoints {
     /// If it is set, relays are not authenticated.
     is_development: bool,
     shared_relays: Vec<RemoteAddress>,
-    firm_relays: Vec<FirmRelays>,
-}
-
-/// Their names are looked up on first use, because those of other firms need not resolve on this host.
-struct FirmRelays {
-    addresses: Vec<RemoteAddress>,
-    lookup: Once,
+    firm_relays: Vec<Vec<RemoteAddress>>,
 }
 
 impl ResolvedEndpoints {
@@ -158,26 +173,14 @@ impl ResolvedEndpoints {
         }
     }
 
-    /// Returns the only relays that `client` may use. The first call for a firm blocks while it looks up host names.
+    /// Returns the only relays that `client` may use.
     pub fn get_relays(&self, client: ClientId) -> &[RemoteAddress] {
         let firm = self.cluster.find_firm(client);
         // Without `firm`, no key can certify a relay.
         if !self.shared_relays.is_empty() && (self.is_development || firm.is_some()) {
             return &self.shared_relays;
         }
-        let Some(relays) = firm.and_then(|firm| self.firm_relays.get(firm.to_index())) else {
-            return &[];
-        };
-
-        relays.lookup.call_once(|| {
-            for error in relays
-                .addresses
-                .iter()
-                .filter_map(|address| address.resolve().err())
-            {
-                tracing::warn!(%error);
-            }
-        });
-        &relays.addresses
+        firm.and_then(|firm| self.firm_relays.get(firm.to_index()))
+            .map_or(&[], Vec::as_slice)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_book::{LabelError, RejectReason};
-use kestrel_protocol::client::SubmitError;
+use kestrel_protocol::client::{Acknowledgement, SubmitError};
 use kestrel_protocol::codec::DecodeError;
 use kestrel_protocol::ids::{RequestNumber, SessionId};
 use kestrel_protocol::message::client::Overload;
@@ -33,7 +33,7 @@ pub enum Error {
     /// The request may have executed, or may still execute. Submitting it again could execute it twice.
     #[error("the outcome of request {number} is unknown: {cause}")]
     OutcomeUnknown {
-        /// The request, for [`crate::Session::void`] or a comparison with recovered results.
+        /// The request, for [`crate::Session::void`] or a comparison with recovered results. It is 0 for an opening.
         number: RequestNumber,
         /// It says whether the client still retries the request.
         cause: UnknownCause,
@@ -62,7 +62,7 @@ pub enum NotSent {
     /// The labels in the operation's tag cannot be encrypted.
     #[error(transparent)]
     Labels(#[from] LabelError),
-    /// Too few replicas answered. The client keeps trying to open the session.
+    /// No replica was reachable. The client has stopped opening the session.
     #[error(
         "the session did not open within {timeout:?}; {attached_count} of {replica_count} replicas are connected"
     )]
@@ -74,14 +74,9 @@ pub enum NotSent {
         /// The size of the cluster.
         replica_count: usize,
     },
-    /// The client keeps trying to open it.
-    #[error("the session did not open within {timeout:?}: {cause}")]
-    OpenOverload {
-        /// The time that the call has waited.
-        timeout: Duration,
-        /// The limit that the primary has named.
-        cause: Overload,
-    },
+    /// The client has the session open already, in this other mode.
+    #[error("this client already has the session open with acknowledgement {0:?}")]
+    AcknowledgementMismatch(Acknowledgement),
     /// The session did not open, and a replica or relay has another wire version, cluster id or key.
     #[error("{0}")]
     Mismatch(String),
@@ -148,6 +143,23 @@ pub enum UnknownCause {
         timeout: Duration,
         /// The limit that the primary has named.
         cause: Overload,
+    },
+    /// Too few replicas answered. The client has stopped opening the session, but what it has sent may still shut out
+    /// the process that had the session then.
+    #[error("the session did not open within {timeout:?}: {detail}")]
+    OpenTimeout {
+        /// The time that the call has waited.
+        timeout: Duration,
+        /// A mismatch, the limit that the primary has named, or the number of connected replicas.
+        detail: String,
+    },
+    /// A mass cancel has canceled some of its orders, and cannot continue.
+    #[error("the mass cancel stopped after {canceled_count} orders: {error}")]
+    PartialMassCancel {
+        /// The orders that are known to be canceled.
+        canceled_count: u64,
+        /// The error of its next request.
+        error: Box<Error>,
     },
     /// The session ended after the request was sent. Resuming it returns the result, unless it was closed.
     #[error(transparent)]

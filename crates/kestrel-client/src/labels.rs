@@ -13,21 +13,20 @@ use kestrel_book::{
 };
 use kestrel_protocol::ids::Timestamp;
 
-use crate::background::Task;
 use crate::label_index::{LabelIndex, Lookup};
-use crate::lease::RENEWAL_SESSION_OFFSET;
+
 use crate::results::Results;
 use crate::{
-    Acknowledgement, Error, NotSent, Pending, RawOperation, Rejection, RequestNumber,
-    RequestOptions, Session, SessionId,
+    Error, NotSent, Pending, RawOperation, Rejection, RequestNumber, RequestOptions, Session,
+    SessionId,
 };
 
-/// Lookups use the session's id plus this offset, modulo 2^32, so that they take no request number from the orders.
-const LOOKUP_SESSION_OFFSET: u32 = RENEWAL_SESSION_OFFSET.wrapping_mul(2);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub enum DeferredOperation {
     Encoded(Vec<u8>),
+    /// A mass cancel will supply the operation.
+    Reserved,
     Labeled {
         request: TaggedOperation,
         keeps_account: bool,
@@ -37,7 +36,7 @@ pub enum DeferredOperation {
 impl DeferredOperation {
     fn find_lookup(&self, index: &LabelIndex) -> Option<Lookup> {
         match self {
-            Self::Encoded(_) => None,
+            Self::Encoded(_) | Self::Reserved => None,
             Self::Labeled {
                 request,
                 keeps_account,
@@ -109,6 +108,7 @@ impl Session {
     ) -> Result<Option<Rejection>, NotSent> {
         let bytes = match request.operation {
             DeferredOperation::Encoded(bytes) => bytes,
+            DeferredOperation::Reserved => unreachable!("a reserved request stays deferred"),
             DeferredOperation::Labeled {
                 mut request,
                 keeps_account,
@@ -130,13 +130,16 @@ impl Session {
     }
 
     /// Sends the deferred request `resolved_number`, whose lookup has been applied, and its successors up to the first
-    /// that needs a lookup. Returns that lookup.
+    /// that is reserved or needs a lookup. Returns that lookup.
     fn send_deferred(
         &self,
         results: &mut Results,
         resolved_number: RequestNumber,
     ) -> Option<Lookup> {
-        while let Some(request) = results.deferred.pop_front() {
+        let is_ready = |request: &mut DeferredRequest| {
+            !matches!(request.operation, DeferredOperation::Reserved)
+        };
+        while let Some(request) = results.deferred.pop_front_if(is_ready) {
             let number = request.number;
             let rejection = results.get_rejection(number);
             if number != resolved_number
@@ -152,12 +155,32 @@ impl Session {
                 results.set_rejection(number, rejection);
             }
         }
-        if results.is_closing {
-            self.client
-                .get_mailbox()
-                .queue_task(Task::Close(self.shared.clone()));
-        }
+        self.close_if_idle(results);
         None
+    }
+
+    /// Gives the reserved request `number` its `operation`, and sends the requests that have waited only for that.
+    pub(crate) fn fill_reservation(
+        &self,
+        results: &mut Results,
+        number: RequestNumber,
+        operation: Vec<u8>,
+    ) {
+        // A session that has ended has no deferred requests.
+        let Ok(index) = results
+            .deferred
+            .binary_search_by_key(&number, |request| request.number)
+        else {
+            return;
+        };
+        results.deferred[index].operation = DeferredOperation::Encoded(operation);
+        if index == 0
+            && let Some(lookup) = self.send_deferred(results, number)
+        {
+            self.client
+                .get_tasks()
+                .spawn_task(self.clone().run_lookups(lookup));
+        }
     }
 
     /// Runs until no request is deferred. The first one needs `lookup`.
@@ -187,17 +210,12 @@ impl Session {
     }
 
     async fn read_orders(&self, lookup: &Lookup) -> Result<Vec<ListedOrder>, Error> {
-        let reader_id = SessionId(self.get_id().0.wrapping_add(LOOKUP_SESSION_OFFSET));
-        let reader = self
-            .client
-            .open_session(reader_id, Acknowledgement::OnDelivery)
-            .await?;
-        let orders = match lookup {
+        // The application's timeout ends only its own wait.
+        let reader = self.open_reader(Duration::MAX).await?;
+        match lookup {
             Lookup::AllOrders => reader.list_orders(self.get_id()).await,
             Lookup::Orders(ids) => reader.find_orders(self.get_id(), ids).await,
-        };
-        reader.begin_closing();
-        orders
+        }
     }
 
     /// Returns the orders with `ids` that rest in `session`.

@@ -1,8 +1,8 @@
 //! The state of a session that its handles share with the background thread: the results, from submission until the
 //! application has received them.
 
-use std::collections::VecDeque;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::task::{Poll, Waker};
 
 use kestrel_protocol::client::Acknowledgement;
@@ -76,6 +76,13 @@ impl SharedSession {
         self.opened.notify_waiters();
     }
 
+    pub async fn wait_until_ended(&self) {
+        let ended = self.ended.notified();
+        if self.lock_results().ending.is_none() {
+            ended.await;
+        }
+    }
+
     /// Ends the session, which resolves each of its unfinished requests.
     pub fn end(&self, ending: Ending) {
         let mut results = self.lock_results();
@@ -89,8 +96,12 @@ impl SharedSession {
             .iter_mut()
             .filter_map(|cell| cell.waker.take())
             .for_each(Waker::wake);
+        let open_error = match ending {
+            Ending::Closed if results.may_have_sent_open => ending.to_unknown(RequestNumber(0)),
+            _ => ending.to_open_error(),
+        };
         drop(results);
-        self.finish_opening(Err(ending.to_open_error()));
+        self.finish_opening(Err(open_error));
         self.ended.notify_waiters();
     }
 }
@@ -122,9 +133,24 @@ pub struct Results {
     completed_through: u64,
     /// Maintained for `Acknowledgement::Explicit` only.
     acknowledged_through: u64,
+    /// The unacknowledged requests of an `Acknowledgement::Explicit` session that the library acknowledges by itself.
+    pub internal_numbers: BTreeSet<u64>,
     /// Requests above this number were not sent, once the session has ended.
     pub sent_through: u64,
     cells: VecDeque<Cell>,
+    /// The calls that wait for the session to open.
+    pub waiter_count: usize,
+    /// The last of those calls has ended before the session opened.
+    pub is_abandoned: bool,
+    /// The client's count of sent envelopes when the opening began.
+    pub initial_sent_count: u64,
+    /// It is set before the session is abandoned or its client closes.
+    pub may_have_sent_open: bool,
+    /// The unfinished mass cancels, which a closing waits for.
+    pub mass_cancel_count: usize,
+    /// The result of `Session::open_reader`.
+    pub reader: Option<Arc<SharedSession>>,
+    pub is_reader: bool,
     pub is_closing: bool,
     pub ending: Option<Ending>,
     pub labels: LabelIndex,
@@ -150,6 +176,18 @@ impl Results {
         self.acknowledged_through = self
             .acknowledged_through
             .max(through.0.min(self.completed_through));
+    }
+
+    /// Extends the acknowledgement over the completed internal requests that follow it, and returns its new end.
+    pub fn acknowledge_internal_results(&mut self) -> Option<RequestNumber> {
+        let previous = self.acknowledged_through;
+        while let Some(&number) = self.internal_numbers.first()
+            && number <= self.completed_through.min(self.acknowledged_through + 1)
+        {
+            self.internal_numbers.pop_first();
+            self.acknowledged_through = self.acknowledged_through.max(number);
+        }
+        (self.acknowledged_through > previous).then_some(RequestNumber(self.acknowledged_through))
     }
 
     pub fn get_next_number(&self) -> RequestNumber {

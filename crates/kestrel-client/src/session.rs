@@ -44,6 +44,7 @@ use crate::{Client, Error, Operation, Rejection, Response};
 pub struct Session {
     pub(crate) client: Client,
     pub(crate) shared: Arc<SharedSession>,
+    pub(crate) request_timeout: Duration,
 }
 
 impl Session {
@@ -79,17 +80,14 @@ impl Session {
     /// Submits `operation` and waits up to `Options::request_timeout`. After a timeout the client keeps retrying, and
     /// the result goes to [`Self::take_unclaimed`].
     pub async fn execute(&self, operation: &impl Operation) -> Result<Response, Error> {
-        self.submit(operation)?
-            .wait(self.client.get_options().request_timeout)
-            .await
+        self.submit(operation)?.wait(self.request_timeout).await
     }
 
     /// Like [`Self::execute`], for a read: after a timeout, or if the future is dropped, its result is discarded.
+    /// It needs no [`Self::acknowledge`].
     pub async fn execute_query(&self, operation: &impl Operation) -> Result<Response, Error> {
-        let mut pending = self.submit(operation)?.discard_on_drop();
-        pending
-            .wait(self.client.get_options().request_timeout)
-            .await
+        let mut pending = self.submit(operation)?.into_internal();
+        pending.wait(self.request_timeout).await
     }
 
     /// Queues `operation`. A session's requests execute in the order of these calls.
@@ -108,11 +106,12 @@ impl Session {
         self.queue_request(&mut results, operation, options)
     }
 
-    /// Queues the next request of a lease or a mass cancel, even if the backlog is full. Its result is discarded on drop.
+    /// Queues the next request of a lease, even if the backlog is full. Its result is discarded on drop.
     pub(crate) fn submit_unlimited(&self, operation: &impl Operation) -> Result<Pending, Error> {
         let mut results = self.lock_open_results()?;
         let pending = self.queue_request(&mut results, operation, RequestOptions::default())?;
-        Ok(pending.discard_on_drop())
+        drop(results);
+        Ok(pending.into_internal())
     }
 
     /// Checks `operation` against every limit. The caller holds the lock until it has queued the request, so that the
@@ -139,7 +138,7 @@ impl Session {
         Ok(results)
     }
 
-    fn queue_request(
+    pub(crate) fn queue_request(
         &self,
         results: &mut Results,
         operation: &impl Operation,
@@ -200,9 +199,14 @@ impl Session {
 
     /// Lets the replicas discard the completed results up to `through`. An `Acknowledgement::Explicit` session accepts
     /// no request while `session_window` received results are unacknowledged.
-    pub fn acknowledge(&self, through: RequestNumber) {
+    pub fn acknowledge(&self, mut through: RequestNumber) {
         if self.shared.acknowledgement == Acknowledgement::Explicit {
-            self.shared.lock_results().record_acknowledgement(through);
+            let mut results = self.shared.lock_results();
+            results.record_acknowledgement(through);
+            through = results
+                .acknowledge_internal_results()
+                .unwrap_or(through)
+                .max(through);
         }
         self.client
             .get_mailbox()
@@ -219,7 +223,7 @@ impl Session {
         let number = self.get_next_number();
         self.begin_closing();
         let ending = self.shared.lock_results().ending;
-        let timeout = self.client.get_options().request_timeout;
+        let timeout = self.request_timeout;
         if ending.is_none() {
             _ = tokio::time::timeout(timeout, ended).await;
         }
@@ -228,6 +232,8 @@ impl Session {
         match ending {
             Some(Ending::Failed(SessionError::Closed)) => {
                 self.client.forget_session(&self.shared);
+                let reader = self.shared.lock_results().reader.take();
+                reader.inspect(|reader| self.client.forget_session(reader));
                 Ok(())
             }
             Some(ending) => Err(ending.to_open_error()),
@@ -238,11 +244,26 @@ impl Session {
     /// The session closes after its submitted requests, without any further call.
     pub(crate) fn begin_closing(&self) {
         let mut results = self.shared.lock_results();
-        if !std::mem::replace(&mut results.is_closing, true) && results.deferred.is_empty() {
-            self.client
-                .get_mailbox()
-                .queue_task(Task::Close(self.shared.clone()));
+        if !std::mem::replace(&mut results.is_closing, true) {
+            self.close_if_idle(&mut results);
         }
+    }
+
+    /// Queues the `Close` of a closing session and of its reader, unless the library has further requests to queue.
+    pub(crate) fn close_if_idle(&self, results: &mut Results) {
+        if !results.is_closing || !results.deferred.is_empty() || results.mass_cancel_count > 0 {
+            return;
+        }
+        if let Some(shared) = results.reader.clone() {
+            Self {
+                shared,
+                ..self.clone()
+            }
+            .begin_closing();
+        }
+        self.client
+            .get_mailbox()
+            .queue_task(Task::Close(self.shared.clone()));
     }
 
     /// Returns the results that have arrived for requests whose [`Pending`] was dropped or whose [`Self::execute`]
@@ -320,12 +341,22 @@ impl Pending {
     }
 
     /// Gives up the result, so that it is acknowledged when it arrives.
-    pub fn discard(self) {
-        drop(self.discard_on_drop());
+    pub fn discard(mut self) {
+        self.claim_on_drop = Some(Claim::Released);
     }
 
-    pub(crate) fn discard_on_drop(mut self) -> Self {
+    /// Makes it a request of the library: its result is discarded on drop, and acknowledged with the earlier ones.
+    pub(crate) fn into_internal(mut self) -> Self {
         self.claim_on_drop = Some(Claim::Released);
+        if self.session.shared.acknowledgement == Acknowledgement::Explicit {
+            self.session
+                .shared
+                .lock_results()
+                .internal_numbers
+                .insert(self.number.0);
+            // The request may have completed already.
+            self.session.acknowledge(RequestNumber(0));
+        }
         self
     }
 }

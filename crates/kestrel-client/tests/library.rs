@@ -5,6 +5,8 @@
 mod fixture;
 #[path = "library/leases.rs"]
 mod leases;
+#[path = "library/sessions.rs"]
+mod sessions;
 #[path = "library/streams.rs"]
 mod streams;
 

@@ -266,10 +266,13 @@ impl ClusterConfig {
             .collect()
     }
 
-    /// Replaces the relay addresses of each firm for which the latest known configuration names others.
+    /// Gives each firm without relays those that the latest known configuration names. The relays in `cluster.toml` take
+    /// precedence, so that a firm can leave a relay without an approval.
     pub fn update_addresses(&mut self) {
         for firm in self.cluster.iter_replicas() {
-            if let Some(addresses) = FirmAddresses::find_latest(&self.cluster, firm) {
+            if self.firm_relay_addresses[firm.to_index()].is_empty()
+                && let Some(addresses) = FirmAddresses::find_latest(&self.cluster, firm)
+            {
                 self.firm_relay_addresses[firm.to_index()] = addresses.relays;
             }
         }

@@ -8,6 +8,8 @@ use kestrel_config::{
     format_public_key, parse_public_key,
 };
 use kestrel_protocol::ids::{ClientId, ReplicaId};
+use kestrel_protocol::membership::{ConfigurationProof, MemberAddresses, Membership};
+use kestrel_protocol::signed::{Quorum, Signed};
 use tempfile::TempDir;
 
 fn create_in(
@@ -284,4 +286,31 @@ fn misleading_time_zone_is_refused_unless_an_earlier_release_wrote_the_file() {
     let mut file = ClusterFile::read(&path).unwrap();
     file.version = 2;
     assert!(file.to_config().is_ok());
+}
+
+#[test]
+fn relays_of_the_cluster_file_take_precedence_over_those_of_a_move() {
+    let (_root, directory, mut config) = create_cluster(&DevelopmentOptions::default());
+    let mut membership = Membership::from_genesis(&config.cluster.genesis);
+    membership.number = 1;
+    for entry in &mut membership.entries[..2] {
+        entry.addresses = MemberAddresses::from("moved:1,approved:2").unwrap();
+    }
+    let body = membership.to_vote();
+    let sign_vote = |id| {
+        let key = directory.load_replica_key(&config, id).unwrap();
+        (id, Signed::sign(body, &config.cluster, id, &key).signature)
+    };
+    let signatures = (0..5).map(ReplicaId).map(sign_vote).collect();
+    let proof = ConfigurationProof {
+        membership: membership.into(),
+        votes: Quorum { body, signatures },
+    };
+    config.cluster.add_configuration(&proof).unwrap();
+    config.firm_relay_addresses[0] = vec!["listed:3".parse().unwrap()];
+
+    config.update_addresses();
+
+    assert_eq!(config.firm_relay_addresses[0][0].to_string(), "listed:3");
+    assert_eq!(config.firm_relay_addresses[1][0].to_string(), "approved:2");
 }

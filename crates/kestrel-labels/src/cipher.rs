@@ -1,6 +1,6 @@
 //! Encrypts the labels of one client's requests.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use kestrel_book::{ExtendedOperation, LabelError, OrderLabels, Request};
 use kestrel_config::ClusterDirectory;
@@ -16,9 +16,8 @@ pub struct LabelCipher {
     cluster: Arc<Cluster>,
     client: ClientId,
     client_key: Arc<dyn Signer>,
-    /// It is derived at the first labels, when the client knows the current firm key, and then kept, so that a change
-    /// of that key does not interrupt the readers of a running client.
-    label_key: OnceLock<Option<LabelKey>>,
+    /// The key for the firm key of the configuration with this number.
+    label_key: Mutex<Option<(u64, LabelKey)>>,
     keyring: LabelKeyring,
 }
 
@@ -36,7 +35,7 @@ impl LabelCipher {
             cluster,
             client,
             client_key,
-            label_key: OnceLock::new(),
+            label_key: Mutex::default(),
             keyring,
         }
     }
@@ -61,11 +60,13 @@ impl LabelCipher {
             return Ok(None);
         }
 
-        let key = self.label_key.get_or_init(|| self.derive_label_key());
-        *tag = key
-            .as_ref()
-            .ok_or(LabelError::NoFirm)?
-            .encrypt_tag(self.client, tag)?;
+        let number = self.cluster.get_configuration_number();
+        let mut cached = self.label_key.lock().expect("no holder panics");
+        let (_, key) = match &mut *cached {
+            Some(entry) if entry.0 >= number => entry,
+            cached => cached.insert((number, self.derive_label_key().ok_or(LabelError::NoFirm)?)),
+        };
+        *tag = key.encrypt_tag(self.client, tag)?;
         Ok(Some(operation.encode()))
     }
 

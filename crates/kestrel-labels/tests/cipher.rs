@@ -9,12 +9,17 @@ use kestrel_book::{
 use kestrel_labels::LabelCipher;
 use kestrel_protocol::cluster::{Cluster, Genesis, Limits, Member};
 use kestrel_protocol::crypto::{Ed25519Verifier, SecretKey, Signer};
-use kestrel_protocol::ids::{ClientId, RulesVersion};
+use kestrel_protocol::ids::{ClientId, ReplicaId, RulesVersion};
+use kestrel_protocol::membership::{ConfigurationProof, Membership};
+use kestrel_protocol::signed::{Quorum, Signed};
 
 const CLIENT: ClientId = ClientId(1_000_001);
 
-fn create_cipher(client: ClientId, seed: u8) -> LabelCipher {
-    let create_key = |seed| SecretKey::from_seed(&[seed; 32]);
+fn create_key(seed: u8) -> SecretKey {
+    SecretKey::from_seed(&[seed; 32])
+}
+
+fn create_cluster() -> Arc<Cluster> {
     let create_member = |id: u8| Member {
         replica_key: create_key(10 + id).get_public_key(),
         firm_key: create_key(20 + id).get_public_key(),
@@ -27,8 +32,11 @@ fn create_cipher(client: ClientId, seed: u8) -> LabelCipher {
         application: Vec::new(),
         quotas: None,
     };
-    let cluster = Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap();
-    LabelCipher::new(Arc::new(cluster), client, Arc::new(create_key(seed)), None)
+    Arc::new(Cluster::new(genesis, Arc::new(Ed25519Verifier)).unwrap())
+}
+
+fn create_cipher(client: ClientId, seed: u8) -> LabelCipher {
+    LabelCipher::new(create_cluster(), client, Arc::new(create_key(seed)), None)
 }
 
 fn create_tag(length: usize) -> ClientTag {
@@ -125,4 +133,39 @@ fn key_derivation_and_format_are_frozen() {
         hex::encode(tag.as_bytes()),
         "f841420f004f2ef5a2a70cc238ad5cce5548ab5a7ec37a4a39da50f015c2442c9e7798b5a0"
     );
+}
+
+#[test]
+fn labels_follow_a_change_of_the_firm_key() {
+    let cluster = create_cluster();
+    let cipher = LabelCipher::new(cluster.clone(), CLIENT, Arc::new(create_key(1)), None);
+    let mut earlier = encrypt_tag(&cipher, &create_tag(20)).unwrap();
+    let mut membership = Membership::from_genesis(&cluster.genesis);
+    membership.number = 1;
+    membership.entries[0].member.firm_key = create_key(30).get_public_key();
+    let body = membership.to_vote();
+    let sign_vote = |index: u8| {
+        let id = ReplicaId(index.into());
+        (
+            id,
+            Signed::sign(body, &cluster, id, &create_key(10 + index)).signature,
+        )
+    };
+    let votes = Quorum {
+        body,
+        signatures: (0..3).map(sign_vote).collect(),
+    };
+    cluster
+        .add_configuration(&ConfigurationProof {
+            membership: membership.into(),
+            votes,
+        })
+        .unwrap();
+
+    let mut later = encrypt_tag(&cipher, &create_tag(20)).unwrap();
+
+    let evicted = create_cipher(CLIENT, 1);
+    assert!(evicted.get_keyring().decrypt_tag(&mut earlier));
+    assert!(!evicted.get_keyring().decrypt_tag(&mut later));
+    assert!(cipher.get_keyring().decrypt_tag(&mut later));
 }

@@ -46,11 +46,9 @@ impl BlockingLink {
                 .get_deadline()
                 .unwrap_or(deadline)
                 .saturating_duration_since(Instant::now());
-            wait_for_events(
-                &mut poll,
-                &mut events,
-                dialer_timeout.min(get_timeout(deadline)?),
-            )?;
+            let timeout = get_timeout(deadline)
+                .inspect_err(|_| dialer.get_address().refresh(Instant::now()))?;
+            wait_for_events(&mut poll, &mut events, dialer_timeout.min(timeout))?;
             events.iter().for_each(|event| dialer.handle_event(event));
         }
     }

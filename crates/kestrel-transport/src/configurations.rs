@@ -135,6 +135,7 @@ impl ConfigurationSource {
             if let Err(error) = fetch_from_address(&self.cluster, address, timeout, &handle_change)
             {
                 tracing::debug!(%address, %error, "cannot fetch configurations");
+                address.refresh(Instant::now());
             }
         };
 

@@ -112,6 +112,11 @@ impl RemoteAddress {
         result.map(drop).map_err(io::Error::other)
     }
 
+    /// Returns whether [`Self::resolve`] may block.
+    pub fn is_host_name(&self) -> bool {
+        self.lock_state().targets.iter().any(Address::is_host_name)
+    }
+
     pub fn get_address(&self) -> Address {
         self.lock_state().address.clone()
     }
@@ -262,6 +267,29 @@ mod tests {
         }
         let candidates = remote.get_candidates().unwrap().unwrap();
         assert_eq!(candidates[0].to_string(), "127.0.0.1:7400");
+    }
+
+    #[test]
+    fn name_is_resolved_again_after_the_timeout_of_a_blocking_link() {
+        let silent_host = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stale = silent_host.local_addr().unwrap();
+        let remote = RemoteAddress::from(Address::new("localhost", 7400).unwrap());
+        remote.lock_state().candidates = Some(Ok(vec![stale]));
+
+        let deadline = Instant::now() + Duration::from_millis(20);
+        let target = crate::Target::DevelopmentRelay;
+        assert!(
+            crate::BlockingLink::connect(remote.clone(), target, Default::default(), deadline)
+                .is_err()
+        );
+
+        while remote.get_candidates().unwrap().unwrap() == [stale] {
+            assert!(
+                deadline.elapsed() < Duration::from_secs(30),
+                "no lookup has followed the timeout"
+            );
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     #[test]

@@ -1,15 +1,17 @@
 //! The one session that a command uses, resumed from the previous command.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
 use kestrel_book::{OperationResult, Symbol};
 use kestrel_client::{
-    Acknowledgement, Client, DepthFeed, Endpoints, Error, Operation, Options, RequestOptions,
-    Response, Session,
+    Acknowledgement, Client, DepthFeed, Endpoints, Error, Operation, Options, Pending,
+    RequestOptions, Response, Session,
 };
 use kestrel_config::{ClusterConfig, ClusterDirectory, ConfigError};
 use kestrel_protocol::crypto::{PublicKey, SecretKey};
@@ -19,10 +21,16 @@ use serde::de::DeserializeOwned;
 
 use crate::arguments::{DirectoryArgument, create_store, parse_seconds};
 use crate::cluster_status::{ClusterStatus, STATUS_TIMEOUT};
+use crate::delivery;
 
 /// The default session is this plus the client id. Applications count their sessions from 0, and opening one of
 /// theirs would shut them out of it.
 const DEFAULT_SESSION_BASE: u32 = 1_000_000_000;
+/// The session of the commands that only read. Resuming another one would acknowledge its results.
+const READER_SESSION: SessionId = SessionId(3_141_592_653);
+/// A command waits this many times `--timeout` for the other commands of its key, each of which sends several requests.
+const LOCK_TIMEOUT_FACTOR: u32 = 6;
+const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 struct CommonArguments {
@@ -57,14 +65,30 @@ pub struct FirmArguments {
 }
 
 impl ClientArguments {
+    pub fn get_session_id(&self) -> SessionId {
+        SessionId(
+            self.session
+                .unwrap_or(DEFAULT_SESSION_BASE.wrapping_add(self.client)),
+        )
+    }
+
+    /// Resumes the session. Its recovered results are acknowledged with the next one, or by `Session::release_recovered`.
     pub fn connect(&self) -> anyhow::Result<Connection> {
+        self.connect_session(self.get_session_id())
+    }
+
+    /// Connects for reads, without any effect on the selected session.
+    pub fn connect_reader(&self) -> anyhow::Result<Connection> {
+        let connection = self.connect_session(READER_SESSION)?;
+        connection.session.release_recovered();
+        Ok(connection)
+    }
+
+    fn connect_session(&self, session: SessionId) -> anyhow::Result<Connection> {
         let (directory, config) = self.common.directory.load()?;
         let client = ClientId(self.client);
         let key = directory.load_client_key(&config, client)?;
-        let session = SessionId(
-            self.session
-                .unwrap_or(DEFAULT_SESSION_BASE.wrapping_add(client.0)),
-        );
+
         Connection::open(
             config,
             (client, session),
@@ -128,10 +152,28 @@ impl FirmArguments {
             &directory.get_firm_key_path(firm),
             self.common.timeout,
         )
+        .inspect(|connection| connection.session.release_recovered())
     }
 }
 
-/// An open session with blocking calls. Dropping it acknowledges the results.
+/// Waits up to `timeout` for the other commands that use the key at `path`.
+fn lock_key_file(path: &Path, timeout: Duration) -> anyhow::Result<File> {
+    let file = File::open(path)?;
+    let (sender, receiver) = mpsc::channel();
+    thread::Builder::new().spawn(move || sender.send(file.lock().map(|()| file)))?;
+
+    let result = receiver
+        .recv_timeout(LOCK_NOTICE_DELAY.min(timeout))
+        .or_else(|_| {
+            print_notice!("waiting for another command that uses {}", path.display());
+            receiver.recv_timeout(timeout.saturating_sub(LOCK_NOTICE_DELAY))
+        });
+    Ok(result.ok().with_context(|| {
+        format!("another command has held it for {timeout:?}; nothing was sent")
+    })??)
+}
+
+/// An open session with blocking calls. Dropping it acknowledges the results, except one that could not be written.
 pub struct Connection {
     pub config: ClusterConfig,
     pub session: Session,
@@ -140,6 +182,8 @@ pub struct Connection {
     timeout: Duration,
     /// Makes concurrent commands of one key run one after another, instead of shutting each other out.
     _key_lock: File,
+    /// The latest completed request, which is not acknowledged before its result has been written.
+    latest_request: Cell<Option<Pending>>,
 }
 
 impl Connection {
@@ -158,8 +202,9 @@ impl Connection {
             print_notice!("warning: {warning}");
         }
 
-        let key_lock = File::open(key_path).and_then(|file| file.lock().map(|()| file));
+        let key_lock = lock_key_file(key_path, timeout.saturating_mul(LOCK_TIMEOUT_FACTOR));
         let key_lock = key_lock.with_context(|| format!("cannot lock {}", key_path.display()))?;
+        delivery::set_key_locked(true);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_time()
             .build()?;
@@ -174,7 +219,12 @@ impl Connection {
             options,
         )?;
         let session =
-            runtime.block_on(client.open_session(session_id, Acknowledgement::OnDelivery));
+            runtime.block_on(client.resume_session(session_id, Acknowledgement::OnDelivery));
+        // Whatever becomes of the opening, the command's own request has not been sent.
+        let session = session.map_err(|error| match error {
+            Error::OutcomeUnknown { cause, .. } => anyhow::Error::new(cause),
+            error => error.into(),
+        });
         let session = session.with_context(|| {
             let status = ClusterStatus::query_replicas(&config, STATUS_TIMEOUT);
             let hint = if status.has_quorum() {
@@ -191,6 +241,7 @@ impl Connection {
             runtime,
             timeout,
             _key_lock: key_lock,
+            latest_request: Cell::new(None),
         })
     }
 
@@ -200,12 +251,23 @@ impl Connection {
         operation: &impl Operation,
         options: RequestOptions,
     ) -> anyhow::Result<Response> {
+        self.release_result();
         let mut pending = self.session.submit_with(operation, options)?;
-        self.runtime.block_on(pending.wait(self.timeout)).map_err(|error| match error {
-            Error::OutcomeUnknown { .. } => anyhow::Error::new(error)
-                .context("do not resend the request before `kestrel order resume` or the session's next command has shown whether it executed"),
-            _ => error.into(),
-        })
+        let result = self.runtime.block_on(pending.peek_result(self.timeout));
+        if let Err(error @ Error::OutcomeUnknown { .. }) = result {
+            return Err(anyhow::Error::new(error).context("do not resend the request before `kestrel order resume` or the session's next command has shown whether it executed"));
+        }
+        self.latest_request.set(Some(pending));
+        if self.session.get_id() != READER_SESSION {
+            delivery::record_result();
+        }
+        Ok(result?)
+    }
+
+    fn release_result(&self) {
+        if let Some(pending) = self.latest_request.take() {
+            pending.discard();
+        }
     }
 
     /// Sends the reads `operations` together, and returns their decoded results in order.
@@ -213,6 +275,7 @@ impl Connection {
         &self,
         operations: &[impl Operation],
     ) -> anyhow::Result<Vec<R>> {
+        self.release_result();
         let responses = self
             .runtime
             .block_on(self.session.execute_queries(operations))?;
@@ -246,6 +309,10 @@ impl Connection {
 
 impl Drop for Connection {
     fn drop(&mut self) {
+        if !delivery::has_undelivered_result() {
+            self.release_result();
+        }
         self.runtime.block_on(self.client.close());
+        delivery::set_key_locked(false);
     }
 }

@@ -8,6 +8,7 @@ mod arguments;
 mod cluster_status;
 mod commands;
 mod connection;
+mod delivery;
 mod describe;
 mod logging;
 mod market_arguments;
@@ -19,7 +20,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// A request may or may not have executed. Other failures give 1, and usage errors 2.
+/// A request may or may not have executed, or its result could not be written. Other failures give 1, and usage errors 2.
 const EXIT_OUTCOME_UNKNOWN: u8 = 3;
 /// `audit verify` has found invalid envelopes in an otherwise valid history.
 const EXIT_INVALID_ENVELOPES: u8 = 4;
@@ -34,7 +35,9 @@ struct Arguments {
 
 fn main() -> ExitCode {
     process_setup::prepare_process();
-    let Err(error) = commands::run_command(Arguments::parse().command) else {
+    let result = commands::run_command(Arguments::parse().command);
+    let output_result = delivery::write_deferred_text().map_err(output::convert_output_error);
+    let Err(error) = result.and(output_result) else {
         return ExitCode::SUCCESS;
     };
     if error.is::<output::OutputClosed>() {
@@ -43,6 +46,7 @@ fn main() -> ExitCode {
     print_notice!("error: {error:#}");
     match error.downcast_ref() {
         Some(kestrel_client::Error::OutcomeUnknown { .. }) => EXIT_OUTCOME_UNKNOWN.into(),
+        _ if delivery::has_undelivered_result() => EXIT_OUTCOME_UNKNOWN.into(),
         _ if error.is::<commands::InvalidEnvelopes>() => EXIT_INVALID_ENVELOPES.into(),
         _ => ExitCode::FAILURE,
     }

@@ -1,10 +1,12 @@
 //! Terminal output that does not panic on a closed pipe: lines, tables and progress.
 
 use std::fmt;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+
+use crate::delivery::Destination;
 
 /// Pause between two progress lines when standard error is not a terminal.
 const PROGRESS_LINE_INTERVAL: Duration = Duration::from_secs(5);
@@ -25,11 +27,13 @@ macro_rules! print_notice {
 }
 
 pub fn write_output(text: fmt::Arguments<'_>) -> anyhow::Result<()> {
-    io::stdout().write_fmt(text).map_err(convert_output_error)
+    Destination::Output
+        .write_text(text.to_string())
+        .map_err(convert_output_error)
 }
 
 pub fn write_notice(text: fmt::Arguments<'_>) {
-    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
+    let _ = Destination::Notices.write_text(format!("{text}\n"));
 }
 
 /// Converts the error of a write to standard output.

@@ -16,6 +16,7 @@ mod table;
 mod timing;
 mod tracing;
 mod transmit;
+mod uplink;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,7 @@ use self::table::SessionTable;
 use self::timing::Latency;
 pub use self::timing::Tuning;
 pub use self::tracing::RequestTrace;
+use self::uplink::UplinkWindow;
 use crate::cluster::Cluster;
 use crate::crypto::{MacKey, Signer};
 use crate::ids::{ClientId, ReplicaId, RequestNumber, Sequence, SessionId, View};
@@ -89,6 +91,7 @@ pub struct Client {
 
     /// The limit of live bytes. "Retry later" halves it, and completions restore it.
     window_bytes: usize,
+    uplink: UplinkWindow,
     paused_until: Duration,
     /// Pauses since a request last made progress.
     pause_count: u32,
@@ -105,6 +108,8 @@ pub struct Client {
     highest_completed: EnvelopeIndex,
     /// See [`Self::take_reply_sequence`].
     reply_sequence: Option<Sequence>,
+    /// The highest configuration in which an envelope has completed.
+    reply_configuration_number: u64,
 
     /// The latest envelope that was copied to the backups for being slow, and when.
     latest_copy: (EnvelopeIndex, Duration),
@@ -154,12 +159,14 @@ impl Client {
             congestion: CongestionSpacing::default(),
 
             reply_sequence: None,
+            reply_configuration_number: 0,
             statistics: Statistics::default(),
             announced_views: vec![None; cluster.get_replica_count()],
             view: None,
             connected: ReplicaSet::default(),
             uses_backups: false,
             window_bytes: tuning.in_flight_bytes_max,
+            uplink: UplinkWindow::new(tuning.in_flight_bytes_max),
             paused_until: Duration::ZERO,
             pause_count: 0,
             overload: None,
@@ -215,6 +222,12 @@ impl Client {
     /// `Event::SessionFailed` follows. It has no effect on a session that this client has open or is opening.
     pub fn open_session(&mut self, session: SessionId, acknowledgement: Acknowledgement) {
         self.sessions.open_session(session, acknowledgement);
+    }
+
+    /// Forgets a session whose `Event::Opened` the application no longer awaits, and sends nothing more for it. An
+    /// `Open` that has been sent may still execute. `Event::SessionFailed` with `SessionError::Closed` follows.
+    pub fn abandon_session(&mut self, session: SessionId, environment: &mut dyn ClientEnvironment) {
+        self.sessions.abandon_session(session, environment);
     }
 
     /// Accepts no further commands for an open session, and removes it from the cluster with its cached results once
@@ -277,6 +290,11 @@ impl Client {
     /// Returns the number of probes since the last completion. It is above 0 while the cluster does not answer.
     pub fn get_unanswered_probe_count(&self) -> u32 {
         self.unanswered_probe_count
+    }
+
+    /// Returns whether envelopes have recently waited so long that copies of them would delay the next ones.
+    pub fn is_uplink_congested(&self) -> bool {
+        self.uplink.is_congested()
     }
 
     /// Returns the number of unfinished requests.

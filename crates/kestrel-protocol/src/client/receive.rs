@@ -170,6 +170,10 @@ impl Client {
         if view > self.view {
             self.view = view;
             self.window_bytes = self.tuning.in_flight_bytes_max;
+            if let Some((_, oldest)) = self.flight.get_oldest_live() {
+                let age = self.sessions.now.saturating_sub(oldest.sent_at);
+                self.uplink.record_loss(self.flight.get_live_bytes(), age);
+            }
             self.restart_transmission();
             self.stop_probing();
         }
@@ -260,6 +264,8 @@ impl Client {
         path: Path,
         environment: &mut dyn ClientEnvironment,
     ) {
+        let number = header.view.get_configuration_number();
+        self.reply_configuration_number = self.reply_configuration_number.max(number);
         for (digest, outcomes) in body.iter_envelopes() {
             let Some(index) = self.flight.find_index(&digest) else {
                 continue;
@@ -341,6 +347,14 @@ impl Client {
         let mut must_pause = false;
         for entry in &sent.entries {
             match codec::decode_prefix(&mut outcomes) {
+                // A session waits for the chain of configurations, so that its labels are for the current firm key.
+                Ok(Outcome::Opened { .. })
+                    if self.reply_configuration_number
+                        > self.cluster.get_configuration_number() =>
+                {
+                    must_pause = true;
+                    self.sessions.handle_loss(*entry, index, false);
+                }
                 Ok(outcome) => {
                     must_pause |= matches!(outcome, Outcome::RetryLater);
                     self.sessions
@@ -358,6 +372,9 @@ impl Client {
             self.window_bytes = (self.window_bytes + increase).min(self.tuning.in_flight_bytes_max);
         }
         if was_live {
+            let size = sent.submission.envelope.get_size();
+            self.uplink
+                .record_completion(size, now.saturating_sub(sent.sent_at));
             self.record_latency(now, now.saturating_sub(sent.sent_at));
             self.uses_backups =
                 !self.is_primary_connected() && (self.uses_backups || index == self.latest_probe);

@@ -26,6 +26,8 @@ const REQUESTS_PER_TURN: usize = 128;
 pub(super) struct Draft {
     pub index: EnvelopeIndex,
     pub body: Vec<u8>,
+    /// It takes no further request at this size, even if an envelope could hold more.
+    pub body_bytes_max: usize,
     pub entries: Vec<Entry>,
     pub needs_receipt: bool,
     pub needs_watch: bool,
@@ -284,7 +286,9 @@ impl SessionTable {
     /// Fills `draft` from the queued sessions in turn. A request that needs a receipt gets an envelope of its own,
     /// because a receipt discloses its whole envelope.
     pub fn fill_envelope(&mut self, draft: &mut Draft) {
-        let is_full = |draft: &Draft| draft.needs_receipt || draft.body.len() >= BODY_BYTES_FULL;
+        let is_full = |draft: &Draft| {
+            draft.needs_receipt || draft.body.len() >= BODY_BYTES_FULL.min(draft.body_bytes_max)
+        };
         while let Some(&index) = self.send_queue.front().filter(|_| !is_full(draft)) {
             for _ in 0..REQUESTS_PER_TURN {
                 // A full envelope ends the turn. Otherwise a request that gets "retry later" stays first for ever,

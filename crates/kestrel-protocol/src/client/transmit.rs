@@ -95,7 +95,7 @@ impl Client {
     fn can_send(&self) -> bool {
         self.sessions.has_queued_sessions()
             && self.unanswered_probe_count == 0
-            && self.flight.get_live_bytes() < self.window_bytes
+            && self.flight.get_live_bytes() < self.window_bytes.min(self.uplink.get_bytes())
             && (self.uses_backups || self.is_primary_connected())
     }
 
@@ -114,6 +114,7 @@ impl Client {
     fn create_draft(&self, request_count: usize) -> Draft {
         Draft {
             index: self.statistics.envelope_count + 1,
+            body_bytes_max: self.uplink.get_bytes(),
             body: Vec::with_capacity(request_count * REQUEST_BYTES_TYPICAL),
             entries: Vec::with_capacity(request_count),
             ..Draft::default()

@@ -240,3 +240,36 @@ fn bytes_in_flight_are_bounded() {
     harness.settle();
     harness.assert_executed_once(4000);
 }
+
+#[test]
+fn backlog_drains_over_an_uplink_whose_queue_outlasts_a_view() {
+    const BYTES_PER_SECOND: u32 = 5_000;
+    const STEPS_PER_VIEW: u32 = 80;
+    let mut harness = Harness::start();
+    let mut queue = std::collections::VecDeque::new();
+    let mut idle_time = harness.now;
+    harness.submit(4000);
+
+    for step in 1..=20 * STEPS_PER_VIEW {
+        harness.advance(100 * MILLISECOND);
+        for envelope in harness.take_envelopes() {
+            idle_time = idle_time.max(harness.now)
+                + 1000 * MILLISECOND * envelope.get_size() as u32 / BYTES_PER_SECOND;
+            queue.push_back((idle_time, harness.view, envelope));
+        }
+        while let Some((_, view, envelope)) =
+            queue.pop_front_if(|(arrival_time, ..)| *arrival_time <= harness.now)
+        {
+            if view == harness.view {
+                harness.complete(vec![envelope]);
+            }
+        }
+        if step % STEPS_PER_VIEW == 0 {
+            harness.view.0 += 1;
+            (0..7).for_each(|replica| harness.send(replica, ToClient::View(harness.view)));
+        }
+    }
+
+    assert_eq!(harness.client.get_backlog(), 0);
+    harness.assert_executed_once(4000);
+}

@@ -386,3 +386,25 @@ fn sessions_open_while_others_of_the_client_are_closing() {
             .all(|error| *error == SessionError::Closed)
     );
 }
+
+#[test]
+fn session_does_not_open_in_a_configuration_that_the_client_lacks() {
+    let mut harness = Harness::start();
+    harness.view = kestrel_protocol::ids::View(1_000_000_000_000);
+    harness.replace_client();
+    harness
+        .client
+        .open_session(SESSION, Acknowledgement::OnDelivery);
+
+    for _ in 0..20 {
+        harness.advance(10 * MILLISECOND);
+        let envelopes = harness.take_envelopes();
+        if !envelopes.is_empty() {
+            harness.complete(envelopes);
+        }
+    }
+
+    assert_eq!(harness.output.opened, []);
+    assert_eq!(harness.output.failures, []);
+    assert!(harness.client.is_configuration_outdated());
+}

@@ -3,7 +3,6 @@
 use anyhow::bail;
 use kestrel_book::{Depth, DepthLevel, DepthLister, Side, Symbol, UnexpectedResult};
 
-use super::order_list::connect_reader;
 use crate::connection::{ClientArguments, Connection};
 use crate::describe::describe_result;
 use crate::output::Alignment::Right;
@@ -36,7 +35,7 @@ struct Report {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let symbol = arguments.symbol;
-    let (connection, _) = connect_reader(arguments.client)?;
+    let connection = arguments.client.connect_reader()?;
     let level_count = if arguments.snapshot {
         1
     } else {

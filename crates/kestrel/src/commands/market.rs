@@ -5,7 +5,6 @@ use kestrel_book::{
     MarketInfo, MarketOperation, OperationResult, Symbol, SymbolInfo, format_timestamp,
 };
 
-use super::order_list::connect_reader;
 use crate::connection::{ClientArguments, Connection};
 use crate::market_arguments::{
     describe_client_rules, describe_schedule, describe_symbol_rules, format_band,
@@ -26,7 +25,7 @@ pub fn run_command(
     arguments: Arguments,
     print: fn(&Connection, bool) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    print(&connect_reader(arguments.client)?.0, arguments.json)
+    print(&arguments.client.connect_reader()?, arguments.json)
 }
 
 pub fn read_market(connection: &Connection) -> anyhow::Result<MarketInfo> {

@@ -17,6 +17,7 @@ use serde_json::json;
 use super::order_list::{list_orders, print_order, read_orders};
 use crate::arguments::parse_seconds;
 use crate::connection::{ClientArguments, Connection};
+use crate::delivery::{self, Destination};
 use crate::describe::{describe_operation, describe_result};
 use crate::output::format_count;
 
@@ -174,11 +175,15 @@ pub fn resume_session(arguments: &ClientArguments) -> anyhow::Result<Connection>
     for response in connection.session.get_recovered() {
         if let (Some(position), Ok(result)) = (response.position, response.decode()) {
             let (number, result) = (response.number, describe_result(&result));
-            print_notice!(
-                "note: the earlier request {number} completed at position {position}: {result}"
+            let note = format!(
+                "note: the earlier request {number} completed at position {position}: {result}\n"
             );
+            Destination::Notices
+                .write_text(note)
+                .context("cannot write to standard error; nothing was sent")?;
         }
     }
+    connection.session.release_recovered();
     Ok(connection)
 }
 
@@ -245,7 +250,9 @@ fn send_request(
         })
     });
     let report_result = report_response(id, &operation, &response, arguments.session.json);
-    receipt_result.transpose()?;
+    receipt_result
+        .transpose()
+        .inspect_err(|_| delivery::record_failure())?;
     report_result
 }
 

@@ -9,19 +9,10 @@ use kestrel_client::{ClientId, SessionId};
 use kestrel_gateway::FixTag;
 use serde::Serialize;
 
-use super::order::resume_session;
 use crate::connection::{ClientArguments, Connection};
 use crate::describe::describe_result;
 use crate::output::Alignment::{Left, Right};
 use crate::output::format_table;
-
-/// Opens only the commands' default session, and returns it with the session that `--session` names.
-pub fn connect_reader(mut arguments: ClientArguments) -> anyhow::Result<(Connection, SessionId)> {
-    let named_session = arguments.session.take().map(SessionId);
-    let connection = resume_session(&arguments)?;
-    let session = named_session.unwrap_or(connection.session.get_id());
-    Ok((connection, session))
-}
 
 /// Returns the resting orders of `session`, oldest first.
 pub fn read_orders(
@@ -165,7 +156,7 @@ pub fn print_table(rows: &[OrderRow]) -> anyhow::Result<()> {
 }
 
 pub fn list_orders(arguments: ClientArguments, is_json: bool) -> anyhow::Result<()> {
-    let (connection, session) = connect_reader(arguments)?;
+    let (connection, session) = (arguments.connect_reader()?, arguments.get_session_id());
     let orders = read_orders(&connection, session).context("cannot list the orders")?;
     let rows: Vec<_> = orders.iter().map(OrderRow::from_order).collect();
     if is_json {
@@ -182,7 +173,7 @@ pub fn print_order(
     id: ClientOrderId,
     is_json: bool,
 ) -> anyhow::Result<()> {
-    let (connection, session) = connect_reader(arguments)?;
+    let (connection, session) = (arguments.connect_reader()?, arguments.get_session_id());
     let query = ExtendedOperation::FindOrder {
         session,
         client_order_id: id,

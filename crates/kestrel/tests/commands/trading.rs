@@ -1,12 +1,15 @@
 //! `order`, `book` and `firm`, and the CSV that `audit export` writes for them.
 
+use std::fs::File;
+use std::io::Read;
+use std::process::Stdio;
 use std::thread;
 
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
 use kestrel_client::{Acknowledgement, ClientId, SessionId};
 use serde_json::json;
 
-use crate::fixture::{Fixture, assert_contains};
+use crate::fixture::{Fixture, Process, assert_contains, wait_until};
 
 #[test]
 fn orders_trade_and_are_exported_in_order() {
@@ -279,4 +282,104 @@ fn firms_assemble_identical_cluster_files() {
     std::fs::remove_dir_all(fixture.get_path("0/replica-0/data")).unwrap();
     fixture.expect_failure("data init --dir 0 --replica 0", "already initialized");
     fixture.expect_failure("data init --dir 0 --replica 1", "replica.key");
+}
+
+#[test]
+fn reads_leave_the_note_of_an_unknown_outcome() {
+    let fixture = Fixture::create_cluster(4).start();
+    enter_unacknowledged_orders(&fixture, 1);
+
+    for read in [
+        "book ACME",
+        "order list",
+        "order list --session 7",
+        "order get 1",
+        "market",
+        "symbols",
+    ] {
+        fixture.run(read);
+    }
+    let mut resume = fixture.create_command("order resume");
+    assert!(
+        !resume
+            .stderr(open_full_device())
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+
+    assert_contains(&fixture.run("order resume"), "note: the earlier request 1");
+    assert!(!fixture.run("order resume").contains("note:"));
+}
+
+fn open_full_device() -> File {
+    File::options().write(true).open("/dev/full").unwrap()
+}
+
+/// Enters orders in the commands' default session.
+fn enter_unacknowledged_orders(fixture: &Fixture, order_count: u64) {
+    let client = fixture.connect_client(ClientId(0));
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let session = client
+            .open_session(SessionId(1_000_000_000), Acknowledgement::Explicit)
+            .await
+            .unwrap();
+        let submit_order = |id| {
+            let order = NewOrder::new(
+                ClientOrderId(id),
+                "ACME".parse().unwrap(),
+                Side::Buy,
+                Some(Price(1)),
+                Quantity(1),
+            );
+            session.submit(&Operation::New(order)).unwrap()
+        };
+        for pending in Vec::from_iter((1..=order_count).map(submit_order)) {
+            pending.await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn result_that_cannot_be_written_has_an_unknown_outcome_and_a_note() {
+    let fixture = Fixture::create_cluster(4).start();
+    let mut command = fixture.create_command("order buy ACME 1 --price 1");
+
+    let output = command.stdout(open_full_device()).output().unwrap();
+
+    assert_eq!(output.status.code(), Some(3));
+    assert_contains(&fixture.run("order resume"), "note: the earlier request 1");
+}
+
+#[test]
+fn unread_listing_blocks_no_other_command_of_its_key() {
+    let fixture = Fixture::create_cluster(4).start();
+    enter_unacknowledged_orders(&fixture, 3000);
+    for (listing, other) in [
+        ("order list", "order buy ACME 1 --price 1 --session 7"),
+        ("firm orders --firm 0", "firm kill-switch engage 0 --firm 0"),
+    ] {
+        let mut command = fixture.create_command(listing);
+        let mut listing = Process(
+            command
+                .stdout(Stdio::piped())
+                .stderr(Stdio::null())
+                .spawn()
+                .unwrap(),
+        );
+        listing
+            .0
+            .stdout
+            .as_mut()
+            .unwrap()
+            .read_exact(&mut [0])
+            .unwrap();
+
+        let mut other = fixture.spawn(other, "other.log");
+        wait_until("the other command has ended", || {
+            other.0.try_wait().unwrap().is_some()
+        });
+        assert!(other.0.wait().unwrap().success());
+    }
 }

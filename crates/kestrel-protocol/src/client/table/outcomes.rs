@@ -4,6 +4,7 @@ use super::{Evidence, SessionTable};
 use crate::client::session::{Entry, Phase};
 use crate::client::{ClientEnvironment, Event};
 use crate::codec;
+use crate::ids::SessionId;
 use crate::request::{Outcome, SessionError};
 
 /// Epoch discovery takes two attempts, and up to two more if the client closes other sessions meanwhile. More mean
@@ -155,6 +156,12 @@ impl SessionTable {
             session: session.id,
             error,
         });
+    }
+
+    pub fn abandon_session(&mut self, id: SessionId, environment: &mut dyn ClientEnvironment) {
+        if let Some(&index) = self.indexes.get(&id) {
+            self.fail_session(index, SessionError::Closed, environment);
+        }
     }
 
     /// Fails every session whose `Open` is unanswered.

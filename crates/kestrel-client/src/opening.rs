@@ -1,0 +1,174 @@
+//! Opens the sessions of the async client. An opening lasts only while a call waits for it.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use crate::background::Task;
+use crate::results::{Ending, SharedSession};
+use crate::{
+    Acknowledgement, Client, Error, NotSent, RequestNumber, Session, SessionId, UnknownCause,
+};
+
+/// An opening takes handshakes and several round trips, and starts again after a timeout. With a shorter timeout it
+/// might never succeed.
+const OPEN_TIMEOUT_MIN: Duration = Duration::from_secs(1);
+
+/// One call that waits for a session to open. Dropping the last one abandons the opening, which could otherwise shut
+/// another process out at any later time.
+struct OpenWaiter<'a> {
+    client: &'a Client,
+    shared: Arc<SharedSession>,
+}
+
+impl Drop for OpenWaiter<'_> {
+    fn drop(&mut self) {
+        let mut sessions = self.client.lock_sessions();
+        let mut results = self.shared.lock_results();
+        results.waiter_count -= 1;
+        if results.waiter_count == 0
+            && results.ending.is_none()
+            && self.shared.recovered.get().is_none()
+        {
+            results.is_abandoned = true;
+            sessions.remove(&self.shared.id);
+            self.client
+                .get_mailbox()
+                .queue_task(Task::Abandon(self.shared.clone()));
+        }
+    }
+}
+
+impl Client {
+    /// Opens a session, or resumes it and shuts out the process that used it before. See [`Session::get_recovered`].
+    /// If this client already has the session open with the same `acknowledgement`, it returns another handle.
+    ///
+    /// It waits up to `Options::request_timeout`, and at least one second.
+    pub async fn open_session(
+        &self,
+        id: SessionId,
+        acknowledgement: Acknowledgement,
+    ) -> Result<Session, Error> {
+        let session = self.resume_session(id, acknowledgement).await?;
+        session.release_recovered();
+        Ok(session)
+    }
+
+    /// Like [`Self::open_session`], but the recovered results count as received only after [`Session::release_recovered`].
+    pub async fn resume_session(
+        &self,
+        id: SessionId,
+        acknowledgement: Acknowledgement,
+    ) -> Result<Session, Error> {
+        self.resume_with_timeout(id, acknowledgement, self.get_options().request_timeout)
+            .await
+    }
+
+    /// `request_timeout` applies to the opening, and to the requests of the returned handle.
+    pub(crate) async fn resume_with_timeout(
+        &self,
+        id: SessionId,
+        acknowledgement: Acknowledgement,
+        request_timeout: Duration,
+    ) -> Result<Session, Error> {
+        let timeout = request_timeout.max(OPEN_TIMEOUT_MIN);
+        let mut waiter = self.find_or_open(id, acknowledgement)?;
+        let result =
+            tokio::time::timeout(timeout, self.wait_until_open(&mut waiter, acknowledgement)).await;
+        let shared = waiter.shared.clone();
+        drop(waiter);
+
+        match result {
+            Ok(result) => result.map(|()| Session {
+                client: self.clone(),
+                shared,
+                request_timeout,
+            }),
+            Err(_) => Err(self.explain_open_timeout(&shared, timeout).await),
+        }
+    }
+
+    async fn wait_until_open<'a>(
+        &'a self,
+        waiter: &mut OpenWaiter<'a>,
+        acknowledgement: Acknowledgement,
+    ) -> Result<(), Error> {
+        loop {
+            let shared = waiter.shared.clone();
+            let opened = shared.opened.notified();
+            if shared.recovered.get().is_none() {
+                opened.await;
+            }
+            if let Some(Err(error)) = shared.recovered.get() {
+                return Err(error.clone());
+            }
+            if !shared.lock_results().is_closing {
+                return Ok(());
+            }
+            // The id can be opened again once the session has closed.
+            shared.wait_until_ended().await;
+            *waiter = self.find_or_open(shared.id, acknowledgement)?;
+        }
+    }
+
+    fn find_or_open(
+        &self,
+        id: SessionId,
+        acknowledgement: Acknowledgement,
+    ) -> Result<OpenWaiter<'_>, NotSent> {
+        let mut sessions = self.lock_sessions();
+        let existing = sessions
+            .get(&id)
+            .filter(|session| session.lock_results().ending.is_none());
+        let shared = existing.cloned().unwrap_or_else(|| {
+            let session = Arc::new(SharedSession::new(id, acknowledgement));
+            if !self.get_mailbox().queue_task(Task::Open(session.clone())) {
+                session.end(Ending::Closed);
+            }
+            sessions.insert(id, session.clone());
+            session
+        });
+
+        let mut results = shared.lock_results();
+        if shared.acknowledgement != acknowledgement && !results.is_closing {
+            return Err(NotSent::AcknowledgementMismatch(shared.acknowledgement));
+        }
+        results.waiter_count += 1;
+        drop(results);
+        Ok(OpenWaiter {
+            client: self,
+            shared,
+        })
+    }
+
+    /// Returns `Error::NotSent` only if no `Open` of `shared` has left the process, and none will.
+    async fn explain_open_timeout(&self, shared: &SharedSession, timeout: Duration) -> Error {
+        let attached_count = self.get_mailbox().attached_count.load(Ordering::Relaxed);
+        let replica_count = self.get_cluster().get_replica_count();
+        if shared.lock_results().is_abandoned {
+            shared.wait_until_ended().await;
+            if !shared.lock_results().may_have_sent_open {
+                let timeout = NotSent::OpenTimeout {
+                    timeout,
+                    attached_count,
+                    replica_count,
+                };
+                return self
+                    .describe_mismatch()
+                    .map_or(timeout, NotSent::Mismatch)
+                    .into();
+            }
+        }
+
+        let detail = self
+            .describe_mismatch()
+            .or_else(|| Some(self.get_overload()?.to_string()))
+            .unwrap_or_else(|| {
+                format!("{attached_count} of {replica_count} replicas are connected")
+            });
+        Error::OutcomeUnknown {
+            number: RequestNumber(0),
+            cause: UnknownCause::OpenTimeout { timeout, detail },
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Writes a command's output, and tracks whether it has reached the user.
+//!
+//! A command that holds its key's lock must not wait for the reader of a pipe, which may be running another command of
+//! that key. Output that would block therefore waits in memory until the lock is released.
+
+use std::io::{self, Write};
+use std::sync::{Mutex, MutexGuard};
+
+#[derive(Clone, Copy)]
+pub enum Destination {
+    Output = libc::STDOUT_FILENO as isize,
+    Notices = libc::STDERR_FILENO as isize,
+}
+
+struct State {
+    is_key_locked: bool,
+    deferred: Vec<(Destination, String)>,
+    has_result: bool,
+    has_failed: bool,
+}
+
+static STATE: Mutex<State> = Mutex::new(State {
+    is_key_locked: false,
+    deferred: Vec::new(),
+    has_result: false,
+    has_failed: false,
+});
+
+fn lock_state() -> MutexGuard<'static, State> {
+    STATE.lock().expect("no holder of the lock panics")
+}
+
+impl Destination {
+    fn may_block(self, text: &str) -> bool {
+        let mut descriptor = libc::pollfd {
+            fd: self as libc::c_int,
+            events: libc::POLLOUT,
+            revents: 0,
+        };
+        // SAFETY: `descriptor` is one valid `pollfd`.
+        text.len() > libc::PIPE_BUF || unsafe { libc::poll(&raw mut descriptor, 1, 0) } == 0
+    }
+
+    fn write_now(self, text: &str) -> io::Result<()> {
+        match self {
+            Self::Notices => io::stderr().write_all(text.as_bytes()),
+            Self::Output => io::stdout()
+                .write_all(text.as_bytes())
+                .inspect_err(|error| {
+                    if error.kind() != io::ErrorKind::BrokenPipe {
+                        record_failure();
+                    }
+                }),
+        }
+    }
+
+    pub fn write_text(self, text: String) -> io::Result<()> {
+        let mut state = lock_state();
+        if !state.deferred.is_empty() || state.is_key_locked && self.may_block(&text) {
+            state.deferred.push((self, text));
+            return Ok(());
+        }
+        drop(state);
+        self.write_now(&text)
+    }
+}
+
+pub fn set_key_locked(is_key_locked: bool) {
+    lock_state().is_key_locked = is_key_locked;
+}
+
+/// Call it when the command has ended.
+pub fn write_deferred_text() -> io::Result<()> {
+    let deferred = std::mem::take(&mut lock_state().deferred);
+    deferred
+        .iter()
+        .try_for_each(|(destination, text)| destination.write_now(text))
+}
+
+/// Records that a request has completed which may have changed the cluster's state.
+pub fn record_result() {
+    lock_state().has_result = true;
+}
+
+/// Records that a result or its receipt could not be written.
+pub fn record_failure() {
+    lock_state().has_failed = true;
+}
+
+/// Returns whether a request has completed, and the user may not have learned its result.
+pub fn has_undelivered_result() -> bool {
+    let state = lock_state();
+    state.has_result && state.has_failed
+}
