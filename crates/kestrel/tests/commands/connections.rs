@@ -201,7 +201,7 @@ fn replica_logs_and_answers_a_preface_of_another_wire_version() {
         .unwrap();
     stream.read_to_end(&mut answer).unwrap();
 
-    assert_eq!(answer, b"KSTL\x03\x00\x01");
+    assert_eq!(answer, b"KSTL\x04\x00\x01");
     wait_until("the replica has logged the versions", || {
         let log = fixture.read_file("replica-0/test.log");
         log.contains("wire version 1") && log.contains("wire version 4")
