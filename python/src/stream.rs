@@ -118,7 +118,11 @@ impl Reader {
 
         let tagged_events = find_tags(&events).into_iter().zip(events);
         for (encoded, (tag, event)) in self.partial_batch.drain(..event_count).zip(tagged_events) {
-            if encoded.cursor >= self.end.cursor && !matches!(event.kind, EventKind::CopiedOrder(_))
+            if encoded.cursor >= self.end.cursor
+                && !matches!(
+                    event.kind,
+                    EventKind::CopiedOrder(_) | EventKind::DropCopyStatus { .. }
+                )
             {
                 self.unread_events.push_back(UnreadEvent {
                     resume_cursor: encoded.cursor.next(),

@@ -48,6 +48,7 @@ impl Event {
             EventKind::OrderUpdate(_)
             | EventKind::Marker(_)
             | EventKind::MarketStatus(_)
+            | EventKind::DropCopyStatus { .. }
             | EventKind::KillSwitch { .. } => None,
         }
     }
@@ -79,6 +80,10 @@ pub enum EventKind {
     },
     DropCopy(Box<DropCopy>),
     CopiedOrder(Box<CopiedOrder>),
+    /// The client has become a drop copy, or has stopped being one. It needs rules version 4.
+    DropCopyStatus {
+        is_enabled: bool,
+    },
 }
 
 /// Names a trade on both executions and in the public feed: the taker's position, and the number of its fill from 1.

@@ -84,7 +84,7 @@ pub use result::{Depth, DepthLevel, OperationResult, OrderResult, RejectReason, 
 pub use session_names::{NameClaim, SESSION_NAMES_PER_FIRM_MAX, SessionName};
 pub use tag::{ClientTag, TagTooLong};
 pub use time_in_force::TimeInForce;
-pub use transfers::create_transfer_note;
+pub use transfers::{create_transfer_note, parse_transfer_note};
 pub use update::{
     Annotation, CancelCause, OrderChange, OrderState, OrderUpdate, RESULT_UPDATES_MAX, TaggedOrder,
     TaggedResult,

@@ -10,9 +10,20 @@ use crate::matching::require;
 use crate::store::{LEVEL_LIST, OrderFlags, Owner, SESSION_LIST};
 use crate::{ClientOrderId, ClientTag, OperationResult, RejectReason};
 
+const TRANSFER_NOTE_PREFIX: &str = "transfer to ";
+
 /// Returns the note with which a session lets `new_client` send `TransferOrder` for its orders.
 pub fn create_transfer_note(new_client: ClientId) -> ClientTag {
-    ClientTag::new(format!("transfer to {new_client}").as_bytes()).expect("the text is short")
+    ClientTag::new(format!("{TRANSFER_NOTE_PREFIX}{new_client}").as_bytes())
+        .expect("the text is short")
+}
+
+/// Returns the `new_client` of a note from [`create_transfer_note`].
+pub fn parse_transfer_note(note: &ClientTag) -> Option<ClientId> {
+    let id = str::from_utf8(note.as_bytes())
+        .ok()?
+        .strip_prefix(TRANSFER_NOTE_PREFIX)?;
+    id.parse().ok().map(ClientId)
 }
 
 impl Book {

@@ -22,7 +22,7 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
                 && version >= RulesVersion::V3
                 && self.cluster.genesis.quotas.is_none()
             {
-                self.set_default_quotas();
+                self.set_default_quotas(version);
             }
             if self.state.configuration.rules_version < RulesVersion::V4
                 && version >= RulesVersion::V4
@@ -63,11 +63,12 @@ impl<S: StateMachine, E: EventSink> BatchExecution<'_, S, E> {
     }
 
     /// Replaces each unlimited quota with its default, or with a quarter more than the firm's usage if that is higher.
-    fn set_default_quotas(&mut self) {
+    fn set_default_quotas(&mut self, version: RulesVersion) {
         let defaults = Quotas::get_upgrade_defaults(&self.cluster.genesis);
         for firm in self.cluster.iter_replicas() {
             let usage = *self.state.clients.get_firm_usage(firm);
             let book_usage = self.state.state_machine.get_usage(QuotaHolder::Firm(firm));
+            let book_usage = book_usage.add_upgrade_reserve(version);
             self.update_configuration(|configuration| {
                 let quotas = &mut configuration.firms[firm.to_index()].quotas;
                 for resource in Resource::ALL {

@@ -42,17 +42,20 @@ pub struct CaughtUpEvents {
 /// Its calls wait for as long as the cluster has no quorum.
 pub struct BlockingLink<L> {
     link: L,
+    pub client: ClientId,
     control_session: SessionId,
     random: StdRng,
 }
 
 impl<L: ClusterLink> BlockingLink<L> {
-    pub fn open(link: L) -> Result<Self, GatewayError> {
+    /// `link` has the key of `client`.
+    pub fn open(link: L, client: ClientId) -> Result<Self, GatewayError> {
         // The clock gives each process other values, and a simulated one makes them repeatable.
         let mut random = StdRng::seed_from_u64(link.get_wall_time().0);
         let control_session = draw_candidate_session(&mut random);
         let mut link = Self {
             link,
+            client,
             control_session,
             random,
         };
@@ -73,6 +76,19 @@ impl<L: ClusterLink> BlockingLink<L> {
             } else if let LinkEvent::Refused { session, limit, .. } = *event {
                 let error = SessionError::OverQuota(limit);
                 return Err(GatewayError::Session { session, error });
+            } else if let LinkEvent::PredecessorRefused {
+                client,
+                lacks_label_key,
+            } = *event
+            {
+                return Err(if lacks_label_key {
+                    GatewayError::MissingLabelKey(client)
+                } else {
+                    GatewayError::NotSuccessor {
+                        old_client: client,
+                        new_client: self.client,
+                    }
+                });
             }
         }
         Ok(events)
@@ -196,22 +212,57 @@ impl<L: ClusterLink> BlockingLink<L> {
         self.send_marker()?;
         let reply_cursor = self.link.get_reply_cursor();
         self.link.subscribe_to_predecessor(predecessor, cursor);
-        let mut caught_up = CaughtUpEvents::default();
-        let mut stream_cursor = cursor;
-        while stream_cursor < reply_cursor {
+        let mut caught_up = self.read_subscription(cursor, |cursor| cursor >= reply_cursor)?;
+        let last_cursor = caught_up.events.last().map(|(cursor, _)| cursor);
+        caught_up.end_cursor = last_cursor.map_or(cursor, |cursor| cursor.next());
+        Ok(caught_up)
+    }
+
+    /// Returns where this client's copies continue those of the revoked client `predecessor`, whose last event is at
+    /// `last_cursor`. The revocation can lie within that batch, and the events of each client have their own indexes.
+    pub fn find_next_copy(
+        &mut self,
+        predecessor: ClientId,
+        last_cursor: Cursor,
+    ) -> Result<Cursor, GatewayError> {
+        let start = Cursor {
+            index: 0,
+            ..last_cursor
+        };
+        let is_later_batch = |cursor: Cursor| cursor.sequence > start.sequence;
+        self.link.subscribe_to_predecessor(predecessor, start);
+        let old_events = self.read_subscription(start, is_later_batch)?.events;
+        self.link.set_subscription(Some(Start::At(start)));
+        let new_events = self.read_subscription(start, is_later_batch)?.events;
+
+        let mut old_events = old_events.iter().map(|(_, event)| event);
+        let last_copy = old_events.rfind(|event| matches!(event.kind, EventKind::DropCopy(_)));
+        let shared = new_events
+            .iter()
+            .find(|(_, event)| Some(event) == last_copy);
+        Ok(shared.map_or(start, |(cursor, _)| cursor.next()))
+    }
+
+    /// Reads the subscription from `start` until `is_end` holds for its cursor, and ends it.
+    fn read_subscription(
+        &mut self,
+        start: Cursor,
+        is_end: impl Fn(Cursor) -> bool,
+    ) -> Result<CaughtUpEvents, GatewayError> {
+        let mut caught_up = CaughtUpEvents {
+            end_cursor: start,
+            ..CaughtUpEvents::default()
+        };
+        while !is_end(caught_up.end_cursor) {
             for event in self.poll_events()? {
                 caught_up.has_gap |= matches!(event, LinkEvent::Gap { .. });
                 if let LinkEvent::Events { events, cursor } = event {
                     caught_up.events.extend(events.iter_events());
-                    stream_cursor = cursor;
+                    caught_up.end_cursor = cursor;
                 }
             }
         }
-
         self.link.set_subscription(None);
-        let last_sequence = caught_up.events.last().map(|(cursor, _)| cursor.sequence);
-        caught_up.end_cursor =
-            last_sequence.map_or(cursor, |sequence| Cursor::from_sequence(sequence.next()));
         Ok(caught_up)
     }
 

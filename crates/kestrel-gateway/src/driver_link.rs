@@ -223,15 +223,12 @@ impl DriverLink {
         Ok(())
     }
 
-    /// Without the key, the handover would take the predecessor's orders for those of another program, and omit their fills.
-    fn check_predecessor_key(&self) -> Result<(), GatewayError> {
-        let keyring = self.labels.get_keyring();
-        match self.topic {
-            Topic::Predecessor(client) if keyring.is_missing_key(client) => {
-                Err(GatewayError::MissingLabelKey(client))
-            }
-            _ => Ok(()),
-        }
+    fn refuse_predecessor(&mut self, client: ClientId, lacks_label_key: bool) {
+        self.set_subscription(None);
+        self.events.push(LinkEvent::PredecessorRefused {
+            client,
+            lacks_label_key,
+        });
     }
 
     /// Ends `previous`, and returns the subscriber that replaces it.
@@ -317,7 +314,10 @@ impl DriverLink {
             }
             // The subscriber keeps asking, and those of ended processes expire.
             Err(StreamError::TooManySubscriptions) => {}
-            Err(StreamError::Revoked) => return Err(GatewayError::Key(SessionError::Revoked)),
+            Err(StreamError::Revoked) => match self.topic {
+                Topic::Predecessor(client) => self.refuse_predecessor(client, false),
+                _ => return Err(GatewayError::Key(SessionError::Revoked)),
+            },
             Err(error) => return Err(error.into()),
         }
         Ok(())
@@ -443,7 +443,14 @@ impl ClusterLink for DriverLink {
             self.read_update()?;
         }
         self.read_public_updates();
-        self.check_predecessor_key()?;
+        // Without the key, the predecessor's orders would pass for those of another program, and get no reports.
+        if let Topic::Predecessor(client) = self.topic
+            && self.labels.get_keyring().is_missing_key(client)
+        {
+            self.events
+                .retain(|event| !matches!(event, LinkEvent::Events { .. }));
+            self.refuse_predecessor(client, true);
+        }
         Ok(std::mem::take(&mut self.events))
     }
 

@@ -55,6 +55,12 @@ pub enum GatewayError {
         new_client: ClientId,
         reason: RejectReason,
     },
+    #[error(
+        "state_directory belongs to client {0}, and has none of the configured sessions; give this gateway its own state_directory, or keep the sessions while you replace the key"
+    )]
+    OtherGatewayState(ClientId),
+    #[error("client {0} is a drop copy, and cannot replace the key of a gateway that trades")]
+    ReadOnlyReplacement(ClientId),
     #[error("a sync of state_directory has not returned")]
     DiskStalled,
     #[error(

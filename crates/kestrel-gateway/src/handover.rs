@@ -5,19 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_book::{EventKind, ExtendedOperation, Operation, OperationResult};
+use kestrel_book::{EventKind, ExtendedOperation, MarketOperation, Operation, OperationResult};
 use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::request::SessionError;
 
 use crate::blocking::{BlockingLink, CaughtUpEvents};
 use crate::link::ClusterLink;
-use crate::store::{Header, Table};
+use crate::store::{Header, SessionStore, Table};
 use crate::trading::{
     CONTROL_SESSION, OrderIndex, SessionNote, SessionOrders, create_acquisition,
     create_term_marker, get_event_session, is_marker_of_later_term, is_own_lease, is_retired_lease,
 };
-use crate::{GatewayError, Store};
+use crate::{GatewayConfig, GatewayError, Store};
 
 type Indexes = BTreeMap<SessionId, OrderIndex>;
 
@@ -28,32 +28,94 @@ pub fn build_indexes(store: &Store) -> Indexes {
         .collect()
 }
 
-/// Changes `store` to `new_client`. `connect` returns a link with the key of a client.
+/// Fails unless `config` continues a session of `store`, and its key can serve that. Nothing has been canceled yet.
+fn check_replacement(
+    store: &Store,
+    config: &GatewayConfig,
+    new_link: &mut BlockingLink<impl ClusterLink>,
+) -> Result<(), GatewayError> {
+    let is_continued = |session: &&SessionStore| {
+        let mut configs = config.sessions.iter();
+        configs.any(|config| {
+            config.id == session.id && config.drop_copy == session.counters.is_drop_copy
+        })
+    };
+    let iter_used = || {
+        store
+            .iter_sessions()
+            .filter(|session| session.counters.is_tracked && !session.counters.is_unused())
+    };
+    if iter_used().next().is_some() && !iter_used().any(|session| is_continued(&session)) {
+        let old_client = store.header.client.expect("the state has a client");
+        return Err(GatewayError::OtherGatewayState(old_client));
+    }
+
+    let result =
+        new_link.execute_control(&ExtendedOperation::Market(MarketOperation::GetClient))?;
+    if matches!(result, OperationResult::Client(client) if client.is_drop_copy)
+        && iter_used()
+            .filter(is_continued)
+            .any(|session| !session.counters.is_drop_copy)
+    {
+        return Err(GatewayError::ReadOnlyReplacement(config.client));
+    }
+    Ok(())
+}
+
+pub fn connect_old_client<L: ClusterLink>(
+    mut connect: impl FnMut(ClientId) -> Result<L, GatewayError>,
+    old_client: ClientId,
+) -> Result<BlockingLink<L>, GatewayError> {
+    let link = connect(old_client).map_err(|error| GatewayError::OldKey {
+        client: old_client,
+        error: error.into(),
+    })?;
+    BlockingLink::open(link, old_client)
+}
+
+/// Returns whether `error` of [`connect_old_client`] allows that the key is revoked. The file of a revoked key is not needed.
+pub fn may_be_revoked(error: &GatewayError) -> bool {
+    matches!(
+        error,
+        GatewayError::Key(SessionError::Revoked) | GatewayError::OldKey { .. }
+    )
+}
+
+/// Returns the error to report if the old key has failed with `key_error`, and its successor with `error`.
+pub fn select_error(key_error: GatewayError, error: GatewayError) -> GatewayError {
+    match (&key_error, &error) {
+        (GatewayError::OldKey { .. }, GatewayError::NotSuccessor { .. }) => key_error,
+        _ => error,
+    }
+}
+
+/// Changes `store` to `config.client`. `connect` returns a link with the key of a client.
 pub fn move_to_client<L: ClusterLink>(
     store: &mut Store,
     mut connect: impl FnMut(ClientId) -> Result<L, GatewayError>,
-    new_client: ClientId,
+    config: &GatewayConfig,
 ) -> Result<(), GatewayError> {
+    let new_client = config.client;
+    let mut new_link = BlockingLink::open(connect(new_client)?, new_client)?;
+    check_replacement(store, config, &mut new_link)?;
+
     let mut indexes = build_indexes(store);
     for id in store.list_sessions() {
         store.rewind_to_backlog(id);
     }
 
     let old_client = store.header.client.expect("the state has a client");
-    let old_link = connect(old_client).map_err(|error| GatewayError::OldKey {
-        client: old_client,
-        error: error.into(),
-    });
+    let has_drop_copy = store
+        .iter_sessions()
+        .any(|session| session.counters.is_drop_copy);
+    let old_link = connect_old_client(connect, old_client);
     match old_link.and_then(|link| close_old_orders(store, &mut indexes, link, new_client)) {
         Ok(()) => {}
-        Err(GatewayError::Key(SessionError::Revoked)) => {
-            succeed_revoked_key(store, &mut indexes, connect(new_client)?, new_client)?;
-        }
-        // The file of a revoked key is not needed.
-        Err(error @ GatewayError::OldKey { .. }) => {
-            match succeed_revoked_key(store, &mut indexes, connect(new_client)?, new_client) {
-                Err(GatewayError::NotSuccessor { .. }) => return Err(error),
-                result => result?,
+        Err(key_error) if may_be_revoked(&key_error) => {
+            let last_cursor = succeed_revoked_key(store, &mut indexes, &mut new_link)
+                .map_err(|error| select_error(key_error, error))?;
+            if let Some(cursor) = last_cursor.filter(|_| has_drop_copy) {
+                store.header.cursor = Some(new_link.find_next_copy(old_client, cursor)?);
             }
         }
         // The cluster has lost the key's registration, and so all of its events.
@@ -78,9 +140,6 @@ pub fn move_to_client<L: ClusterLink>(
     }
 
     // The new key's copies continue where those of the old key end.
-    let has_drop_copy = store
-        .iter_sessions()
-        .any(|session| session.counters.is_drop_copy);
     let cursor = store.header.cursor.filter(|_| has_drop_copy);
     assign_client(store, new_client, cursor);
     Ok(())
@@ -88,11 +147,13 @@ pub fn move_to_client<L: ClusterLink>(
 
 /// `cursor` is where the events of `new_client` begin to matter, or `None` for their current end.
 pub fn assign_client(store: &mut Store, new_client: ClientId, cursor: Option<Cursor>) {
+    let old_client = store.header.client;
     let end_cursor = store.header.cursor.unwrap_or_default();
     for id in store.list_sessions() {
         let session = store.change_session(id);
         session.counters.move_cursor = session.counters.move_cursor.max(end_cursor);
         session.counters.is_tracked = true;
+        session.counters.predecessor = old_client.filter(|_| !session.counters.is_drop_copy);
         session.counters.irreplaceable_end_index = session.counters.next_message_index;
         session.counters.applied_cursor = Cursor::default();
         session.counters.reported_cursor = Cursor::default();
@@ -111,13 +172,12 @@ fn is_takeover_unfinished(header: &Header) -> bool {
     header.cursor.is_none() && !header.is_moved
 }
 
-/// Applies the last events of the revoked key that `store` names. `new_link` has the key of `new_client`.
+/// Applies the last events of the revoked key that `store` names. Returns the cursor of that key's last event.
 fn succeed_revoked_key(
     store: &mut Store,
     indexes: &mut Indexes,
-    new_link: impl ClusterLink,
-    new_client: ClientId,
-) -> Result<(), GatewayError> {
+    new_link: &mut BlockingLink<impl ClusterLink>,
+) -> Result<Option<Cursor>, GatewayError> {
     if store.header.cursor.is_none() {
         // The notes that give the start of the unconfirmed reports are gone, so all retained events are reported.
         store.header.cursor = Some(Cursor::GENESIS);
@@ -135,19 +195,12 @@ fn succeed_revoked_key(
         ..
     } = store.header
     else {
-        return Ok(());
+        return Ok(None);
     };
-    let now = new_link.get_wall_time();
-    let caught_up = match BlockingLink::open(new_link)?.read_predecessor_events(old_client, cursor)
-    {
-        Err(GatewayError::Key(_)) => {
-            return Err(GatewayError::NotSuccessor {
-                old_client,
-                new_client,
-            });
-        }
-        result => result?,
-    };
+    let now = new_link.get_link().get_wall_time();
+    let caught_up = new_link.read_predecessor_events(old_client, cursor)?;
+    let last_cursor = caught_up.events.last().map(|(cursor, _)| *cursor);
+    let last_cursor = last_cursor.or(store.header.anchor.map(|anchor| anchor.cursor));
 
     // The revocation has removed the lease and the notes, so only a marker shows that a standby has taken over.
     let has_later_term = caught_up.events.iter().any(|(_, event)| matches!(event.kind, EventKind::Marker(value) if is_marker_of_later_term(value, term)));
@@ -165,16 +218,15 @@ fn succeed_revoked_key(
             session.declare_refusals_lost(now);
         }
     }
-    Ok(())
+    Ok(last_cursor)
 }
 
 fn close_old_orders(
     store: &mut Store,
     indexes: &mut Indexes,
-    link: impl ClusterLink,
+    mut link: BlockingLink<impl ClusterLink>,
     new_client: ClientId,
 ) -> Result<(), GatewayError> {
-    let mut link = BlockingLink::open(link)?;
     let term = retire_old_key(store, &mut link, new_client)?;
     apply_events(store, indexes, &mut link)?;
 

@@ -57,6 +57,11 @@ pub enum LinkEvent {
     Gap {
         resume: Cursor,
     },
+    /// The subscription to a predecessor has ended, because the key is not its successor or cannot read its labels.
+    PredecessorRefused {
+        client: ClientId,
+        lacks_label_key: bool,
+    },
     /// The public stream has started, or has skipped events. Every later halt and resumption follows as `SymbolStatus`.
     PublicStreamStarted,
     SymbolStatus {

@@ -163,7 +163,7 @@ impl Server<Trading<ThreadedLink>> {
 
         let port = Port::bind(&config, &metrics)?;
         convert_released_states(&mut opened, &*disk, cluster_id, &config, connect)?;
-        convert_state(&mut opened, config.client, connect)?;
+        convert_state(&mut opened, &config, connect)?;
 
         let link = ThreadedLink::spawn(link, &place_thread)?;
         let trading = Trading::new(&config, link, kestrel_protocol::crypto::generate_random());

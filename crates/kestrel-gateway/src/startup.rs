@@ -6,10 +6,10 @@ use kestrel_client::ClientId;
 use kestrel_protocol::crypto::Digest;
 use kestrel_storage::{Disk, StorageError};
 
-use crate::GatewayError;
 use crate::handover::move_to_client;
 use crate::journal::{Journal, JournalOptions, OpenedJournal};
 use crate::link::ClusterLink;
+use crate::{GatewayConfig, GatewayError};
 
 /// Locks `disk` and recovers its state, without the cluster.
 pub fn open_state(
@@ -25,22 +25,23 @@ pub fn open_state(
     })
 }
 
-/// Makes the state that of `client`, durably. `connect` returns a link with the key of a client.
+/// Makes the state that of `config.client`, durably. `connect` returns a link with the key of a client.
 ///
 /// It blocks until the cluster answers if the state needs a conversion, and otherwise does nothing.
 pub fn convert_state<L: ClusterLink>(
     opened: &mut OpenedJournal,
-    client: ClientId,
+    config: &GatewayConfig,
     connect: impl FnMut(ClientId) -> Result<L, GatewayError>,
 ) -> Result<(), GatewayError> {
     let OpenedJournal { journal, store, .. } = opened;
+    let client = config.client;
     if let Some(old_client) = store
         .header
         .client
         .filter(|old_client| *old_client != client)
     {
         tracing::info!(%old_client, %client, "moving to another key; this cancels the orders of the old one");
-        move_to_client(store, connect, client)?;
+        move_to_client(store, connect, config)?;
         journal.append_changes(store);
         journal.sync_records()?;
     }

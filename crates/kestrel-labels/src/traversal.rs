@@ -19,6 +19,7 @@ pub fn visit_event_tags(event: &mut EventKind, visit: &mut impl FnMut(&mut Clien
         | EventKind::Depth(_)
         | EventKind::SymbolStatus { .. }
         | EventKind::Marker(_)
+        | EventKind::DropCopyStatus { .. }
         | EventKind::MarketStatus(_)
         | EventKind::KillSwitch { .. } => {}
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::{DEVELOPMENT_NAME, Genesis};
 use crate::envelope::ENVELOPE_BYTES_MAX;
-use crate::ids::{ClientId, ReplicaId};
+use crate::ids::{ClientId, ReplicaId, RulesVersion};
 use crate::state_machine::STALL_WORK_UNITS;
 
 /// A quota that is never reached. It is the largest TOML integer.
@@ -255,6 +255,18 @@ pub struct BookUsage {
 }
 
 impl BookUsage {
+    /// The longest tag of the order book.
+    const TAG_BYTES_MAX: u64 = 176;
+
+    /// Returns the usage from which an upgrade to `version` derives default quotas. A gateway of release 0.1.0 gives its
+    /// orders their tags only afterwards.
+    pub fn add_upgrade_reserve(mut self, version: RulesVersion) -> Self {
+        if version >= RulesVersion::V4 {
+            self.tag_bytes += self.resting_orders * Self::TAG_BYTES_MAX;
+        }
+        self
+    }
+
     /// Returns `None` for a resource that the state machine does not count.
     pub fn get_amount(&self, resource: Resource) -> Option<u64> {
         match resource {

@@ -62,7 +62,7 @@ impl Book {
             MarketOperation::SetClientRules(rules) => {
                 self.change_market(MarketChange::ClientRules(context.client, rules));
             }
-            MarketOperation::SetDropCopy(is_enabled) => self.set_drop_copy(context, is_enabled)?,
+            MarketOperation::SetDropCopy(is_enabled) => self.set_drop_copy(call, is_enabled)?,
             _ => self.execute_quorum_operation(call, operation)?,
         }
         Ok(OperationResult::Applied)
@@ -253,13 +253,24 @@ impl Book {
         self.work_units += 2 * removed_count as u64;
     }
 
-    fn set_drop_copy(&mut self, context: &Context, is_enabled: bool) -> Result<(), RejectReason> {
+    fn set_drop_copy(
+        &mut self,
+        call: &mut Call<impl EventSink>,
+        is_enabled: bool,
+    ) -> Result<(), RejectReason> {
+        let context = call.context;
         let drop_copies = self.store.market.iter_drop_copies(context.firm);
         let other_count = drop_copies.filter(|other| *other != context.client).count();
         require(
             other_count < DROP_COPIES_PER_FIRM_MAX || !is_enabled,
             RejectReason::DropCopyLimit,
         )?;
+        let was_enabled = (self.store.market.drop_copies).contains(&(context.firm, context.client));
+        if was_enabled != is_enabled && context.rules_version >= RulesVersion::V4 {
+            call.emit_event(Audience::Client(context.client), || {
+                EventKind::DropCopyStatus { is_enabled }
+            });
+        }
         self.change_market(MarketChange::DropCopy(
             context.firm,
             context.client,

@@ -1,7 +1,7 @@
 //! The fixed-size part of a session's state. Every record of the session holds it whole.
 
 use kestrel_book::Date;
-use kestrel_client::Cursor;
+use kestrel_client::{ClientId, Cursor};
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -148,6 +148,22 @@ pub struct Counters {
     pub running_mass_cancel: Option<RunningMassCancel>,
     /// A mass cancel whose latest page precedes it has been answered.
     pub mass_cancel_end_position: Position,
+    /// The key from which the session has last moved.
+    pub predecessor: Option<ClientId>,
+    /// A note has shown that a trader has logged on to another state directory.
+    pub has_logged_on_elsewhere: bool,
+}
+
+impl Counters {
+    /// Returns whether no trader is known to have logged on, so that a state which arrives later may replace this one.
+    pub fn is_unused(&self) -> bool {
+        !self.has_logged_on && !self.has_logged_on_elsewhere
+    }
+
+    /// Returns whether the trader has not confirmed a message that the key's events cannot produce again.
+    pub fn has_irreplaceable_messages(&self) -> bool {
+        self.first_unconfirmed_index < self.irreplaceable_end_index
+    }
 }
 
 /// The counters in a record of format version 4.

@@ -169,6 +169,17 @@ impl SessionStore {
         }
     }
 
+    /// Removes everything but the decisions, which the session's note has too.
+    pub(crate) fn clear_session(&mut self) {
+        for table in Table::ALL {
+            self.remove_rows_before(table, u64::MAX);
+        }
+        self.counters = Counters {
+            decisions: self.counters.decisions,
+            ..Counters::default()
+        };
+    }
+
     fn add_change(&mut self, change: &Change<'_>) {
         compact_codec::encode_into(change, &mut self.changes);
         self.apply_change(change);

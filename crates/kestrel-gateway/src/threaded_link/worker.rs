@@ -158,7 +158,9 @@ impl<L: ClusterLink> Worker<L> {
             }
 
             match event {
-                LinkEvent::Events { .. } | LinkEvent::Gap { .. } => {
+                LinkEvent::Events { .. }
+                | LinkEvent::Gap { .. }
+                | LinkEvent::PredecessorRefused { .. } => {
                     if mailbox.pending_private_count == 0 {
                         queue_private_event(&mut mailbox.private_events, event);
                     }

@@ -14,6 +14,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Position, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::rebuild::MISSED_EVENTS_HEADLINE;
 use super::updates::derive_change;
 use crate::reports::fix_tag::{FixTag, build_plain_tag};
 use crate::reports::format::{
@@ -23,6 +24,10 @@ use crate::reports::order_entry::describe_new_order;
 use crate::store::queue::{Content, QueuedMessage};
 use crate::store::{Row, SessionStore, Table};
 use crate::tag;
+
+const COPIES_BEGIN_TEXT: &str = "The gateway's key has only now become a drop copy. Reconcile the \
+    earlier fills with the venue's trade record.";
+const COPIES_END_TEXT: &str = "The gateway's key is no longer a drop copy, so no copies follow.";
 
 /// Names an order in the firm.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +114,16 @@ impl SessionStore {
             _ if cursor < self.counters.applied_cursor => {}
             EventKind::CopiedOrder(copy) => self.store_copied_order(copy),
             EventKind::DropCopy(copy) => self.apply_copied_change(cursor, event.position, copy),
+            EventKind::DropCopyStatus { is_enabled } if cursor >= self.counters.reported_cursor => {
+                let text = if *is_enabled {
+                    COPIES_BEGIN_TEXT
+                } else {
+                    COPIES_END_TEXT
+                };
+                self.queue_news(Some(cursor), MISSED_EVENTS_HEADLINE, text);
+                // An id of these orders can be used again while no copies arrive.
+                self.remove_rows_before(Table::CopiedOrders, u64::MAX);
+            }
             _ => {}
         }
     }

@@ -34,6 +34,8 @@ pub struct LeaseNote {
     pub successor: Option<ClientId>,
     /// The holder has stopped, so a standby need not wait for its silence.
     pub is_released: bool,
+    /// No trader has logged on to any session of the holder.
+    pub is_unused: bool,
 }
 
 impl LeaseNote {
@@ -48,7 +50,8 @@ impl LeaseNote {
             history_cursor,
             // A note of release 0.2.0 ends before these.
             successor: codec::decode_prefix(&mut bytes).unwrap_or_default(),
-            is_released: codec::decode(bytes).unwrap_or_default(),
+            is_released: codec::decode_prefix(&mut bytes).unwrap_or_default(),
+            is_unused: codec::decode_prefix(&mut bytes).unwrap_or_default(),
         }
     }
 
@@ -73,6 +76,11 @@ pub fn is_retired_lease(lease: &Lease) -> bool {
     LeaseNote::from_lease(lease).successor.is_some()
 }
 
+/// Returns whether the holder of `lease` has served no trader, so that a converted or moved state may take it at once.
+pub fn is_unused_lease(lease: &Lease) -> bool {
+    LeaseNote::from_lease(lease).is_unused
+}
+
 /// Returns the operation that begins the term after `lease`, for the state directory with `lineage`. With a
 /// `successor`, it also retires the key.
 pub fn create_acquisition(
@@ -84,6 +92,7 @@ pub fn create_acquisition(
         lineage,
         successor,
         is_released: false,
+        is_unused: false,
         ..LeaseNote::from_lease(lease)
     };
     ExtendedOperation::AcquireLease {
@@ -327,9 +336,9 @@ impl Election {
             return Ok(());
         }
 
-        if !is_own_lease(&lease, &store.header) {
+        if !is_own_lease(&lease, &store.header) && !has_precedence(store, &note) {
             self.observe_lease(&lease, now);
-            // A state that has just come from another key has reports that this key's events cannot replace.
+            // A state that has just come from another key knows ClOrdIDs that this key's events lack.
             if store.header.client.is_some() && (!store.header.is_moved || self.has_seen_renewal) {
                 return Err(GatewayError::StaleState);
             }
@@ -369,6 +378,15 @@ impl Election {
         }
         self.periodic_read_time = now + READ_INTERVAL;
     }
+}
+
+/// Returns whether `store` has just come from another key, with something that the holder of `note` cannot rebuild.
+fn has_precedence(store: &Store, note: &LeaseNote) -> bool {
+    let mut counters = store.iter_sessions().map(|session| &session.counters);
+    store.header.is_moved
+        && counters.any(|counters| {
+            counters.has_irreplaceable_messages() || note.is_unused && !counters.is_unused()
+        })
 }
 
 /// Returns whether `store` has moved to the key of `note` from a later key. A copy from an earlier key has moved too.

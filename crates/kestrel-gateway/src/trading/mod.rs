@@ -37,7 +37,7 @@ use self::access::{Access, AccessMonitor};
 use self::election::Election;
 pub use self::election::{
     CONTROL_SESSION, create_acquisition, create_term_marker, draw_candidate_session,
-    is_marker_of_later_term, is_own_lease, is_retired_lease,
+    is_marker_of_later_term, is_own_lease, is_retired_lease, is_unused_lease,
 };
 use self::leader::Leader;
 pub use self::note::SessionNote;

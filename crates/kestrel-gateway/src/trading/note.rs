@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kestrel_book::{ClientTag, Date, ExtendedOperation};
-use kestrel_client::Cursor;
+use kestrel_client::{ClientId, Cursor};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Position, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,10 @@ pub struct SessionNote {
     venue_opening: Option<(Date, Timestamp)>,
     first_cursor: Option<Cursor>,
     mass_cancel_end_position: Position,
+    /// The key whose events from `cursor` on imply some of the irreplaceable messages.
+    pub predecessor: Option<ClientId>,
+    /// No trader has logged on.
+    pub is_unused: bool,
 }
 
 impl SessionNote {
@@ -84,7 +88,9 @@ impl SessionNote {
             first_cursor: counters.first_cursor,
             mass_cancel_end_position: counters.mass_cancel_end_position,
             has_irreplaceable_messages: counters.has_missed_events
-                || counters.first_unconfirmed_index < counters.irreplaceable_end_index,
+                || counters.has_irreplaceable_messages(),
+            predecessor: counters.predecessor,
+            is_unused: counters.is_unused(),
         }
     }
 
@@ -128,6 +134,7 @@ impl SessionStore {
         counters.key_change_time = counters.key_change_time.max(note.key_change_time);
         counters.end_position = counters.end_position.max(note.end_position);
         counters.venue_opening = counters.venue_opening.max(note.venue_opening);
+        counters.has_logged_on_elsewhere |= !note.is_unused;
         counters.first_cursor = note.first_cursor;
         counters.mass_cancel_end_position = counters
             .mass_cancel_end_position

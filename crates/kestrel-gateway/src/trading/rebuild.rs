@@ -17,7 +17,7 @@ use crate::reports::update_key::get_subject_id;
 use crate::store::{SessionStore, Table, UseTime};
 use crate::tag;
 
-const MISSED_EVENTS_HEADLINE: &str = "Execution reports may be missing";
+pub const MISSED_EVENTS_HEADLINE: &str = "Execution reports may be missing";
 const MISSED_EVENTS_TEXT: &str = "The gateway could not read some of the session's events. The \
     status of each open order follows. Reconcile the fills with the venue's trade record.";
 const LOST_HISTORY_HEADLINE: &str = "Reported orders and fills may have been lost";

@@ -14,8 +14,8 @@ mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_book::{ClientTag, ExtendedOperation, OperationResult};
-use kestrel_client::{Acknowledgement, ClientId, SessionId};
+use kestrel_book::{Event, EventKind, ExtendedOperation, OperationResult, parse_transfer_note};
+use kestrel_client::{Acknowledgement, ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::Digest;
 use kestrel_storage::Disk;
@@ -27,10 +27,13 @@ pub use self::siblings::check_added_sessions;
 use self::siblings::read_sibling_states;
 use self::transfer::{finish_transfer, transfer_orders};
 use crate::blocking::{BlockingLink, CaughtUpEvents};
+use crate::handover::{build_indexes, connect_old_client, may_be_revoked, select_error};
 use crate::journal::OpenedJournal;
 use crate::link::ClusterLink;
 use crate::store::Header;
-use crate::trading::{create_acquisition, get_event_session, is_own_lease};
+use crate::trading::{
+    SessionNote, create_acquisition, get_event_session, is_own_lease, is_unused_lease,
+};
 use crate::{GatewayConfig, GatewayError, Store};
 
 /// Converts the release's files on `disk`, and the configured sessions that only a sibling directory has, durably.
@@ -45,7 +48,7 @@ pub fn convert_released_states<L: ClusterLink>(
 ) -> Result<(), GatewayError> {
     let OpenedJournal { journal, store, .. } = opened;
     let path = &config.state_directory;
-    let (released_client, mut own_state) = match journal.get_record_count() {
+    let (released_client, own_state) = match journal.get_record_count() {
         0 => read_own_state(disk, cluster_id)?.unzip(),
         _ => (None, None),
     };
@@ -54,7 +57,11 @@ pub fn convert_released_states<L: ClusterLink>(
     };
 
     let mut missing_ids = config.list_session_ids();
-    missing_ids.retain(|id| store.find_session(*id).is_none());
+    missing_ids.retain(|id| {
+        store
+            .find_session(*id)
+            .is_none_or(|session| session.counters.is_unused() && !session.counters.is_drop_copy)
+    });
     for session in own_state.iter().flat_map(|state| &state.sessions) {
         missing_ids.remove(&session.id);
     }
@@ -68,15 +75,36 @@ pub fn convert_released_states<L: ClusterLink>(
     }
 
     tracing::info!(path = %path.display(), "converting the state of release 0.1.0; this needs a quorum");
-    let mut link = BlockingLink::open(connect(client)?)?;
-    for state in states.iter_mut().chain(&mut own_state) {
-        remove_served_sessions(state, &mut link)?;
+    let link = if client == config.client {
+        BlockingLink::open(connect(client)?, client)
+    } else {
+        connect_old_client(&connect, client)
+    };
+    let mut link = match link {
+        Err(key_error) if client != config.client && may_be_revoked(&key_error) => {
+            // The revocation has removed the notes, which tell a sibling directory from a backup.
+            let Some(state) = own_state else {
+                return Ok(());
+            };
+            let mut link = BlockingLink::open(connect(config.client)?, config.client)?;
+            convert_revoked_state(state, client, store, &mut link)
+                .map_err(|error| select_error(key_error, error))?;
+            journal.append_changes(store);
+            journal.sync_records()?;
+            return remove_released_files(disk);
+        }
+        result => result?,
+    };
+    for state in &mut states {
+        remove_served_sessions(state, config.client, &mut link)?;
     }
     let needs_transfer = own_state.is_some() && client != config.client;
+    let mut is_transfer_resumed = false;
     if let Some(state) = own_state {
         if state.sessions.is_empty() {
             return Ok(());
         }
+        is_transfer_resumed = check_state_is_current(&state, config, &mut link)?;
         check_sessions_are_unused(&missing_ids, config, &mut link)?;
         if !needs_transfer {
             acquire_first_lease(&state, &mut store.header, config, &mut link)?;
@@ -85,11 +113,28 @@ pub fn convert_released_states<L: ClusterLink>(
     }
 
     store.header.client = Some(client);
-    for state in states {
-        convert_sessions(state, store, &mut link)?;
+    // The orders that an earlier start has moved have their events under the new key.
+    let mut moved = CaughtUpEvents::default();
+    let stored_cursor = states.iter().filter_map(|state| state.cursor).min();
+    let resumed_cursor = stored_cursor.filter(|_| is_transfer_resumed);
+    if let Some(cursor) = resumed_cursor {
+        moved = BlockingLink::open(connect(config.client)?, config.client)?.read_events(cursor)?;
     }
+    for state in states {
+        convert_sessions(state, store, &mut link, &moved)?;
+    }
+    let start_cursor = resumed_cursor
+        .map(|_| moved.end_cursor)
+        .or(store.header.cursor);
     if needs_transfer {
-        transfer_orders(store, &mut link, connect(config.client)?, config.client)?;
+        transfer_orders(
+            store,
+            &mut link,
+            connect(config.client)?,
+            config.client,
+            start_cursor,
+            is_transfer_resumed,
+        )?;
     }
     journal.append_changes(store);
     journal.sync_records()?;
@@ -115,20 +160,70 @@ fn read_own_state(
     }
 }
 
-/// Removes the sessions that a later release has served since `state` was written.
+/// What a later release has done with a session.
+#[derive(PartialEq, Eq)]
+enum LaterUse {
+    None,
+    /// It has begun to move the orders to this client.
+    Transfer(ClientId),
+    Served,
+}
+
+fn read_later_use(
+    id: SessionId,
+    link: &mut BlockingLink<impl ClusterLink>,
+) -> Result<LaterUse, GatewayError> {
+    let OperationResult::Note(tag) = link.execute_control(&ExtendedOperation::GetNote(id))? else {
+        unreachable!("the book never rejects GetNote");
+    };
+    Ok(match parse_transfer_note(&tag) {
+        Some(client) => LaterUse::Transfer(client),
+        None if SessionNote::from_tag(&tag).is_none_or(|note| note.is_unused) => LaterUse::None,
+        None => LaterUse::Served,
+    })
+}
+
+/// Removes the sessions of a sibling directory that another gateway than that of `client` has taken since.
 fn remove_served_sessions(
     state: &mut State,
+    client: ClientId,
     link: &mut BlockingLink<impl ClusterLink>,
 ) -> Result<(), GatewayError> {
     for session in std::mem::take(&mut state.sessions) {
-        let note = link.execute_control(&ExtendedOperation::GetNote(session.id))?;
-        if note == OperationResult::Note(ClientTag::default()) {
+        if [LaterUse::None, LaterUse::Transfer(client)].contains(&read_later_use(session.id, link)?)
+        {
             state.sessions.push(session);
         } else {
             tracing::warn!(session = %session.id, "another gateway has served the session since; ignoring its state of release 0.1.0");
         }
     }
     Ok(())
+}
+
+/// Fails if another gateway has taken a session of `state`. Returns whether an earlier start has begun to move its orders.
+fn check_state_is_current(
+    state: &State,
+    config: &GatewayConfig,
+    link: &mut BlockingLink<impl ClusterLink>,
+) -> Result<bool, GatewayError> {
+    let mut is_transfer_resumed = false;
+    for id in state.sessions.iter().map(|session| session.id) {
+        let problem = match read_later_use(id, link)? {
+            LaterUse::None => continue,
+            LaterUse::Transfer(client) if client == config.client => {
+                is_transfer_resumed = true;
+                continue;
+            }
+            LaterUse::Transfer(client) => format!(
+                "some orders of session {id} may have moved to client {client}; start the gateway with client = {client}"
+            ),
+            LaterUse::Served => format!(
+                "another gateway has served session {id} since release 0.1.0 wrote this state; reconcile its fills with `kestrel audit export`, and start this gateway with an empty state_directory"
+            ),
+        };
+        return Err(GatewayError::from_problem(&config.state_directory, problem));
+    }
+    Ok(is_transfer_resumed)
 }
 
 /// Refuses to serve a session without its state, because no report could name its orders.
@@ -153,6 +248,14 @@ fn check_sessions_are_unused(
     }
 }
 
+/// The holder follows from the sessions, so a conversion that is repeated after a crash recognizes its lease. Release 0.3.0
+/// included the cursor, which a power loss can move back.
+fn set_first_holder(state: &State, header: &mut Header) {
+    let ids = Vec::from_iter(state.sessions.iter().map(|session| session.id));
+    header.lineage.holder = xxh3_64(&codec::encode(&ids)).max(1);
+    header.previous_holder = xxh3_64(&codec::encode(&(ids, state.cursor))).max(1);
+}
+
 /// Of several gateways that have shared the key, one gets its lease. The others stop before they change a file.
 fn acquire_first_lease(
     state: &State,
@@ -160,12 +263,10 @@ fn acquire_first_lease(
     config: &GatewayConfig,
     link: &mut BlockingLink<impl ClusterLink>,
 ) -> Result<(), GatewayError> {
-    // The holder follows from `state`, so a conversion that is repeated after a crash recognizes its lease.
-    let ids = Vec::from_iter(state.sessions.iter().map(|session| session.id));
-    header.lineage.holder = xxh3_64(&codec::encode(&(ids, state.cursor))).max(1);
+    set_first_holder(state, header);
     loop {
         let lease = link.read_lease()?;
-        if !is_own_lease(&lease, header) {
+        if !is_own_lease(&lease, header) && !is_unused_lease(&lease) {
             let problem = format!(
                 "another gateway now trades as client {}; add these sessions to that gateway, or give this one its own client",
                 config.client
@@ -181,29 +282,74 @@ fn acquire_first_lease(
     }
 }
 
+/// Converts the state of the revoked `client`. `link` has the key of its successor, to which the state then moves.
+fn convert_revoked_state(
+    state: State,
+    client: ClientId,
+    store: &mut Store,
+    link: &mut BlockingLink<impl ClusterLink>,
+) -> Result<(), GatewayError> {
+    store.header.client = Some(client);
+    convert_sessions(state, store, link, &CaughtUpEvents::default())?;
+    for (id, index) in build_indexes(store) {
+        if index.has_open_orders() && !store.change_session(id).counters.has_missed_events {
+            return Err(GatewayError::RevokedOrdersRest(client));
+        }
+    }
+    Ok(())
+}
+
+/// Merges the events of two clients into the order of their execution.
+fn merge_events(left: Vec<(Cursor, Event)>, right: &[(Cursor, Event)]) -> Vec<Event> {
+    let get_rank = |event: &Event| match &event.kind {
+        EventKind::Execution(fill) => (event.position, fill.trade_id),
+        _ => (event.position, None),
+    };
+    let mut right = right.iter().map(|(_, event)| event.clone()).peekable();
+    let mut events = Vec::new();
+    for (_, event) in left {
+        events.extend(std::iter::from_fn(|| {
+            right.next_if(|other| get_rank(other) < get_rank(&event))
+        }));
+        events.push(event);
+    }
+    events.extend(right);
+    events
+}
+
+/// `link` has the key that `store` names, or that of its successor. `moved` has the events of the orders that have moved.
 fn convert_sessions(
     state: State,
     store: &mut Store,
     link: &mut BlockingLink<impl ClusterLink>,
+    moved: &CaughtUpEvents,
 ) -> Result<(), GatewayError> {
     let ids: Vec<_> = state.sessions.iter().map(|session| session.id).collect();
-    let mut opened_sessions = link.open_sessions(&ids, Acknowledgement::Explicit)?;
+    let predecessor = store.header.client.filter(|client| *client != link.client);
+    let mut opened_sessions = match predecessor {
+        Some(_) => BTreeMap::new(),
+        None => link.open_sessions(&ids, Acknowledgement::Explicit)?,
+    };
     let mut caught_up = CaughtUpEvents::default();
     if let Some(cursor) = state.cursor.filter(|_| !ids.is_empty()) {
-        caught_up = link.read_events(cursor)?;
+        caught_up = match predecessor {
+            Some(client) => link.read_predecessor_events(client, cursor)?,
+            None => link.read_events(cursor)?,
+        };
         store.header.cursor.get_or_insert(caught_up.end_cursor);
     }
 
     let mut events = BTreeMap::<_, Vec<_>>::new();
-    for (_, event) in caught_up.events {
+    for event in merge_events(caught_up.events, &moved.events) {
         if let Some(id) = get_event_session(&event) {
             events.entry(id).or_default().push(event);
         }
     }
     for session in state.sessions {
         let id = session.id;
-        let opened = opened_sessions.remove(&id).expect("the session was opened");
+        let opened = opened_sessions.remove(&id);
         let store = store.change_session(id);
+        store.clear_session();
         let now = link.get_link().get_wall_time();
         SessionUpgrade::new(session, store).convert_session(
             opened,
@@ -211,7 +357,10 @@ fn convert_sessions(
             now,
         );
         store.counters.applied_cursor = caught_up.end_cursor;
-        if caught_up.has_gap {
+        // The events of that release have no ClOrdIDs, so no other gateway can rebuild these reports and orders.
+        store.counters.irreplaceable_end_index = store.counters.next_message_index;
+        store.counters.key_change_time = Some(now);
+        if caught_up.has_gap || moved.has_gap {
             store.declare_events_missed();
         }
     }
@@ -230,4 +379,37 @@ fn remove_released_files(disk: &dyn Disk) -> Result<(), GatewayError> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_book::Lease;
+
+    use super::*;
+
+    #[test]
+    fn repeated_conversion_recognizes_its_lease_with_an_earlier_cursor() {
+        let [first, repeated] = [Cursor::GENESIS.next(), Cursor::GENESIS].map(|cursor| {
+            let state = State {
+                cursor: Some(cursor),
+                ..State::default()
+            };
+            let mut header = Header::default();
+            set_first_holder(&state, &mut header);
+            header
+        });
+        let ExtendedOperation::AcquireLease { note, .. } =
+            create_acquisition(&Lease::default(), first.lineage, None)
+        else {
+            panic!("expected AcquireLease");
+        };
+        assert!(is_own_lease(
+            &Lease {
+                term: 1,
+                renewal_count: 0,
+                note
+            },
+            &repeated
+        ));
+    }
 }

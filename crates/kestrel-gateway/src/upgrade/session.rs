@@ -101,11 +101,19 @@ impl<'a> SessionUpgrade<'a> {
         }
     }
 
-    /// `events` are those of the session after the stored cursor.
-    pub fn convert_session(mut self, opened: OpenedSession, events: Vec<Event>, now: Timestamp) {
+    /// `events` are those of the session after the stored cursor. `opened` is `None` for a revoked key, whose results are gone.
+    pub fn convert_session(
+        mut self,
+        opened: Option<OpenedSession>,
+        events: Vec<Event>,
+        now: Timestamp,
+    ) {
         self.convert_messages();
 
-        let (mut answers, is_shared) = self.list_unhandled_answers(opened);
+        let (mut answers, is_shared) = match opened {
+            Some(opened) => self.list_unhandled_answers(opened),
+            None => (VecDeque::new(), !self.session.pending_ids.is_empty()),
+        };
         for event in events {
             let (id, timestamp, is_firm_cancel) = match &event.kind {
                 EventKind::Execution(fill) => (fill.client_order_id, fill.timestamp, false),

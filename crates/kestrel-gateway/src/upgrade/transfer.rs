@@ -4,7 +4,7 @@
 use kestrel_book::{
     ClientTag, ExtendedOperation, OperationResult, RejectReason, create_transfer_note,
 };
-use kestrel_client::{Acknowledgement, ClientId};
+use kestrel_client::{Acknowledgement, ClientId, Cursor};
 use kestrel_protocol::codec;
 
 use crate::blocking::BlockingLink;
@@ -12,17 +12,21 @@ use crate::handover::{apply_events, assign_client, build_indexes};
 use crate::link::ClusterLink;
 use crate::{GatewayError, Store};
 
-/// It can be repeated with the same `store` after a crash.
+/// It can be repeated with the same `store` after a crash or a refusal, which `is_resumed` states. `store` has
+/// the events of `new_client` before `start_cursor`.
 pub fn transfer_orders<L: ClusterLink>(
     store: &mut Store,
     old_link: &mut BlockingLink<L>,
     new_link: L,
     new_client: ClientId,
+    start_cursor: Option<Cursor>,
+    is_resumed: bool,
 ) -> Result<(), GatewayError> {
-    let mut new_link = BlockingLink::open(new_link)?;
+    let mut new_link = BlockingLink::open(new_link, new_client)?;
     new_link.open_sessions(&store.list_sessions(), Acknowledgement::OnDelivery)?;
     let previous_client = store.header.client.expect("the state has a client");
     let mut indexes = build_indexes(store);
+    let mut may_have_moved = is_resumed;
 
     for (&session, index) in &indexes {
         let transfers = Vec::from_iter(index.list_open_ids().into_iter().map(|client_order_id| {
@@ -32,15 +36,20 @@ pub fn transfer_orders<L: ClusterLink>(
             }
             .encode()
         }));
-        let mut results = vec![old_link.write_note(session, &create_transfer_note(new_client))?];
-        results.extend(new_link.execute_operations(session, &transfers)?);
+        let note_result = old_link.write_note(session, &create_transfer_note(new_client))?;
+        let mut results = new_link.execute_operations(session, &transfers)?;
+        may_have_moved |= results.iter().any(OperationResult::is_accepted);
+        results.insert(0, note_result);
 
         // An unknown order has left the book, or an interrupted start has moved it.
         let mut reasons = results
             .iter()
             .filter_map(OperationResult::get_reject_reason);
         if let Some(reason) = reasons.find(|reason| *reason != RejectReason::UnknownOrder) {
-            write_notes(store, old_link, &ClientTag::default())?;
+            // The notes keep a start with another client from leaving the moved orders behind.
+            if !may_have_moved {
+                write_notes(store, old_link, &ClientTag::default())?;
+            }
             return Err(GatewayError::Transfer {
                 session,
                 new_client,
@@ -49,10 +58,9 @@ pub fn transfer_orders<L: ClusterLink>(
         }
     }
 
-    // Each fill since this cursor is an event of one of the two keys.
-    let cursor = store.header.cursor;
+    // Each later fill is an event of one of the two keys.
     apply_events(store, &mut indexes, old_link)?;
-    assign_client(store, new_client, cursor);
+    assign_client(store, new_client, start_cursor);
     Ok(())
 }
 

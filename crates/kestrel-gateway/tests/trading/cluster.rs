@@ -97,6 +97,8 @@ pub struct Cluster {
     pub executions: Vec<(ClientId, Request, OperationResult)>,
     /// The events before this index are no longer served.
     pub first_event_index: usize,
+    /// The events with these indexes form one batch. Every other event has its own.
+    pub joined_events: std::ops::Range<usize>,
     revoked_clients: BTreeSet<ClientId>,
     pub suspended_clients: BTreeSet<ClientId>,
     /// Opening one of these fails.
@@ -140,6 +142,7 @@ impl Cluster {
             pace: Pace::IMMEDIATE,
             executions: Vec::new(),
             first_event_index: 0,
+            joined_events: 0..0,
             revoked_clients: BTreeSet::new(),
             suspended_clients: BTreeSet::new(),
             refused_sessions: BTreeSet::new(),
@@ -159,6 +162,18 @@ impl Cluster {
 
     pub fn get_events(&self) -> &[(ClientId, Event)] {
         &self.events.private_events
+    }
+
+    fn get_event_cursor(&self, index: usize) -> Cursor {
+        if !self.joined_events.contains(&index) {
+            return create_cursor(index);
+        }
+        let events = self.get_events();
+        let earlier_events = events[self.joined_events.start..index].iter();
+        let own_events = earlier_events.filter(|(client, _)| *client == events[index].0);
+        own_events.fold(create_cursor(self.joined_events.start), |cursor, _| {
+            cursor.next()
+        })
     }
 
     pub fn get_order_count(&self) -> usize {
@@ -378,6 +393,7 @@ pub struct Link {
     sessions: BTreeMap<SessionId, bool>,
     /// The client whose events the subscription has.
     subscribed_client: ClientId,
+    start_cursor: Cursor,
     next_event_index: Option<usize>,
     next_status_index: Option<usize>,
 }
@@ -391,6 +407,7 @@ impl Link {
             client,
             sessions: BTreeMap::new(),
             subscribed_client: client,
+            start_cursor: Cursor::default(),
             next_event_index: None,
             next_status_index: None,
         }
@@ -406,6 +423,14 @@ impl Link {
     }
 
     fn read_events(&mut self, cluster: &mut Cluster) -> Option<LinkEvent> {
+        let client = self.subscribed_client;
+        if client != self.client && !cluster.revoked_clients.contains(&client) {
+            self.set_subscription(None);
+            return Some(LinkEvent::PredecessorRefused {
+                client,
+                lacks_label_key: false,
+            });
+        }
         let index = self.next_event_index.as_mut()?;
         if *index < cluster.first_event_index {
             *index = cluster.first_event_index;
@@ -418,8 +443,9 @@ impl Link {
             && cluster.draw_progress(cluster.pace.event_percent)
         {
             let (client, event) = &cluster.events.private_events[*index];
-            if *client == self.subscribed_client {
-                events.push((create_cursor(*index), event.clone()));
+            let cursor = cluster.get_event_cursor(*index);
+            if *client == self.subscribed_client && cursor >= self.start_cursor {
+                events.push((cursor, event.clone()));
             }
             *index += 1;
         }
@@ -487,6 +513,10 @@ impl ClusterLink for Link {
 
     fn set_subscription(&mut self, start: Option<Start>) {
         self.subscribed_client = self.client;
+        self.start_cursor = match start {
+            Some(Start::At(cursor)) => cursor,
+            _ => Cursor::default(),
+        };
         self.next_event_index = start.map(|start| match start {
             Start::At(cursor) => (cursor.sequence.0 as usize).saturating_sub(1),
             _ => self.cluster.borrow().events.private_events.len(),

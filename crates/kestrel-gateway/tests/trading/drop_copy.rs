@@ -11,7 +11,7 @@ use kestrel_protocol::state_machine::Authority;
 use crate::recovery::{BUY, CONFIRMATION_DURATION};
 use crate::world::{ALPHA, BETA, World};
 
-const COPY_CLIENT: ClientId = ClientId(1);
+pub const COPY_CLIENT: ClientId = ClientId(1);
 pub const COPY_HOST: usize = 1;
 
 /// Moves BETA to a drop copy session.

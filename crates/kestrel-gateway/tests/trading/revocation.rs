@@ -7,7 +7,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::Authority;
 
-use crate::drop_copy::{COPY_HOST, enter_untagged_order, start_drop_copy};
+use crate::drop_copy::{COPY_CLIENT, COPY_HOST, enter_untagged_order, start_drop_copy};
 use crate::failover::{TAKEOVER_DURATION, get_states, restore_copy_after};
 use crate::recovery::BUY;
 use crate::world::{ALPHA, BETA, CLIENT, World};
@@ -148,4 +148,122 @@ fn drop_copy_that_changes_its_key_sends_each_copy_once() {
         world.expect_message_of(BETA, &format!("150=0|11={id}"));
     }
     assert_eq!(world.traders[BETA].inbox.front(), None);
+}
+
+fn revoke_and_cancel(world: &mut World) {
+    world.get_cluster().revoke_client(CLIENT);
+    world.administer(FIRM, &codec::encode(&Operation::CancelClientOrders));
+}
+
+fn set_drop_copy(world: &mut World, client: ClientId, is_enabled: bool) {
+    let operation = MarketOperation::SetDropCopy(is_enabled).encode();
+    (world.get_cluster()).execute_operation((client, SessionId(0)), FIRM, &operation);
+}
+
+#[test]
+fn start_that_cannot_continue_the_sessions_cancels_no_order() {
+    let changes: [fn(&mut World); 4] = [
+        |world| {
+            world.hosts[0]
+                .config
+                .sessions
+                .iter_mut()
+                .for_each(|session| session.drop_copy = true)
+        },
+        |world| {
+            world.hosts[0]
+                .config
+                .sessions
+                .iter_mut()
+                .for_each(|session| session.id.0 += 10)
+        },
+        |world| set_drop_copy(world, SUCCESSOR, true),
+        |world| world.get_cluster().revoke_client(SUCCESSOR),
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut world = stop_before_a_fill();
+        change(&mut world);
+        assert!(world.start_gateway(0).is_err(), "change {index}");
+        assert_eq!(world.get_cluster().get_order_count(), 1, "change {index}");
+    }
+}
+
+#[test]
+fn standby_that_starts_first_with_the_new_key_yields_to_the_moved_state() {
+    for has_logon in [false, true] {
+        let mut world = stop_before_a_fill();
+        revoke_and_cancel(&mut world);
+        world.hosts[1].config.client = SUCCESSOR;
+        world.start_gateway(1).unwrap();
+        world.run_for(TAKEOVER_DURATION);
+        if has_logon {
+            assert!(world.try_log_on(ALPHA, 1, true));
+        }
+
+        world.start_gateway(0).unwrap();
+        world.run_for(TAKEOVER_DURATION);
+        assert_eq!(get_states(&world), ["active", "standby"]);
+        world.traders[ALPHA].inbox.clear();
+        world.log_on(ALPHA, has_logon);
+        world.expect_message("150=F|11=a|14=60");
+        world.expect_message("150=4|11=a|14=60");
+    }
+}
+
+#[test]
+fn failover_after_a_key_change_rebuilds_the_unconfirmed_reports_of_the_old_key() {
+    let mut world = stop_before_a_fill();
+    world.start_gateway(0).unwrap();
+    world.run_for(TAKEOVER_DURATION);
+    world.get_cluster().revoke_client(CLIENT);
+    world.hosts[1].config.client = SUCCESSOR;
+    // The second takeover starts from the note of the first.
+    for (active_host, standby_host) in [(0, 1), (1, 0)] {
+        world.start_gateway(standby_host).unwrap();
+        world.stop_gateway(active_host);
+        world.run_for(TAKEOVER_DURATION);
+    }
+
+    world.log_on(ALPHA, true);
+    world.expect_message("150=F|11=a|14=60|97=Y");
+    world.expect_message("150=4|11=a|14=60|97=Y");
+    world.expect_message("35=B");
+}
+
+#[test]
+fn drop_copy_continues_within_the_batch_of_its_revocation() {
+    let mut world = World::start();
+    set_drop_copy(&mut world, SUCCESSOR, true);
+    start_drop_copy(&mut world);
+    world.stop_gateway(COPY_HOST);
+    let start_index = world.get_cluster().get_events().len();
+    enter_untagged_order(&mut world, 0, 1);
+    world.get_cluster().revoke_client(COPY_CLIENT);
+    enter_untagged_order(&mut world, 1, 1);
+    let end_index = world.get_cluster().get_events().len();
+    world.get_cluster().joined_events = start_index..end_index;
+
+    world.hosts[COPY_HOST].config.client = SUCCESSOR;
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, false));
+    world.expect_message_of(BETA, "150=0|11=0");
+    world.expect_message_of(BETA, "150=0|11=1");
+    assert_eq!(world.traders[BETA].inbox.front(), None);
+}
+
+#[test]
+fn drop_copy_gets_news_for_a_time_in_which_its_key_had_no_copies() {
+    let mut world = World::start();
+    start_drop_copy(&mut world);
+    world.stop_gateway(COPY_HOST);
+    world.get_cluster().revoke_client(COPY_CLIENT);
+    enter_untagged_order(&mut world, 0, 1);
+    set_drop_copy(&mut world, SUCCESSOR, true);
+
+    world.hosts[COPY_HOST].config.client = SUCCESSOR;
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, false));
+    world.expect_message_of(BETA, "35=B");
+    set_drop_copy(&mut world, SUCCESSOR, false);
+    world.expect_message_of(BETA, "35=B");
 }

@@ -164,7 +164,7 @@ impl World {
         let mut opened = open_state(&disk, CLUSTER_ID, options)?;
         let client = host.config.client;
         let connect = |client| Ok(Link::new(&self.cluster, client));
-        convert_state(&mut opened, client, connect)?;
+        convert_state(&mut opened, &host.config, connect)?;
 
         let link = Link::new(&self.cluster, client);
         let trading = Trading::new(&host.config, link, self.random.r#gen());

@@ -137,7 +137,7 @@ impl ReferenceBook {
             }
             (Authority::Firm(_), &MarketOperation::SetDropCopy(is_enabled)) => {
                 let firm = context.firm;
-                venue.drop_copies.remove(&(firm, client));
+                let was_enabled = venue.drop_copies.remove(&(firm, client));
                 if is_enabled {
                     let count = venue.drop_copies.iter().filter(|key| key.0 == firm).count();
                     require(
@@ -145,6 +145,12 @@ impl ReferenceBook {
                         RejectReason::DropCopyLimit,
                     )?;
                     venue.drop_copies.insert((firm, client));
+                }
+                if was_enabled != is_enabled && context.rules_version >= RulesVersion::V4 {
+                    emit(
+                        Audience::Client(client),
+                        EventKind::DropCopyStatus { is_enabled },
+                    );
                 }
             }
             _ => return self.read_venue(context, operation),

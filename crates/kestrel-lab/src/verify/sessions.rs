@@ -175,7 +175,7 @@ impl SessionRules {
             && rules_version >= RulesVersion::V3
             && self.cluster.genesis.quotas.is_none()
         {
-            self.set_default_quotas(handler.get_book_mut());
+            self.set_default_quotas(rules_version, handler.get_book_mut());
         }
         if self.rules_version < RulesVersion::V4
             && rules_version >= RulesVersion::V4
@@ -208,12 +208,16 @@ impl SessionRules {
         }
     }
 
-    fn set_default_quotas(&mut self, mut book: Option<&mut ReferenceBook>) {
+    fn set_default_quotas(&mut self, version: RulesVersion, mut book: Option<&mut ReferenceBook>) {
         let defaults = Quotas::get_upgrade_defaults(&self.cluster.genesis);
         for firm in self.cluster.iter_replicas() {
             let holder = QuotaHolder::Firm(firm);
             let usage = (book.as_ref()).map_or(BookUsage::default(), |book| book.get_usage(holder));
-            let quotas = self.registry.set_default_quotas(firm, &defaults, usage);
+            let quotas = self.registry.set_default_quotas(
+                firm,
+                &defaults,
+                usage.add_upgrade_reserve(version),
+            );
             if let Some(book) = &mut book {
                 book.set_quotas(holder, quotas);
             }

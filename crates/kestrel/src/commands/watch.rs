@@ -117,7 +117,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 fn is_selected(event: &Event, symbols: &[Symbol]) -> bool {
     let is_internal = matches!(
         event.kind,
-        EventKind::OrderUpdate(_) | EventKind::Marker(_) | EventKind::CopiedOrder(_)
+        EventKind::OrderUpdate(_)
+            | EventKind::Marker(_)
+            | EventKind::CopiedOrder(_)
+            | EventKind::DropCopyStatus { .. }
     );
     !is_internal
         && event

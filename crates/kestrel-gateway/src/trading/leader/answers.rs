@@ -79,6 +79,16 @@ impl Leader {
             LinkEvent::SymbolStatus { symbol, is_halted } => {
                 venue.handle_symbol_event(symbol, is_halted)
             }
+            LinkEvent::Events { events, cursor } if self.reads_predecessor() => {
+                self.apply_predecessor_events(&events, cursor, store)
+            }
+            LinkEvent::PredecessorRefused {
+                client,
+                lacks_label_key,
+            } => {
+                tracing::error!(%client, lacks_label_key, "cannot rebuild the unconfirmed reports of the replaced key; that needs `kestrel firm revoke --successor` and its label key");
+                self.predecessor_replay = None;
+            }
             LinkEvent::Events { .. } | LinkEvent::Gap { .. } if !self.stream.accepts_events() => {}
             LinkEvent::Events { events, .. } if self.has_later_term(&events) => {
                 return Err(GatewayError::StaleState);
@@ -251,7 +261,8 @@ impl Leader {
     ) {
         let is_moved = store.header.is_moved;
         let session = store.change_session(id);
-        // A state that has just moved has no note under this key yet.
+        // A state that has just moved has no note under this key yet, or that of a standby which has started before it.
+        let note = note.filter(|note| !(is_moved && note.is_unused));
         if note.is_some() || !is_moved {
             session.apply_note(note.as_ref(), self.control.epoch, now);
         }
@@ -262,7 +273,18 @@ impl Leader {
             session.declare_state_lost();
             session.counters.needs_listing = true;
             session.counters.has_missed_events |= note.has_irreplaceable_messages;
-            session.counters.reported_cursor = note.cursor;
+            // The writer of the note may have begun after the copies with which a moved state continues.
+            if !(is_moved && session.counters.is_drop_copy) {
+                session.counters.reported_cursor = note.cursor;
+            }
+            if let Some(client) = note
+                .predecessor
+                .filter(|_| note.has_irreplaceable_messages && !is_moved)
+            {
+                session.counters.predecessor = Some(client);
+                self.stream.request_check();
+                self.request_predecessor_replay(client, id, note.cursor);
+            }
             self.stream.request_rebuild(note.cursor);
         }
     }
@@ -360,9 +382,9 @@ impl Leader {
                 EventKind::Marker(value) => {
                     self.handle_marker(value, event.position, store, link)?
                 }
-                EventKind::DropCopy(_) | EventKind::CopiedOrder(_) => {
-                    self.distribute_copy(cursor, &event, store)
-                }
+                EventKind::DropCopy(_)
+                | EventKind::CopiedOrder(_)
+                | EventKind::DropCopyStatus { .. } => self.distribute_copy(cursor, &event, store),
                 EventKind::KillSwitch {
                     session,
                     is_engaged,

@@ -2,6 +2,7 @@
 
 mod answers;
 mod copy_backlog;
+mod predecessor;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use kestrel_book::{ExtendedOperation, MarketOperation};
 use kestrel_client::SessionId;
 use kestrel_protocol::ids::Position;
 
+use self::predecessor::PredecessorReplay;
 use super::channel::Channel;
 use super::control::{ControlSession, RecoveryContext};
 use super::election::{LeaseNote, Term, create_term_marker};
@@ -44,6 +46,7 @@ pub struct Leader {
     active_channels: BTreeSet<SessionId>,
     /// The event stream starts when these notes have been read, because they may move its start back.
     unread_note_count: usize,
+    predecessor_replay: Option<PredecessorReplay>,
     stream: EventStream,
     drop_copy_ids: Vec<SessionId>,
     /// The listings of the symbols that have not reached their last page.
@@ -76,6 +79,7 @@ impl Leader {
             channels: BTreeMap::new(),
             active_channels: BTreeSet::new(),
             unread_note_count: 0,
+            predecessor_replay: None,
             stream: EventStream::new(
                 term.history_cursor,
                 history_limits.replayed_event_count,
@@ -215,7 +219,8 @@ impl Leader {
     /// Returns whether the event stream may advance.
     pub fn reads_events(&self) -> bool {
         let mut channels = self.active_channels.iter().map(|id| &self.channels[id]);
-        self.stream.accepts_events() && !channels.any(Channel::is_listing)
+        self.reads_predecessor()
+            || self.stream.accepts_events() && !channels.any(Channel::is_listing)
     }
 
     pub fn send_requests(
@@ -236,12 +241,16 @@ impl Leader {
             .is_some_and(|time| now >= time || self.release == LeaseRelease::Due);
         if is_renewal_due {
             self.renewal_send_time = now;
-            self.renew_lease(&mut store.header, durable_header);
+            self.renew_lease(store, durable_header);
             self.queue_market_operation(MarketOperation::GetMarket);
             self.stream.renew_anchor_if_due(&mut self.control, now);
         }
         self.replay_copy_backlogs(store);
-        if self.stream.needs_subscription() && self.unread_note_count == 0 {
+        if let (0, Some(replay)) = (self.unread_note_count, &mut self.predecessor_replay) {
+            replay.subscribe_if_due(link);
+        }
+        let may_recover = self.unread_note_count == 0 && self.predecessor_replay.is_none();
+        if self.stream.needs_subscription() && may_recover {
             store.header.is_moved = false;
             self.marker_count = self.marker_count.wrapping_add(1);
             self.stream
@@ -249,7 +258,7 @@ impl Leader {
         }
 
         // A marker's event can overtake the results before it, so no session recovers until the venue's day is known.
-        if self.unread_note_count == 0
+        if may_recover
             && self.venue_day.is_known()
             && let Some(cursor) = self.stream.get_cursor()
         {
@@ -301,7 +310,7 @@ impl Leader {
     }
 
     /// Publishes only a durable lineage, so that the note is never ahead of what a power loss leaves.
-    fn renew_lease(&mut self, header: &mut Header, durable_header: &Header) {
+    fn renew_lease(&mut self, store: &mut Store, durable_header: &Header) {
         if self.release == LeaseRelease::Due {
             self.release = LeaseRelease::Sent;
         }
@@ -310,12 +319,16 @@ impl Leader {
             history_cursor: self.stream.get_history_cursor(),
             successor: None,
             is_released: self.release == LeaseRelease::Sent,
+            is_unused: (self.term == 1 || self.unread_note_count == 0)
+                && store
+                    .iter_sessions()
+                    .all(|session| session.counters.is_unused()),
         };
         self.control.queue_operation(ExtendedOperation::RenewLease {
             term: self.term,
             note: note.to_tag(),
         });
         self.renewal_time = None;
-        header.lineage.revision += 1;
+        store.header.lineage.revision += 1;
     }
 }

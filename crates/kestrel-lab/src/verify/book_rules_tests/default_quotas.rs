@@ -22,6 +22,18 @@ fn create_venue(name: &str, quotas: Option<Quotas>, genesis_client_count: usize)
     ))
 }
 
+fn register_trader(venue: &mut Venue) {
+    let client = ClientId(TRADER);
+    let key = create_client_key(client).get_public_key();
+    venue.execute_batch(&[(
+        FIRM_KEY,
+        &[Command::Admin(AdminOperation::RegisterClient {
+            client,
+            key,
+        })],
+    )]);
+}
+
 fn get_quotas(venue: &Venue, firm: u16) -> Quotas {
     *venue.ledger.get_configuration().get_quotas(ReplicaId(firm))
 }
@@ -46,15 +58,7 @@ fn upgraded_venue_gets_quotas_above_each_firms_usage_and_keeps_those_of_a_quorum
     for previous_version in [RulesVersion::INITIAL, RulesVersion::V2] {
         let mut venue = create_venue("venue", None, 0);
         venue.rules_version = RulesVersion::INITIAL;
-        let client = ClientId(TRADER);
-        let key = create_client_key(client).get_public_key();
-        venue.execute_batch(&[(
-            FIRM_KEY,
-            &[Command::Admin(AdminOperation::RegisterClient {
-                client,
-                key,
-            })],
-        )]);
+        register_trader(&mut venue);
         assert_eq!(enter_new_symbols(&mut venue, 36_000), None);
 
         let mut expected = Quotas {
@@ -108,4 +112,27 @@ fn upgraded_development_cluster_gets_development_quotas_unless_its_genesis_has_q
             }
         );
     }
+}
+
+#[test]
+fn upgraded_venue_has_room_for_a_tag_on_every_resting_order() {
+    const ORDER_COUNT: usize = 400_000;
+    let mut venue = create_venue("venue", None, 0);
+    venue.rules_version = RulesVersion::INITIAL;
+    register_trader(&mut venue);
+    let commands = (0..ORDER_COUNT).map(|index| {
+        Command::Book(Operation::New(venue.create_order(
+            Side::Sell,
+            1 + index as u64 / 20,
+            1,
+        )))
+    });
+    for chunk in Vec::from_iter(commands).chunks(4000) {
+        venue.execute_batch(&[(TRADER, chunk)]);
+    }
+
+    venue.rules_version = RulesVersion::CURRENT;
+    venue.execute_batch(&[]);
+    let required_bytes = ORDER_COUNT * kestrel_book::ClientTag::BYTES_MAX;
+    assert!(get_quotas(&venue, 0).tag_bytes > required_bytes as u64);
 }

@@ -68,6 +68,9 @@ fn released_state_opens_whole_and_its_orders_move_into_the_cluster() {
     let _gateway = start_gateway(&fixture, "gateway", port);
     let mut beta = SocketTrader::log_on(port, "BETA", 1);
     beta.expect_message("35=A|34=1");
+    // BETA has not confirmed its fill, of which only the lost directory had a report.
+    beta.expect_message("35=B");
+    beta.expect_message("150=I|11=offline|14=3|151=7");
     beta.send_message("F 11=end|41=offline|55=OFF|54=2")
         .expect_message("150=4|37=1799365604057362|14=3|6=5.0000");
 }

@@ -4,7 +4,7 @@ use std::fs;
 
 use super::socket_trader::SocketTrader;
 use super::{COMP_IDS, start_gateway, write_private_file, write_sessions};
-use crate::fixture::{Fixture, Process};
+use crate::fixture::{Fixture, Process, wait_until};
 use crate::upgrade_samples::extract_sample;
 
 const ALPHA_DIRECTORY: &str = "state_directory = 'alpha-state'";
@@ -25,6 +25,10 @@ fn start_sessions(fixture: &Fixture, settings: &str, comp_ids: &[&str]) -> (Proc
 fn assert_session_is_whole(fixture: &Fixture, port: u16, comp_id: &'static str) {
     let mut trader = SocketTrader::log_on(port, comp_id, 4);
     trader.expect_message("35=A|34=4");
+    assert_order_is_whole(fixture, trader, comp_id);
+}
+
+fn assert_order_is_whole(fixture: &Fixture, mut trader: SocketTrader, comp_id: &str) {
     trader.expect_message("150=F|11=rest|14=1");
     trader.expect_message("150=F|11=rest|14=3");
     fixture.run(&format!("order buy {comp_id} 4 --price 5 --client 1"));
@@ -86,6 +90,94 @@ fn second_gateway_of_a_key_takes_its_orders_to_its_own_client() {
     trader
         .send_message("H 11=end|54=2")
         .expect_message("150=I|39=4");
+}
+
+/// Returns the gateway of ALPHA with `settings`, once it has recovered the session.
+fn start_active_gateway(fixture: &Fixture, settings: &str) -> (Process, u16) {
+    _ = fs::remove_file(fixture.get_path("gateway.log"));
+    let gateway = start_sessions(fixture, settings, &["ALPHA"]);
+    wait_until("the gateway has recovered the session", || {
+        fixture
+            .read_file("gateway.log")
+            .contains("opened a cluster session")
+    });
+    gateway
+}
+
+#[test]
+fn standby_that_starts_before_the_conversion_yields_to_it() {
+    let fixture = start_sample("shared-key");
+    let _standby = start_active_gateway(&fixture, "");
+    let (_gateway, port) = start_sessions(&fixture, ALPHA_DIRECTORY, &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 4);
+    // The gateway skips the MsgSeqNums that the standby has reserved.
+    trader.expect_message("35=A|34=20001");
+    assert_order_is_whole(&fixture, trader, "ALPHA");
+}
+
+#[test]
+fn conversion_is_refused_once_a_standby_has_served_the_trader() {
+    let fixture = start_sample("shared-key");
+    let (_standby, port) = start_active_gateway(&fixture, "");
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A");
+    trader
+        .send_message("D 11=new|55=NEW|54=1|38=1|40=2|44=1")
+        .expect_message("150=0");
+    write_sessions(&fixture, "gateway.toml", ALPHA_DIRECTORY, &["ALPHA"]);
+    fixture.expect_failure("gateway", "has served session 1");
+}
+
+#[test]
+fn takeover_after_a_conversion_announces_the_unreported_fills() {
+    let fixture = start_sample("shared-key");
+    drop(start_active_gateway(&fixture, ALPHA_DIRECTORY));
+    let (_standby, port) = start_active_gateway(&fixture, "takeover_seconds = 3");
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 1);
+    trader.expect_message("35=A");
+    trader.send_message("H 11=rest|54=2").expect_message("35=B");
+}
+
+#[test]
+fn successor_converts_the_state_of_a_revoked_key() {
+    let fixture = start_sample("shared-key");
+    fixture.run("firm revoke 0 --successor 7 --firm 0");
+    let settings = format!("client = 7\n{ALPHA_DIRECTORY}");
+    let (_gateway, port) = start_sessions(&fixture, &settings, &["ALPHA"]);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 4);
+    for expected in [
+        "35=A",
+        "150=F|11=rest|14=1",
+        "150=F|11=rest|14=3",
+        "150=4|11=rest|14=3",
+    ] {
+        trader.expect_message(expected);
+    }
+}
+
+#[test]
+fn transfer_that_has_moved_some_orders_continues_and_reports_their_fills() {
+    let fixture = start_sample("shared-key");
+    fixture.run("firm set-limits 7 --open-orders-max 1 --firm 0");
+    let settings = format!("client = 7\n{ALPHA_DIRECTORY}");
+    write_sessions(&fixture, "gateway.toml", &settings, &COMP_IDS);
+    fixture.expect_failure("gateway", "cannot move an order of session 2");
+    write_sessions(&fixture, "gateway.toml", ALPHA_DIRECTORY, &COMP_IDS);
+    fixture.expect_failure("gateway", "may have moved to client 7");
+
+    fixture.run("order buy ALPHA 4 --price 5 --client 1");
+    fixture.run("firm set-limits 7 --open-orders-max 10 --firm 0");
+    let (_gateway, port) = start_sessions(&fixture, &settings, &COMP_IDS);
+    let mut trader = SocketTrader::log_on(port, "ALPHA", 4);
+    for expected in [
+        "35=A|34=4",
+        "150=F|14=1",
+        "150=F|14=3",
+        "150=F|11=rest|14=7",
+    ] {
+        trader.expect_message(expected);
+    }
+    assert_session_is_whole(&fixture, port, "BETA");
 }
 
 #[test]
