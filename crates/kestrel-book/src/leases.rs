@@ -130,7 +130,10 @@ impl Book {
     ) -> Result<OperationResult, RejectReason> {
         let key = (context.firm, context.client, session);
         let previous = self.store.leases.notes.get(&key);
-        self.check_tag_quotas(context, get_note_length(previous), note)?;
+        // A gateway needs its notes to recover, and their number is limited.
+        if self.store.rules_version < RulesVersion::V4 {
+            self.check_tag_quotas(context, get_note_length(previous), note)?;
+        }
 
         let note = (!note.as_bytes().is_empty()).then(|| note.clone());
         if note.is_some() && previous.is_none() && !self.has_note_capacity(context) {

@@ -125,6 +125,10 @@ pub enum BusinessRejection {
     )]
     MaybeRefused,
     #[error(
+        "This request was not sent, because its ClOrdID, Account and routing fields are too long to encrypt"
+    )]
+    LabelsTooLong,
+    #[error(
         "The outcome of the original is unknown, so this resend was not entered. The original may have executed: check the venue's trade record before you repeat it"
     )]
     UnprovenResend,
@@ -153,6 +157,7 @@ impl BusinessRejection {
             Self::NotAvailable
             | Self::OverLimit(_)
             | Self::SessionRefused(_)
+            | Self::LabelsTooLong
             | Self::MaybeRefused => 4,
             Self::UnprovenResend
             | Self::RepeatedMassCancel

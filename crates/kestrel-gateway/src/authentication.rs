@@ -34,7 +34,7 @@ pub enum LogonRefusal {
     AlreadyLoggedOn,
     #[error("the session's state could not be read from the cluster")]
     NotRecovered,
-    #[error("this gateway is a standby")]
+    #[error("this gateway is a standby, or may not serve the session")]
     Standby,
 }
 

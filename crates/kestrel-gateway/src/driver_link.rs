@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_book::{ClientTag, EventKind};
+use kestrel_book::{ClientTag, EventKind, LabelError};
 use kestrel_client::{
     Acknowledgement, ClientId, Command, Cursor, Driver, Endpoints, Event, RequestNumber, SessionId,
     Start, StreamError, Topic, Tuning,
@@ -36,6 +36,8 @@ pub struct DriverLink {
     driver: Driver,
     labels: LabelCipher,
     label_cache: LabelCache,
+    /// A request was not sent, because its labels cannot be encrypted. The next poll fails with it.
+    label_error: Option<LabelError>,
     cluster: Arc<Cluster>,
     start_time: Instant,
     open_sessions: BTreeMap<SessionId, Epoch>,
@@ -128,6 +130,7 @@ impl DriverLink {
             driver,
             labels,
             label_cache: LabelCache::default(),
+            label_error: None,
             cluster,
             start_time: Instant::now(),
             open_sessions: BTreeMap::new(),
@@ -348,11 +351,13 @@ impl ClusterLink for DriverLink {
     }
 
     fn submit_command(&mut self, session: SessionId, command: Command<'_>) -> bool {
-        // Only a tag from an earlier release can be too long to encrypt, and the log holds that in plain text already.
-        let encrypted = self
-            .labels
-            .encrypt_operation(command.operation)
-            .unwrap_or_default();
+        let encrypted = match self.labels.encrypt_operation(command.operation) {
+            Ok(encrypted) => encrypted,
+            Err(error) => {
+                self.label_error = Some(error);
+                return false;
+            }
+        };
         let command = Command {
             operation: encrypted.as_deref().unwrap_or(command.operation),
             ..command
@@ -410,6 +415,9 @@ impl ClusterLink for DriverLink {
         reads_events: bool,
         take_results: &mut dyn FnMut(&mut Vec<LinkEvent>),
     ) -> Result<Vec<LinkEvent>, GatewayError> {
+        if let Some(error) = self.label_error {
+            return Err(error.into());
+        }
         let now = self.get_time();
         for subscriber in self
             .subscriber

@@ -13,6 +13,8 @@ use kestrel_storage::StorageError;
 pub enum GatewayError {
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error(transparent)]
+    Label(#[from] kestrel_book::LabelError),
     #[error("{}: {problem}", path.display())]
     Invalid { path: PathBuf, problem: String },
     #[error("cannot {action}: {error}")]

@@ -426,10 +426,11 @@ fn format_mass_cancel(
     tag: FixTag<'_>,
     last_page_count: u32,
 ) -> Fields {
-    let symbol = match operation {
-        Operation::MassCancel { symbol, .. } => *symbol,
-        _ => None,
+    let (symbol, side) = match *operation {
+        Operation::MassCancel { symbol, side, .. } => (symbol, side),
+        _ => (None, None),
     };
+    let side = side.map(|side| if side == Side::Buy { '1' } else { '2' });
     let request_type = get_mass_cancel_type(symbol);
     let canceled_count = tag.get_canceled_count() + u64::from(last_page_count);
 
@@ -440,6 +441,7 @@ fn format_mass_cancel(
         .add_bytes(tag::MASS_CANCEL_RESPONSE, request_type)
         .add_number(tag::TOTAL_AFFECTED_ORDERS, canceled_count)
         .add_optional(tag::SYMBOL, symbol)
+        .add_optional(tag::SIDE, side)
 }
 
 /// An OrderCancelReject.

@@ -10,8 +10,8 @@ use super::{Phase, Session, SessionCall};
 use crate::application::begin_rejection;
 use crate::message::{Fields, Header, Message};
 use crate::notices::Notices;
-use crate::store::queue::{QueuedMessage, SentRun};
-use crate::store::{Coverage, Table};
+use crate::store::queue::{QueuedMessage, SentReject, SentRun};
+use crate::store::{Coverage, SessionStore, Table};
 use crate::tag::{self, Tag};
 use crate::validation::Violation;
 
@@ -62,6 +62,10 @@ impl SessionCall<'_> {
             .add_bytes(tag::REF_MSG_TYPE, message.get_type())
             .add_value(tag::SESSION_REJECT_REASON, violation as u8);
         self.send_routed_message(REJECT, &fields);
+        self.store.add_sent_reject(&SentReject {
+            time: self.now.wall,
+            fields: fields.0,
+        });
     }
 
     pub(super) fn begin_logout(&mut self, text: &str) {
@@ -216,8 +220,30 @@ impl Session {
         self.last_sent_time = now.monotonic;
     }
 
+    /// Repeats the Rejects from `first_number` to before `end_number`, and gap-fills the other numbers.
+    pub(super) fn resend_session_messages(
+        &mut self,
+        store: &SessionStore,
+        mut first_number: u64,
+        end_number: u64,
+        now: Now,
+    ) {
+        for (number, reject) in store.iter_rows::<SentReject>(first_number..end_number) {
+            self.write_gap_fill(first_number, number, now);
+            self.write_message(
+                REJECT,
+                number,
+                &Fields(reject.fields),
+                now,
+                Some(reject.time),
+            );
+            first_number = number + 1;
+        }
+        self.write_gap_fill(first_number, end_number, now);
+    }
+
     /// Skips the numbers from `first_number` to before `end_number`, if there are any.
-    pub(super) fn write_gap_fill(&mut self, first_number: u64, end_number: u64, now: Now) {
+    fn write_gap_fill(&mut self, first_number: u64, end_number: u64, now: Now) {
         if first_number < end_number {
             let fields = self
                 .logon_route

@@ -70,7 +70,7 @@ impl SessionCall<'_> {
         let messages = messages.take_while(|(number, ..)| *number < end);
         for (number, run, message) in messages.take(RESENT_MESSAGES_PER_ROUND_MAX) {
             let session = &mut *self.session;
-            session.write_gap_fill(numbers.start, number, self.now);
+            session.resend_session_messages(store, numbers.start, number, self.now);
             session.write_queued_message(&message, number, run.is_resend, self.now, Some(run.time));
             numbers.start = number + 1;
             message_count += 1;
@@ -79,7 +79,8 @@ impl SessionCall<'_> {
         if message_count == RESENT_MESSAGES_PER_ROUND_MAX {
             self.defer_resend(numbers);
         } else {
-            self.session.write_gap_fill(numbers.start, end, self.now);
+            self.session
+                .resend_session_messages(store, numbers.start, end, self.now);
         }
     }
 }

@@ -148,6 +148,8 @@ pub struct Counters {
     pub running_mass_cancel: Option<RunningMassCancel>,
     /// A mass cancel whose latest page precedes it has been answered.
     pub mass_cancel_end_position: Position,
+    /// A hash of the `comp_id` of the trader that owns the session's orders and reports.
+    pub trader_hash: Option<u64>,
     /// The key from which the session has last moved.
     pub predecessor: Option<ClientId>,
     /// A note has shown that a trader has logged on to another state directory.

@@ -14,6 +14,9 @@ use crate::tag;
 
 /// Sent application messages per session that a ResendRequest or a reset can repeat. Older ones are gap-filled.
 const SENT_MESSAGES_MAX: u64 = 250_000;
+/// Rejects per session that a ResendRequest can repeat. Older ones, and those with more bytes of fields, are gap-filled.
+const SENT_REJECTS_MAX: usize = 4096;
+const SENT_REJECT_BYTES_MAX: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub enum Content {
@@ -75,6 +78,17 @@ pub struct SentRun {
 
 impl Row for SentRun {
     const TABLE: Table = Table::SentRuns;
+}
+
+/// A Reject of the session layer. Keyed by its MsgSeqNum.
+#[derive(Serialize, Deserialize)]
+pub struct SentReject {
+    pub time: Timestamp,
+    pub fields: Vec<u8>,
+}
+
+impl Row for SentReject {
+    const TABLE: Table = Table::SentRejects;
 }
 
 impl SessionStore {
@@ -153,6 +167,18 @@ impl SessionStore {
         self.remove_rows_before(Table::SentRuns, first_kept_number);
     }
 
+    /// Records that the last outgoing message is `reject`.
+    pub(crate) fn add_sent_reject(&mut self, reject: &SentReject) {
+        if reject.fields.len() <= SENT_REJECT_BYTES_MAX {
+            self.put_row(self.counters.last_outgoing, reject);
+        }
+        if self.count_rows(Table::SentRejects) > SENT_REJECTS_MAX
+            && let Some(number) = self.find_first_key(Table::SentRejects)
+        {
+            self.remove_row(Table::SentRejects, number);
+        }
+    }
+
     /// Returns whether an earlier process may have sent messages of which the state has no record.
     pub(crate) fn may_lack_records(&self) -> bool {
         let counters = &self.counters;
@@ -192,5 +218,6 @@ impl SessionStore {
 
         self.remove_rows_before(Table::Messages, self.counters.first_unsent_index);
         self.remove_rows_before(Table::SentRuns, u64::MAX);
+        self.remove_rows_before(Table::SentRejects, u64::MAX);
     }
 }

@@ -29,10 +29,11 @@ pub enum Table {
     HeldExecutions,
     CopyBacklog,
     Announcements,
+    SentRejects,
 }
 
 impl Table {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Requests,
         Self::Orders,
         Self::RetiredNames,
@@ -43,6 +44,7 @@ impl Table {
         Self::HeldExecutions,
         Self::CopyBacklog,
         Self::Announcements,
+        Self::SentRejects,
     ];
 }
 

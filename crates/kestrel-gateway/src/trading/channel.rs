@@ -9,8 +9,8 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use kestrel_book::{
-    ClientOrderId, ClientTag, ExtendedOperation, Operation, OperationResult, OrderLister,
-    TaggedOperation,
+    ClientOrderId, ClientTag, ExtendedOperation, Operation, OperationResult, OrderLabels,
+    OrderLister, TaggedOperation,
 };
 use kestrel_client::{Command, Cursor, RequestOptions};
 use kestrel_protocol::ids::{Position, Timestamp};
@@ -408,7 +408,7 @@ impl Channel {
     /// Submits up to `request_count_max` requests. Returns whether it has stopped at a limit that other sessions share.
     pub fn submit_requests(
         &mut self,
-        store: &SessionStore,
+        store: &mut SessionStore,
         link: &mut impl ClusterLink,
         term: u64,
         request_count_max: usize,
@@ -425,6 +425,15 @@ impl Channel {
             && self.in_flight_keys.len() < IN_FLIGHT_REQUESTS_MAX
             && let Some((operation, expiry, next_position)) = self.find_next_operation(store, term)
         {
+            // Release 0.2.0 accepted longer labels.
+            if let (ExtendedOperation::Tagged(tagged), Some(key)) =
+                (&operation, next_position.submitted_key)
+                && tagged.tag.as_bytes().len() > OrderLabels::BYTES_MAX
+            {
+                self.get_orders(store)
+                    .reject_unexecuted_request(key, BusinessRejection::LabelsTooLong);
+                continue;
+            }
             let command = Command {
                 operation: &operation.encode(),
                 token: term,

@@ -36,6 +36,8 @@ pub struct LeaseNote {
     pub is_released: bool,
     /// No trader has logged on to any session of the holder.
     pub is_unused: bool,
+    /// The lowest session of the key that may hold a name. Its note has the next one.
+    pub first_session: Option<SessionId>,
 }
 
 impl LeaseNote {
@@ -52,6 +54,7 @@ impl LeaseNote {
             successor: codec::decode_prefix(&mut bytes).unwrap_or_default(),
             is_released: codec::decode_prefix(&mut bytes).unwrap_or_default(),
             is_unused: codec::decode_prefix(&mut bytes).unwrap_or_default(),
+            first_session: codec::decode_prefix(&mut bytes).unwrap_or_default(),
         }
     }
 
@@ -143,6 +146,7 @@ pub struct Term {
     /// The key had been retired, so the state that comes back to it has all its reports.
     pub was_retired: bool,
     pub history_cursor: Option<Cursor>,
+    pub first_session: Option<SessionId>,
 }
 
 pub struct Election {
@@ -417,5 +421,6 @@ fn begin_term(
         position,
         was_retired,
         history_cursor: LeaseNote::from_lease(lease).history_cursor,
+        first_session: LeaseNote::from_lease(lease).first_session,
     }
 }

@@ -204,6 +204,15 @@ impl<L: ClusterLink> Application for Trading<L> {
             Role::Leader(leader) => leader.find_channel(id),
         };
         match (channel, self.venue.get_access()) {
+            (Some(channel), _)
+                if session.is_some_and(|session| channel.is_owned_by_other_trader(session))
+                    && !channel.ownership.is_denied() =>
+            {
+                match channel.ownership.is_trader_refused {
+                    true => Readiness::Standby,
+                    false => Readiness::Unknown,
+                }
+            }
             (Some(channel), _) if channel.is_verified => Readiness::Ready,
             (Some(channel), _) if channel.ownership.is_denied() => Readiness::Standby,
             (_, Access::Refused(error)) => Readiness::Refused(error),

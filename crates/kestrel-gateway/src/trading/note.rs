@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kestrel_book::{ClientTag, Date, ExtendedOperation};
-use kestrel_client::{ClientId, Cursor};
+use kestrel_client::{ClientId, Cursor, SessionId};
 use kestrel_protocol::codec;
 use kestrel_protocol::ids::{Epoch, Position, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,9 @@ pub struct SessionNote {
     pub predecessor: Option<ClientId>,
     /// No trader has logged on.
     pub is_unused: bool,
+    trader_hash: Option<u64>,
+    /// The next higher session of the key that may hold a name. The lease's note has the first.
+    pub next_session: Option<SessionId>,
 }
 
 impl SessionNote {
@@ -70,6 +73,7 @@ impl SessionNote {
         store: &SessionStore,
         stream_cursor: Cursor,
         control_epoch: Option<Epoch>,
+        next_session: Option<SessionId>,
     ) -> Self {
         let counters = &store.counters;
         let unconfirmed_cursor = store
@@ -87,6 +91,8 @@ impl SessionNote {
             venue_opening: counters.venue_opening,
             first_cursor: counters.first_cursor,
             mass_cancel_end_position: counters.mass_cancel_end_position,
+            trader_hash: counters.trader_hash,
+            next_session,
             has_irreplaceable_messages: counters.has_missed_events
                 || counters.has_irreplaceable_messages(),
             predecessor: counters.predecessor,
@@ -149,6 +155,7 @@ impl SessionStore {
             }
             self.counters.decisions = note.decisions;
             self.counters.day_start_position = note.day_start_position;
+            self.counters.trader_hash = note.trader_hash;
             // An older copy must find out by itself that another holder has had the name since.
             if self.counters.is_tracked {
                 self.counters.decisions.claim_position = known.claim_position;
@@ -170,6 +177,8 @@ impl SessionStore {
 /// Keeps the note of one session current, with at most one write in flight.
 #[derive(Default)]
 pub struct NoteWriter {
+    /// The [`SessionNote::next_session`] that the note must have.
+    pub next_session: Option<SessionId>,
     latest_note: Option<SessionNote>,
     write_time: Duration,
     is_in_flight: bool,
@@ -215,6 +224,7 @@ impl NoteWriter {
             note.decisions.revision == revision
                 && note.reserved_outgoing == counters.reserved_outgoing
                 && note.venue_opening == counters.venue_opening
+                && note.next_session == self.next_session
         });
         let is_cursor_due = self.first_unconfirmed_index != counters.first_unconfirmed_index
             || now >= self.write_time + IDLE_INTERVAL;
@@ -222,7 +232,12 @@ impl NoteWriter {
             return;
         }
 
-        let note = SessionNote::from_store(store, recovery.cursor, recovery.control.epoch);
+        let note = SessionNote::from_store(
+            store,
+            recovery.cursor,
+            recovery.control.epoch,
+            self.next_session,
+        );
         recovery
             .control
             .queue_operation(ExtendedOperation::SetNote {

@@ -11,8 +11,9 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::Timestamp;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::channel::Channel;
 use crate::SessionConfig;
-use crate::store::SessionStore;
+use crate::store::{SessionStore, Table};
 
 /// A drop copy enters no order, so it needs no name.
 pub fn compute_session_name(gateway_comp_id: &str, config: &SessionConfig) -> Option<SessionName> {
@@ -49,12 +50,18 @@ pub struct Ownership {
     is_in_flight: bool,
     /// The name of the latest claim, if that was denied.
     denied_name: Option<SessionName>,
+    /// [`Channel::assign_trader`] has found orders or reports of another trader.
+    pub is_trader_refused: bool,
 }
 
 impl Ownership {
     /// Returns whether the session must not be served yet.
     pub fn lacks_name(&self) -> bool {
         self.configured_name.is_some() && self.stored_name != Some(self.configured_name)
+    }
+
+    pub fn may_hold_name(&self) -> bool {
+        self.stored_name != Some(None) && !self.is_denied()
     }
 
     pub fn is_denied(&self) -> bool {
@@ -101,6 +108,38 @@ impl Ownership {
         self.stored_name = Some(name);
         self.denied_name = None;
         claim.is_some_and(|claim| store.apply_claim(claim, now))
+    }
+}
+
+impl Channel {
+    fn compute_trader_hash(&self) -> Option<u64> {
+        let config = self.config.as_ref().filter(|config| !config.drop_copy)?;
+        Some(xxh3_64(config.comp_id.as_bytes()))
+    }
+
+    /// Returns whether the session's `id` is configured for another trader than the one whose orders and reports it has.
+    pub fn is_owned_by_other_trader(&self, store: &SessionStore) -> bool {
+        let hashes = store.counters.trader_hash.zip(self.compute_trader_hash());
+        hashes.is_some_and(|(stored, configured)| stored != configured)
+    }
+
+    /// Gives the session to the configured trader, unless another one has an order or an unconfirmed report in it.
+    pub fn assign_trader(&mut self, store: &mut SessionStore) {
+        let has_other_trader = self.is_owned_by_other_trader(store)
+            && (!self.is_verified
+                || self.index.has_open_orders()
+                || store.count_rows(Table::Requests) > 0
+                || store.find_unconfirmed_cursor().is_some());
+        if !has_other_trader && let hash @ Some(_) = self.compute_trader_hash() {
+            let counters = &mut store.counters;
+            counters.decisions.revision +=
+                u64::from(std::mem::replace(&mut counters.trader_hash, hash) != hash);
+        }
+
+        let is_refused = has_other_trader && self.is_verified;
+        if !std::mem::replace(&mut self.ownership.is_trader_refused, is_refused) && is_refused {
+            tracing::error!(session = %store.id, "the session's id has orders or unconfirmed reports of its previous comp_id, so its logons are refused; give the new comp_id an unused id");
+        }
     }
 }
 

@@ -109,7 +109,11 @@ impl SessionStore {
     pub(crate) fn declare_events_missed(&mut self) {
         let counters = &mut self.counters;
         counters.needs_listing = true;
-        if counters.has_logged_on || counters.needs_reset {
+        // A drop copy has reports before its first Logon.
+        if counters.has_logged_on
+            || counters.needs_reset
+            || counters.is_drop_copy && counters.is_tracked
+        {
             tracing::error!(session = %self.id, "events of the session are not available; reconcile its fills with `kestrel audit export`");
             counters.has_missed_events = true;
             counters.sequence_start_time = None;

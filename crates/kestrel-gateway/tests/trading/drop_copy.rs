@@ -8,6 +8,7 @@ use kestrel_protocol::codec;
 use kestrel_protocol::ids::ReplicaId;
 use kestrel_protocol::state_machine::Authority;
 
+use crate::incomplete_history::discard_events;
 use crate::recovery::{BUY, CONFIRMATION_DURATION};
 use crate::world::{ALPHA, BETA, World};
 
@@ -16,6 +17,11 @@ pub const COPY_HOST: usize = 1;
 
 /// Moves BETA to a drop copy session.
 pub fn start_drop_copy(world: &mut World) {
+    start_drop_copy_gateway(world);
+    assert!(world.try_log_on(BETA, COPY_HOST, true));
+}
+
+fn start_drop_copy_gateway(world: &mut World) {
     let operation = MarketOperation::SetDropCopy(true).encode();
     world.get_cluster().execute_operation(
         (COPY_CLIENT, SessionId(0)),
@@ -26,7 +32,6 @@ pub fn start_drop_copy(world: &mut World) {
     config.client = COPY_CLIENT;
     config.sessions[BETA].drop_copy = true;
     world.start_gateway(COPY_HOST).unwrap();
-    assert!(world.try_log_on(BETA, COPY_HOST, true));
 }
 
 /// Enters a sell order of another client of the firm, without a tag.
@@ -127,4 +132,31 @@ fn lost_directory_repeats_only_the_unconfirmed_copies_with_their_ids() {
         world.expect_message_of(BETA, &format!("97=Y|17={execution_id}|11={name}"));
     }
     assert_eq!(world.traders[BETA].inbox.front(), None);
+}
+
+#[test]
+fn drop_copy_that_has_never_logged_on_is_told_of_missed_events() {
+    let mut world = World::start();
+    start_drop_copy_gateway(&mut world);
+    world.settle();
+    world.stop_gateway(COPY_HOST);
+    enter_untagged_order(&mut world, 1, 1);
+    discard_events(&world);
+    world.start_gateway(COPY_HOST).unwrap();
+    assert!(world.try_log_on(BETA, COPY_HOST, true));
+    world.expect_message_of(BETA, "35=B|148=Execution reports may be missing");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the copy has no OrderID")]
+fn known_issue_copy_of_an_older_order_without_a_name_lacks_its_order_id() {
+    let mut world = World::start();
+    enter_untagged_order(&mut world, 1, 1);
+    start_drop_copy(&mut world);
+    world.enter_other_order(Side::Buy, 1, 10);
+    let fill = world.expect_message_of(BETA, "150=F|198=2-7-1");
+    assert!(
+        fill.get_value(37) != Some("NONE"),
+        "known issue: the copy has no OrderID"
+    );
 }

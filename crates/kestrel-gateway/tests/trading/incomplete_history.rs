@@ -45,7 +45,7 @@ fn fill_order(world: &mut World, name: &str, quantity: u64) -> String {
     world.expect_message("39=2").get_value(37).unwrap().into()
 }
 
-fn discard_events(world: &World) {
+pub fn discard_events(world: &World) {
     let event_count = world.get_cluster().get_events().len();
     world.get_cluster().first_event_index = event_count;
 }

@@ -380,3 +380,11 @@ fn mass_cancel_spans_pages_and_later_orders_wait_for_it() {
     assert_eq!(inbox.len(), 2 * ORDER_COUNT + 2);
     assert_eq!(world.get_cluster().get_order_count(), 1);
 }
+
+#[test]
+fn report_of_a_mass_cancel_has_its_side() {
+    let mut world = start_with_order(0);
+    world
+        .send_message("q 11=sells|530=7|54=2")
+        .expect_message("35=r|531=7|54=2|533=0");
+}

@@ -1,11 +1,14 @@
 //! One pair of CompIDs in the configurations of two keys of a firm, or under two session ids.
 
-use kestrel_book::Side;
+use kestrel_book::{ExtendedOperation, Request, SessionName, Side};
 use kestrel_client::{ClientId, SessionId};
+use kestrel_gateway::SessionConfig;
 use kestrel_gateway::message::FixTime;
+use kestrel_protocol::codec;
 
 use crate::failover::{NEW_CLIENT, TAKEOVER_DURATION, get_states};
-use crate::recovery::BUY;
+use crate::recovery::{BUY, CONFIRMATION_DURATION, lose_directory};
+use crate::unusual_input::enter_labeled_order;
 use crate::world::{ALPHA, BETA, CLIENT, World};
 
 /// Returns a world in which ALPHA's order `X` rests, and whose second host has another key and an empty directory.
@@ -192,4 +195,85 @@ fn first_holder_of_a_name_enters_no_resend_from_before_its_first_logon() {
         world.expect_message("35=j|379=X|380=0");
     }
     assert_eq!(world.count_entries(), 0);
+}
+
+#[test]
+fn id_of_a_removed_session_serves_no_other_trader_until_its_reports_are_confirmed() {
+    for loses_directory in [false, true] {
+        let mut world = start_with_second_key();
+        let set_trader = |world: &mut World, comp_id: &str| {
+            world.hosts[0].config.sessions[ALPHA].comp_id = comp_id.into();
+            world.reload_sessions(0);
+            world.settle();
+            world.traders[ALPHA].comp_id = comp_id.into();
+        };
+        set_trader(&mut world, "OTHER");
+        world.enter_other_order(Side::Sell, 1, 10);
+        if loses_directory {
+            lose_directory(&mut world);
+        }
+        assert!(!world.try_log_on(ALPHA, 0, true));
+
+        set_trader(&mut world, "ALPHA");
+        world.log_on(ALPHA, true);
+        let reports = &world.traders[ALPHA].inbox;
+        reports.back().unwrap().assert_fields("150=F|11=X");
+        world.run_for(CONFIRMATION_DURATION);
+        set_trader(&mut world, "OTHER");
+        world.log_on(ALPHA, true);
+    }
+}
+
+#[test]
+fn session_that_a_new_directory_has_never_served_frees_its_name_once_its_orders_have_ended() {
+    for kept_count in 0..2 {
+        let mut world = start_with_second_key();
+        world.run_for(CONFIRMATION_DURATION);
+        let sessions = &mut world.hosts[0].config.sessions;
+        sessions.drain(..2 - kept_count);
+        sessions.push(SessionConfig::create_unauthenticated("GAMMA", SessionId(9)));
+        lose_directory(&mut world);
+        world.start_gateway(1).unwrap();
+        world.run_for(2 * TAKEOVER_DURATION);
+        assert_eq!(world.try_log_on(BETA, 1, true), kept_count == 0);
+        assert!(!world.try_log_on(ALPHA, 1, true));
+
+        world.enter_other_order(Side::Sell, 1, 10);
+        expect_unknown_outcome(&mut world, 1, "X");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a guess of the CompIDs is confirmed")]
+fn known_issue_replicas_store_an_unkeyed_hash_of_the_comp_ids() {
+    let guess = SessionName(xxhash_rust::xxh3::xxh3_64(&codec::encode(&(
+        "KESTREL", "ALPHA",
+    ))));
+    let world = World::start();
+    let is_stored = world.get_cluster().executions.iter().any(|(_, request, _)| {
+        matches!(request, Request::Extended(operation)
+            if matches!(**operation, ExtendedOperation::SetSessionName { name, .. } if name == Some(guess)))
+    });
+    assert!(
+        !is_stored,
+        "known issue: a guess of the CompIDs is confirmed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the resend has executed again")]
+fn known_issue_gateway_that_has_claimed_no_name_does_not_keep_its_trader_from_another_key() {
+    // A gateway of release 0.2.0 leaves only the order.
+    let mut world = World::new(0);
+    enter_labeled_order(&world, 1, "11=X|");
+    world.hosts[0].config.client = NEW_CLIENT;
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, true);
+    world
+        .send_message("D 97=Y|11=X|55=Y|54=1|40=2|44=0.0001|38=1")
+        .settle();
+    assert!(
+        world.count_entries() == 1,
+        "known issue: the resend has executed again"
+    );
 }

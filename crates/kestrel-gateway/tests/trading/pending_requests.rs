@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_book::{MarketOperation, Side};
+use kestrel_book::{
+    ClientTag, ExtendedOperation, MarketOperation, Operation, Side, TaggedOperation,
+};
 use kestrel_protocol::state_machine::Authority;
 
 use crate::cluster::Pace;
@@ -13,17 +15,21 @@ use crate::recovery::{
 };
 use crate::resends::NEXT_DAY;
 use crate::trader::Received;
-use crate::world::{ALPHA, World, get_session_id};
+use crate::world::{ALPHA, CLIENT, World, get_session_id};
 
 /// A mass cancel needs three pages for them.
 const ORDER_COUNT: usize = 2500;
 
-/// Returns in the step in which the first page of the mass cancel `all` executes.
-fn begin_mass_cancel(world: &mut World) {
+fn enter_orders(world: &mut World) {
     for index in 0..ORDER_COUNT {
         world.send_message(&format!("D 11={index}|{BUY}|38=1"));
     }
     world.settle();
+}
+
+/// Returns in the step in which the first page of the mass cancel `all` executes.
+fn begin_mass_cancel(world: &mut World) {
+    enter_orders(world);
     world.send_message("q 11=all|530=7");
     while world.get_cluster().get_order_count() == ORDER_COUNT {
         world.run_for(Duration::from_millis(20));
@@ -178,4 +184,27 @@ fn replace_without_an_account_keeps_that_of_the_last_accepted_request() {
         world.expect_message("11=B");
         world.expect_message(&format!("150=5|11=C|1={account}|57=DESK"));
     }
+}
+
+/// Release 0.2.0 accepted such labels, and did not encrypt them.
+#[test]
+fn pending_request_whose_labels_are_too_long_to_encrypt_is_not_sent() {
+    let mut world = World::start();
+    enter_orders(&mut world);
+    let labels = format!("11=all\x0150={}\x01", "S".repeat(150));
+    let first_page = ExtendedOperation::Tagged(TaggedOperation {
+        term: 1,
+        operation: Operation::MassCancel {
+            symbol: None,
+            side: None,
+            start: None,
+        },
+        replaces_as_post_only: false,
+        tag: ClientTag::new(labels.as_bytes()).unwrap(),
+    });
+    let owner = (CLIENT, get_session_id(ALPHA));
+    world
+        .get_cluster()
+        .execute_operation(owner, Authority::Client, &first_page.encode());
+    take_mass_cancel_answer(&mut world).assert_fields("35=j");
 }

@@ -121,3 +121,18 @@ fn deposed_gateway_without_a_quorum_answers_no_logon_with_any_number() {
         }
     }
 }
+
+#[test]
+fn copy_of_a_session_without_a_note_reuses_no_number() {
+    let mut world = World::new(0);
+    world.get_cluster().rejects_notes = true;
+    world.start_gateway(0).unwrap();
+    world.log_on(ALPHA, false);
+    restore_copy_after(&mut world, |world| {
+        (0..21_000).for_each(|_| _ = world.send_message("H 11=X|54=1"));
+        world.settle();
+        assert_eq!(world.traders[ALPHA].inbox.len(), 21_000);
+    });
+    // The trader panics at a used MsgSeqNum.
+    world.log_on(ALPHA, false);
+}

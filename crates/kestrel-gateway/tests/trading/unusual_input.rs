@@ -10,9 +10,8 @@ use kestrel_protocol::state_machine::Authority;
 use crate::recovery::{BUY, lose_directory};
 use crate::world::{ALPHA, CLIENT, World, get_session_id};
 
-/// Returns a world in which a library client has entered an order in ALPHA's session before the gateway's start.
-fn start_with_labeled_order(id: u64, labels: &str) -> World {
-    let mut world = World::new(0);
+/// Enters an order in ALPHA's session without a gateway.
+pub fn enter_labeled_order(world: &World, id: u64, labels: &str) {
     let symbol = "Y".parse().unwrap();
     let order = NewOrder::new(
         ClientOrderId(id),
@@ -31,6 +30,12 @@ fn start_with_labeled_order(id: u64, labels: &str) -> World {
     world
         .get_cluster()
         .execute_operation(owner, Authority::Client, &operation.encode());
+}
+
+/// Returns a world in which a library client has entered an order in ALPHA's session before the gateway's start.
+fn start_with_labeled_order(id: u64, labels: &str) -> World {
+    let mut world = World::new(0);
+    enter_labeled_order(&world, id, labels);
     world.start_gateway(0).unwrap();
     world.log_on(ALPHA, true);
     world

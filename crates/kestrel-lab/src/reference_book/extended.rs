@@ -468,7 +468,9 @@ impl ReferenceBook {
                     && notes.keys().filter(|other| other.0 == key.0).count() >= DROP_COPY_NOTES_MAX;
                 let has_capacity = previous.is_some()
                     || (notes.len() < NOTES_PER_FIRM_MAX as usize && !is_full_drop_copy);
-                self.check_tag_quotas(context, &previous.unwrap_or_default(), &note)?;
+                if context.rules_version < RulesVersion::V4 {
+                    self.check_tag_quotas(context, &previous.unwrap_or_default(), &note)?;
+                }
                 require(
                     has_capacity || note == ClientTag::default(),
                     RejectReason::NoteLimit,

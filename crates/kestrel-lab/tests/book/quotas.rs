@@ -183,12 +183,15 @@ fn revoked_client_frees_its_notes_for_its_firm() {
     let mut books = create_books();
     books.set_quota(FIRM, Resource::TagBytes, 100);
     assert_eq!(books.try_note(0, 60), None);
-    assert_eq!(books.try_note(2, 41), Some(RejectReason::FirmTagQuota));
+    // A note counts in the usage, and may exceed the quota.
+    assert_eq!(books.try_note(2, 41), None);
     assert_eq!(books.try_note(RIVAL, 41), None);
+    assert_eq!(books.book.get_usage(FIRM).tag_bytes, 101);
 
     books.book.release_client(ReplicaId(0), ClientId(0));
     books.reference.release_client(ReplicaId(0), ClientId(0));
     assert_eq!(books.try_note(2, 100), None);
+    assert_eq!(books.book.get_usage(FIRM).tag_bytes, 100);
     assert_eq!(books.book.get_account_count(), 2);
 }
 

@@ -198,6 +198,7 @@ impl Leader {
                     link.get_wall_time(),
                 );
                 self.unread_note_count -= 1;
+                self.link_named_sessions();
             }
             (
                 ExtendedOperation::ListPage { session, .. }
@@ -259,6 +260,13 @@ impl Leader {
         store: &mut Store,
         now: Timestamp,
     ) {
+        if let Some(next_id) = note.and_then(|note| note.next_session)
+            && !self.channels.contains_key(&next_id)
+        {
+            self.add_channel(store.change_session(next_id));
+            self.active_channels.insert(next_id);
+        }
+
         let is_moved = store.header.is_moved;
         let session = store.change_session(id);
         // A state that has just moved has no note under this key yet, or that of a standby which has started before it.

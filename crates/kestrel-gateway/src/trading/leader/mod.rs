@@ -49,6 +49,8 @@ pub struct Leader {
     predecessor_replay: Option<PredecessorReplay>,
     stream: EventStream,
     drop_copy_ids: Vec<SessionId>,
+    /// See [`LeaseNote::first_session`].
+    first_session: Option<SessionId>,
     /// The listings of the symbols that have not reached their last page.
     symbol_listing_count: usize,
     marker_count: u32,
@@ -86,6 +88,7 @@ impl Leader {
                 link.get_time(),
             ),
             drop_copy_ids: Vec::new(),
+            first_session: term.first_session,
             symbol_listing_count: 0,
             marker_count: marker_seed,
             in_flight_count: 0,
@@ -106,7 +109,7 @@ impl Leader {
         let mut configs: BTreeMap<_, _> =
             configs.iter().map(|config| (config.id, config)).collect();
         let mut ids = BTreeSet::from_iter(store.list_sessions());
-        ids.extend(configs.keys());
+        ids.extend(configs.keys().chain(&self.first_session));
         self.drop_copy_ids.clear();
         if configs.values().any(|config| config.drop_copy) {
             self.queue_market_operation(MarketOperation::GetClient);
@@ -150,6 +153,21 @@ impl Leader {
             .queue_operation(ExtendedOperation::GetNote(session.id));
         if self.stream.accepts_events() {
             self.stream.request_check();
+        }
+    }
+
+    /// Links the notes of the sessions that may hold a name. A gateway that has such a session in neither its state nor
+    /// its configuration thus finds it, and releases the name after its last order.
+    fn link_named_sessions(&mut self) {
+        if self.unread_note_count > 0 {
+            return;
+        }
+        self.first_session = None;
+        for (&id, channel) in self.channels.iter_mut().rev() {
+            channel.note_writer.next_session = self.first_session;
+            if channel.ownership.may_hold_name() {
+                self.first_session = Some(id);
+            }
         }
     }
 
@@ -241,6 +259,7 @@ impl Leader {
             .is_some_and(|time| now >= time || self.release == LeaseRelease::Due);
         if is_renewal_due {
             self.renewal_send_time = now;
+            self.link_named_sessions();
             self.renew_lease(store, durable_header);
             self.queue_market_operation(MarketOperation::GetMarket);
             self.stream.renew_anchor_if_due(&mut self.control, now);
@@ -286,6 +305,7 @@ impl Leader {
             self.active_channels.retain(|&id| {
                 let channel = self.channels.get_mut(&id).expect("the channel exists");
                 let session = store.change_session(id);
+                channel.assign_trader(session);
                 channel.limit_unsent_reports(session);
                 channel.cancel_if_disconnected(session);
                 channel.reject_canceled_requests(session, self.term_position, link);
@@ -323,6 +343,7 @@ impl Leader {
                 && store
                     .iter_sessions()
                     .all(|session| session.counters.is_unused()),
+            first_session: self.first_session,
         };
         self.control.queue_operation(ExtendedOperation::RenewLease {
             term: self.term,

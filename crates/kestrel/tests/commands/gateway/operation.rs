@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use kestrel_config::find_free_ports;
 
 use super::socket_trader::SocketTrader;
-use super::{COMP_IDS, SELL, start_gateway, write_private_file, write_sessions};
+use super::{COMP_IDS, SELL, start_cluster, start_gateway, write_private_file, write_sessions};
 use crate::fixture::{Fixture, assert_contains, wait_until};
 
 /// Returns an empty response while nothing listens on `port`.
@@ -60,6 +60,45 @@ fn hangup_reloads_the_sessions_and_an_invalid_file_changes_nothing() {
     alpha.expect_message("35=5|58=The session has been removed or reconfigured");
     beta.send_message(&format!("D 11=b|{SELL}"))
         .expect_message("150=0");
+}
+
+#[test]
+fn termination_releases_the_lease_although_a_trader_does_not_read() {
+    let (fixture, port) = start_cluster();
+    let mut gateway = start_gateway(&fixture, "gateway", port);
+    let [mut alpha, mut beta] = COMP_IDS.map(|comp_id| SocketTrader::log_on(port, comp_id, 1));
+    alpha.expect_message("35=A");
+    beta.expect_message("35=A");
+    // The Heartbeats exceed the socket's buffers.
+    let request = format!("1 112={}", "x".repeat(15_000));
+    (0..1000).for_each(|_| _ = beta.send_message(&request));
+
+    gateway.send_signal(libc::SIGTERM);
+    alpha.expect_message("35=5");
+    assert!(gateway.0.wait().unwrap().success());
+    let port = write_sessions(
+        &fixture,
+        "gateway.toml",
+        "state_directory = 'standby'\ntakeover_seconds = 600",
+        &COMP_IDS,
+    );
+    let _standby = start_gateway(&fixture, "gateway", port);
+    SocketTrader::log_on(port, "ALPHA", 1).expect_message("35=A");
+}
+
+#[test]
+fn hangup_does_not_end_a_gateway_whose_start_waits_for_a_quorum() {
+    let (mut fixture, port) = start_cluster();
+    let gateway = start_gateway(&fixture, "gateway", port);
+    SocketTrader::log_on(port, "ALPHA", 1).expect_message("35=A");
+    drop(gateway);
+
+    (2..4).for_each(|id| fixture.stop_replica(id));
+    let port = write_sessions(&fixture, "gateway.toml", "client = 2", &COMP_IDS);
+    let gateway = start_gateway(&fixture, "gateway", port);
+    gateway.send_signal(libc::SIGHUP);
+    (2..4).for_each(|id| fixture.start_replica(id));
+    SocketTrader::log_on(port, "ALPHA", 2).expect_message("35=A");
 }
 
 #[test]

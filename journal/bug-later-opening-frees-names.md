@@ -1,0 +1,9 @@
+# A later opening frees the morning's ClOrdIDs
+
+- **Found by:** A model that followed the manual as a user.
+- **Symptom:** After five firms moved the opening to 10:00, an order that had filled at 09:59 was unknown.
+- **Cause:** The day's start was computed from the current schedule.
+- **Fix:** The session and its note keep the first opening that a gateway has seen for the trading date. If no gateway of the key ran between the
+  opening and the change, the new opening still counts.
+- **Test:** `later_opening_of_the_same_trading_date_frees_no_name`.
+- **Cost:** Gateway state version 5.
