@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use kestrel_config::{DevelopmentOptions, find_free_ports};
@@ -68,47 +68,65 @@ fn run_with_preparation(
     report
 }
 
-/// Also waits for a later view. Returns whether a backup timed the primary's view out for one of `reasons`, which a
-/// scheduled rotation does not cause.
-fn run_with_faulty_primary(
-    reasons: &[Suspicion],
+/// Calls `inject_fault` with the primary's index, and waits for a later view. Returns the reasons for
+/// which the backups have timed its view out or halted it.
+fn end_view_with_fault(
+    cluster: &mut LocalCluster,
     inject_fault: impl FnOnce(&mut LocalCluster, usize) -> anyhow::Result<()>,
-) -> (bool, Report) {
-    let mut is_suspected = false;
-    let report = run_with_faults(|cluster, _| {
-        let ReplicaStatus { view, primary, .. } = cluster.query_newest_status()?;
-        inject_fault(cluster, primary.to_index())?;
-        cluster.wait_until("a later view is active", |cluster| {
-            cluster
-                .query_statuses()
-                .iter()
-                .any(|status| status.view > view && status.state == ReplicaState::Active)
-        })?;
-        let backups = (0..7).filter(|index| *index != primary.to_index());
-        let logs: String = backups
-            .map(|index| fs::read_to_string(cluster.get_log_path(index)).unwrap())
-            .collect();
-        logs.lines()
-            .filter(|line| line.contains("suspected"))
-            .for_each(|line| println!("{line}"));
-        is_suspected = reasons.iter().map(<&str>::from).any(|reason| {
-            logs.contains(&format!(
-                r#"event="suspected" view={view} reason="{reason}""#
-            ))
-        });
-        Ok(())
-    });
-    (is_suspected, report)
+) -> anyhow::Result<Vec<String>> {
+    let ReplicaStatus { view, primary, .. } = cluster.query_newest_status()?;
+    inject_fault(cluster, primary.to_index())?;
+    cluster.wait_until("a later view is active", |cluster| {
+        cluster
+            .query_statuses()
+            .iter()
+            .any(|status| status.view > view && status.state == ReplicaState::Active)
+    })?;
+    let backups = (0..7).filter(|index| *index != primary.to_index());
+    let logs: String = backups
+        .map(|index| fs::read_to_string(cluster.get_log_path(index)).unwrap())
+        .collect();
+    let prefix = format!(r#" view={view} reason=""#);
+    let entries = logs.split(&prefix).skip(1);
+    let reasons =
+        Vec::from_iter(entries.filter_map(|entry| Some(entry.split_once('"')?.0.to_owned())));
+    println!("view {view} has ended for {reasons:?}");
+    Ok(reasons)
 }
 
-fn run_with_lying_primary(misbehaviour: Misbehaviour, reasons: &[Suspicion]) -> (bool, Report) {
+fn contains_reason(actual: &[String], expected: &[Suspicion]) -> bool {
+    expected
+        .iter()
+        .any(|reason| actual.contains(&<&str>::from(reason).to_owned()))
+}
+
+/// Returns whether a backup timed a lying primary's view out for one of `expected_reasons`. If a stall of the machine
+/// or the rotation ends the view before they could, the next primary lies too, up to `f` in all.
+fn run_with_lying_primary(
+    misbehaviour: Misbehaviour,
+    expected_reasons: &[Suspicion],
+) -> (bool, Report) {
+    const LIAR_COUNT_MAX: usize = 2;
+    const DETECTION_TIME_MAX: Duration = Duration::from_secs(3);
     let faults = Faults {
         misbehaviours: vec![misbehaviour],
         ..Faults::default()
     };
-    run_with_faulty_primary(reasons, |cluster, primary| {
-        cluster.set_faults(primary, &faults)
-    })
+    let mut is_suspected = false;
+    let report = run_with_faults(|cluster, _| {
+        for _ in 0..LIAR_COUNT_MAX {
+            let start = Instant::now();
+            let reasons = end_view_with_fault(cluster, |cluster, primary| {
+                cluster.set_faults(primary, &faults)
+            })?;
+            is_suspected = contains_reason(&reasons, expected_reasons);
+            if is_suspected || start.elapsed() > DETECTION_TIME_MAX {
+                break;
+            }
+        }
+        Ok(())
+    });
+    (is_suspected, report)
 }
 
 #[test]
@@ -167,11 +185,16 @@ fn log_names_a_wrong_clock_and_a_hung_disk() {
 
 #[test]
 fn killed_primary_is_replaced() {
-    let (is_suspected, _) =
-        run_with_faulty_primary(&[Suspicion::Unreachable], |cluster, primary| {
+    run_with_faults(|cluster, _| {
+        let reasons = end_view_with_fault(cluster, |cluster, primary| {
             cluster.kill_replicas(&[primary])
-        });
-    assert!(is_suspected);
+        })?;
+        anyhow::ensure!(
+            contains_reason(&reasons, &[Suspicion::Unreachable]),
+            "{reasons:?}"
+        );
+        Ok(())
+    });
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kestrel_book::{ClientOrderId, NewOrder, Operation, Price, Quantity, Side};
+use kestrel_node::node::Timing;
 use kestrel_protocol::codec;
 use kestrel_protocol::crypto::{Domain, Mac, MacKey, SecretKey, Signer};
 use kestrel_protocol::envelope::{Envelope, EnvelopeHeader, Submission};
@@ -17,7 +18,7 @@ use kestrel_protocol::status::ReplicaState;
 use kestrel_transport::{Dialer, Link, LinkError, Target};
 use mio::{Events, Poll, Token};
 
-use crate::fixture::{Fixture, TIMEOUT, send_order, wait_until};
+use crate::fixture::{Fixture, REPLICA_COUNT, TIMEOUT, send_order, wait_until};
 
 const CLIENT: ClientId = ClientId(1);
 const REPLICA: ReplicaId = ReplicaId(1);
@@ -214,6 +215,29 @@ fn encode_request(number: u64, action: Action<'_>) -> Vec<u8> {
     })
 }
 
+/// Starts replicas with one client thread that never time a view out, and waits until all are active in one. A view change would drop the
+/// envelopes of a raw client, which does not resend them.
+fn start_in_fixed_view() -> Fixture {
+    let fixture = Fixture::start(|options| {
+        let timeout = 60 * TIMEOUT;
+        options.timing = Timing {
+            silence_timeout: timeout,
+            primary_silence_timeout_min: timeout,
+            progress_timeout: timeout,
+            rotation_interval: timeout,
+            lateness_limit: timeout,
+            ..options.timing
+        };
+        options.client_thread_count = 1;
+    });
+    wait_until("all replicas are active in one view", || {
+        let view = fixture.get_server(0).get_status().view;
+        let mut statuses = (0..REPLICA_COUNT).map(|id| fixture.get_server(id).get_status());
+        statuses.all(|status| status.state == ReplicaState::Active && status.view == view)
+    });
+    fixture
+}
+
 fn is_refusal(frame: &FromReplica) -> bool {
     matches!(
         frame,
@@ -376,7 +400,7 @@ async fn large_reply_is_copied_to_only_a_few_of_its_clients_links() {
     const REPLY_BYTES_MIN: usize = 500_000;
     const COPIED_BYTES_MAX: usize = 4 << 20;
 
-    let fixture = Fixture::start(|options| options.client_thread_count = 1);
+    let fixture = start_in_fixed_view();
     let (_client, session) = fixture.open_session().await;
     let mut links = Vec::from_iter((0..LINK_COUNT).map(|_| RawClient::connect(&fixture)));
     links.iter_mut().for_each(RawClient::attach);
@@ -414,7 +438,7 @@ async fn large_reply_is_copied_to_only_a_few_of_its_clients_links() {
 
 #[test]
 fn answers_go_only_to_the_process_that_has_sent_the_envelope() {
-    let fixture = Fixture::start(|options| options.client_thread_count = 1);
+    let fixture = start_in_fixed_view();
     let mut links = Vec::from_iter((0..3).map(|_| RawClient::connect(&fixture)));
     links.iter_mut().for_each(RawClient::attach);
     let is_local_commit = |frame: &FromReplica| {
@@ -446,10 +470,6 @@ fn answers_go_only_to_the_process_that_has_sent_the_envelope() {
         link.receive(is_local_commit).unwrap();
     };
 
-    wait_until("a view is active", || {
-        let status = fixture.get_server(REPLICA.0).get_status();
-        status.view > View(0) && status.state == ReplicaState::Active
-    });
     for (series, link) in (0..).zip(&mut links) {
         count_answers(link);
         complete_envelope(link, series << 20);
